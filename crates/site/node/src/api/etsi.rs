@@ -59,7 +59,7 @@ fn status(supply: Supply, master_sae_id: String, slave_sae_id: String) -> Status
         key_size: LIMITS.default_bytes * 8,
         stored_key_count: stored.try_into().unwrap_or(u32::MAX),
         max_key_count: supply.quota_keys,
-        max_key_per_request: LIMITS.max_per_request,
+        max_key_per_request: LIMITS.max_per_request.min(supply.quota_keys),
         max_key_size: LIMITS.max_bytes * 8,
         min_key_size: supply.min_key_bytes * 8,
         max_sae_id_count: 0,

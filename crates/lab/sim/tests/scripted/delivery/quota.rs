@@ -232,3 +232,20 @@ fn keys_that_a_slow_disk_kept_from_their_master_are_erased_after_a_restart_too()
     let left = net.status(A).uncollected_keys;
     open_bug("S54", "still count", || assert_eq!(left, 0, "keys that nobody has seen still count"));
 }
+
+#[test]
+fn one_large_call_leaves_no_alarm_on_a_pair_that_keeps_up() {
+    let is_raised = |net: &Net| net.status(A).alarms.iter().any(|alarm| alarm.kind == AlarmKind::Quota);
+    for count in [10, 11] {
+        let (mut net, pair) = (with_quota(10), to_slave(0, B, 1));
+        let mut waiting = net.ask(&pair).unwrap();
+        assert_eq!(refusal(&net.ask(&to_slave(0, B, count))), Some(Refusal::Quota));
+        assert_eq!(is_raised(&net), count == 10, "only a call that could fit is held up by the slave");
+        for _ in 0..3 {
+            let earlier = std::mem::replace(&mut waiting, net.ask(&pair).unwrap());
+            net.collect(&pair, &earlier).unwrap();
+            net.wait(SECOND);
+        }
+        assert!(!is_raised(&net) && net.status(A).full_quotas.is_empty());
+    }
+}

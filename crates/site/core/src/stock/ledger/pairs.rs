@@ -78,12 +78,14 @@ impl Pairs {
         !pair.has_room(env, master.map_or(0, |master| master.keys), request.count)
     }
 
-    /// Raises an alarm, which lasts until the request would fit.
+    /// Raises an alarm, which lasts until the request would fit, or the pair is served and has room for another key.
     pub fn on_refused(&mut self, env: &mut Env, request: &IssueRequest) {
         let master = self.0.entry(request.master.clone()).or_default();
         let pair = master.by_slave.entry(request.slave.clone()).or_default();
-        if pair.held() > 0 {
-            pair.refused = Some((request.slave_node, request.count));
+        // No slave can make room for more than a whole quota.
+        let count = if request.count > env.config.limits.quota_keys { 1 } else { request.count };
+        if pair.held() > 0 && !pair.has_room(env, master.keys, count) {
+            pair.refused = Some((request.slave_node, count));
             env.set_alarm(AlarmKind::Quota, AlarmSubject::Node(request.slave_node), true);
         }
     }
@@ -124,6 +126,7 @@ impl Pairs {
         pair.awaited.insert(issued.id);
         pair.grades.extend(issued.id.origin().map(|(_, grade)| grade));
         pair.slave_node = Some(slave_node);
+        pair.refused.iter_mut().for_each(|(_, count)| *count = 1);
     }
 
     pub(super) fn load(&mut self, now: Micros, issued: &Issued, is_handed_over: bool) {
