@@ -1,7 +1,7 @@
 //! A lone machine's question to a stock's other end, put after a call came, in case a copy of it has served too.
 //!
 //! Every key is bound at the destination first. So once that has answered, a source knows of every ID that the call's
-//! must follow. A destination asks for the sake of [`rivals`](super::rivals).
+//! must follow. Any destination asks, for the sake of [`rivals`](super::rivals).
 
 use super::shared::Shared;
 use crate::env::Env;
@@ -16,12 +16,18 @@ pub(crate) struct Check {
     /// When this session last asked, and when the latest question was put that has been answered.
     asked_at: Option<Micros>,
     answered_as_of: Option<Micros>,
+    is_needed_with_follower: bool,
 }
 
 impl Check {
+    /// A follower rules out a copy of this node, but not a new home of its slave.
+    pub fn of_destination() -> Self {
+        Self { is_needed_with_follower: true, ..Self::default() }
+    }
+
     /// Whether a call that came then may be served.
     pub fn covers(&self, env: &Env, arrived: Micros) -> bool {
-        !env.is_alone || self.answered_as_of >= Some(arrived)
+        !env.is_alone && !self.is_needed_with_follower || self.answered_as_of >= Some(arrived)
     }
 
     /// Whether [`ask`](Self::ask) would. If not, the node will be polled when it would.

@@ -1,7 +1,8 @@
-//! Finds out whether a copy of this node may have delivered a key, so that the reply with it must be marked.
+//! Finds out whether a copy of this node, or a new home of the slave, may have delivered a key. Its reply must be marked then.
 //!
-//! A lone machine asks while that reply is being committed. For a pair of its own it asks its witnesses. Otherwise it
-//! asks the key's source, which has one session at a time, and with which a copy opens one as soon as it starts.
+//! The node asks while that reply is being committed. For a pair of its own, a lone machine asks its witnesses. Otherwise
+//! any asks the key's source, which has one session at a time, and with which a copy opens one as soon as it starts.
+//! Only the source can have sent the key to a home that this node has not heard of.
 
 use super::Stocks;
 use super::check::Check;
@@ -14,16 +15,21 @@ use crate::{KeyId, MILLISECOND, Micros};
 const ANSWER_WITHIN: Micros = 100 * MILLISECOND;
 
 /// A destination's, for one session.
-#[derive(Default)]
 pub(super) struct Rivals {
     pub check: Check,
     /// A copy may have had a session since the keys up to this one were bound.
     earlier_keys: KeyId,
 }
 
+impl Default for Rivals {
+    fn default() -> Self {
+        Self::open(KeyId::default())
+    }
+}
+
 impl Rivals {
     pub fn open(earlier_keys: KeyId) -> Self {
-        Self { earlier_keys, ..Self::default() }
+        Self { check: Check::of_destination(), earlier_keys }
     }
 
     fn may_have_had(&self, env: &Env, shared: &Shared, untagged: KeyId, since: Micros) -> Option<bool> {
@@ -31,7 +37,7 @@ impl Rivals {
         if untagged <= self.earlier_keys {
             Some(true)
         } else if self.check.covers(env, since) {
-            Some(false)
+            Some(shared.known_moves > env.config.moves.count())
         } else {
             (!channel.is_open() || liveness.is_cut_off() || liveness.is_suspect(env.now)).then_some(true)
         }

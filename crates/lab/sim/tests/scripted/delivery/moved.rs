@@ -8,7 +8,7 @@ use keybraid_core::{
     Revocations, SECOND,
 };
 use keybraid_sim::mover::Mover;
-use keybraid_sim::world::{Delivery, DiskFate, Request};
+use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request};
 
 use crate::net::*;
 
@@ -194,5 +194,27 @@ fn a_slave_with_a_long_backlog_is_never_refused_as_overloaded() {
     let calls = backlog.each_ref().map(|keys| net.world().call(R1, moved.collection(keys), Delivery::Whole));
     for (keys, call) in backlog.iter().zip(calls) {
         assert_ne!(refusal(&net.finish_collecting(&moved, keys, call).unwrap()), Some(Refusal::Overloaded));
+    }
+}
+
+#[test]
+fn a_home_that_has_not_heard_of_the_move_marks_a_key_that_was_had_at_the_new_one() {
+    for (has_standby, is_cut_off) in [(true, true), (false, true), (true, false), (false, false)] {
+        let (mut net, mut mover, old) = (Net::warm(), Mover::default(), Pair::a_to_b());
+        if has_standby {
+            net.world().add_standby(B);
+            net.wait(2 * SECOND);
+        }
+        net.rekey_for(SECOND, &old);
+        let keys = net.ask(&old).unwrap();
+        if is_cut_off {
+            net.begin(Fault::Partition(Partition::of(vec![B])));
+        }
+        mover.relocate(&old.request.slave, B, R1);
+        [A, R1].into_iter().for_each(|node| mover.tell(net.world(), node.into()));
+        // Its reply is not read, so that no news could finish the key at the old home.
+        let new = Pair::new(0, A, R1);
+        net.within(5 * SECOND, |net| net.collect_with(&new, &keys, Delivery::Unconfirmed).unwrap().is_ok());
+        assert!(net.collect(&old, &keys).unwrap().possible_repeat, "{has_standby} {is_cut_off}");
     }
 }
