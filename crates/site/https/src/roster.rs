@@ -64,6 +64,13 @@ pub(crate) struct SeatLimits {
     pub connections: usize,
 }
 
+/// Who lost a connection to make room for another, and to which limit.
+pub(crate) struct Eviction {
+    pub name: Arc<str>,
+    pub limit: usize,
+    pub scope: &'static str,
+}
+
 pub(crate) struct Roster {
     seats: Mutex<Seats>,
     limits: SeatLimits,
@@ -74,7 +81,7 @@ impl Roster {
         Self { seats: Mutex::default(), limits }
     }
 
-    pub fn seat(&self, identity: Arc<Identity>, standing: &Standing) -> Seat<'_> {
+    pub fn seat(&self, identity: Arc<Identity>, standing: &Standing) -> (Seat<'_>, Option<Eviction>) {
         let (name, is_in_good_standing) = match standing {
             Standing::Good(name) => (name.clone(), true),
             Standing::Revoked | Standing::Untrusted => (identity.name.clone(), false),
@@ -82,23 +89,27 @@ impl Roster {
         let caller = Caller { role: identity.role, name, is_in_good_standing };
         let mut seats = lock(&self.seats);
         let held = seats.groups.get(&caller).map_or(0, |group| group.connections.len());
-        if held >= self.limits.connections_per_identity {
-            seats.vacate_oldest(&caller);
+        let loser = if held >= self.limits.connections_per_identity {
+            Some((caller.clone(), self.limits.connections_per_identity, "for one caller"))
         } else if seats.taken >= self.limits.connections {
             let groups = seats.groups.iter();
             let greediest =
                 groups.max_by_key(|(caller, group)| (!caller.is_in_good_standing, group.connections.len()));
-            if let Some(greediest) = greediest.map(|(caller, _)| caller.clone()) {
-                seats.vacate_oldest(&greediest);
-            }
-        }
+            greediest.map(|(caller, _)| (caller.clone(), self.limits.connections, "in all"))
+        } else {
+            None
+        };
+        let eviction = loser.map(|(loser, limit, scope)| {
+            seats.vacate_oldest(&loser);
+            Eviction { name: loser.name, limit, scope }
+        });
 
         let ((keep_open, closed), number) = (oneshot::channel(), seats.next_number);
         seats.next_number += 1;
         seats.taken += 1;
         let group = seats.groups.entry(caller.clone()).or_default();
         group.connections.insert(number, (identity, keep_open));
-        Seat { roster: self, share: group.share.clone(), caller, number, closed }
+        (Seat { roster: self, share: group.share.clone(), caller, number, closed }, eviction)
     }
 
     /// Nobody waits for a seat while `unwanted` runs.

@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 
 use crate::connection::{Connection, Terms};
 use crate::line::Line;
-use crate::roster::{Roster, SeatLimits, Standing};
+use crate::roster::{Eviction, Roster, SeatLimits, Standing};
 use crate::{Door, Host, HttpRequest, Response, TlsStream, lock};
 
 #[derive(Clone, Copy, Debug)]
@@ -59,7 +59,8 @@ struct Shared {
     tls: Mutex<Arc<ServerConfig>>,
     roster: Roster,
     line: Arc<Line>,
-    last_warning: Mutex<Option<Instant>>,
+    refusals: Warnings,
+    evictions: Warnings,
     on_refusal: OnceLock<Box<RefusalHandler>>,
     on_caller: OnceLock<Box<CallerHandler>>,
     judge: OnceLock<Box<Judge>>,
@@ -80,7 +81,8 @@ impl Server {
             tls: Mutex::new(tls),
             roster,
             line: Line::new().into(),
-            last_warning: Mutex::default(),
+            refusals: Warnings::default(),
+            evictions: Warnings::default(),
             on_refusal: OnceLock::new(),
             on_caller: OnceLock::new(),
             judge: OnceLock::new(),
@@ -171,7 +173,13 @@ impl Server {
         let (stream, caller) = *admitted;
         self.0.on_caller.get().inspect(|handler| handler(&caller));
         let caller = Arc::new(caller);
-        let mut seat = self.0.roster.seat(caller.clone(), &verdict.standing);
+        let (mut seat, eviction) = self.0.roster.seat(caller.clone(), &verdict.standing);
+        // Its holder is not told, since it would take anything that is sent for the reply to its next call.
+        if let Some(Eviction { name, limit, scope }) = eviction {
+            self.0.evictions.warn(format_args!(
+                "closed the oldest connection of {name:?}: the limit is {limit} connections {scope}"
+            ));
+        }
 
         let limits = self.0.limits;
         let terms = || {
@@ -193,10 +201,15 @@ impl Server {
             () = served => {}
         }
     }
+}
 
-    /// At most one a second, so that strangers cannot fill the log.
+/// At most one a second, so that callers cannot fill the log.
+#[derive(Default)]
+struct Warnings(Mutex<Option<Instant>>);
+
+impl Warnings {
     fn warn(&self, message: std::fmt::Arguments<'_>) {
-        let mut last = lock(&self.0.last_warning);
+        let mut last = lock(&self.0);
         if last.is_none_or(|last| last.elapsed() >= Duration::from_secs(1)) {
             *last = Some(Instant::now());
             tracing::warn!("{message}");
@@ -245,7 +258,7 @@ where
             Err(cause) if has_hung_up(&cause) => {}
             Err(cause) => {
                 server.0.on_refusal.get().inspect(|handler| handler(address.ip(), &cause));
-                server.warn(format_args!("no TLS session with {address}: {cause}"));
+                server.0.refusals.warn(format_args!("no TLS session with {address}: {cause}"));
             }
         }
     }

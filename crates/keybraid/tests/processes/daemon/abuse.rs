@@ -8,6 +8,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use super::*;
+use crate::harness::until;
 
 const ENC_KEYS: &str = "/api/v1/keys/bob/enc_keys";
 const MEMORY_LIMIT_KB: u64 = 100_000;
@@ -96,4 +97,7 @@ async fn a_flood_hurts_only_its_sender() {
     assert!(!flood.is_empty());
     assert!(status.uncollected_keys <= 500 + 20, "{} keys are uncollected", status.uncollected_keys);
     assert!(peak_memory_kb(&net) < MEMORY_LIMIT_KB);
+    let log = net.layout().node("west").log();
+    let named = "the limit is 64 connections for one caller";
+    until("the log names the limit", async || std::fs::read_to_string(&log).unwrap().contains(named)).await;
 }
