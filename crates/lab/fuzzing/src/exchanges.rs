@@ -26,8 +26,9 @@ pub const CATCH_UP: Target = Target {
         let wanted = json!({"map": first_edition().digest(SharedFile::Map)});
         let held = json!([first_edition().id()]);
         vec![
-            lines([json!([]), json!({}), held.clone(), wanted.clone()]),
+            lines([json!([]), json!([]), json!({}), held.clone(), wanted.clone()]),
             [
+                lines([json!([editions[0].id()])]),
                 serde_json::to_vec(&editions).expect("plain data"),
                 lines([json!({"directory": directory}), held, wanted]),
             ]
@@ -67,6 +68,7 @@ fn framed(lines: &[u8]) -> Vec<u8> {
 }
 
 fn catch_up(mut stream: &[u8]) -> Option<()> {
+    let _shown: Vec<String> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
     let editions: Vec<Edition> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
     let files: BTreeMap<SharedFile, String> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
     let _held: BTreeSet<String> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;

@@ -17,9 +17,10 @@ use crate::framing::CATCH_UP_PROTOCOL;
 use crate::logging::explain;
 use crate::peers::{Stream, dial_for, receive, send, within};
 use crate::reconfigure::Reconfigurer;
+use crate::shown::Shown;
 
 /// A starting node serves nobody until its contacts have answered or failed, or this long has passed.
-/// One answer is not enough, since that contact may have been down too.
+/// One answer is not enough, since that contact may have been down too. What they have [`Shown`] is waited for longer.
 const START_LIMIT: Duration = Duration::from_secs(1);
 /// News is passed on after this long, by when the operator has usually told everyone.
 const PASS_ON_AFTER: Duration = Duration::from_secs(1);
@@ -40,6 +41,7 @@ const MAX_CONTENT_BYTES: u32 = 64 << 20;
 pub struct CatchUp {
     pub config: Current,
     pub reconfigurer: Arc<Reconfigurer>,
+    pub shown: Arc<Shown>,
 }
 
 impl CatchUp {
@@ -131,6 +133,8 @@ impl CatchUp {
         // A node that lacks files claims to have nothing, so that it is offered everything.
         let is_behind = config.is_behind();
         send(stream, if is_behind { &[][..] } else { &config.revision.editions }).await?;
+        let shown: ArrayVec<String, MAX_EDITIONS> = receive(stream, MAX_LIST_BYTES).await?;
+        self.shown.note(peer, shown.to_vec());
         let offered: ArrayVec<Edition, MAX_EDITIONS> = receive(stream, MAX_CONTENT_BYTES).await?;
         let editions = Vec::from_iter(offered.into_iter().filter(|edition| config.editions.is_news(edition)));
         drop(config);
@@ -139,17 +143,22 @@ impl CatchUp {
         if is_behind || !editions.is_empty() {
             match self.reconfigurer.clone().apply(Update::shared(editions, []), by.clone()).await {
                 Err(Refused::Lacks(files)) => wanted = files,
-                Err(Refused::Disk(cause)) => return Err(cause),
+                Err(Refused::Disk(cause)) => {
+                    self.shown.settle(peer);
+                    return Err(cause);
+                }
                 _ => {}
             }
         }
         send(stream, &wanted).await?;
         let files: BTreeMap<SharedFile, String> =
             receive(stream, if wanted.is_empty() { MAX_LIST_BYTES } else { MAX_CONTENT_BYTES }).await?;
-        if !files.is_empty() {
-            self.reconfigurer.clone().apply(Update::shared(Vec::new(), files), by).await?;
-        }
-        Ok(())
+        let taken = match files.is_empty() {
+            true => Ok(()),
+            false => self.reconfigurer.clone().apply(Update::shared(Vec::new(), files), by).await.map(drop),
+        };
+        self.shown.settle(peer);
+        Ok(taken?)
     }
 
     async fn give(&self, stream: &mut Stream) -> Result<()> {
@@ -157,6 +166,7 @@ impl CatchUp {
         let mut editions: Vec<Edition> = self.current().editions.all().cloned().collect();
         editions.retain(|edition| !held.contains(edition.id()));
         editions.truncate(MAX_EDITIONS);
+        send(stream, &Vec::from_iter(editions.iter().map(Edition::id))).await?;
         send(stream, &editions).await?;
         let wanted = receive(stream, MAX_LIST_BYTES).await?;
         send(stream, &self.reconfigurer.signed_files(wanted).await).await

@@ -25,6 +25,7 @@ mod peers;
 mod reconfigure;
 mod refill;
 mod refused;
+mod shown;
 pub mod skip;
 
 pub use daemon::{check, run};

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keybraid_node::config::Editions;
@@ -13,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 
 use super::peers::dial_west_for;
 use super::*;
@@ -97,11 +99,14 @@ async fn a_peer_cannot_have_a_long_list_or_many_editions_parsed() {
     let exchange = async |ids: usize, editions: usize| {
         let mut stream = dial_west_for(Some(CATCH_UP_PROTOCOL), &net, &spur).await;
         send_json(&mut stream, &vec![edition.id(); ids]).await?;
-        receive_json::<Value>(&mut stream, u32::MAX).await?;
+        for _ids_and_then_editions in 0..2 {
+            receive_json::<Value>(&mut stream, u32::MAX).await?;
+        }
         send_json(&mut stream, &serde_json::json!({})).await?;
         for _files_and_then_ids in 0..2 {
             receive_json::<Value>(&mut stream, u32::MAX).await?;
         }
+        send_json(&mut stream, &[edition.id()]).await?;
         send_json(&mut stream, &vec![&edition; editions]).await?;
         receive_json::<Value>(&mut stream, u32::MAX).await
     };
@@ -118,4 +123,40 @@ async fn a_starting_node_waits_for_a_slow_contact_although_another_has_answered(
     net.restart("west");
     until("it answers", async || net.app("alice").endpoint.connect().await.is_ok()).await;
     assert!(began.elapsed() >= Duration::from_secs(1), "it served after {:?}", began.elapsed());
+}
+
+/// The test plays `east`, which names an edition and then takes its time. In the end it turns out to have none.
+#[tokio::test]
+async fn a_starting_node_serves_nobody_while_a_later_edition_is_arriving() {
+    let mut net = Net::start(NETWORK).await;
+    let address = net.cluster.settings("east").unwrap().peer_listen;
+    let mut tls =
+        keybraid_tls::peer_server(&load(net.layout().node("east").identity()), &trust(&net)).unwrap();
+    Arc::make_mut(&mut tls).alpn_protocols = vec![CATCH_UP_PROTOCOL.into()];
+    ["west", "east"].into_iter().for_each(|node| net.kill(node));
+    let (east, tls) = (TcpListener::bind(address).await.unwrap(), TlsAcceptor::from(tls));
+    net.restart("west");
+    // It is also dialled for keys, and those connections never begin with a list.
+    let mut stream = loop {
+        if let Ok(mut stream) = tls.accept(east.accept().await.unwrap().0).await
+            && &*keybraid_tls::Identity::of_peer(stream.get_ref().1).unwrap().name == "west"
+            && receive_json::<Vec<String>>(&mut stream, 1 << 16).await.is_ok()
+        {
+            break stream;
+        }
+    };
+    send_json(&mut stream, &["a later edition"]).await.unwrap();
+
+    let (alice, request) = (net.app("alice"), Request::status("anna"));
+    let gets = async |status: u16| alice.send(&request).await.is_ok_and(|reply| reply.status == status);
+    until("west refuses", async || gets(503).await).await;
+    for _ in 0..20 {
+        assert!(gets(503).await && !net.status("west").await.ready, "it serves on the old edition");
+        tokio::time::sleep(Duration::from_millis(25)).await;
+    }
+
+    send_json(&mut stream, &serde_json::json!([])).await.unwrap();
+    receive_json::<Value>(&mut stream, u32::MAX).await.unwrap();
+    send_json(&mut stream, &serde_json::json!({})).await.unwrap();
+    until("west serves", async || gets(200).await).await;
 }

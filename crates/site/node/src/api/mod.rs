@@ -8,7 +8,9 @@ mod skip;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
+use keybraid_core::Refusal;
 use keybraid_https::{HttpError, HttpRequest, Response, ServeLimits, Server, StatusCode};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
@@ -21,10 +23,11 @@ use crate::config::{Current, Loaded};
 use crate::descriptors::Allowance;
 use crate::engine::EngineHandle;
 use crate::expiry::DueCallers;
-use crate::key_service::KeyService;
+use crate::key_service::{KeyService, Rejection};
 use crate::reconfigure::Reconfigurer;
 use crate::refill::Refill;
 use crate::refused::Refused;
+use crate::shown::Shown;
 
 /// What a status says of the data folder.
 pub struct Disk {
@@ -42,6 +45,7 @@ pub struct Api {
     audit: AuditReader,
     disk: Disk,
     pub reconfigurer: Arc<Reconfigurer>,
+    pub shown: Arc<Shown>,
 }
 
 impl Api {
@@ -79,7 +83,19 @@ impl Api {
             Reconfigurer::new(settings_path, config.clone(), engine.clone(), server.clone(), trail);
         let due_callers = Arc::<DueCallers>::default();
         tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
-        Arc::new(Self { callers, due_callers, engine, config, keys, server, audit, disk, reconfigurer })
+        let shown = Arc::new(Shown::new(Instant::now()));
+        Arc::new(Self {
+            callers,
+            due_callers,
+            engine,
+            config,
+            keys,
+            server,
+            audit,
+            disk,
+            reconfigurer,
+            shown,
+        })
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
@@ -91,6 +107,9 @@ impl Api {
         // A base URL that ends in a slash doubles the first one. The rarer calls are boxed, so that the
         // future of a request for keys stays small.
         match request.path().split('/').find(|part| !part.is_empty()) {
+            Some("api" | "capabilities" | "key" | "entropy") if self.awaits_edition() => {
+                keybraid_etsi::response::error(adapter::api_error(Rejection::Refused(Refusal::CatchingUp)))
+            }
             Some("api") => etsi::serve(&self.keys, &caller, request).await,
             Some("capabilities" | "key" | "entropy") => {
                 Box::pin(skip::serve(&self.keys, &caller, request)).await
@@ -100,6 +119,10 @@ impl Api {
             }
             _ => HttpError::new(StatusCode::NOT_FOUND, "no such path").into(),
         }
+    }
+
+    fn awaits_edition(&self) -> bool {
+        self.shown.is_awaited(Instant::now(), &self.config().editions)
     }
 
     fn config(&self) -> Arc<Loaded> {

@@ -28,9 +28,10 @@ impl Api {
         let about = AlarmSubject::Node(report.id);
         report.status.alarms.extend(self.config().alarms().map(|kind| Alarm { kind, about }));
         let is_certified = keybraid_tls::now_unix_s() <= expiry::own(&self.config());
-        report.status.ready &= is_certified;
-        report.status.has_loan &= is_certified;
-        report.status.machine.is_serving &= is_certified;
+        let may_serve = is_certified && !self.awaits_edition();
+        report.status.ready &= may_serve;
+        report.status.has_loan &= may_serve;
+        report.status.machine.is_serving &= may_serve;
         let is_copying_trail = self.disk.refill.is_copying();
         report.status.machine.covered &= !is_copying_trail;
         let expiring = self.due_callers.warnings(&self.config());

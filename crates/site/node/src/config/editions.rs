@@ -46,6 +46,11 @@ impl Editions {
         self.all().map(|edition| edition.id().into()).collect()
     }
 
+    /// Whether this is the ID of one of them, or of an edition that one follows.
+    pub fn has_heard_of(&self, id: &str) -> bool {
+        self.all().flat_map(Edition::changes).any(|(known, _)| known == id)
+    }
+
     pub fn is_news(&self, edition: &Edition) -> bool {
         !self.all().any(|held| held.supersedes(edition))
     }

@@ -6,8 +6,9 @@ use keybraid_core::wire::{EditionsMessage, Packet};
 use keybraid_core::{Line, MILLISECOND, MachineId, Micros, SECOND};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::config::Loaded;
+use crate::config::{Editions, Loaded};
 use crate::peers::Peers;
+use crate::shown::WAIT_LIMIT;
 
 const ASK_SPACING: Micros = 2 * MILLISECOND;
 /// A machine that has owed an answer for this long is asked again, and is waited for only if it is needed.
@@ -38,6 +39,8 @@ struct Informant {
     owes_since: Option<Micros>,
     /// When the last question that it has answered was put, and whether it had such an edition.
     answered: Option<(Micros, bool)>,
+    /// The ID of such an edition in that answer.
+    shown: Option<String>,
 }
 
 pub struct Inquiries {
@@ -65,20 +68,17 @@ impl Inquiries {
             }
             EditionsMessage::These(asked_at, ids) => {
                 let Some(informant) = self.informants.get_mut(&from.machine) else { return };
-                let known = || config.editions.all().flat_map(|edition| edition.changes());
-                let is_ahead = ids.iter().take(MAX_EDITIONS).any(|id| known().all(|(known, _)| known != id));
-                informant.answered =
-                    informant.answered.max(Some((asked_at.min(informant.asked_at), is_ahead)));
-                informant.owes_since = None;
-                if is_ahead {
+                let shown = ids.into_iter().take(MAX_EDITIONS).find(|id| !config.editions.has_heard_of(id));
+                if shown.is_some() {
                     let _ = self.ahead.try_send(from.machine);
                 }
+                informant.on_answer(asked_at, shown);
             }
         }
     }
 
     /// Asks, and answers the calls that need wait no longer. Returns when to do so again.
-    pub fn poll(&mut self, now: Micros, peers: &mut Peers) -> Micros {
+    pub fn poll(&mut self, now: Micros, held: &Editions, peers: &mut Peers) -> Micros {
         for Waiting { doubt, since, caller } in std::mem::take(&mut self.waiting) {
             let mut is_owed = false;
             for machine in &doubt.asked {
@@ -90,10 +90,12 @@ impl Inquiries {
             }
             let says = |machine: &MachineId| self.informants.get(machine)?.says(since);
             let is_behind = doubt.asked.iter().any(|machine| says(machine) == Some(true));
+            let is_awaited =
+                || doubt.asked.iter().any(|machine| self.informants[machine].was_ahead(now, held));
             let has_enough =
                 doubt.needed.iter().all(|group| group.iter().any(|machine| says(machine).is_some()));
             if is_behind || has_enough && !is_owed || now >= since + doubt.within {
-                let _ = caller.send(has_enough && !is_behind);
+                let _ = caller.send(has_enough && !is_behind && !is_awaited());
             } else {
                 self.waiting.push(Waiting { doubt, since, caller });
             }
@@ -103,6 +105,20 @@ impl Inquiries {
 }
 
 impl Informant {
+    fn on_answer(&mut self, asked_at: Micros, shown: Option<String>) {
+        let answer = Some((asked_at.min(self.asked_at), shown.is_some()));
+        if answer >= self.answered {
+            (self.answered, self.shown) = (answer, shown);
+        }
+        self.owes_since = None;
+    }
+
+    /// Whether its last answer showed an edition that has yet to come. Sending that may be what keeps it silent.
+    fn was_ahead(&self, now: Micros, held: &Editions) -> bool {
+        self.says(now.saturating_sub(WAIT_LIMIT.as_micros() as Micros)).is_some()
+            && self.shown.as_ref().is_some_and(|id| !held.has_heard_of(id))
+    }
+
     /// Whether it is ahead, if it has answered a question that was put no earlier than this.
     fn says(&self, since: Micros) -> Option<bool> {
         self.answered.filter(|(asked_at, _)| *asked_at >= since).map(|(_, is_ahead)| is_ahead)
@@ -115,5 +131,23 @@ impl Informant {
             self.owes_since.get_or_insert(now);
             peers.send(machine, None, &Packet::Editions(EditionsMessage::Which(now)).encode());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_edition_counts_for_a_while_after_its_holder_falls_silent() {
+        let (held, mut informant) =
+            (Editions::default(), Informant { asked_at: SECOND, ..Informant::default() });
+        informant.on_answer(SECOND, Some("later".into()));
+        informant.on_answer(0, None);
+        assert!(informant.was_ahead(60 * SECOND, &held));
+        assert!(!informant.was_ahead(62 * SECOND, &held));
+        informant.asked_at = 2 * SECOND;
+        informant.on_answer(2 * SECOND, None);
+        assert!(!informant.was_ahead(2 * SECOND, &held));
     }
 }

@@ -184,7 +184,7 @@ impl Engine {
             self.follow_role();
             actions.drain(..).for_each(|action| self.act(now.micros, action));
             self.stock_queries.answer(now.micros, &self.machine);
-            let ask_at = self.inquiries.poll(now.micros, &mut self.peers);
+            let ask_at = self.inquiries.poll(now.micros, &self.config.borrow().editions, &mut self.peers);
 
             let lingers = if self.calls.is_idle() || !self.has_partner() { 0 } else { STOP_GRACE };
             let stop_at = self.stop_at.map_or(Micros::MAX, |at| at + lingers);
