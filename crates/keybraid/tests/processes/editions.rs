@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use keybraid_cluster::{Layout, Operator};
 use keybraid_core::AlarmKind;
-use keybraid_etsi::{Reply, Request};
+use keybraid_etsi::{ClientError, Reply, Request};
 use keybraid_node::admin_api::{CONFIGURATION_PATH, StatusReport, Update};
 use keybraid_node::config::{Edition, Editions, Revocations, SharedFile};
 use rustix::process::Signal;
@@ -356,6 +356,37 @@ async fn what_a_revoked_operator_slips_to_one_node_spreads_no_further_and_is_und
     assert!(pulled.stdout.contains("operator who is revoked"), "{pulled:?}");
     assert!(is_admitted(&alice).await && is_admitted(&bob).await);
     assert!(!net.has_alarm("east", AlarmKind::ConfigConflict).await);
+}
+
+/// The thief gives `bob`'s name to a holder of their own at `east`, and takes a key under it.
+#[tokio::test]
+async fn a_thiefs_key_does_not_come_alive_at_the_next_revocation_of_its_name() {
+    let mut net = Running::start().await;
+    let (copy, carol) = (net.copy(), App::enrolled(net.dir(), "carol"));
+    net.kill("east").await;
+    for change in ["renew --operator".into(), format!("revoke-cert {}", copy.join("operator.pem").display())]
+    {
+        run_in(net.dir(), &format!("admin {change}")).fails(1, "node \"east\"");
+    }
+    for change in ["revoke bob", "enrol bob --node east"] {
+        run_in(&copy, &format!("admin --offline {change}")).succeeds();
+    }
+    for name in SharedFile::ALL.map(SharedFile::name).into_iter().chain(["edition.json"]) {
+        std::fs::copy(copy.join("edition").join(name), net.file("east", name)).unwrap();
+    }
+    net.revive("east");
+    until("east notices", async || net.has_alarm("east", AlarmKind::ConfigConflict).await).await;
+    let (stolen, _) = Pair::enrolled(&copy, "bob", "carol").issue().await;
+
+    for change in ["pull --revoked-operator drop", "revoke bob", "enrol bob --node east"] {
+        run_in(net.dir(), &format!("admin {change}")).succeeds();
+    }
+    let answer = async || match carol.dec_keys("bob", &stolen).await {
+        Err(ClientError::Api(error)) if error.status != 503 => Ok(false),
+        answer => answer.map(|_| true),
+    };
+    assert!(!eventually(answer).await, "the thief's key passes for the new holder's");
+    Pair::enrolled(net.dir(), "bob", "carol").rekey().await;
 }
 
 /// Retries only what the manual says to, and returns the first other status.

@@ -77,6 +77,9 @@ pub(crate) struct KeyRecord {
     /// By name, when each application was last revoked.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub revoked_unix_s: BTreeMap<String, i64>,
+    /// By name, the highest count of revocations that was undone. Keys may have been issued under any count up to it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub undone: BTreeMap<String, u32>,
 }
 
 /// Which machines the processes run on.

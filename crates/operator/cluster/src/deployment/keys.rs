@@ -86,6 +86,11 @@ impl Deployment {
         }
     }
 
+    pub(super) fn note_undone(&mut self, name: &str, times: u32) {
+        let known = self.inventory.keys.undone.entry(name.into()).or_default();
+        *known = times.max(*known);
+    }
+
     /// Whether such notes are all that sets the inventory apart from this text. A change lists the revocations instead.
     pub(super) fn only_notes_revocations_since(&self, old: &str) -> bool {
         let (Ok(mut old), now) = (serde_json::from_str::<Inventory>(old), &self.inventory) else {
@@ -180,7 +185,8 @@ impl Deployment {
 
     /// Adds those that the losing side of a race gave out.
     pub(super) fn merge_keys(&mut self, theirs: &KeyRecord) {
-        let KeyRecord { applications, auditors, operators, shared, revoked_unix_s } = theirs;
+        let KeyRecord { applications, auditors, operators, shared, revoked_unix_s, undone } = theirs;
+        undone.iter().for_each(|(name, times)| self.note_undone(name, *times));
         let ours = &mut self.inventory.keys;
         for (name, keys) in applications {
             let known = ours.applications.entry(name.clone()).or_default();

@@ -118,6 +118,14 @@ impl Deployment {
                 false => all.add(&edition.revocations),
             }
         }
+        let dropped = self.editions.aside.iter().filter(|edition| overruled.contains(edition.id()));
+        for (name, times) in Vec::from_iter(dropped.flat_map(|it| it.revocations.applications.clone())) {
+            let kept = all.applications.get(&name).copied().unwrap_or(0);
+            if times > kept {
+                // A thief can neither use up a name's counts, nor tell which comes next after trying to.
+                self.note_undone(&name, times.min(kept.saturating_add(rand::random_range(1 << 16..1 << 24))));
+            }
+        }
         self.map.revoked_certs.clone_from(&all.certs);
         self.map.withdrawn.clone_from(&all.withdrawn);
         for name in all.nodes.difference(&ours.nodes) {

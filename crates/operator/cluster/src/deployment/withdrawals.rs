@@ -47,12 +47,19 @@ impl Deployment {
             let mut before = Revocations::default();
             self.editions.all().for_each(|edition| before.add(&edition.revocations));
             let (marks, mut revoked) = (&mut self.map.withdrawn.applications, BTreeMap::new());
-            for app in self.applications.iter().filter(|app| app.times_revoked() > 0) {
+            for app in self.applications.iter_mut().filter(|app| app.times_revoked() > 0) {
+                let is_new = Some(&app.times_revoked()) > last.revocations.applications.get(&app.name);
+                // Keys that were issued under a count that was undone must not become the next holder's.
+                if let Some(&undone) =
+                    self.inventory.keys.undone.get(&app.name).filter(|_| is_new && app.revoked)
+                {
+                    app.revoked_before = app.revoked_before.max(undone);
+                }
                 if app.times_revoked() > before.unmarked(&app.name).saturating_add(marks.count(&app.name)) {
                     marks.draw(&app.name);
                 }
                 // One from an edition that was set aside may have come with no note.
-                if Some(&app.times_revoked()) > last.revocations.applications.get(&app.name) {
+                if is_new {
                     revoked.insert(app.name.clone(), app.times_revoked());
                 }
             }
