@@ -5,7 +5,9 @@ mod unheard;
 use std::collections::BTreeMap;
 
 use keybraid_core::wire::{Claim, Message, RelayMessage};
-use keybraid_core::{AuditEvent, Denied, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served};
+use keybraid_core::{
+    AlarmKind, AlarmSubject, AuditEvent, Denied, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served,
+};
 use keybraid_model::LinkFault;
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Delivery, DiskFate, Fault};
@@ -391,5 +393,21 @@ fn the_shares_of_keys_that_were_sent_give_way_after_a_lost_disk() {
         net.within(600 * SECOND, |net| {
             [A, R1, R2].into_iter().all(|node| net.status(node).owed_nodes.is_empty())
         });
+    }
+}
+
+#[test]
+fn shortage_is_raised_for_a_refused_call_and_not_for_a_refused_share() {
+    for is_refused in [false, true] {
+        let mut net = Net::cold_on(&[(A, R1, 20.0), (A, R2, 20.0)]);
+        net.break_link(A, R2, LinkFault::Cut);
+        net.wait(10 * SECOND);
+        let pair = within_a().with(|request| request.refuse_single_path = is_refused);
+        for _ in 0..20 {
+            assert_eq!(refusal(&net.try_rekey(&pair)), is_refused.then_some(Refusal::Shortage));
+            net.wait(200 * MILLISECOND);
+        }
+        let is_raised = |node| net.was_raised(AlarmKind::Shortage, AlarmSubject::Node(node));
+        assert_eq!(KEEPERS.into_iter().any(is_raised), is_refused);
     }
 }

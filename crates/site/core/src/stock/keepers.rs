@@ -65,6 +65,8 @@ pub(super) struct Keepers {
     /// Shares that came after their call had ended.
     late: Vec<Taken>,
     faults: Faults,
+    /// Until when it counts that a call has been refused for a shortage of shares.
+    short_until: Micros,
 }
 
 /// The stocks that can give new shares of that grade. A shielded one needs two paths.
@@ -135,6 +137,11 @@ impl Keepers {
         }
     }
 
+    /// Whether this call has too few shares left to hope for, or another has just had.
+    pub fn is_short(&self, now: Micros, number: u64) -> bool {
+        now < self.short_until || self.orders.get(&number).is_some_and(|it| !it.can_succeed())
+    }
+
     pub fn advance(&mut self, env: &mut Env) -> Vec<Step> {
         let (mut steps, faults) = (Vec::from_iter(self.late.drain(..).map(Step::GiveBack)), &self.faults);
         let is_over = |number: &u64, it: &mut Gathering| {
@@ -153,6 +160,9 @@ impl Keepers {
                 true => Step::Gathered(order, taken.drain(..used).collect()),
                 false => Step::Refused(order, refusal.unwrap_or(Refusal::Shortage)),
             });
+            if let Some(Step::Refused(_, Refusal::Shortage)) = steps.last() {
+                self.short_until = env.now + FAULT_REMEMBERED;
+            }
             steps.extend(taken.into_iter().map(Step::GiveBack));
         }
         steps

@@ -343,10 +343,13 @@ impl Source {
     /// Refuses one request, with no bearing on others.
     fn turn_away(&mut self, env: &mut Env, common: &mut Common, order: &Order, refusal: Refusal) {
         self.leave_unserved(env.now, &order.request);
-        if refusal == Refusal::Shortage {
+        common.refuse(order, refusal);
+        // A call can often do without one of its shares.
+        if refusal == Refusal::Shortage
+            && order.share_of.is_none_or(|it| common.keepers.is_short(env.now, it))
+        {
             self.raise(env, order, AlarmKind::Shortage);
         }
-        common.refuse(order, refusal);
     }
 
     fn leave_unserved(&mut self, now: Micros, request: &IssueRequest) {
