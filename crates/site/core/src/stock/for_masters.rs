@@ -54,6 +54,9 @@ impl Stocks {
     pub fn replay(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
         let Some(call) = request.call() else { return Replay::New };
         let ledger = &mut self.common.ledger;
+        if ledger.may_be_superseded(env, request) {
+            return Replay::Lost;
+        }
         let replay = ledger.replay(env, call, request.count);
         if !matches!(replay, Replay::New) {
             return replay;

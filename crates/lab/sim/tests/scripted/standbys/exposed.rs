@@ -2,7 +2,7 @@
 
 use keybraid_bugs::open_bug;
 use keybraid_core::{Denied, MILLISECOND, SECOND, Served};
-use keybraid_sim::world::{DiskFate, Fault, FaultId, Which};
+use keybraid_sim::world::{Cut, DiskFate, Fault, FaultId, Which};
 
 use super::{covered, kill};
 use crate::net::*;
@@ -50,6 +50,29 @@ fn a_call_that_is_made_as_the_standby_fails_is_served_in_time_and_outlives_one_d
             lose_active_disk(&mut net, fault);
             assert_kept(&mut net, &pair, &keys);
         }
+    }
+}
+
+/// The standby stores the call's first keys, and never hears that the call started again.
+#[test]
+fn a_retry_gets_the_keys_that_its_call_started_again_for() {
+    for (count, cut_after) in [(1, 4), (3, 4), (1, 12), (3, 12)] {
+        let ((mut net, _), pair) = (covered(), with_token(Pair::new(1, A, A)).with(|it| it.count = count));
+        net.rekey(&pair.clone().with(|request| request.retry = None));
+        net.wait(SECOND);
+        net.begin(Fault::SlowDisk { node: A, sync_time: 8 * MILLISECOND }.at(Which::Standby));
+        let call = net.begin_asking(&pair);
+        net.wait(cut_after * MILLISECOND);
+        let cut = net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Standby));
+        let keys = net.finish_asking(&pair, call).unwrap().unwrap();
+        net.wait(SECOND);
+        let down = [(DiskFate::Kept, Which::Standby), (DiskFate::Empty, Which::Active)]
+            .map(|(disk, which)| net.begin(kill(A, disk, false).at(which)));
+        net.wait(100 * MILLISECOND);
+        [cut].into_iter().chain(down).for_each(|fault| net.end(fault));
+        assert_eq!(settled(&mut net, |net| net.ask(&pair)).unwrap().keys, keys.keys);
+        net.restart(&[A], DiskFate::Kept);
+        assert_kept(&mut net, &pair, &keys);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Ending, Issued, Ledger, State, StoredKey};
+use super::{Ending, HeldKey, Issued, Ledger, State, StoredKey};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::{Memo, StockId};
@@ -147,6 +147,32 @@ impl Retries {
 }
 
 impl Ledger {
+    /// A call whose partner fails under it starts again, and the partner's disk may be left with its first keys. So an
+    /// earlier run's keys that have no shares give way to later ones that do. Returns whether keepers have yet to say.
+    pub fn may_be_superseded(&mut self, env: &mut Env, request: &IssueRequest) -> bool {
+        let Some((&call, reply)) = request.call().and_then(|call| self.retries.replies.get_key_value(&call))
+        else {
+            return false;
+        };
+        let Some(last) = reply.ids.last().map(|id| id.untagged()) else { return false };
+        if !reply.ids.iter().all(|id| self.is_loaded_without_shares(reply.stock, id.untagged())) {
+            return false;
+        }
+        if self.recalled(env, request).is_some_and(|(_, ids)| ids[0] > last) {
+            self.untie(env, call);
+            return false;
+        }
+        self.awaits_memos_of(env, request)
+    }
+
+    /// Whether this key within the node is from the disk, and no slave has asked for it.
+    fn is_loaded_without_shares(&self, stock: StockId, untagged: KeyId) -> bool {
+        let is_waiting = |held: &HeldKey| held.state == State::Loaded && !held.stored.may_be_delivered();
+        stock.source == stock.destination
+            && self.get(stock, untagged).is_some_and(is_waiting)
+            && self.shares_of(untagged).is_empty()
+    }
+
     pub fn replay(&mut self, env: &Env, call: Call, count: u32) -> Replay {
         let Some(reply) = self.retries.replies.get(&call) else { return Replay::New };
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
@@ -222,19 +248,25 @@ impl Ledger {
     /// Unties such keys from their tokens, and erases them when that is durable.
     pub fn expire_unseen(&mut self, env: &mut Env) {
         for (call, _) in Vec::from_iter(self.retries.unseen.extract_if(.., |_, at| env.now >= *at)) {
-            let Some(Reply { stock, ids, .. }) = self.retries.replies.remove(&call) else { continue };
-            let ids = Vec::from_iter(ids.iter().map(|id| id.untagged()));
-            for &id in &ids {
-                let Some(held) = self.get_mut(stock, id) else { continue };
-                held.stored.memo = None;
-                held.stored.issued.iter_mut().for_each(|issued| issued.retry = None);
-                self.store_alone(env, stock, id);
-            }
-            self.retries.given_up.push_back(env.journal.once_durable((stock, ids)));
+            let Some(keys) = self.untie(env, call) else { continue };
+            self.retries.given_up.push_back(env.journal.once_durable(keys));
         }
         while let Some((stock, ids)) = env.journal.release_next(&mut self.retries.given_up) {
             ids.into_iter().for_each(|id| self.finish(env, stock, id, Ending::Expired));
         }
+    }
+
+    /// Returns the call's keys, which no retry gets from now on.
+    fn untie(&mut self, env: &mut Env, call: Call) -> Option<(StockId, Vec<KeyId>)> {
+        let Reply { stock, ids, .. } = self.retries.replies.remove(&call)?;
+        let ids = Vec::from_iter(ids.iter().map(|id| id.untagged()));
+        for &id in &ids {
+            let Some(held) = self.get_mut(stock, id) else { continue };
+            held.stored.memo = None;
+            held.stored.issued.iter_mut().for_each(|issued| issued.retry = None);
+            self.store_alone(env, stock, id);
+        }
+        Some((stock, ids))
     }
 
     /// The keys that another node's memos give for this call, if this node has no record of it. A refused attempt can
