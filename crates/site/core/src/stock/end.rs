@@ -268,7 +268,7 @@ impl End {
             (MemosStored(ids), _) => {
                 self.ledger_sync.on_memos_stored(env.now, &mut common.ledger, shared, ids)
             }
-            (Dropped(keys), Some(_)) => self.ledger_sync.on_dropped(env, &mut common.ledger, shared.id, keys),
+            (Dropped(keys), Some(_)) => self.ledger_sync.on_dropped(env, &mut common.ledger, shared, keys),
             // These are for the other end.
             (
                 Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Noted(..) | Lifetime(_)

@@ -7,7 +7,7 @@ use super::ledger::{Ending, HeldKey, Ledger, Listing};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
-use crate::wire::{Memo, StockId, StockMessage};
+use crate::wire::{Memo, StockMessage};
 use crate::{KeyId, MILLISECOND, Micros, SECOND};
 
 /// Collected keys are reported together this often. The source erases its copies within a further
@@ -145,9 +145,11 @@ impl LedgerSync {
         &mut self,
         env: &mut Env,
         ledger: &mut Ledger,
-        stock: StockId,
+        shared: &mut Shared,
         keys: Vec<(KeyId, u64, bool)>,
     ) {
+        let stock = shared.id;
+        shared.send(StockMessage::LongestLifetime(ledger.longest_lifetime_s(stock)));
         for (id, after_s, may_be_delivered) in keys {
             if may_be_delivered {
                 ledger.on_sent_elsewhere(stock, id);

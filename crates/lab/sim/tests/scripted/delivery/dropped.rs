@@ -170,3 +170,22 @@ fn a_slave_that_is_moved_from_its_silent_node_has_the_longer_lifetime() {
     assert_eq!(net.collect(&moved, &keys).unwrap_err(), Denied::NotFound);
     assert!(!holds(&net, A, &keys) && !holds(&net, B, &keys));
 }
+
+/// The emptied source gives each key the longest lifetime that any has at its destination, and says so only when asked.
+#[test]
+fn a_dropped_key_is_sent_again_at_most_once() {
+    let pair = Pair::a_to_b();
+    let mut net = warm(&pair);
+    raise(&mut net);
+    net.ask(&pair).unwrap();
+    net.wait(SECOND);
+    net.world().reconfigure(A, |config| config.limits.key_lifetime_s = 30);
+    net.wait(2 * SECOND);
+    let id = net.ask(&pair.clone().with(|request| request.key_bytes = 48)).unwrap().keys[0].0.untagged();
+    restart_later(&mut net, &[]);
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(OUTLASTS + 120 * SECOND);
+    let trail = net.world().trail(A.into());
+    let resent = trail.iter().filter(|entry| entry.event == AuditEvent::Resent && entry.id == id).count();
+    assert!(resent <= 1, "it was sent again {resent} times");
+}

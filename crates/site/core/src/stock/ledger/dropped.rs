@@ -39,6 +39,11 @@ impl Ledger {
         untold.into_iter().filter_map(word).collect()
     }
 
+    /// A key that is sent again must be kept for this long, or it would be dropped and sent over and over.
+    pub fn longest_lifetime_s(&mut self, stock: StockId) -> u64 {
+        self.account(stock).terms.longest_since(0)
+    }
+
     /// At the source, for a key that it holds. Returns whether that is to be sent again.
     pub fn on_dropped(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, after_s: u64) -> bool {
         let lasts = |held: &HeldKey| {
