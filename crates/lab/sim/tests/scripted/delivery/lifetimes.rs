@@ -1,7 +1,7 @@
 //! A key waits for as long as it was promised, and ends without holding up the node.
 
-use keybraid_core::{AuditEvent, Denied, Limits, MILLISECOND, NodeId, SECOND};
-use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition};
+use keybraid_core::{AuditEvent, Denied, Limits, MILLISECOND, NodeId, SECOND, Side};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Partition, Which};
 
 use crate::net::*;
 
@@ -139,4 +139,27 @@ fn a_key_is_not_recorded_as_expired_if_its_slaves_node_crashes_just_after_the_re
         let expired = net.world().trail(A.into()).iter().filter(|entry| entry.event == AuditEvent::Expired);
         assert_eq!(Vec::from_iter(expired.map(|entry| entry.id)), [left.keys[0].0]);
     }
+}
+
+#[test]
+fn a_machine_that_was_replaced_in_a_pause_records_no_key_as_expired() {
+    let (mut net, _) = with_lifetime(10);
+    net.world().add_standby(A);
+    net.wait(2 * SECOND);
+    net.world().trail(A.into());
+    let pairs = [Pair::new(1, A, A), Pair::a_to_b()];
+    let keys = pairs.each_ref().map(|pair| net.ask(pair).unwrap());
+    // So that no news of the takeover is waiting for it.
+    let faults = [Fault::Pause(A), Fault::Cut(A, Cut::Everyone)];
+    let [paused, cut] = faults.map(|fault| net.begin(fault.at(Which::Side(Side::First))));
+    net.wait(2 * SECOND);
+    for (pair, keys) in pairs.iter().zip(&keys) {
+        net.collect(pair, keys).unwrap();
+    }
+    net.wait(12 * SECOND);
+    for fault in [paused, cut] {
+        net.end(fault);
+        net.wait(3 * SECOND);
+    }
+    assert!(net.world().trail(A.into()).iter().all(|entry| entry.event != AuditEvent::Expired));
 }

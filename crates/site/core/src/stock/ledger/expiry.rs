@@ -7,6 +7,7 @@ use std::ops::Bound::{self, Excluded, Unbounded};
 
 use super::{Ending, HeldKey, Ledger};
 use crate::env::Env;
+use crate::journal::Pending;
 use crate::wire::StockId;
 use crate::{AuditEvent, KeyId, MILLISECOND, Micros, SECOND, Secret};
 
@@ -35,8 +36,18 @@ pub(super) struct Sweeps {
     reported: VecDeque<(StockId, KeyId)>,
     /// Keys that their destinations have [dropped](super::dropped), after all of their lifetimes.
     expired: BTreeSet<(StockId, KeyId)>,
+    /// Keys that were due when the latest sweep began end after a commit made since. A machine that has been replaced
+    /// can finish none, and its successor may have delivered them.
+    begun_at: Micros,
+    commit: Pending,
     next_step: Micros,
     revoked_at: Micros,
+}
+
+impl Sweeps {
+    fn has_steps(&self, env: &Env) -> bool {
+        !self.expired.is_empty() || !self.places.is_empty() && env.journal.is_done(&self.commit)
+    }
 }
 
 impl Ledger {
@@ -108,8 +119,7 @@ impl Ledger {
     /// Takes a step if one is due. Returns the stocks in which it has ended keys.
     pub fn sweep(&mut self, env: &mut Env) -> Vec<StockId> {
         let (mut stocks, mut seen, mut ended) = (Vec::new(), 0, 0);
-        if self.sweeps.places.is_empty() && self.sweeps.expired.is_empty() && !self.is_finishing_reported()
-            || !env.reached(self.sweeps.next_step)
+        if !self.sweeps.has_steps(env) && !self.is_finishing_reported() || !env.reached(self.sweeps.next_step)
         {
             return stocks;
         }
@@ -131,11 +141,12 @@ impl Ledger {
         }
         while seen < SEEN_PER_STEP
             && ended < ENDED_PER_STEP
+            && env.journal.is_done(&self.sweeps.commit)
             && let Some(mut place) = self.sweeps.places.pop_front()
         {
             let (stock, mut due) = (place.stock, Vec::new());
             let sources_turn_ends = self.sweeps.revoked_at.max(env.started_at) + SOURCES_TURN;
-            let account = self.account(stock);
+            let (begun_at, account) = (self.sweeps.begun_at, self.account(stock));
             let mut rest = account.entries.range((place.after, Unbounded));
             while seen < SEEN_PER_STEP
                 && ended + due.len() < ENDED_PER_STEP
@@ -148,7 +159,7 @@ impl Ledger {
                     false if held.stored.dropped.is_some() && env.is_retired(stock.source) => 0,
                     false => account.terms.expiry(held),
                 };
-                if env.now >= expiry {
+                if begun_at >= expiry {
                     due.push(untagged);
                 } else {
                     account.first_expiry = account.first_expiry.min(expiry);
@@ -167,7 +178,7 @@ impl Ledger {
             stocks.extend((!due.is_empty()).then_some(stock));
             due.into_iter().for_each(|untagged| self.end(env, stock, untagged));
         }
-        if !self.sweeps.places.is_empty() || !self.sweeps.expired.is_empty() {
+        if self.sweeps.has_steps(env) {
             self.sweeps.next_step = env.now + STEP_SPACING;
             env.wake_at(self.sweeps.next_step);
         }
@@ -201,11 +212,12 @@ impl Ledger {
         }
     }
 
-    fn begin_sweeps(&mut self, env: &Env) {
+    fn begin_sweeps(&mut self, env: &mut Env) {
         for (&stock, account) in &mut self.accounts {
             if env.now >= account.first_expiry && account.holds_keys() && !account.is_being_swept {
                 (account.first_expiry, account.is_being_swept) = (Micros::MAX, true);
                 self.sweeps.places.push_back(Place { stock, after: Unbounded, oldest: env.now });
+                (self.sweeps.begun_at, self.sweeps.commit) = (env.now, env.journal.once_durable(()));
             }
         }
     }
