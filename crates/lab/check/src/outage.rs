@@ -143,13 +143,19 @@ impl Outages {
         self.spans.iter().any(|outage| outage.kind == silent && outage.touches(from_s, to_s))
     }
 
-    /// Whether `node` must know at `by_s` of a setting that it was given at `at_s`, and must not forget it.
-    pub(crate) fn keeps_setting(&self, node: NodeId, at_s: f64, by_s: f64) -> bool {
+    /// Whether `node` must know at `by_s` of a setting that it was given at `at_s`.
+    pub(crate) fn hears_setting(&self, node: NodeId, at_s: f64, by_s: f64) -> bool {
         let silent = OutageKind::Down { node, silent: true };
-        let sleeps = |span: &Outage| span.kind == silent && span.from_s <= at_s && by_s < span.recovered_s();
+        let sleeps = |span: &Outage| {
+            span.kind == silent && (span.from_s..=span.to_s).contains(&at_s) && by_s < span.recovered_s()
+        };
+        at_s < by_s && !self.spans.iter().any(sleeps)
+    }
+
+    /// Whether a lost disk may have taken such a setting with it.
+    pub(crate) fn loses_setting(&self, node: NodeId, at_s: f64) -> bool {
         let stored_by_s = self.stored_by_s(node, at_s);
-        let is_lost = self.setbacks(node, at_s, stored_by_s).any(|crash| crash.loses_from_s <= stored_by_s);
-        at_s < by_s && !self.spans.iter().any(sleeps) && !is_lost
+        self.setbacks(node, at_s, stored_by_s).any(|crash| crash.loses_from_s <= stored_by_s)
     }
 
     pub fn is_unsettled(&self, node: NodeId, time_s: Range<f64>) -> bool {

@@ -107,7 +107,19 @@ fn a_rise_of_the_lifetime_counts_unless_its_node_slept_through_it_or_lost_it() {
 }
 
 #[test]
-fn nor_does_one_that_is_taken_back_before_its_node_starts() {
+fn no_lost_disk_takes_back_a_rise_that_both_nodes_were_given_and_still_have() {
+    for lost in [crash(MASTER, 20.0, 11.0), crash(MASTER, 10.5, 0.0)] {
+        let mut safety = Safety::new(Vec::new(), false);
+        (safety.outages.crashes, safety.limits.key_lifetime_s) = (vec![lost], 5);
+        [MASTER, SLAVE].into_iter().for_each(|node| safety.set_lifetime(12.0, node, 100..=100));
+        assert_eq!(safety.excuse(50.0, &AT_10_S), None);
+        safety.set_lifetime(20.0, MASTER, 5..=5);
+        assert_eq!(safety.excuse(50.0, &AT_10_S), Some(Excuse::Expired));
+    }
+}
+
+#[test]
+fn a_rise_does_not_count_if_it_is_taken_back_before_its_node_starts() {
     let mut safety = Safety::new(Vec::new(), false);
     safety.limits.key_lifetime_s = 5;
     safety.set_lifetime(12.0, MASTER, 100..=100);

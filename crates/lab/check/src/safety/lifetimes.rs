@@ -14,6 +14,14 @@ pub(super) struct Lifetimes {
     changes: Vec<(NodeId, f64, u64)>,
 }
 
+impl Lifetimes {
+    /// Whether every change was made at `at_s`, one of them at `node`. So no restore has brought back an old setting.
+    fn changed_once_at(&self, node: NodeId, at_s: f64) -> bool {
+        self.changes.iter().all(|change| change.1 == at_s)
+            && self.changes.iter().any(|change| change.0 == node)
+    }
+}
+
 impl Safety {
     /// From now on the node's machines have lifetimes within these.
     pub fn set_lifetime(&mut self, at_s: f64, node: NodeId, lifetimes_s: RangeInclusive<u64>) {
@@ -37,12 +45,16 @@ impl Safety {
             || [first].into_iter().chain(changes.clone().map(|&(_, at_s, length_s)| (at_s, length_s)));
         // The slave's node then has the only copy, and may never hear of a rise.
         let is_lost = self.outages.lost_write(ends.0, asked_s, acknowledged_s);
+        let counts = |at_s: f64, by_s: f64| {
+            let is_kept = !is_lost && !self.outages.loses_setting(ends.0, at_s);
+            let needs_no_disk = self.lifetimes.changed_once_at(ends.1, at_s)
+                && self.outages.hears_setting(ends.1, at_s, by_s);
+            self.outages.hears_setting(ends.0, at_s, by_s) && (is_kept || needs_no_disk)
+        };
         let expiry_s = |issued_s: f64| {
             terms().fold(f64::INFINITY, |expiry_s, (from_s, length_s)| match issued_s + length_s as f64 {
                 end_s if from_s <= issued_s => end_s,
-                end_s if !is_lost && self.outages.keeps_setting(ends.0, from_s, expiry_s) => {
-                    expiry_s.max(end_s)
-                }
+                end_s if counts(from_s, expiry_s) => expiry_s.max(end_s),
                 _ => expiry_s,
             })
         };
