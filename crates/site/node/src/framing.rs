@@ -46,7 +46,8 @@ pub fn push_frame(buffer: &mut Vec<u8>, message: &[u8]) {
 pub async fn read_frame(stream: &mut (impl AsyncRead + Unpin)) -> Result<Vec<u8>> {
     let length = stream.read_u32_le().await? as usize;
     if length > MAX_MESSAGE_BYTES {
-        return Err(Error::new(ErrorKind::InvalidData, format!("a message of {length} bytes is too long")));
+        let cause = format!("a message of {length} bytes is too long: the limit is {MAX_MESSAGE_BYTES}");
+        return Err(Error::new(ErrorKind::InvalidData, cause));
     }
     let mut message = vec![0; length];
     stream.read_exact(&mut message).await?;
