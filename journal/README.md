@@ -178,6 +178,8 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L71](L71.md) (**open**): a new machine that copies a full trail drops recent entries before old ones.
 - [L72](L72.md): after the clocks were put back, a standby never got the audit entries that it had missed.
 - [L73](L73.md) (**open**): a key that was asked for as the standby failed had one copy.
+- [L74](L74.md): a rise of the lifetime was lost while the slave's node was silent.
+- [L76](L76.md): a removal did not count keys again after its order had lapsed.
 
 ### A revocation does not hold, or one caller stops a node
 
@@ -222,6 +224,9 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A41](A41.md): after a revocation that went ahead and a `pull`, `install-cert` revived the revoked certificate.
 - [A42](A42.md): a lost `replace --host` that was held back blocked `revoke` and `sync --force`.
 - [A43](A43.md): a name that was enrolled again while its site waited after the upgrade kept the revoked holder's keys.
+- [A44](A44.md): after a colleague's renewal and a `pull`, `revoke-cert` left an auditor her access.
+- [A45](A45.md): a node that was down serves a revoked application while a later edition is arriving.
+- [A46](A46.md): a thief's key comes alive at the next revocation of its name.
 
 ### Something stops or hangs
 
@@ -349,19 +354,29 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W56](W56.md): a master's retry gets other keys.
 - [W57](W57.md): `thaw` from a directory that had missed a node skipped its guard.
 - [W58](W58.md): `close` left read keys collectable after a switch of machines.
+- [W59](W59.md): one stall of a covered machine listed a pair that was served.
 - [W61](W61.md): a machine that was leaving said that it was ready.
 - [W62](W62.md): after a lost disk, a master's retry got other keys if its slave had moved.
 - [W63](W63.md): the trail did not name the relays that saw a local key's shares again.
 - [W64](W64.md): a crash of the slave's node had a collected key recorded as expired.
 - [W65](W65.md): after a lost disk, a master's retry got other keys if its class had changed.
+- [W66](W66.md): a key that ended first at the slave's node was never recorded as expired.
+- [W67](W67.md): a moved slave's old node gave a final 400 for a live key.
 - [W68](W68.md): a machine with a map from before its standby served on borrowed serial numbers.
+- [W69](W69.md): after `remove-standby` and a lost disk, a master's retry got other keys.
+- [W70](W70.md): a node that started cut off stopped waiting for its slave's former home.
+- [W71](W71.md): a moved slave's old node repeated a key with no mark.
+- [W72](W72.md): one large call left the `quota` alarm raised.
+- [W73](W73.md): a refused share raises `shortage`, although no call was refused.
+- [W74](W74.md): a replaced machine recorded delivered keys as expired.
+- [W75](W75.md): a retry got the keys that its call had given up.
 
 ### Not served in 200 ms, or not refused at once
 
 - [P1](P1.md): new connections are closed with no answer.
 - [P2](P2.md): a call is held for a second as a node starts.
 - [P3](P3.md) (**open**): `dec_keys` was refused as `overloaded`.
-- [P4](P4.md): large bulk calls made critical ones miss.
+- [P4](P4.md) (**open**): large bulk calls made critical ones miss.
 - [P5](P5.md): a refused critical batch starved other pairs for 14 s.
 - [P6](P6.md) (**open**): `shortage` with ample supply, just after a fault.
 - [P7](P7.md) (**open**): second lanes starved other pairs, and bulk is refused with ample supply.
@@ -398,6 +413,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P39](P39.md) (**open**): disks within the limit refuse calls with an `Idempotency-Key` at a lone node.
 - [P40](P40.md): shares of keys that had been sent were restored at any price.
 - [P41](P41.md): a slow device's link stayed down long after its far end was back.
+- [P42](P42.md): a dropped key was sent again over and over.
 
 ### Checks that cannot see a bug
 
