@@ -367,3 +367,20 @@ fn a_waiting_key_keeps_its_lifetime_through_a_fall_of_the_setting_and_an_empty_d
         );
     }
 }
+
+#[test]
+fn a_raised_lifetime_holds_after_a_crash_soon_after_the_rise() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 10, ..Limits::default() });
+    let pair = Pair::a_to_b();
+    net.rekey_for(5 * SECOND, &pair);
+    let waiting = net.ask(&pair).unwrap();
+    net.wait(3 * SECOND);
+    net.world().reconfigure(A, |config| config.limits.key_lifetime_s = 900);
+    net.wait(20 * MILLISECOND);
+    let down = [A, B].map(|node| net.kill(node, DiskFate::Kept));
+    net.world().reconfigure(A, |config| config.limits.key_lifetime_s = 10);
+    net.wait(SECOND);
+    down.into_iter().for_each(|fault| net.end(fault));
+    net.wait(20 * SECOND);
+    net.collect(&pair, &waiting).expect("it was promised 900 s");
+}

@@ -97,6 +97,10 @@ impl Terms {
             longest_s: self.longest_since(0),
         };
         if self.stored.as_ref() != Some(&stored) && !stock.is_for_guests() {
+            // The setting may be lower again at the next start.
+            if self.stored.as_ref().is_some_and(|old| old.longest_s < stored.longest_s) {
+                env.journal.hurry();
+            }
             env.journal.put(Record::Terms(stock), self.stored.insert(stored));
         }
     }
