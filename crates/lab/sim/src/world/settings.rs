@@ -44,12 +44,12 @@ impl Settings {
 impl World {
     /// What the node's first machine goes by.
     pub fn config(&self, node: NodeId) -> &Config {
-        self.hosts[self.hosts_of(node).start].settings.in_force()
+        self.hosts[self.host_of(node.into())].settings.in_force()
     }
 
     /// What the operator last gave it.
     pub fn latest_config(&self, node: NodeId) -> &Config {
-        self.hosts[self.hosts_of(node).start].settings.latest()
+        self.hosts[self.host_of(node.into())].settings.latest()
     }
 
     /// Changes one node's configuration, as an operator would. It lasts through restarts.
