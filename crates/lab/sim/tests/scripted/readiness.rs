@@ -1,5 +1,6 @@
 //! What a machine says that it can do is what it can do.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{MILLISECOND, MachineId, NodeStatus, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Which};
 
@@ -76,6 +77,31 @@ fn one_disk_that_is_a_little_too_slow_costs_a_covered_site_no_calls() {
         assert!(refused <= 3, "{refused} were refused");
         net.within(2 * SECOND, |net| net.world().machine(slow.partner()).unwrap().status().machine.covered);
     }
+}
+
+/// The voters answer from memory, but a new run gets no lease from them.
+#[test]
+fn giving_way_for_a_slow_disk_does_not_stop_a_pair_within_the_node() {
+    let served = [vec![], vec![R3, R4]].map(|hung| {
+        let (mut net, pair) = (Net::warm(), Pair::new(0, A, A));
+        net.world().reconfigure(A, |config| config.witnesses = vec![R3, R4, B]);
+        net.world().add_standby(A);
+        net.rekey_for(3 * SECOND, &pair);
+        hung.into_iter().for_each(|voter| _ = net.begin(Fault::HungDisk(voter)));
+        let slow = net.world().resolve(A, Which::Active);
+        for (machine, ms) in [(slow, 97), (slow.partner(), 10)] {
+            let fault = Fault::SlowDisk { node: A, sync_time: ms * MILLISECOND };
+            net.begin(fault.at(Which::Side(machine.side)));
+        }
+        let mut serves = || {
+            net.wait(250 * MILLISECOND);
+            net.ask(&pair).is_ok()
+        };
+        (0..4).for_each(|_| _ = serves());
+        (0..20).filter(|_| serves()).count()
+    });
+    assert_eq!(served[0], 20);
+    open_bug("S68", "got no key", || assert!(served[1] > 0, "the pair got no key for 5 s"));
 }
 
 /// With no voters, neither machine can go on without the other's disk.
