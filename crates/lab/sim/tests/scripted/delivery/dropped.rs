@@ -189,3 +189,26 @@ fn a_dropped_key_is_sent_again_at_most_once() {
     let resent = trail.iter().filter(|entry| entry.event == AuditEvent::Resent && entry.id == id).count();
     assert!(resent <= 1, "it was sent again {resent} times");
 }
+
+#[test]
+fn an_old_disk_leaves_it_to_the_source_to_record_a_revoked_key() {
+    let pair = Pair::a_to_b();
+    let mut net = warm(&pair);
+    let [read, left] = [(); 2].map(|()| net.ask(&pair).unwrap());
+    net.wait(4 * SECOND);
+    let old_disk = net.back_up();
+    net.collect(&pair, &read).unwrap();
+    net.wait(6 * SECOND);
+    let down = [net.kill(A, DiskFate::Kept), net.kill(B, old_disk)];
+    for node in [A, B] {
+        net.world().reconfigure(node, |config| {
+            Arc::make_mut(&mut config.revocations).counts.insert(pair.request.master.clone(), 1);
+        });
+    }
+    net.end(down[1]);
+    net.wait(5 * SECOND);
+    assert!(!holds(&net, B, &read) && !holds(&net, B, &left));
+    net.end(down[0]);
+    net.wait(5 * SECOND);
+    assert_eq!([expired(&mut net, A), expired(&mut net, B)], [vec![left.keys[0].0], vec![]]);
+}

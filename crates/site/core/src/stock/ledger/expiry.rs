@@ -146,6 +146,7 @@ impl Ledger {
         {
             let (stock, mut due) = (place.stock, Vec::new());
             let sources_turn_ends = self.sweeps.revoked_at.max(env.started_at) + SOURCES_TURN;
+            let may_be_behind = self.may_be_behind(env, stock);
             let (begun_at, account) = (self.sweeps.begun_at, self.account(stock));
             let mut rest = account.entries.range((place.after, Unbounded));
             while seen < SEEN_PER_STEP
@@ -153,7 +154,8 @@ impl Ledger {
                 && let Some((&untagged, held)) = rest.next()
             {
                 (place.after, seen) = (Excluded(untagged), seen + 1);
-                let expiry = match held.stored.is_revoked(env) {
+                let is_left_to_source = may_be_behind && held.stored.dropped.is_some();
+                let expiry = match held.stored.is_revoked(env) && !is_left_to_source {
                     true if is_waiting_here(env, stock, held) => sources_turn_ends,
                     true => 0,
                     false if held.stored.dropped.is_some() && env.is_retired(stock.source) => 0,
@@ -190,8 +192,11 @@ impl Ledger {
     fn end(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
         let Some(held @ HeldKey { stored, .. }) = self.get(stock, untagged) else { return };
         let peer = stock.peer_of(env.me());
-        let is_sources_to_end =
-            stored.dropped.is_none() && !stored.is_revoked(env) && !env.is_retired(stock.source);
+        // An old disk cannot tell whether the slave has had the key.
+        let may_be_behind = self.may_be_behind(env, stock);
+        let is_sources_to_end = stored.dropped.is_none()
+            && (may_be_behind || !stored.is_revoked(env))
+            && !env.is_retired(stock.source);
         if peer == Some(stock.destination) && stored.issued.is_some() && held.is_uncollected() {
             let account = self.account(stock);
             account.finished.push(untagged);
@@ -204,6 +209,7 @@ impl Ledger {
                 && let key_bytes @ 1.. = stored.key.as_ref().map_or(dropped_bytes, Secret::len)
                 && is_waiting_here(env, stock, held)
                 && !stored.is_share()
+                && !may_be_behind
             {
                 env.counters.keys_expired += 1;
                 issued.audit(env, AuditEvent::Expired, &Secret::zeroed(key_bytes), &stored.paths);

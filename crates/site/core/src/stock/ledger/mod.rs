@@ -283,10 +283,13 @@ impl Ledger {
         if stock.source == stock.destination {
             return self.shares_of(untagged).into_iter().any(|(at, share)| self.may_be_stale(env, at, share));
         }
-        self.may_be_old(env, stock)
-            && !self.is_caught_up(stock)
+        self.may_be_behind(env, stock)
             && !stock.peer_of(env.me()).is_some_and(|peer| env.is_retired(peer))
             && self.get(stock, untagged).is_some_and(|held| held.state == State::Loaded)
+    }
+
+    fn may_be_behind(&self, env: &Env, stock: StockId) -> bool {
+        self.may_be_old(env, stock) && !self.is_caught_up(stock)
     }
 
     fn may_be_old(&self, env: &Env, stock: StockId) -> bool {
