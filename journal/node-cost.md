@@ -228,3 +228,35 @@ On two cores the longest wait did not fall with the load, and once came within 4
 | | `d30e6f6` | 21,853, 21,450, 23,354 | 135, 137, 128 |
 
 The share of the bound was not measured again. Nor were slow disks, calls with an `Idempotency-Key`, or pairs within one node.
+
+### With the later fixes
+
+The same method, on another 32-core machine. A sync took 0.4 to 0.9 ms. No run in the first two tables had a miss or a violation.
+
+| On 8 cores | Commit | Median (ms) | p99.9 | Longest | Nodes' cores |
+|---|---|---|---|---|---|
+| `drill steady --head-start 20 --duration 30` | `9f647e8` | 1.56, 1.68, 1.70 | 4.0, 4.8, 4.8 | 7, 11, 9 | 1.42, 1.84, 1.90 |
+| | `30f0bb2` | 3.55, 3.41, 3.27 | 7.9, 7.7, 7.3 | 12, 12, 10 | 4.27, 4.10, 3.95 |
+| With `--standbys` | `9f647e8` | 1.85, 2.12, 1.89 | 4.8, 7.7, 5.6 | 8, 18, 8 | 2.80, 3.69, 3.06 |
+| | `30f0bb2` | 12.11, 12.91, 7.58 | 52, 76, 32 | 78, 106, 48 | 6.38, 6.34, 6.16 |
+
+| `bench four-cores --duration 5` | Commit | Rekeys/s | Nodes' CPU for a rekey (µs) |
+|---|---|---|---|
+| Without standbys | `9f647e8` | 34,791, 34,236, 41,306 | 101, 106, 86 |
+| | `30f0bb2` | 23,884, 20,632, 25,922 | 134, 156, 123 |
+| With them | `9f647e8` | 29,517, 29,487, 35,198 | 119, 119, 101 |
+| | `30f0bb2` | 15,036, 13,499, 17,308 | 202, 216, 170 |
+
+`9f647e8` is slower here than above, so only figures of one table compare. `demo` was not run again.
+
+The drills were first run on a machine whose host was busy for part of the time, and were repeated for that reason. These are those runs in order, each of 90,000 rekeys, as without standbys; with them.
+Every run with misses had about two of its eight cores taken, and those with standbys had needless takeovers. Their verdicts on violations were not kept.
+
+| Commit | Cores lost to other work | Sync (ms) | Not served in time | p99.9 (ms) | Nodes' cores |
+|---|---|---|---|---|---|
+| `9f647e8` | 0.0; 0.0 | 0.4; 0.5 | 0; 0 | 3.9; 5.1 | 1.41; 2.99 |
+| `0c7430d` | 2.3; 1.9 | 3.1; 3.2 | 56,040; 43,179 | Not kept | 3.83; 4.89 |
+| `9f647e8` | 2.4; 2.2 | 2.2; 2.0 | 22,721; 33,819 | Not kept | 2.53; 3.95 |
+| `0c7430d` | 2.0; 0.7 | 2.4; 1.0 | 10,611; 0 | 710; 61 | 4.09; 5.65 |
+| `9f647e8` | 0.0; 0.2 | 0.4; 0.5 | 0; 0 | 4.3; 4.9 | 1.56; 2.93 |
+| `0c7430d` | 0.0; 0.4 | 0.5; 0.6 | 0; 0 | 7.7; 17 | 3.74; 5.40 |
