@@ -227,8 +227,10 @@ impl End {
             (Check(asked_at), None) => {
                 shared.send(Checked(asked_at, common.ledger.highest_serial(shared.id.source).unwrap_or(0)))
             }
-            (Check(asked_at), Some(_)) => shared.send(Checked(asked_at, 0)),
-            (Checked(asked_at, _), None) => self.rivals.check.on_answer(asked_at),
+            (Check(asked_at), Some(_)) => {
+                shared.send(Checked(asked_at, common.ledger.account(shared.id).forwarded_as_of))
+            }
+            (Checked(asked_at, forwarded_as_of), None) => self.rivals.on_answer(asked_at, forwarded_as_of),
             (Checked(asked_at, highest), Some(source)) => {
                 source.check.on_answer(asked_at);
                 common.serials.on_bound_at_peer(highest);

@@ -19,6 +19,8 @@ pub(super) struct Rivals {
     pub check: Check,
     /// A copy may have had a session since the keys up to this one were bound.
     earlier_keys: KeyId,
+    /// How many moves the source knew of when it last sent a key of this stock to another home.
+    forwarded_as_of: u64,
 }
 
 impl Default for Rivals {
@@ -29,7 +31,12 @@ impl Default for Rivals {
 
 impl Rivals {
     pub fn open(earlier_keys: KeyId) -> Self {
-        Self { check: Check::of_destination(), earlier_keys }
+        Self { check: Check::of_destination(), earlier_keys, forwarded_as_of: 0 }
+    }
+
+    pub fn on_answer(&mut self, asked_at: Micros, forwarded_as_of: u64) {
+        self.check.on_answer(asked_at);
+        self.forwarded_as_of = forwarded_as_of;
     }
 
     fn may_have_had(&self, env: &Env, shared: &Shared, untagged: KeyId, since: Micros) -> Option<bool> {
@@ -37,7 +44,7 @@ impl Rivals {
         if untagged <= self.earlier_keys {
             Some(true)
         } else if self.check.covers(env, since) {
-            Some(shared.known_moves > env.config.moves.count())
+            Some(self.forwarded_as_of > env.config.moves.count())
         } else {
             (!channel.is_open() || liveness.is_cut_off() || liveness.is_suspect(env.now)).then_some(true)
         }

@@ -218,3 +218,14 @@ fn a_home_that_has_not_heard_of_the_move_marks_a_key_that_was_had_at_the_new_one
         assert!(net.collect(&old, &keys).unwrap().possible_repeat, "{has_standby} {is_cut_off}");
     }
 }
+
+#[test]
+fn another_applications_move_marks_no_key_at_a_node_that_has_not_heard_of_it() {
+    let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    net.rekey_for(SECOND, &pair);
+    mover.relocate(&"stranger".into(), R2, R1);
+    mover.tell(net.world(), A.into());
+    net.wait(SECOND);
+    let keys = net.ask(&pair).unwrap();
+    assert!(!net.collect(&pair, &keys).unwrap().possible_repeat);
+}
