@@ -4,8 +4,10 @@
 
 **Cause.** The removal hands over before it counts the keys, and a refusal handed back. Each starts a new run, which gives every key a whole lifetime.
 
-**Open.** A fix was tried. With it the script no longer showed the bug and the scripted tests passed, but the fault search did not finish in time.
+**Fix.** A removal that is refused while it waits for such keys leaves the first machine active, and says so with exit code 1. Later attempts change no role.
 
-**Fix to try.** Leave the first machine active after a refusal for such keys, and exit with 1, so that later attempts change no role.
+**What lost.** Waiting before the hand-over: a covered machine goes on making such keys, so the one that is to leave would have to hold the vote alone.
 
-**Test.** [s69_refused_removal_renews_the_lifetime.py](../bugs/cases/s69_refused_removal_renews_the_lifetime.py), expected to fail.
+**Cost.** The first attempt still renews the keys once.
+
+**Test.** `a_removal_that_is_refused_for_a_waiting_key_does_not_hand_back` in `processes/departures.rs`.

@@ -2,7 +2,9 @@
 
 use keybraid_client::Want;
 use keybraid_core::Role;
+use keybraid_etsi::Request;
 use keybraid_model::Network;
+use keybraid_node::admin_api::{HOLDINGS_PATH, Holdings};
 use keybraid_node::config::NetworkMap;
 use rustix::process::Signal;
 
@@ -310,4 +312,22 @@ async fn only_keys_that_a_retired_node_had_issued_keep_their_slaves_node() {
             false => fleet.admin("replace east").fails(2, "the only copy"),
         }
     }
+}
+
+/// A new run would give that key a whole lifetime again.
+#[tokio::test]
+async fn a_removal_that_is_refused_for_a_waiting_key_does_not_hand_back() {
+    let fleet = Fleet::start(&diamond(true)).await;
+    fleet.admin("hand-over west --to west.standby").succeeds();
+    let (operator, request) = (fleet.operator(), Request::get(HOLDINGS_PATH));
+    let has_unshared_key = async || {
+        let held = operator.call_machine(operator.map.machine_named("west.standby").unwrap(), &request).await;
+        held.unwrap().json::<Holdings>().unwrap().stocks.iter().flatten().any(|it| it.unshared > 0)
+    };
+    // Under load a machine may be alone for a moment, and its key then has shares.
+    while !has_unshared_key().await {
+        client_in(&fleet.dir, "alice").new_key("carol").await.unwrap();
+    }
+    fleet.admin("remove-standby west").fails(1, "keeps its new roles");
+    assert_eq!(fleet.report("west").await.status.machine.role, Role::Active);
 }

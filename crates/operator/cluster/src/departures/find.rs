@@ -1,5 +1,6 @@
 //! Finds the machines that are in force somewhere, and that the directory leaves out.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -49,6 +50,7 @@ impl Departures {
                     is_stray: kind == Kind::Unpaired && !is_signed && !saved.contains(&machine),
                     runs_in_place: deployment.inventory.placement == Placement::Loopback,
                     is_signed,
+                    awaits_keys: Cell::new(false),
                     has_spread: is_revoked(&survey.enforced.certs),
                     survivor: Some(machine.partner())
                         .filter(|it| has_partner && gone.iter().all(|(other, _)| other != it)),

@@ -62,6 +62,8 @@ struct Departure {
     survivor: Option<MachineId>,
     /// It runs from its bundle in the directory, as under `up`, which ends it once that has gone.
     runs_in_place: bool,
+    /// When its partner was last asked, that had keys with no shares.
+    awaits_keys: Cell<bool>,
 }
 
 /// The machines that are in force somewhere, and that a change leaves out.
@@ -216,7 +218,12 @@ impl Departures {
                 return Ok(());
             };
             let _ = it.former.stand_alone(survivor, false).await;
-            if it.role() == Some(Role::Active) { it.former.hand_over(it.machine).await } else { Ok(()) }
+            if it.role() != Some(Role::Active) {
+                return Ok(());
+            }
+            // Otherwise those keys would outlast every attempt.
+            ensure!(!it.awaits_keys.get(), "a hand-over would start its keys' lifetimes again");
+            it.former.hand_over(it.machine).await
         };
         match join_all(self.all.iter().map(restore)).await.into_iter().find_map(Result::err) {
             None => cause,

@@ -72,6 +72,7 @@ impl Departure {
         loop {
             let stocks = self.former.holdings(survivor).await?.stocks;
             let count = stocks.context("its partner is active no longer")?.iter().map(|it| it.unshared).sum();
+            self.awaits_keys.set(count > 0);
             if count == 0 {
                 return Ok(());
             } else if count < fewest {
