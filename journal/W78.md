@@ -4,8 +4,10 @@
 
 **Cause.** The wait began when the slave's home had been heard, which was a guess at whether keys could be had. Without witnesses they could not. There was also one wait for all pairs, and after it a silent node was asked only by calls, once a second.
 
-**Open.** A fix was tried. With it the script no longer showed the bug and the scripted tests passed, but the fault search did not finish in time.
+**Fix.** The wait begins where a call is about to be filled: when its stock has the keys ready, or for a pair at one node when it has its serials and witnesses. Each slave's home has its own. A silent node is asked every 200 ms from then on, with or without calls.
 
-**Fix to try.** Begin the wait where a call is about to be filled, with one wait for each slave's home, and go on asking a silent node every 200 ms.
+**Cost.** After a lost disk, while a possible holder is silent, calls with a token are refused for 1 s for each home that it concerns, where it was 1 s in all.
 
-**Test.** [w78_patience_is_spent_without_witnesses.py](../bugs/cases/w78_patience_is_spent_without_witnesses.py), expected to fail.
+**What is left.** A holder that is silent for that whole second is [given up](W56.md) until it answers, which can be 200 ms and a sync after it is in reach again.
+
+**Tests.** `the_wait_for_a_former_home_…` and `another_pairs_call_…` in `scripted/keepers/unheard.rs`.

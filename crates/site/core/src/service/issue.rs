@@ -128,6 +128,12 @@ impl Masters {
         if !self.caps.admit(env, request) {
             return env.refuse(order.id, Refusal::RateLimit);
         }
+        if request.slave_node == env.me() {
+            stocks.common.ledger.on_servable(env, request);
+            if stocks.common.ledger.is_held_up(env, request) {
+                return self.start_again(env, order);
+            }
+        }
         stocks.order(env, order);
     }
 

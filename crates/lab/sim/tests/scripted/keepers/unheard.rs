@@ -192,3 +192,52 @@ fn retries_that_a_node_refused_while_it_was_cut_off_do_not_end_its_wait_for_a_fo
         assert_eq!(retry(&mut net, &pair).keys, keys.keys);
     }
 }
+
+#[test]
+fn the_wait_for_a_former_home_is_not_spent_while_the_pair_can_get_no_key() {
+    for (from, to) in [(B, R3), (A, R3), (B, A)] {
+        for pause in [3 * SECOND, 3500 * MILLISECOND] {
+            let (mut net, pair) = (Net::warm(), with_token(Pair::new(0, A, from)));
+            let keys = net.ask(&pair).unwrap();
+            relocate(&mut net, &mut Mover::default(), &pair.request.slave, from, to);
+            let pair = pair.with(|request| request.slave_node = to);
+            // Too few witnesses are left.
+            let down = [R1, R2, R4, B].map(|node| net.kill(node, DiskFate::Kept));
+            net.restart(&[A, R3], DiskFate::Empty);
+            let until = net.now() + pause;
+            while net.now() < until {
+                assert!(refusal(&net.ask(&pair)).is_some());
+                net.wait(20 * MILLISECOND);
+            }
+            let (others, holders) =
+                if from == B { (&down[..3], &down[3..]) } else { (&down[2..], &down[..2]) };
+            others.iter().for_each(|it| net.end(*it));
+            let until = net.now() + 500 * MILLISECOND;
+            while net.now() < until {
+                assert!(refusal(&net.ask(&pair)).is_some(), "it got other keys: {from:?} {to:?} {pause}");
+                net.wait(20 * MILLISECOND);
+            }
+            holders.iter().for_each(|it| net.end(*it));
+            assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+        }
+    }
+}
+
+#[test]
+fn another_pairs_call_does_not_spend_the_wait_for_a_former_home() {
+    let (mut net, mut mover) = (Net::warm(), Mover::default());
+    let [(pair, keys), (other, _)] = [(0, R3), (1, R1)].map(|(number, to)| {
+        let pair = other_call(&Pair::new(number, A, B), number as u8);
+        let keys = net.ask(&pair).unwrap();
+        relocate(&mut net, &mut mover, &pair.request.slave, B, to);
+        (pair.with(|request| request.slave_node = to), keys)
+    });
+    let [home, former] = [R3, B].map(|node| net.kill(node, DiskFate::Kept));
+    net.restart(&[A], DiskFate::Empty);
+    retry(&mut net, &other_call(&other, 2));
+    net.end(home);
+    net.within(5 * SECOND, |net| net.try_rekey(&Pair::new(2, A, R3)).is_ok());
+    assert!(refusal(&net.ask(&pair)).is_some(), "it got other keys");
+    net.end(former);
+    assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+}

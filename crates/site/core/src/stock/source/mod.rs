@@ -247,6 +247,9 @@ impl Source {
                 self.waiting.push_back((order, rank));
                 continue;
             }
+            if order.share_of.is_none() && self.ready.count(request.key_bytes) >= request.count {
+                common.ledger.on_servable(env, request);
+            }
             if common.is_outdated(env, &order) {
                 self.leave_unserved(now, request);
                 common.put_back(order);

@@ -17,6 +17,8 @@ const ASK_AGAIN_AFTER: Micros = 30 * MILLISECOND;
 const YES_LASTS: Micros = SECOND;
 /// After a lost disk, a node that has been silent for this long holds up no call that no other has named.
 const PATIENCE: Micros = SECOND;
+/// It is still asked, since it may be back before the retry is.
+const ASK_SILENT_EVERY: Micros = 200 * MILLISECOND;
 /// An answer has the tokens of each stock's newest memos, and a session the rest. This keeps it within a message's limit.
 const MAX_TOKENS: usize = 1 << 15;
 
@@ -32,13 +34,15 @@ struct Poll {
     answered: Option<Micros>,
     /// With the tokens of the first answer, which has those of every earlier run.
     kept: Answer,
-    /// When a call with a token that could have had new keys first wanted an answer.
-    wanted_at: Option<Micros>,
+    /// Until then a call with a token may be waiting for its first answer.
+    awaited_until: Option<Micros>,
 }
 
 #[derive(Default)]
 pub(super) struct Census {
     polls: BTreeMap<NodeId, Poll>,
+    /// By its slave's home, when a call with a token could first have had new keys.
+    servable_at: BTreeMap<NodeId, Micros>,
     /// This node's own answers, with their nonces. A machine that has been replaced can finish no commit.
     answers: BTreeMap<NodeId, (u64, Pending<Answer>)>,
 }
@@ -61,10 +65,6 @@ impl Poll {
 
     fn may_keep_share(&self, grade: Grade) -> bool {
         self.answered.is_none() || self.kept.get(&grade).is_some_and(|kept| kept.has_shares)
-    }
-
-    fn is_awaited(&self, now: Micros) -> bool {
-        self.answered.is_none() && self.wanted_at.is_some_and(|at| now < at + PATIENCE)
     }
 }
 
@@ -95,50 +95,54 @@ impl Ledger {
     /// Whether a call with a token that this node has no record of should wait for other nodes. They are asked.
     pub fn awaits_memos_of(&mut self, env: &mut Env, request: &IssueRequest) -> bool {
         let (keeping, is_cut_off) = (self.may_keep_call(env, request), self.is_cut_off(env, request));
-        // A call for another node goes on to its stock, which has the right refusal.
-        let needs_answer = is_cut_off && request.slave_node == env.me();
         for stock in self.unheard_holders(env, request) {
             let poll = self.memos.census.polls.entry(stock.destination).or_default();
-            if !is_cut_off {
-                poll.wanted_at.get_or_insert(env.now);
-            }
-            if needs_answer || poll.is_awaited(env.now) || keeping.contains(&stock) {
+            if is_cut_off || keeping.contains(&stock) {
                 poll.ask_about(env, stock);
             } else if poll.answered.is_none() {
-                poll.ask(env, stock.destination, PATIENCE);
+                poll.ask(env, stock.destination, ASK_SILENT_EVERY);
             }
         }
-        needs_answer && env.disk_may_be_old || self.is_held_up(env, request)
+        is_cut_off && env.disk_may_be_old || self.is_held_up(env, request)
+    }
+
+    /// The call could have keys now. Silence says nothing before that, so the wait for other nodes begins here.
+    pub fn on_servable(&mut self, env: &Env, request: &IssueRequest) {
+        if request.retry.is_none() || self.is_cut_off(env, request) {
+            return;
+        }
+        let until = *self.memos.census.servable_at.entry(request.slave_node).or_insert(env.now) + PATIENCE;
+        if env.now < until {
+            for stock in self.unheard_holders(env, request) {
+                let poll = self.memos.census.polls.entry(stock.destination).or_default();
+                poll.awaited_until = poll.awaited_until.max(Some(until));
+            }
+        }
     }
 
     /// Whether such a call must not have new keys yet, although it could.
     pub fn is_held_up(&self, env: &Env, request: &IssueRequest) -> bool {
-        let may_answer = |stock: StockId| {
-            let poll = self.memos.census.polls.get(&stock.destination);
-            poll.is_none_or(|poll| {
-                poll.answered.is_none() && poll.wanted_at.is_none() || poll.is_awaited(env.now)
-            })
-        };
+        let Census { polls, servable_at, .. } = &self.memos.census;
+        let is_silent = |stock: StockId| polls.get(&stock.destination).is_none_or(|it| it.answered.is_none());
         let is_early = || {
-            !self.is_cut_off(env, request) && self.unheard_holders(env, request).into_iter().any(may_answer)
+            servable_at.get(&request.slave_node).is_some_and(|at| env.now < at + PATIENCE)
+                && self.unheard_holders(env, request).into_iter().any(is_silent)
         };
         request.retry.is_some()
             && (!self.may_keep_call(env, request).is_empty() || env.disk_may_be_old && is_early())
     }
 
-    /// Whether this run has heard from no node that the call could get new keys with. Others' silence says nothing then.
+    /// Whether the call is within this node, and this run has heard from no neighbour that could keep its shares.
     fn is_cut_off(&self, env: &Env, request: &IssueRequest) -> bool {
         let is_silent = |destination: NodeId| {
             !self.is_caught_up(StockId { destination, ..request.stock_at(env.me()) })
                 && self.memos.census.polls.get(&destination).is_none_or(|poll| poll.answered.is_none())
         };
         let neighbours = env.config.topology.neighbours(env.me());
-        match request.slave_node == env.me() {
-            true => {
-                env.is_alone && !neighbours.is_empty() && neighbours.iter().all(|(node, _)| is_silent(*node))
-            }
-            false => is_silent(request.slave_node),
-        }
+        request.slave_node == env.me()
+            && env.is_alone
+            && !neighbours.is_empty()
+            && neighbours.iter().all(|(node, _)| is_silent(*node))
     }
 
     /// The stocks that may have this call's memos, apart from the one that it would get new keys from.
@@ -184,11 +188,13 @@ impl Ledger {
     }
 
     pub fn advance_census(&mut self, env: &mut Env) {
-        let Census { polls, answers } = &mut self.memos.census;
+        let Census { polls, answers, .. } = &mut self.memos.census;
         // A question may have been lost, and the next call may not come before the wait is over.
-        for (node, poll) in polls {
-            if poll.is_awaited(env.now) {
+        for (node, poll) in polls.iter_mut().filter(|(_, poll)| poll.answered.is_none()) {
+            if poll.awaited_until > Some(env.now) {
                 poll.ask(env, *node, ASK_AGAIN_AFTER);
+            } else if poll.awaited_until.is_some() && env.disk_may_be_old && !env.is_retired(*node) {
+                poll.ask(env, *node, ASK_SILENT_EVERY);
             }
         }
         for (to, (nonce, pending)) in std::mem::take(answers) {
