@@ -4,8 +4,6 @@
 
 **Cause.** A retry waited for any memo of its keys that was under way. That is meant for keys whose [cover was lost](L73.md) before any reply had carried them. The late memos of acknowledged keys came under it too.
 
-**Open.** A fix was tried. With it the script no longer showed the bug and the scripted tests passed, but the fault search did not finish in time.
+**Fix.** Only a call whose keys nobody has seen waits for its memos.
 
-**Fix to try.** Let only a call in `Retries::unseen` wait for its memos.
-
-**Test.** [s72_late_memo_holds_up_a_retry.py](../bugs/cases/s72_late_memo_holds_up_a_retry.py), expected to fail.
+**Test.** `a_late_memo_to_a_silent_node_holds_up_no_retry` in `scripted/standbys/sent.rs`.

@@ -1,6 +1,7 @@
 //! Nodes with two machines. Unless a script says otherwise, every rekey must be served in time.
 
 mod exposed;
+mod sent;
 
 use keybraid_core::wire::{Busy, MachineMessage, Packet};
 use keybraid_core::{

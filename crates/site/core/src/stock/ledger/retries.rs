@@ -162,6 +162,7 @@ impl Ledger {
             self.untie(env, call);
             return false;
         }
+        self.on_servable(env, request);
         self.awaits_memos_of(env, request)
     }
 
@@ -178,7 +179,9 @@ impl Ledger {
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
             return Replay::Unsettled;
         }
-        if env.is_alone && reply.ids.iter().any(|id| self.awaits_memos(reply.stock, &[id.untagged()])) {
+        // Keys that their master may have had already gain nothing by waiting.
+        let is_unseen = env.is_alone && self.retries.unseen.contains_key(&call);
+        if is_unseen && reply.ids.iter().any(|id| self.awaits_memos(reply.stock, &[id.untagged()])) {
             return Replay::Unsettled;
         }
         let mut served = Served::default();
@@ -211,11 +214,8 @@ impl Ledger {
                 && let Some((&call, Reply { stock, ids, .. })) = calls.next()
             {
                 seen += ids.len().max(1);
-                // A slave that has been sent a key had its ID from the master, who needs no retry.
-                let lacks_memo = |id: &KeyId| {
-                    self.get(*stock, *id)
-                        .is_some_and(|it| it.stored.memo.is_none() && !it.stored.is_handed_over)
-                };
+                let lacks_memo =
+                    |id: &KeyId| self.get(*stock, *id).is_some_and(|it| it.stored.memo.is_none());
                 let has_peer = stock.source == env.me()
                     && stock.destination != env.me()
                     && !env.is_retired(stock.destination);
