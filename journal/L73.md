@@ -24,3 +24,5 @@ With it this case holds, and the scripted tests and every range of the search pa
 - Giving shares to a key that exists would cover keys from before the upgrade. It shows relays part of a key that was issued as seen by none, as [L66](L66.md) says, and needs a new record and message.
 
 **Tests.** `scripted/standbys/exposed.rs`, in which `a_local_key_that_only_the_standby_stored_…` is expected to fail.
+
+The unfinished fix is [L73.patch](L73.patch), against `4ebae2cf`.

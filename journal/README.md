@@ -180,6 +180,8 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L73](L73.md) (**open**): a key that was asked for as the standby failed had one copy.
 - [L74](L74.md): a rise of the lifetime was lost while the slave's node was silent.
 - [L76](L76.md): a removal did not count keys again after its order had lapsed.
+- [L77](L77.md): a crash took back a rise of `key_lifetime_s`.
+- [L78](L78.md) (**open**): after a restore of every node, a key that only a stray copy of a standby has is not found.
 
 ### A revocation does not hold, or one caller stops a node
 
@@ -227,6 +229,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A44](A44.md): after a colleague's renewal and a `pull`, `revoke-cert` left an auditor her access.
 - [A45](A45.md): a node that was down serves a revoked application while a later edition is arriving.
 - [A46](A46.md): a thief's key comes alive at the next revocation of its name.
+- [A47](A47.md) (**open**): a starting node serves a revoked application if its neighbours are starting too.
 
 ### Something stops or hangs
 
@@ -294,6 +297,11 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S65](S65.md): the Rust client's `close` waited 2 s for each connection.
 - [S66](S66.md): two devices at one address with different series locked the directory.
 - [S67](S67.md): a node whose certificate was from a CA that lost a race was cut off.
+- [S68](S68.md) (**open**): a machine gives way while its witnesses' disks hang, and pairs within the node stop.
+- [S69](S69.md): each refused `remove-standby` renewed the keys that it waited for.
+- [S70](S70.md) (**open**): two copies of a machine both go on, under different lists of witnesses.
+- [S71](S71.md) (**open**): with the standby active, a busy pair within its node made every `remove-standby` fail.
+- [S72](S72.md): a late memo to a silent node had a retry refused.
 
 ### Wrong answers
 
@@ -370,6 +378,10 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W73](W73.md): a refused share raises `shortage`, although no call was refused.
 - [W74](W74.md): a replaced machine recorded delivered keys as expired.
 - [W75](W75.md): a retry got the keys that its call had given up.
+- [W76](W76.md): an old disk recorded a key that was read as expired.
+- [W77](W77.md): a key that its slave had been sent got no late memo.
+- [W78](W78.md): the wait for a former home was spent on calls that could get no key.
+- [W79](W79.md): another application's move marked first replies as possible repeats.
 
 ### Not served in 200 ms, or not refused at once
 
@@ -422,6 +434,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [T3](T3.md): `check` passed damaged histories, and `load` passed on an earlier run's keys.
 - [T4](T4.md): excuses were widened after failing runs.
 - [T5](T5.md): some tests passed by trying again.
+- [T6](T6.md): the search read the settings of a machine that had been thrown away.
 
 ### Limits of earlier releases
 

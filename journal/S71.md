@@ -4,6 +4,8 @@
 
 **Cause.** The command's own hand-over starts a new run, in which no such key is finished for a minute. The refusal handed back, so the next attempt was the same.
 
-**Fix and test.** Those of [S69](S69.md): the first machine stays active.
+**Open.** Leaving the first machine active, as for [S69](S69.md), was tried and did not make the script pass, even with a second attempt 50 s later.
 
-**What is left.** Attempts in the first minute are still refused, and say to run the command again.
+**Fix to try.** Also allow the first key 70 s after the command's own hand-over.
+
+**Test.** [s71_busy_pair_never_lets_an_active_standby_go.py](../bugs/cases/s71_busy_pair_never_lets_an_active_standby_go.py), expected to fail.
