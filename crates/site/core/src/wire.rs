@@ -437,7 +437,8 @@ pub enum StockMessage {
     Noted(KeyId, Visit),
     /// Asks whether a copy of the source has bound keys. The answer repeats the source's time, and gives the highest
     /// serial number that the destination has bound from that node, in any grade.
-    /// A lone destination asks too, to learn that the session is still its own. That answer's serial number is 0.
+    /// A destination asks too, to learn that the session is still its own. That answer's number is how many moves the
+    /// source knew of when it last promised a key of the stock to another home.
     Check(u64),
     Checked(u64, u64),
     /// Whose these waiting keys or shares are, so that a revocation erases them whatever becomes of the source's disk.
