@@ -94,6 +94,7 @@ fn a_seed_replays_exactly() {
 /// Bugs can be planted only with debug assertions on.
 #[cfg(debug_assertions)]
 mod planted {
+    use std::collections::VecDeque;
     use std::ops::Range;
 
     use keybraid_check::Violation;
@@ -110,13 +111,26 @@ mod planted {
         is_caught_as(seeds, bug, |found| kinds.contains(&found.kind));
     }
 
-    fn is_caught_as(mut seeds: Range<u64>, bug: Bug, is_sign: impl Fn(&Violation) -> bool) {
-        plant(Some(bug));
-        let shows_bug = |seed: &u64| Trial::draw(*seed).run(None).violations.iter().any(&is_sign);
-        let seed = seeds.find(shows_bug).expect("some seed shows the bug");
-        plant(None);
+    fn is_caught_as(seeds: Range<u64>, bug: Bug, is_sign: impl Fn(&Violation) -> bool) {
+        let shows_bug = |(_, violations): &(u64, Vec<Violation>)| violations.iter().any(&is_sign);
+        let (seed, _) = run_planted(seeds, bug).find(shows_bug).expect("some seed shows the bug");
         assert_eq!(Trial::draw(seed).run(None).violations, [], "the bug is what fails seed {seed}");
         println!("{bug:?} is first caught by seed {seed}");
+    }
+
+    /// Runs ahead on every core, but yields in order, so the result does not depend on their number.
+    fn run_planted(seeds: Range<u64>, bug: Bug) -> impl Iterator<Item = (u64, Vec<Violation>)> {
+        let mut threads = seeds.map(move |seed| {
+            std::thread::spawn(move || {
+                plant(Some(bug));
+                (seed, Trial::draw(seed).run(None).violations)
+            })
+        });
+        let mut running = VecDeque::new();
+        std::iter::from_fn(move || {
+            running.extend(threads.by_ref().take(available_parallelism().unwrap().get() - running.len()));
+            running.pop_front().map(|thread| thread.join().unwrap())
+        })
     }
 
     #[test]
@@ -196,11 +210,6 @@ mod planted {
     #[test]
     fn trusting_memory_among_restored_witnesses() {
         is_caught_in(WITNESS_SEEDS..WITNESS_SEEDS + 400, Bug::TrustMemory, &[PadReused, KeyBytesReused]);
-    }
-
-    #[test]
-    fn resuming_after_a_takeover() {
-        is_caught(Bug::ResumeAfterTakeover, &[IdOrder, NeverCollected]);
     }
 
     #[test]

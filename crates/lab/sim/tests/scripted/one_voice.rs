@@ -116,6 +116,37 @@ fn a_confirmation_that_waited_through_a_pause_does_not_let_the_machine_store_key
     assert!(net.rekey(&retrying).keys[0].0 > last);
 }
 
+/// The first machine hears no other node, so only its partner's new life shows that it may have been replaced.
+#[test]
+fn a_machine_that_was_cut_off_does_not_resume_with_a_partner_that_has_served_since() {
+    let (mut net, pair) = covered(NEW);
+    net.rekey(&pair);
+    let [from_partner, from_others] =
+        [Cut::Everyone, Cut::OtherNodes].map(|cut| net.begin(Fault::Cut(A, cut).at(FIRST)));
+    net.wait(SECOND);
+    let waiting = net.ask(&pair).unwrap();
+    let down = net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE));
+    [from_partner, down].into_iter().for_each(|fault| net.end(fault));
+    for _ in 0..100 {
+        let request = Request::Issue(pair.request.clone());
+        let call = net.world().call_machine(MachineId::first(A), request, Delivery::Whole);
+        if let Some(Ok(served)) = net.finish_asking(&pair, call) {
+            assert!(served.keys[0].0 > waiting.keys[0].0, "an ID went back");
+        }
+        net.wait(20 * MILLISECOND);
+    }
+    net.end(from_others);
+    net.collect_within(5 * SECOND, &pair, &waiting);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "an ID went back")]
+fn resuming_after_a_takeover_would_issue_below_that_partner() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::ResumeAfterTakeover));
+    a_machine_that_was_cut_off_does_not_resume_with_a_partner_that_has_served_since();
+}
+
 /// A node with one machine needs no vote, and would get none from voters that wait to hear from the second.
 #[test]
 fn a_machine_whose_standby_is_removed_serves_although_its_voters_have_restarted() {
