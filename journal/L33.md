@@ -30,7 +30,7 @@ A key that an earlier run may have issued is called unknown only once every neig
 
 - The key is lost if a keeper loses its disk along with the node. That is two disks, as for any key. Surviving it would take a third share, and half as much link key again.
 - A keeper can spoil a key that has to be rebuilt, even a shielded one. A check value would be computed from key, so it would have to travel under pad as part of each share. This was not tried.
-- Keys from before the upgrade have no shares, for the one lifetime that they last. No key can be given shares once it exists, which is what is open in [L73](L73.md).
+- Keys from before the upgrade have no shares, for the one lifetime that they last. No key can be given shares once it exists ([L73](L73.md)).
 
 **Cost.** Twice the key's length in link key, and more for second lanes, so these pairs are now bounded by supply. Two round trips and a sync at the keepers in each call. They are refused when the node is cut off from all key.
 

@@ -32,7 +32,7 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
     open_bug_seed("P8", "missed a rekey", 770_001_729, &mut failures);
-    open_bug_seed("S60", "gets no keys", 770_010_878, &mut failures);
+    open_bug_seed("S60", "pair 2 cannot collect", 770_010_878, &mut failures);
     open_bug_seed("L78", "got NotFound", 3_299_424_886_232, &mut failures);
     open_bug_seed("S70", "neither of two copies", 4_398_936_511_306, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");

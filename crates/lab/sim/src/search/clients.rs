@@ -513,11 +513,8 @@ impl Clients {
 /// A key within one node that no keeper has a share of must be on both of its machines' disks.
 fn lacking_unshared(lab: &Lab, order: &Order, id: KeyId) -> Option<MachineId> {
     let (ends @ (node, slave_node), time_s) = (order.ends?, seconds(order.asked_at)..lab.now_s());
-    // A second copy may have taken either machine's place. And a machine that takes over cannot tell whether its partner
-    // had stored the keys of a token and replied, so it must give those.
-    let outages = &lab.safety.outages;
-    let is_in_doubt = outages.has_copy(node, time_s.clone())
-        || order.token.is_some() && outages.crashed(node, time_s.start..f64::INFINITY);
+    // A second copy may have taken either machine's place.
+    let is_in_doubt = lab.safety.outages.has_copy(node, time_s);
     let needs_both = node == slave_node && lab.safety.shares(id).is_empty() && !is_in_doubt;
     let lacks = |machine: &MachineId| {
         !disks::holds(&lab.world, *machine, ends, id)

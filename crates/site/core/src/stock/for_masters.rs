@@ -1,6 +1,6 @@
 //! What `enc_keys` asks of the stocks.
 
-use super::ledger::{Replay, StoredKey, TagKey};
+use super::ledger::{Ledger, Replay, StoredKey, TagKey};
 use super::{Order, Stocks};
 use crate::env::Env;
 use crate::wire::StockId;
@@ -54,12 +54,15 @@ impl Stocks {
     pub fn replay(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
         let Some(call) = request.call() else { return Replay::New };
         let ledger = &mut self.common.ledger;
-        if ledger.may_be_superseded(env, request) {
+        if ledger.review_issued(env, request) {
             return Replay::Lost;
         }
         let replay = ledger.replay(env, call, request.count);
         if !matches!(replay, Replay::New) {
             return replay;
+        }
+        if ledger.review_unissued(env, request) {
+            return Replay::Lost;
         }
         let Some((stock, ids)) = ledger.recalled(env, request) else {
             // The stock that new keys would come from serves nobody before its ledgers have been compared.
@@ -87,7 +90,7 @@ impl Stocks {
         }
         if !is_within_node {
             self.table.activate(env, stock).order(env, &mut self.common, order);
-        } else if env.is_alone && !env.config.topology.neighbours(env.me()).is_empty() {
+        } else if Ledger::needs_shares(env) {
             self.common.keepers.gather(env, order);
         } else if let Some(ids) = self.common.number(env, &order) {
             let tag_key = TagKey::random(env);
@@ -95,7 +98,13 @@ impl Stocks {
                 || StoredKey::new(env.random_secret(order.request.key_bytes as usize), &tag_key, false);
             let keys = ids.iter().map(|id| (*id, make())).collect();
             _ = self.common.ledger.bind(env, stock, keys, ());
-            self.common.fill(env, order, ids);
+            match order.request.call().filter(|_| !env.is_alone) {
+                Some(call) => {
+                    let stored = self.common.ledger.store_own_memos(env, stock, &ids, call);
+                    self.common.queues.push_after(stored, order, ids.clone(), vec![(stock, ids)]);
+                }
+                None => self.common.fill(env, order, ids),
+            }
         } else {
             self.common.refuse(&order, Refusal::CatchingUp);
         }

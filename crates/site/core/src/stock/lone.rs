@@ -63,8 +63,7 @@ impl Stocks {
     pub fn on_cover_lost(&mut self, env: &mut Env, request: &IssueRequest, ids: &[KeyId]) -> bool {
         let (ledger, stock) = (&mut self.common.ledger, request.stock_at(env.me()));
         if stock.destination == env.me() {
-            let is_exposed =
-                !env.config.topology.neighbours(env.me()).is_empty() && ledger.shares_of(ids[0]).is_empty();
+            let is_exposed = Ledger::needs_shares(env) && ledger.shares_of(ids[0]).is_empty();
             ids.iter().filter(|_| is_exposed).for_each(|id| ledger.finish(env, stock, *id, Ending::Expired));
             return is_exposed;
         }
@@ -121,7 +120,7 @@ impl Stocks {
                     continue;
                 }
                 Outcome::Straggler(keeper) => self.common.keepers.on_slow(env.now, keeper),
-                Outcome::Stored | Outcome::Overdue => {}
+                Outcome::Stored | Outcome::Overdue | Outcome::Uncovered => {}
             }
             self.common.discard(env, waiting.taken);
             self.common.put_back(waiting.order);

@@ -1,4 +1,4 @@
-//! Keeps a lone machine's orders back until other nodes have stored their [memos](crate::wire::Memo).
+//! Keeps orders back until other nodes, or the partner, have stored their [memos](crate::wire::Memo).
 //!
 //! Keys are issued only after that, so whatever this disk says of them, another does too. A pair's IDs increase, so its
 //! later orders wait behind.
@@ -9,6 +9,7 @@ use super::keepers::{Keepers, LEAST_WAIT, Taken, least_shares};
 use super::ledger::Ledger;
 use super::order::Order;
 use crate::env::Env;
+use crate::journal::Pending;
 use crate::{AppName, IssueRequest, KeyId, MILLISECOND, Micros, NodeId};
 
 /// A keeper that takes this much longer than the other is replaced, if it can be.
@@ -23,12 +24,16 @@ pub(super) struct Waiting {
     /// Those keys themselves, or their shares.
     pub taken: Vec<Taken>,
     pub first_stored_at: Option<Micros>,
+    /// The commit that takes them to the partner.
+    commit: Pending,
 }
 
 pub(super) enum Outcome {
     Stored,
     Straggler(NodeId),
     Overdue,
+    /// Its keys have no shares, and this machine has become alone.
+    Uncovered,
 }
 
 #[derive(Default)]
@@ -40,8 +45,12 @@ impl Queues {
     }
 
     pub fn push(&mut self, order: Order, ids: Vec<KeyId>, taken: Vec<Taken>) {
+        self.push_after(Pending::default(), order, ids, taken);
+    }
+
+    pub fn push_after(&mut self, commit: Pending, order: Order, ids: Vec<KeyId>, taken: Vec<Taken>) {
         let queue = self.0.entry(pair(&order.request)).or_default();
-        queue.push_back(Waiting { order, ids, taken, first_stored_at: None });
+        queue.push_back(Waiting { order, ids, taken, first_stored_at: None, commit });
     }
 
     /// Each pair's stored orders come in their order.
@@ -83,7 +92,10 @@ impl Waiting {
         let lacking = self.taken.iter().filter(|(stock, ids)| ledger.awaits_memos(*stock, ids));
         match Vec::from_iter(lacking.map(|(stock, _)| *stock))[..] {
             _ if env.reached(self.order.deadline) => Some(Outcome::Overdue),
-            [] => is_first.then_some(Outcome::Stored),
+            [] if self.taken[0].0.destination == env.me() && Ledger::needs_shares(env) => {
+                Some(Outcome::Uncovered)
+            }
+            [] => (is_first && env.journal.is_done(&self.commit)).then_some(Outcome::Stored),
             [keeper] if self.taken.len() > 1 => {
                 let since = *self.first_stored_at.get_or_insert(env.now);
                 let last_chance =

@@ -1,7 +1,6 @@
 //! Keys and tokens whose only other copy is, or was to be, on the standby.
 
-use keybraid_bugs::open_bug;
-use keybraid_core::{Denied, MILLISECOND, SECOND, Served};
+use keybraid_core::{Denied, MILLISECOND, Micros, Refusal, SECOND, Served};
 use keybraid_sim::world::{Cut, DiskFate, Fault, FaultId, Which};
 
 use super::{covered, kill};
@@ -76,20 +75,62 @@ fn a_retry_gets_the_keys_that_its_call_started_again_for() {
     }
 }
 
-/// The machine that takes over cannot tell this from a key that was acknowledged, so it must give the retry the same.
-#[test]
-fn a_local_key_that_only_the_standby_stored_outlives_its_disk_once_a_retry_has_had_it() {
-    let ((mut net, _), pair) = (covered(), with_token(Pair::new(1, A, A)));
+/// The active machine's disk hangs this long `after` a call, and the machine then dies. Returns that death.
+fn cut_short(net: &mut Net, pair: &Pair, after: Micros) -> FaultId {
+    net.rekey(&pair.clone().with(|request| request.retry = None));
+    net.wait(SECOND);
+    net.begin(Fault::SlowDisk { node: A, sync_time: 8 * MILLISECOND }.at(Which::Active));
+    net.begin_asking(pair);
+    net.wait(after);
     let hung = net.begin(Fault::HungDisk(A).at(Which::Active));
-    net.begin_asking(&pair);
     net.wait(5 * MILLISECOND);
     let down = net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
     net.end(hung);
-    net.wait(SECOND);
-    let keys = settled(&mut net, |net| net.ask(&pair)).unwrap();
-    lose_active_disk(&mut net, down);
-    let reply = settled(&mut net, |net| net.collect(&pair, &keys));
-    open_bug("L73", "is gone", || assert!(reply.is_ok(), "the key is gone"));
+    down
+}
+
+/// The death falls in each of the call's commits, and after its reply.
+#[test]
+fn a_local_key_that_only_the_standby_stored_outlives_its_disk_once_a_retry_has_had_it() {
+    for (count, after) in [(1, 0), (3, 0), (1, 8), (3, 8), (1, 24)] {
+        let ((mut net, _), pair) = (covered(), with_token(Pair::new(1, A, A)).with(|it| it.count = count));
+        let down = cut_short(&mut net, &pair, after * MILLISECOND);
+        // The retry falls within the takeover, and must still be served in time.
+        let keys = net.ask(&pair).unwrap();
+        lose_active_disk(&mut net, down);
+        assert_kept(&mut net, &pair, &keys);
+    }
+}
+
+/// The disk is from between the call's two commits, so it cannot tell whether a reply has carried the keys.
+#[test]
+fn a_lone_machine_with_an_old_disk_neither_replaces_nor_gives_keys_that_have_only_their_memo() {
+    for count in [1, 3] {
+        let ((mut net, _), pair) = (covered(), with_token(Pair::new(1, A, A)).with(|it| it.count = count));
+        net.rekey(&pair.clone().with(|request| request.retry = None));
+        net.wait(SECOND);
+        let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 8 * MILLISECOND });
+        let call = net.begin_asking(&pair);
+        net.wait(12 * MILLISECOND);
+        let old_disk = net.back_up();
+        let keys = net.finish_asking(&pair, call).unwrap().unwrap();
+        net.end(slow);
+        net.rekey_for(10 * SECOND, &Pair::a_to_b());
+
+        let partner_down = net.begin(kill(A, DiskFate::Empty, false).at(Which::Standby));
+        let (left, down) =
+            (net.world().resolve(A, Which::Active), net.begin(kill(A, old_disk, false).at(Which::Active)));
+        net.end(down);
+        net.wait(SECOND);
+        net.world().take_over(left);
+        net.within(5 * SECOND, |net| net.try_rekey(&Pair::new(2, A, A)).is_ok());
+        for _ in 0..5 {
+            assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
+            net.wait(SECOND);
+        }
+        net.end(partner_down);
+        assert_kept(&mut net, &pair, &keys);
+    }
 }
 
 /// No disk is left that has heard of the reading, so the key looks just like one that still waits.

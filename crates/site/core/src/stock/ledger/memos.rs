@@ -4,6 +4,7 @@
 //! Such a key is in the node's account with itself. Its shares stay in their stocks, and are finished with it.
 
 mod census;
+mod unshared;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Ending, HeldKey, Issued, Ledger, State, StoredKey};
+use super::{Ending, Issued, Ledger, State, StoredKey};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::{Memo, StockId};
@@ -97,6 +97,10 @@ impl Retries {
         self.replies.remove(&call);
     }
 
+    pub(super) fn keys_of(&self, call: Call) -> Option<(StockId, &[KeyId])> {
+        self.replies.get(&call).map(|reply| (reply.stock, &reply.ids[..]))
+    }
+
     pub(super) fn remember(&mut self, stock: StockId, stored: &StoredKey) {
         if let Some(Issued { id, retry: Some(token), .. }) = stored.issued {
             let reply = self.reply(stock, (token, stored.revoked));
@@ -147,33 +151,6 @@ impl Retries {
 }
 
 impl Ledger {
-    /// A call whose partner fails under it starts again, and the partner's disk may be left with its first keys. So an
-    /// earlier run's keys that have no shares give way to later ones that do. Returns whether keepers have yet to say.
-    pub fn may_be_superseded(&mut self, env: &mut Env, request: &IssueRequest) -> bool {
-        let Some((&call, reply)) = request.call().and_then(|call| self.retries.replies.get_key_value(&call))
-        else {
-            return false;
-        };
-        let Some(last) = reply.ids.last().map(|id| id.untagged()) else { return false };
-        if !reply.ids.iter().all(|id| self.is_loaded_without_shares(reply.stock, id.untagged())) {
-            return false;
-        }
-        if self.recalled(env, request).is_some_and(|(_, ids)| ids[0] > last) {
-            self.untie(env, call);
-            return false;
-        }
-        self.on_servable(env, request);
-        self.awaits_memos_of(env, request)
-    }
-
-    /// Whether this key within the node is from the disk, and no slave has asked for it.
-    fn is_loaded_without_shares(&self, stock: StockId, untagged: KeyId) -> bool {
-        let is_waiting = |held: &HeldKey| held.state == State::Loaded && !held.stored.may_be_delivered();
-        stock.source == stock.destination
-            && self.get(stock, untagged).is_some_and(is_waiting)
-            && self.shares_of(untagged).is_empty()
-    }
-
     pub fn replay(&mut self, env: &Env, call: Call, count: u32) -> Replay {
         let Some(reply) = self.retries.replies.get(&call) else { return Replay::New };
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
@@ -257,7 +234,7 @@ impl Ledger {
     }
 
     /// Returns the call's keys, which no retry gets from now on.
-    fn untie(&mut self, env: &mut Env, call: Call) -> Option<(StockId, Vec<KeyId>)> {
+    pub(super) fn untie(&mut self, env: &mut Env, call: Call) -> Option<(StockId, Vec<KeyId>)> {
         let Reply { stock, ids, .. } = self.retries.replies.remove(&call)?;
         let ids = Vec::from_iter(ids.iter().map(|id| id.untagged()));
         for &id in &ids {
