@@ -1,5 +1,6 @@
 //! What a lone machine has acknowledged outlives its disk: keys between its own applications, and its masters' tokens.
 
+mod given_up;
 mod unheard;
 
 use std::collections::BTreeMap;

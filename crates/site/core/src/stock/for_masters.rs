@@ -53,6 +53,10 @@ impl Stocks {
     /// What an earlier call with the same token got.
     pub fn replay(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
         let Some(call) = request.call() else { return Replay::New };
+        let issued = self.common.ledger.unfinished_of(call);
+        if issued.is_some_and(|(stock, ids)| self.awaits_word_of(env, request, stock, &ids)) {
+            return Replay::Lost;
+        }
         let ledger = &mut self.common.ledger;
         if ledger.review_issued(env, request) {
             return Replay::Lost;
@@ -68,17 +72,32 @@ impl Stocks {
             // The stock that new keys would come from serves nobody before its ledgers have been compared.
             return if ledger.awaits_memos_of(env, request) { Replay::Lost } else { Replay::New };
         };
-        let is_lost = |id: &&KeyId| ledger.get(stock, **id).is_none_or(|held| held.stored.key.is_none());
-        let lost = Vec::from_iter(ids.iter().filter(is_lost));
         if ids.len() < request.count as usize {
             Replay::Gone
-        } else if lost.is_empty() {
-            ledger.issue_again(env, request, call, (stock, ids));
-            Replay::Unsettled
-        } else {
-            lost.into_iter().for_each(|id| self.ask_for(env, stock, *id, !request.refuse_single_path));
+        } else if self.awaits_word_of(env, request, stock, &ids) {
             Replay::Lost
+        } else {
+            self.common.ledger.issue_again(env, request, call, (stock, ids));
+            Replay::Unsettled
         }
+    }
+
+    /// Whether another node must first send any of these keys, or say that it has not erased them. It is asked.
+    fn awaits_word_of(
+        &mut self,
+        env: &mut Env,
+        request: &IssueRequest,
+        stock: StockId,
+        ids: &[KeyId],
+    ) -> bool {
+        let ledger = &self.common.ledger;
+        let is_unsure = |id: &KeyId| {
+            ledger.get(stock, *id).is_none_or(|held| held.stored.key.is_none())
+                || ledger.may_be_stale(env, stock, *id)
+        };
+        let unsure = Vec::from_iter(ids.iter().copied().filter(is_unsure));
+        unsure.iter().for_each(|id| self.ask_for(env, stock, *id, !request.refuse_single_path));
+        !unsure.is_empty()
     }
 
     /// Ends in a [`StockEvent`](super::StockEvent). If both applications are here, there must be serials for it.

@@ -184,6 +184,7 @@ impl Ledger {
         let ends = |it: &HeldKey| it.stored.issued.is_none() || is_outdated && it.state == State::Loaded;
         match memo {
             Some(Memo { id, shares: 1.., .. }) if self.get(own, id).is_none_or(ends) => {
+                self.on_outdated(own, id);
                 self.finish(env, own, id, Ending::Reported);
                 self.finish_shares(env, id);
             }

@@ -117,6 +117,9 @@ impl Ledger {
                 false => finished.push(untagged),
             }
         }
+        if self.may_be_behind(env, stock) {
+            finished.iter().for_each(|untagged| self.on_outdated(stock, *untagged));
+        }
         self.finish_reported(env, stock, finished);
         for untagged in theirs.held {
             if ours_complete_to < untagged

@@ -151,6 +151,15 @@ impl Retries {
 }
 
 impl Ledger {
+    /// The untagged IDs of the call's keys that are still in the ledger.
+    pub fn unfinished_of(&self, call: Call) -> Option<(StockId, Vec<KeyId>)> {
+        let (stock, ids) = self.retries.keys_of(call)?;
+        Some((
+            stock,
+            ids.iter().map(|id| id.untagged()).filter(|id| self.get(stock, *id).is_some()).collect(),
+        ))
+    }
+
     pub fn replay(&mut self, env: &Env, call: Call, count: u32) -> Replay {
         let Some(reply) = self.retries.replies.get(&call) else { return Replay::New };
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
@@ -244,6 +253,14 @@ impl Ledger {
             self.store_alone(env, stock, id);
         }
         Some((stock, ids))
+    }
+
+    /// An old disk's key has been finished since. It may have been given up unseen, so not even a stray retry gets it.
+    pub(super) fn on_outdated(&mut self, stock: StockId, untagged: KeyId) {
+        let held = self.accounts.get_mut(&stock).and_then(|account| account.entries.get_mut(&untagged));
+        let Some(stored) = held.map(|held| &mut held.stored) else { return };
+        self.retries.release(stored);
+        stored.issued.iter_mut().for_each(|issued| issued.retry = None);
     }
 
     /// The keys that another node's memos give for this call, if this node has no record of it. A refused attempt can

@@ -1,0 +1,57 @@
+//! An old disk ties a token to keys that no reply carried, and that have since been given up and erased.
+
+use keybraid_core::{MILLISECOND, Refusal, SECOND};
+use keybraid_sim::world::{DiskFate, Fault};
+
+use super::{KEEPERS, retry, with_token, within_a};
+use crate::net::*;
+
+/// Returns the disk from before the keys were given up.
+fn refuse_and_give_up(net: &mut Net, pair: &Pair) -> DiskFate {
+    net.rekey_for(2 * SECOND, &pair.clone().with(|request| request.retry = None));
+    let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 220 * MILLISECOND });
+    assert_eq!(refusal(&net.ask(pair)), Some(Refusal::Overloaded));
+    net.end(slow);
+    net.wait(5 * SECOND);
+    assert_eq!(net.status(A).uncollected_keys, u64::from(pair.request.count));
+    let old_disk = net.back_up();
+    net.wait(10 * SECOND);
+    assert_eq!(net.status(A).uncollected_keys, 0);
+    old_disk
+}
+
+#[test]
+fn a_retry_gets_keys_that_its_slave_can_collect_and_the_same_as_an_earlier_retry() {
+    for pair in [Pair::a_to_b(), within_a()].map(with_token) {
+        for (has_retried, pause) in [(false, 0), (true, 0), (false, SECOND), (true, SECOND)] {
+            let mut net = Net::warm();
+            let old_disk = refuse_and_give_up(&mut net, &pair);
+            let earlier = has_retried.then(|| net.ask(&pair).unwrap());
+            net.restart(&[A], old_disk);
+            net.wait(pause);
+            let keys = retry(&mut net, &pair);
+            earlier.inspect(|earlier| assert_eq!(keys.keys, earlier.keys));
+            net.wait(5 * SECOND);
+            net.collect(&pair, &keys).expect("the key was acknowledged");
+        }
+    }
+}
+
+/// The second start is from a disk that the witnesses know.
+#[test]
+fn a_retry_waits_for_the_nodes_that_know_whether_its_keys_are_gone() {
+    for (pair, others) in [(Pair::a_to_b(), &[B][..]), (within_a(), &KEEPERS)] {
+        let (mut net, pair) = (Net::warm(), with_token(pair));
+        let old_disk = refuse_and_give_up(&mut net, &pair);
+        let down = Vec::from_iter(others.iter().map(|node| net.kill(*node, DiskFate::Kept)));
+        for disk in [old_disk, DiskFate::Kept] {
+            net.restart(&[A], disk);
+            net.wait(3 * SECOND);
+            assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
+        }
+        down.into_iter().for_each(|fault| net.end(fault));
+        let keys = retry(&mut net, &pair);
+        net.wait(5 * SECOND);
+        net.collect(&pair, &keys).expect("the key was acknowledged");
+    }
+}
