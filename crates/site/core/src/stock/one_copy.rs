@@ -36,7 +36,7 @@ impl Stocks {
     fn owes(&self, End { shared, ledger_sync, .. }: &End) -> bool {
         let ledger = &self.common.ledger;
         // With no link key for a new secret, the ledgers cannot even be compared.
-        shared.channel.may_be_forgotten() && ledger.holds_keys(shared.id)
+        shared.channel.may_be_forgotten() && ledger.find_account(shared.id).is_some_and(|it| it.whole > 0)
             || ledger_sync.restoring.owed().any(|id| ledger.get(shared.id, id).is_some())
     }
 

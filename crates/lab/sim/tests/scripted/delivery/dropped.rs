@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use keybraid_core::{AuditEvent, Denied, KeyId, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served};
+use keybraid_core::{
+    AlarmKind, AuditEvent, Denied, KeyId, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served,
+};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault};
 
@@ -211,4 +213,21 @@ fn an_old_disk_leaves_it_to_the_source_to_record_a_revoked_key() {
     net.end(down[0]);
     net.wait(5 * SECOND);
     assert_eq!([expired(&mut net, A), expired(&mut net, B)], [vec![left.keys[0].0], vec![]]);
+}
+
+/// With no link key the emptied source can open no session, so nothing ends the key's record.
+#[test]
+fn a_dropped_key_is_not_reported_as_the_only_copy() {
+    let pair = Pair::a_to_b();
+    let mut net = warm(&pair);
+    let keys = net.ask(&pair).unwrap();
+    net.wait(4 * SECOND);
+    net.begin(Fault::DevicesDown);
+    net.restart(&[A], DiskFate::Empty);
+    let is_raised = |net: &Net| net.status(B).alarms.iter().any(|alarm| alarm.kind == AlarmKind::OneCopy);
+    net.within(20 * SECOND, |net| is_raised(net));
+    net.wait(OUTLASTS);
+    assert!(!holds(&net, B, &keys));
+    assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+    assert!(!is_raised(&net) && net.status(B).owed_nodes.is_empty());
 }

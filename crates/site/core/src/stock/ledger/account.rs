@@ -40,6 +40,8 @@ pub(crate) struct Account {
     pub(super) sending: BTreeSet<KeyId>,
     /// How many of the keys this node has lost.
     pub missing: usize,
+    /// How many it has the bytes of.
+    pub whole: usize,
     /// Both nodes' ledgers have been compared since this one started.
     pub is_caught_up: bool,
     /// Finished, handed over, and read under a token here. The other node has yet to be told of these.
@@ -102,6 +104,7 @@ impl Account {
         self.issued += usize::from(is_source && entry.may_be_issued());
         self.uncollected += usize::from(is_source && entry.is_uncollected());
         self.missing += usize::from(entry.stored.is_lost());
+        self.whole += usize::from(entry.stored.key.is_some());
         self.entries.insert(untagged, entry.into());
     }
 
@@ -122,6 +125,7 @@ impl Account {
         self.issued -= usize::from(is_source && entry.may_be_issued());
         self.uncollected -= usize::from(is_source && entry.is_uncollected());
         self.missing -= usize::from(entry.stored.is_lost());
+        self.whole -= usize::from(entry.stored.key.is_some());
         Some(*entry)
     }
 
