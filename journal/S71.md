@@ -4,8 +4,10 @@
 
 **Cause.** The command's own hand-over starts a new run, in which no such key is finished for a minute. The refusal handed back, so the next attempt was the same.
 
-**Open.** Leaving the first machine active, as for [S69](S69.md), was tried and did not make the script pass, even with a second attempt 50 s later.
+**Fix.** After its own hand-over, the removal also waits for as long as the node delivers keys, up to its usual 2 minutes. An idle node is still refused after 10 s.
 
-**Fix to try.** Also allow the first key 70 s after the command's own hand-over.
+**What failed.** Only leaving the first machine active, as for [S69](S69.md).
 
-**Test.** [s71_busy_pair_never_lets_an_active_standby_go.py](../bugs/cases/s71_busy_pair_never_lets_an_active_standby_go.py), expected to fail.
+**Cost.** Such a removal takes a minute. If the node is busy and one key is never collected, it takes 2 minutes to be refused, and the site has no cover meanwhile.
+
+**Test.** `an_active_standby_leaves_once_a_busy_pair_has_moved_on` in `processes/busy_pair.rs`. It replaces a script that also waited 66 s before the removal, which the hand-over undoes.

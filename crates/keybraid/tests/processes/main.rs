@@ -8,6 +8,7 @@ mod atomic;
 mod audit;
 mod balancer;
 mod bundles;
+mod busy_pair;
 mod certificates;
 mod checked_first;
 mod clients;

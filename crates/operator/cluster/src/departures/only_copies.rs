@@ -66,8 +66,11 @@ impl Departure {
     }
 
     /// For a standby whose partner serves alone, and so makes no more such keys. It waits while they get fewer.
+    ///
+    /// After the removal's own hand-over, a slave must read on for a minute before any is finished. So it then also waits
+    /// while the node delivers keys.
     pub(super) async fn wait_for_unshared_keys(&self, survivor: MachineId) -> Result<()> {
-        let (started, mut fewest) = (Instant::now(), u64::MAX);
+        let (started, mut fewest, mut delivered) = (Instant::now(), u64::MAX, 0);
         let mut deadline = started;
         loop {
             let stocks = self.former.holdings(survivor).await?.stocks;
@@ -75,8 +78,14 @@ impl Departure {
             self.awaits_keys.set(count > 0);
             if count == 0 {
                 return Ok(());
-            } else if count < fewest {
-                (fewest, deadline) = (count, (Instant::now() + COMPARING).min(started + FINISHING));
+            }
+            let delivered_before = delivered;
+            if self.role() == Some(Role::Active) {
+                delivered = self.former.machine_status(survivor).await?.status.counters.keys_delivered;
+            }
+            if count < fewest || delivered != delivered_before {
+                (fewest, deadline) =
+                    (fewest.min(count), (Instant::now() + COMPARING).min(started + FINISHING));
             }
             ensure!(
                 Instant::now() < deadline,
