@@ -9,7 +9,7 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::rows::{self, Rows};
-use crate::audit::{Encoded, Entry, Event, Retention, table};
+use crate::audit::{Encoded, Retention, table};
 use crate::error::Failure;
 use crate::journal::Commit;
 use crate::migrate::{OLDEST_FORMAT, SEALED_FORMAT, Step, latest_format};
@@ -142,8 +142,7 @@ impl Database {
 
     /// Whether the trail's last entry says that the node stopped in good order.
     pub fn was_stopped(&self) -> Result<bool, StoreError> {
-        let last = self.trail().last_entry().map_err(StoreError::sqlite(&self.path))?;
-        Ok(matches!(last, Some(Entry::Event(event)) if event.kind == Event::STOPPED))
+        self.trail().ends_with_a_stop().map_err(StoreError::sqlite(&self.path))
     }
 
     /// Takes the steps that this database has not. The journals must be empty.
@@ -203,14 +202,16 @@ impl Database {
             self.packs.apply(&transaction, &changes)?;
             summary.packs_digest = self.packs.digest;
             let entries: Vec<_> = commits.into_iter().flat_map(|commit| commit.audit).collect();
-            added = summary.trail.append(&transaction, &entries)?;
+            added = summary.trail.append(&transaction, &entries, 0)?;
         }
         let mut has_dropped = false;
         // Otherwise the migration, which comes next, seals every row.
         if self.format >= SEALED_FORMAT {
             added.iter().try_for_each(|row| row.seal(&transaction, sealer, summary.trail.id))?;
             let pace = summary.trail.bytes - bytes_before + drop_bytes;
-            has_dropped = summary.trail.trim(&transaction, sealer, self.retention, crate::unix_ms(), pace)?;
+            let (now_ms, needs_room) = (crate::unix_ms(), drop_bytes > 0);
+            has_dropped =
+                summary.trail.trim(&transaction, sealer, self.retention, now_ms, pace, needs_room)?;
         }
         if has_commits || has_dropped {
             summary.write(&transaction, sealer)?;

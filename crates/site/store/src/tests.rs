@@ -391,12 +391,13 @@ fn entries_go_only_when_the_wall_clock_and_the_running_time_agree() {
         (rusqlite::Connection::open_in_memory().unwrap(), Sealer::new(IDENTITY).unwrap());
     connection.execute_batch(&format!("{} {}", table::SCHEMA, rows::SCHEMA)).unwrap();
     let mut trail = table::Head::new();
-    for row in trail.append(&connection, &[Encoded { bytes: &[1, 5], unix_ms: 5, is_gap: false }]).unwrap() {
+    for row in trail.append(&connection, &[Encoded { bytes: &[1, 5], unix_ms: 5, is_gap: false }], 0).unwrap()
+    {
         row.seal(&connection, &sealer, trail.id).unwrap();
     }
     let mut drops = |wall_ms, running_ms| {
         trail.running_ms = running_ms;
-        trail.trim(&connection, &sealer, Retention::default(), wall_ms, 0).unwrap()
+        trail.trim(&connection, &sealer, Retention::default(), wall_ms, 0, false).unwrap()
     };
     assert!(!drops(MONTH_MS, 5000), "a jump of the clock dropped it");
     assert!(!drops(5000, MONTH_MS));

@@ -126,10 +126,57 @@ fn a_copied_trail_does_not_push_out_later_entries() {
             .merge((page * 2500..(page + 1) * 2500).map(|index| entry(index, yesterday_ms)).collect())
             .unwrap();
     }
-    keybraid_bugs::open_bug("L71", "the latest entry was dropped", || {
-        let found = search(&store, AuditQuery { id: Some(live.id), ..AuditQuery::default() });
-        assert_eq!(found.len(), 1, "the latest entry was dropped");
+    let found = search(&store, AuditQuery { id: Some(live.id), ..AuditQuery::default() });
+    assert_eq!(found.len(), 1, "the latest entry was dropped");
+}
+
+/// Each round ends in a restart, so some entries are due to be stored again just after a stop.
+#[test]
+fn entries_made_during_a_copy_outlast_it_and_then_leave_in_their_turn() {
+    const PAGES: u64 = 28;
+    let (dir, keep) = (tempdir().unwrap(), Retention { megabytes: 1, ..Retention::default() });
+    let (yesterday_ms, start_ms) = (now_ms() - 86_400_000, now_ms() - 3_600_000);
+    let (mut store, mut archive, mut next) = (open(dir.path(), keep), Vec::new(), 0);
+    let mut add = |store: &Store, count| {
+        record(store, next..next + count, start_ms);
+        next += count;
+    };
+    let order = Event { unix_ms: start_ms, ..Event::new("hand-over", "ann") };
+    store.audit().record([order.clone()]).unwrap();
+    for page in 0..PAGES {
+        add(&store, 50);
+        let copied = (0..2500).map(|index| entry((1 << 20) + page * 2500 + index, yesterday_ms));
+        store.audit().merge(copied.collect()).unwrap();
+    }
+    let since =
+        |since_ms, until_ms| AuditQuery { since_ms: Some(since_ms), until_ms, ..AuditQuery::default() };
+    for _ in 0..4 * PAGES {
+        add(&store, 2500);
+        store.note_stop().unwrap();
+        drop(store);
+        store = open(dir.path(), keep);
+        assert!(!gaps(&store, since(0, None)).contains(&GapCause::Crash));
+        if search(&store, since(0, Some(start_ms))).len() >= 5000 {
+            let mut live = search(&store, since(start_ms, Some(start_ms + PAGES * 50)));
+            live.sort_by_key(|it| it.unix_ms);
+            assert!(live == Vec::from_iter((0..PAGES * 50).map(|index| entry(index, start_ms))));
+            let orders = AuditQuery { events: Some(vec!["hand-over".into()]), ..AuditQuery::default() };
+            assert!(matches!(&store.audit().query(&orders).unwrap().events[..], [(_, it)] if *it == order));
+        }
+        let from = archive.last().map_or(0, Block::end);
+        archive.extend(export(&store).into_iter().filter(|block| block.first >= from));
+    }
+    assert_eq!(findings(&[&archive]), []);
+    let keys = archive.iter().flat_map(|block| &block.entries).filter_map(|entry| match entry {
+        Entry::Key(key) if key.unix_ms >= start_ms + PAGES * 50 => Some(key.unix_ms),
+        _ => None,
     });
+    assert!(
+        keys.is_sorted_by(|earlier, later| earlier < later),
+        "an entry from after the copy was stored again"
+    );
+    assert_eq!(search(&store, since(0, Some(start_ms + PAGES * 50))), []);
+    assert!(fs::metadata(dir.path().join("store.db")).unwrap().len() < 1_300_000);
 }
 
 #[test]

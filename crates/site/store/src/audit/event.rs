@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 const MAX_TEXT_BYTES: usize = 1024;
 
 /// Kinds and details are plain text, so a new one needs no new format, and any release can show it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Event {
     pub unix_ms: u64,

@@ -6,6 +6,7 @@
 mod attest;
 mod census;
 mod event;
+mod later;
 mod reader;
 mod refusals;
 pub(crate) mod rows;

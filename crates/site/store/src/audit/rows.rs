@@ -10,7 +10,7 @@ use serde::Serialize;
 use uuid::Uuid;
 
 use super::table::{Head, clamp, decode, decompress};
-use super::{Entry, Hash};
+use super::{Entry, Event, Hash};
 use crate::seal::{Sealer, TAG_BYTES};
 
 /// A table of its own, so that a migration need not rewrite the blocks.
@@ -129,8 +129,14 @@ impl Rows<'_> {
         Ok(body.optional()?.flatten().and_then(|body| row.open(self.head.id, &body)))
     }
 
-    pub fn last_entry(&self) -> rusqlite::Result<Option<Entry>> {
-        let Some(row) = self.holding(self.head.end.saturating_sub(1))? else { return Ok(None) };
-        Ok(self.body(&row)?.and_then(|body| decode(&body).pop()))
+    pub fn last(&self) -> rusqlite::Result<Option<Row>> {
+        self.holding(self.head.end.saturating_sub(1))
+    }
+
+    /// Whether the last entry says that the node stopped in good order.
+    pub fn ends_with_a_stop(&self) -> rusqlite::Result<bool> {
+        let Some(row) = self.last()? else { return Ok(false) };
+        let last = self.body(&row)?.and_then(|body| decode(&body).pop());
+        Ok(matches!(last, Some(Entry::Event(event)) if event.kind == Event::STOPPED))
     }
 }

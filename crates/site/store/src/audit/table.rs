@@ -24,7 +24,7 @@ const ROW_BYTES: u64 = 128;
 const EXTRA_DROPS_PER_FOLD: usize = 16;
 /// The fastest. Names, paths and the leading digits of times and IDs repeat, and the rest is random.
 const ZSTD_LEVEL: i32 = 1;
-const DAY_MS: u64 = 86_400_000;
+pub const DAY_MS: u64 = 86_400_000;
 
 /// Where the trail begins and ends.
 #[derive(Serialize, Deserialize)]
@@ -47,13 +47,19 @@ impl Head {
         Self { id, end: 0, hash: Hash::default(), bytes: 0, start: 0, running_ms: 0 }
     }
 
-    /// Returns the new rows, which have yet to be sealed.
-    pub fn append(&mut self, connection: &Connection, entries: &[Encoded]) -> rusqlite::Result<Vec<Row>> {
+    /// Returns the new rows, which have yet to be sealed. The `max_ms` of each is at least `least_ms`.
+    pub fn append(
+        &mut self,
+        connection: &Connection,
+        entries: &[Encoded],
+        least_ms: u64,
+    ) -> rusqlite::Result<Vec<Row>> {
         let mut insert = connection.prepare_cached("INSERT INTO audit VALUES (?, ?, ?, ?, ?, ?, ?)")?;
         let add = |block: &[Encoded]| {
             let mut body = postcard::to_stdvec(&block.len()).expect("a number serialises");
             block.iter().for_each(|entry| body.extend_from_slice(entry.bytes));
             let (min_ms, max_ms) = time_span(block.iter().map(|entry| (entry.unix_ms, entry.is_gap)));
+            let max_ms = max_ms.max(least_ms);
             let row = Row {
                 first: self.end,
                 end: self.end + block.len() as u64,
@@ -78,6 +84,7 @@ impl Head {
     /// It drops `pace` bytes and a few blocks at most, and works off anything more over several folds.
     ///
     /// A block is old only when the wall clock and the running time both say so, since the first can jump.
+    /// [Later entries](super::later) are stored again, unless the disk `needs_room` at once.
     pub fn trim(
         &mut self,
         connection: &Connection,
@@ -85,11 +92,13 @@ impl Head {
         keep: Retention,
         now_ms: u64,
         pace: u64,
+        needs_room: bool,
     ) -> rusqlite::Result<bool> {
         let min_position = self.bytes.saturating_sub(u64::from(keep.megabytes) * 1_000_000);
         let keep_ms = u64::from(keep.days) * DAY_MS;
         let (mut start, mut oldest, mut extra) = (self.start, None, 0);
-        Rows { connection, sealer, head: self }.walk(self.start, |piece| {
+        let (rows, mut early) = (Rows { connection, sealer, head: self }, Vec::new());
+        rows.walk(self.start, |piece| {
             // Damage has no age, and goes with the block after it.
             let Piece::Row(row) = piece else { return Ok(ControlFlow::Continue(())) };
             let is_old = row.max_ms + keep_ms < now_ms && row.stored_ms + keep_ms <= self.running_ms;
@@ -98,15 +107,42 @@ impl Head {
                 return Ok(ControlFlow::Break(()));
             }
             start = row.end;
+            early.extend((!is_old && !needs_room).then_some(row));
             Ok(ControlFlow::Continue(()))
         })?;
-        if start == std::mem::replace(&mut self.start, start) {
+        let later = rows.later_entries(&early, start, now_ms)?;
+        // Anything after a stop would make it look like a crash.
+        if start == self.start || !later.is_empty() && rows.ends_with_a_stop()? {
             return Ok(false);
         }
+        if !later.is_empty() {
+            let last_ms = rows.last()?.map_or(0, |row| row.max_ms);
+            self.store_again(connection, sealer, &later, last_ms)?;
+        }
+        self.start = start;
         for delete in ["DELETE FROM audit WHERE first < ?", "DELETE FROM audit_seals WHERE first < ?"] {
             connection.prepare_cached(delete)?.execute([clamp(start)])?;
         }
         Ok(true)
+    }
+
+    /// Their rows take the date of the one before, or the rows ahead of them would in turn be stored again, for ever.
+    fn store_again(
+        &mut self,
+        connection: &Connection,
+        sealer: &Sealer,
+        entries: &[Entry],
+        last_ms: u64,
+    ) -> rusqlite::Result<()> {
+        let encode = |entry| postcard::to_stdvec(&Stored::from(entry)).expect("plain data serialises");
+        let bytes = Vec::from_iter(entries.iter().map(encode));
+        let encoded = entries.iter().zip(&bytes).map(|(it, bytes)| Encoded {
+            bytes,
+            unix_ms: it.unix_ms(),
+            is_gap: false,
+        });
+        let added = self.append(connection, &Vec::from_iter(encoded), last_ms)?;
+        added.iter().try_for_each(|row| row.seal(connection, sealer, self.id))
     }
 
     /// For a trail from before rows had seals. A row that its own block belies gets none, and reads as damage.
