@@ -187,6 +187,9 @@ async fn a_key_that_is_gone_is_neither_another_pairs_nor_lost() {
         let ask = async || pair.slave.send(&collect).await.ok().filter(is_final).ok_or("refused");
         assert_eq!(eventually(ask).await.status, 400);
     };
+    let (at_old_home, _) = pair.issue().await;
+    pair.collect(&at_old_home).await;
+    pair.rekey().await;
     net.run("admin move bob --node n1").succeeds();
     follow(net.dir(), &mut pair);
     let (delivered, _) = pair.issue().await;
@@ -196,7 +199,9 @@ async fn a_key_that_is_gone_is_neither_another_pairs_nor_lost() {
     for node in ["n0", "n2"] {
         net.run(&format!("admin retire-node {node}")).succeeds();
     }
+    let asked_at = humantime::format_rfc3339_millis(std::time::SystemTime::now()).to_string();
     is_gone(&pair, &delivered).await;
+    is_gone(&pair, &at_old_home).await;
 
     follow(net.dir(), &mut pair);
     let (revoked, _) = pair.issue().await;
@@ -207,8 +212,22 @@ async fn a_key_that_is_gone_is_neither_another_pairs_nor_lost() {
     let (dir, id) = (net.dir().to_str().unwrap(), delivered.id.to_string());
     let trail = keybraid(&["audit", "query", "--dir", dir, "--id", &id]).stdout;
     assert!(trail.contains(" delivered ") && !trail.contains(" lost "), "{trail}");
-    let trail = keybraid(&["audit", "query", "--dir", dir, "--slave", "bob"]).stdout;
-    keybraid_bugs::open_bug("W46", "a delivered key is listed as lost", || {
-        assert!(!trail.contains(" lost "), "a delivered key is listed as lost: {trail}");
-    });
+
+    let lost = |words: &[&str]| {
+        let trail = keybraid(&[&["audit", "query", "--dir", dir], words].concat()).succeeds().stdout;
+        let lines = trail.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+        Vec::from_iter(lines.filter(|words| words[2] == "lost").map(|words| words[3].to_owned()))
+    };
+    let export = net.dir().join("n1.jsonl");
+    std::fs::write(&export, keybraid(&["audit", "export", "--dir", dir, "--node", "n1"]).stdout).unwrap();
+    let export = export.to_str().unwrap();
+    // Only the retired node's trail shows what became of the first key.
+    for words in
+        [&["--slave", "bob"][..], &["--since", &asked_at], &["--since", &asked_at, "--export", export]]
+    {
+        assert_eq!(lost(words), [at_old_home.id.to_string()], "{words:?}");
+    }
+    let kept = (1..20).map(|edition| net.layout().trail("n2", edition)).find(|path| path.exists()).unwrap();
+    let ca = net.layout().ca();
+    assert_eq!(lost(&["--ca", ca.to_str().unwrap(), "--export", export, kept.to_str().unwrap()]), [""; 0]);
 }

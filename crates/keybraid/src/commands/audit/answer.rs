@@ -1,10 +1,10 @@
 //! Prints what a search finds, and then where it may have missed something.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io::Write;
 
 use anyhow::{Result, ensure};
-use keybraid_core::{AuditEntry, AuditEvent, KeyId, NodeId};
+use keybraid_core::{AppName, AuditEntry, AuditEvent, KeyId, NodeId};
 use keybraid_dashboard::{printable, word};
 use keybraid_store::AuditPage;
 use keybraid_store::audit::{Event, Gap, GapCause};
@@ -17,15 +17,20 @@ pub struct Answer<Out> {
     json: bool,
     /// How many there were of each cause at each node, and the time of the last.
     gaps: BTreeMap<(GapCause, String), (usize, u64)>,
-    /// The entries printed so far, if one may come from both of a node's machines.
+    /// The entries printed so far, if one may come from both of a node's machines, or from two exports.
     printed: Option<HashSet<(u64, u8, KeyId)>>,
+    /// The same for events, by machine.
+    printed_events: HashSet<(String, Event)>,
+    /// With each one's machine and number. A node forgets a key that is finished, so it takes that for lost too.
+    lost: BTreeMap<KeyId, Vec<(String, u64, AuditEntry)>>,
     /// The machine and untagged ID of the last entry that leaves that machine in no doubt about the key.
     settled: Option<(String, KeyId)>,
 }
 
 impl<Out: Write> Answer<Out> {
     pub fn new(out: Out, json: bool) -> Self {
-        Self { out, json, gaps: BTreeMap::new(), printed: None, settled: None }
+        let (gaps, printed, printed_events, lost, settled) = Default::default();
+        Self { out, json, gaps, printed, printed_events, lost, settled }
     }
 
     /// Whether the entries that follow may repeat one another. Each is printed once.
@@ -38,8 +43,7 @@ impl<Out: Write> Answer<Out> {
         for (number, entry) in page.entries {
             let key = Some((node.to_owned(), entry.id.untagged()));
             match entry.event {
-                // A node forgets a key that it has delivered, so it may take it for lost when it is asked again.
-                AuditEvent::InDoubt | AuditEvent::Lost if self.settled == key => continue,
+                AuditEvent::InDoubt if self.settled == key => continue,
                 // A key with no path is delivered by the node that issues it.
                 AuditEvent::Issued if entry.paths.is_empty() => {}
                 AuditEvent::Issued | AuditEvent::Delivered => self.settled = key,
@@ -47,11 +51,18 @@ impl<Out: Write> Answer<Out> {
             }
             let identity = (entry.unix_ms, entry.event as u8, entry.id);
             if self.printed.as_mut().is_none_or(|printed| printed.insert(identity)) {
-                self.print_key(node, names, number, entry)?;
+                match entry.event {
+                    AuditEvent::Lost => {
+                        self.lost.entry(entry.id).or_default().push((node.into(), number, entry))
+                    }
+                    _ => self.print_key(node, names, number, entry)?,
+                }
             }
         }
         for (number, event) in page.events {
-            self.print_event(node, number, event)?;
+            if self.printed.is_none() || self.printed_events.insert((node.into(), event.clone())) {
+                self.print_event(node, number, event)?;
+            }
         }
         for Gap { cause, before_ms } in page.gaps {
             let (count, last_ms) = self.gaps.entry((cause, node.into())).or_default();
@@ -60,7 +71,22 @@ impl<Out: Write> Answer<Out> {
         Ok(())
     }
 
+    /// The slaves of the keys that are to be listed as lost.
+    pub fn slaves_of_lost_keys(&self) -> BTreeSet<AppName> {
+        self.lost.values().flatten().map(|(_, _, entry)| entry.slave.clone()).collect()
+    }
+
+    /// A key that any node has delivered is not listed as lost.
+    pub fn weigh(&mut self, entry: &AuditEntry) {
+        if entry.event == AuditEvent::Delivered {
+            self.lost.remove(&entry.id);
+        }
+    }
+
     pub fn finish(mut self) -> Result<()> {
+        for (node, number, entry) in std::mem::take(&mut self.lost).into_values().flatten() {
+            self.print_key(&node, &[], number, entry)?;
+        }
         self.out.flush()?;
         // Every trail has a beginning, and the latest bounds them all.
         let beginnings = self.gaps.iter().filter(|((cause, _), _)| *cause == GapCause::Beginning);

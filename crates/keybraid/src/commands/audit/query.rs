@@ -11,7 +11,7 @@ use keybraid_core::{KeyId, MachineId};
 use keybraid_dashboard::printable;
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::{AUDIT_PATH, AuditAnswer};
-use keybraid_store::audit::{Block, Event, Finding, GapCause, Verifier};
+use keybraid_store::audit::{Block, Entry, Event, Finding, GapCause, Verifier};
 use keybraid_store::{AuditPage, AuditQuery};
 
 use super::answer::Answer;
@@ -77,16 +77,18 @@ impl Query {
     async fn ask_nodes(&self, operator: &Operator, answer: &mut Answer<impl Write>) -> Result<bool> {
         let named = self.node.iter().map(|name| operator.node_id(name)).collect::<Result<Vec<_>>>()?;
         let (names, mut all_answered, mut outdated) = (names_in(operator), true, None);
+        let mut searched = Vec::new();
         for node in if named.is_empty() { operator.node_ids().collect() } else { named.clone() } {
             answer.expect_copies(operator.machines_of(node).count() > 1);
             for machine in operator.machines_of(node) {
                 let (name, mut next) = (operator.map.machine_name(machine), Some(0));
                 while let Some(from) = next.take() {
-                    match self.page(operator, machine, from).await {
+                    match page(operator, machine, &self.filters(from)).await {
                         Ok(AuditAnswer { page, nodes, has_partner }) => {
                             let nodes = if named.is_empty() { nodes } else { 0 };
                             outdated = outdated.or(check_folder(operator, machine, nodes, has_partner).err());
                             next = page.next;
+                            searched.extend(next.is_none().then_some(machine));
                             answer.add(&name, &names, page)?;
                         }
                         Err(error) => {
@@ -97,6 +99,12 @@ impl Query {
                 }
             }
         }
+        for machine in searched {
+            if let Err(error) = self.find_deliveries(operator, machine, answer).await {
+                eprintln!("warning: a key that is listed as lost may have been delivered: {error:#}");
+                all_answered = false;
+            }
+        }
         for retired in operator.map.nodes.iter().filter(|node| node.retired && named.is_empty()) {
             eprintln!("note: {:?} is retired, so only its exports have its entries", retired.name);
         }
@@ -104,9 +112,24 @@ impl Query {
         Ok(all_answered && outdated.is_none())
     }
 
-    async fn page(&self, operator: &Operator, machine: MachineId, from: u64) -> Result<AuditAnswer> {
-        let request = Request::post(AUDIT_PATH, serde_json::to_vec(&self.filters(from))?);
-        Ok(operator.call_machine(machine, &request).await?.json()?)
+    /// Those of the keys that seem lost, from any time.
+    async fn find_deliveries(
+        &self,
+        operator: &Operator,
+        machine: MachineId,
+        answer: &mut Answer<impl Write>,
+    ) -> Result<()> {
+        for slave in answer.slaves_of_lost_keys() {
+            let mut query =
+                AuditQuery { id: self.id.map(KeyId), slave: Some(slave), ..AuditQuery::default() };
+            loop {
+                let AuditPage { entries, next, .. } = page(operator, machine, &query).await?.page;
+                entries.iter().for_each(|(_, entry)| answer.weigh(entry));
+                let Some(next) = next else { break };
+                query.from = next;
+            }
+        }
+        Ok(())
     }
 
     /// Checks every file before it prints anything from one.
@@ -137,7 +160,7 @@ impl Query {
         {
             eprintln!("warning: entries may be missing: there is no export from the machine {partner:?}");
         }
-        answer.expect_copies(!partners.is_empty());
+        answer.expect_copies(!partners.is_empty() || signed.len() > trails.len());
         // A node keeps its number and name for good, so the longest list is the latest.
         let lists = signed.into_iter().map(|each| each.attestation.names).chain(operator.map(names_in));
         let names = lists.max_by_key(Vec::len).unwrap_or_default();
@@ -160,8 +183,26 @@ impl Query {
                 answer.add(&node, &names, page)
             })?;
         }
+        if !answer.slaves_of_lost_keys().is_empty() {
+            for export in &mut exports {
+                export.rewind()?;
+                export.for_each(|block, _| {
+                    for entry in &block.entries {
+                        if let Entry::Key(key) = entry {
+                            answer.weigh(key);
+                        }
+                    }
+                    Ok(())
+                })?;
+            }
+        }
         Ok(is_whole)
     }
+}
+
+async fn page(operator: &Operator, machine: MachineId, query: &AuditQuery) -> Result<AuditAnswer> {
+    let request = Request::post(AUDIT_PATH, serde_json::to_vec(query)?);
+    Ok(operator.call_machine(machine, &request).await?.json()?)
 }
 
 fn names_in(operator: &Operator) -> Vec<String> {
