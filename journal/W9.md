@@ -13,3 +13,10 @@
 | `plan --dir` counted retired nodes | It does not | `a_plan_does_not_count_a_retired_node` |
 | `thaw` exited with 0 although a site was waiting, and so showed no frozen key. `plan --dir` did with nodes left out. | Both exit with 1 | `exit_codes.rs` |
 | `key new` exited with 2 if it could not print its keys, and so did `bundle`, `generate` and `request` after writing some files | They exit with 1, and a request that is refused leaves no key | The same, but for `bundle` |
+| `up` exited with 2 after making its directory or starting nodes, and `plan --html` after writing its file | They exit with 1 | `exit_codes.rs`, `certificates/outside.rs` |
+| `key`, `fault`, `hand-over` and `take-over` exited with 2 if the answer to their request was lost, and `key collect` if it could not print | They exit with 1 once the request has been sent | `a_request_whose_answer_is_lost_gives_1`, `clients.rs` |
+| `plan --dir` took a waiting site for an idle one, and a node that was silent for a time for a quieter one | It names them, and exits with 1 | `exit_codes.rs` |
+| A removal whose hand-over was cut short said "begun", and exited with 2 | The refusal keeps that mark, which gives 1 | `a_refusal_is_marked_as_begun_if_its_cause_is`, in the cluster crate |
+| A node whose port was taken, or whose number was wrong, migrated its store and recorded a crash before it exited with 2 | It checks those first, since its 1 tells systemd not to start it again | `a_node_that_cannot_start_leaves_its_data_alone` |
+
+A node still exits with 2 after opening its store if it cannot read a record there. So do `load`, `drill` and `simulate` if they cannot write a report, since their 1 is a verdict.

@@ -170,6 +170,11 @@ impl Client {
         checked(container, as_asked).inspect(|_| loan.spend())
     }
 
+    /// Whether any request has left this client. Until then, a failure has changed nothing at the node.
+    pub fn has_sent_a_request(&self) -> bool {
+        self.site.was_asked()
+    }
+
     /// Shows the node that every reply so far has been read, so that other callers get no collected key
     /// again. A later call does that only for its own connection. Use this before the program ends, once the keys are safe.
     pub async fn close(self) {

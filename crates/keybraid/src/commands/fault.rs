@@ -2,7 +2,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use keybraid_cluster::Operator;
+use keybraid_cluster::{Begun, Operator};
+use keybraid_links::Unanswered;
 use keybraid_model::LinkFault;
 
 /// Start a fault on a simulated link of a running network
@@ -36,11 +37,12 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let fault = parse(&kind, factor)?;
     ensure!(for_s.is_none_or(|seconds| seconds > 0.0 && seconds.is_finite()), "--for must be above 0");
     let operator = Operator::open(&dir)?;
-    match fault {
-        Some(fault) => operator.start_fault([&a, &b], fault, for_s).await?,
+    let outcome = match fault {
+        Some(fault) => operator.start_fault([&a, &b], fault, for_s).await,
         None if for_s.is_some() => bail!("link-heal takes no --for"),
-        None => operator.heal([&a, &b]).await?,
-    }
+        None => operator.heal([&a, &b]).await,
+    };
+    outcome.map_err(|cause| if cause.is::<Unanswered>() { cause.context(Begun) } else { cause })?;
     let period = for_s.map(|seconds| format!(" for {seconds} s")).unwrap_or_default();
     println!("{kind} between {a} and {b}{period}");
     Ok(ExitCode::SUCCESS)

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use keybraid_client::{Client, Error, KeyContainer, Uuid, Want};
 use keybraid_cluster::Begun;
@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 /// Get keys as an application, for shell scripts
 ///
 /// Prints one line for each key: its ID, a space and the key. Exits with 1 if the node refuses or
-/// rejects the request or new keys cannot be printed, and with 2 if it cannot be asked.
+/// rejects the request, or may have given keys that were not printed, and with 2 if it cannot be asked.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -80,19 +80,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = Client::open(url, ca, cert, key)?.with_deadline(args.timeout);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let print_keys = |container| print_keys(container, args.hex);
-    let issues = matches!(args.action, Action::New { .. });
+    let gets_keys = !matches!(args.action, Action::Status { .. });
+    let collects = matches!(args.action, Action::Collect { .. });
     let outcome = runtime.block_on(async {
         match args.action {
             Action::New { slave, count, bits, shielded } => {
                 client.new_keys(&slave, Want { count, bits, shielded }).await.map(print_keys)
             }
-            Action::Collect { master, ids } => {
-                let printed = print_keys(client.collect_keys(&master, &ids).await?);
-                if printed.is_ok() {
-                    client.close().await;
-                }
-                Ok(printed)
-            }
+            Action::Collect { master, ids } => client.collect_keys(&master, &ids).await.map(print_keys),
             Action::Status { slave } => client
                 .status(&slave)
                 .await
@@ -100,11 +95,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     });
     match outcome {
-        Ok(Err(cause)) if issues => Err(cause).context("cannot print the new keys").context(Begun),
+        Ok(Ok(())) if collects => {
+            runtime.block_on(client.close());
+            Ok(ExitCode::SUCCESS)
+        }
+        Ok(Err(cause)) if gets_keys => Err(cause).context("cannot print the keys").context(Begun),
         Ok(printed) => printed.map(|()| ExitCode::SUCCESS).context("cannot print"),
         Err(error @ (Error::Refused(_) | Error::Rejected(_))) => {
             eprintln!("error: {error}");
             Ok(ExitCode::FAILURE)
+        }
+        Err(Error::Connection(cause)) if gets_keys && client.has_sent_a_request() && cause.leaves_doubt() => {
+            Err(anyhow!("{url} was asked, but gave no usable answer: {cause}").context(Begun))
         }
         Err(error) => bail!("{url}: {error}"),
     }

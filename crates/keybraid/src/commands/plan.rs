@@ -3,12 +3,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use keybraid_cluster::{Measured, Operator, measure};
+use anyhow::Context;
+use keybraid_cluster::{Begun, Measured, Operator, measure};
 use keybraid_core::Limits;
 use keybraid_model::{Exposure, Scenario};
 use keybraid_plan::{Options, Plan};
 
-use super::scenario::{load_scenario, write_if_asked};
+use super::scenario::load_scenario;
 
 /// Work out the most that a scenario's links could carry, what limits it and what would help
 #[derive(clap::Args)]
@@ -56,13 +57,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     plan.nodes -= retired;
     plan.exposure = exposure.or(plan.exposure);
     let output = if args.json { serde_json::to_string(&plan)? + "\n" } else { plan.text() };
-    write_if_asked(&args.html, |path| std::fs::write(path, plan.html()))?;
-    std::io::stdout().write_all(output.as_bytes())?;
+    if let Some(path) = &args.html {
+        let failure = || format!("cannot write {}", path.display());
+        let mut file = std::fs::File::create(path).with_context(failure)?;
+        file.write_all(plan.html().as_bytes()).with_context(failure).context(Begun)?;
+    }
+    print!("{output}");
     Ok(ExitCode::from(u8::from(!is_whole)))
 }
 
 /// Also returns how many of the nodes are retired, and there only so that the rest keep their numbers, and whether
-/// all of those answered.
+/// the rest were all measured.
 #[tokio::main(flavor = "current_thread")]
 async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Option<Exposure>, usize, bool)> {
     let operator = Operator::open(dir)?;

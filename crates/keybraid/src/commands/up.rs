@@ -2,8 +2,8 @@ use std::io::Write;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use keybraid_cluster::{Cluster, ClusterFile};
+use anyhow::{Context, Result};
+use keybraid_cluster::{Begun, Cluster, ClusterFile};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::interrupt::interruption;
@@ -17,7 +17,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Run a whole network on this machine, until interrupted
 ///
-/// Run again with the same --dir, it resumes from the data there.
+/// Run again with the same --dir, it resumes from the data there. Exits with 1 if it fails once it has made the
+/// directory or started a process.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -35,8 +36,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         _ = interruption => Ok(()),
         failure = supervise(&mut cluster, started) => failure,
     };
-    cluster.stop()?;
-    outcome.map(|()| ExitCode::SUCCESS)
+    // A node that has started has written to its disk.
+    cluster.stop().and(outcome).map(|()| ExitCode::SUCCESS).context(Begun)
 }
 
 /// Returns only if the cluster cannot start.

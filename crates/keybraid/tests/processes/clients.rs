@@ -202,7 +202,7 @@ async fn a_key_that_cannot_be_printed_can_be_collected_again() {
         let mut failing = Command::new(KEYBRAID);
         failing.arg("key").args(options(&net, "bob")).args(collect.split(' '));
         let full_disk = std::fs::File::create("/dev/full").unwrap();
-        assert_eq!(failing.stdout(full_disk).output().unwrap().status.code(), Some(2));
+        assert_eq!(failing.stdout(full_disk).output().unwrap().status.code(), Some(1));
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         assert_eq!(key(&net, "bob", &collect).succeeds().stdout, issued);
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keybraid_etsi::{Endpoint, Request};
+use keybraid_etsi::{ClientError, Endpoint, Request};
 use keybraid_model::LinkFault;
 use keybraid_tls::{Credentials, Pem, Role, Trust, api_client};
 use serde::de::DeserializeOwned;
@@ -37,6 +37,16 @@ pub struct LinkReport {
     pub dropped_bytes: u64,
     pub stored_bytes: u64,
     pub faults: Vec<LinkFault>,
+}
+
+/// Marks the failure of a command that may have been carried out.
+#[derive(Debug)]
+pub struct Unanswered;
+
+impl std::fmt::Display for Unanswered {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("it was asked, but gave no usable answer")
+    }
 }
 
 /// A client for one simulator. Each call opens its own connection.
@@ -90,7 +100,17 @@ impl Control {
 
     async fn send<T: DeserializeOwned>(&self, command: Command) -> Result<T> {
         let request = Request::post(PATH, serde_json::to_vec(&command)?);
-        let exchange = async { tokio::time::timeout(TIMEOUT, self.0.send(&request)).await??.json() };
-        exchange.await.with_context(|| format!("the link simulator at {}", self.0))
+        let mut is_sent = false;
+        let exchange = async {
+            let mut connection = self.0.connect().await?;
+            is_sent = true;
+            connection.send(&request).await?.json()
+        };
+        let outcome = tokio::time::timeout(TIMEOUT, exchange).await.map_err(ClientError::from).flatten();
+        match outcome {
+            Err(cause) if is_sent && cause.leaves_doubt() => Err(cause).context(Unanswered),
+            outcome => outcome.map_err(Into::into),
+        }
+        .with_context(|| format!("the link simulator at {}", self.0))
     }
 }

@@ -13,5 +13,5 @@ pub mod record;
 mod simulator;
 
 pub use config::{Config, LinkConfig};
-pub use control::{Control, LinkReport};
+pub use control::{Control, LinkReport, Unanswered};
 pub use simulator::Simulator;

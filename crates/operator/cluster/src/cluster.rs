@@ -17,7 +17,7 @@ use crate::inventory::LOCALHOST;
 use crate::ports::PortClaim;
 use crate::process::Process;
 use crate::{
-    ClusterFile, Deployment, Layout, NodeEntry, Operator, Options, Placement, SimulatorEntry, files,
+    Begun, ClusterFile, Deployment, Layout, NodeEntry, Operator, Options, Placement, SimulatorEntry, files,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -57,13 +57,15 @@ impl Cluster {
             let _ = std::fs::remove_file(layout.cluster_file());
         }
 
-        let mut deployment = match layout.is_provisioned() {
-            true => Deployment::open(dir)?,
-            false => Deployment::create(dir, network, options)?,
+        let is_new = !layout.is_provisioned();
+        let mut deployment = match is_new {
+            true => Deployment::create(dir, network, options)?,
+            false => Deployment::open(dir)?,
         };
+        let after_creating = |cause: anyhow::Error| if is_new { cause.context(Begun) } else { cause };
         let on_loopback = deployment.inventory.placement == Placement::Loopback;
         ensure!(on_loopback, "{} holds bundles for other machines", dir.display());
-        deployment.require_certificates()?;
+        deployment.require_certificates().map_err(after_creating)?;
         if !deployment.was_made_from(network) {
             let dir = dir.display();
             tracing::warn!("{dir} was made from a different network file, and resumes as it was");
@@ -79,7 +81,7 @@ impl Cluster {
             pins: BTreeMap::new(),
             _running: running,
         };
-        cluster.claim_ports(&deployment)?;
+        cluster.claim_ports(&deployment).map_err(after_creating)?;
         Ok(cluster)
     }
 

@@ -1,11 +1,11 @@
 //! A running network as a scenario: the key that its links really yield, and what its applications ask for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
-use keybraid_core::{AlarmKind, AlarmSubject, LinkEnds, LinkSpec, LinkStatus, NodeId};
+use keybraid_core::{AlarmKind, AlarmSubject, LinkEnds, LinkSpec, LinkStatus, NodeId, Role};
 use keybraid_model::{Link, Network, Node, Scenario, Traffic};
 use keybraid_node::admin_api::StatusReport;
 use keybraid_node::config::{MapNode, NetworkMap};
@@ -21,24 +21,31 @@ pub struct Measured {
     pub scenario: Scenario,
     /// What could not be measured, and what was taken in its place.
     pub notes: Vec<String>,
-    /// Every node answered.
+    /// Every node had an active machine that answered, each time.
     pub is_whole: bool,
 }
 
-/// The answer of each node that gave one.
+/// The answer of each node whose active machine gave one. No other machine knows its links or its demand.
 type Sample = BTreeMap<NodeId, StatusReport>;
 
 pub async fn measure(operator: &Operator, period: Duration) -> Result<Measured> {
     let sample = async || -> Sample {
         let answers = operator.node_ids().map(async |node| Some((node, operator.status(node).await.ok()?)));
-        join_all(answers).await.into_iter().flatten().collect()
+        let answers = join_all(answers).await.into_iter().flatten();
+        answers.filter(|(_, report)| report.status.machine.role == Role::Active).collect()
     };
-    let first = Some(sample().await).filter(|first| !first.is_empty()).context("no node answers")?;
+    let first = Some(sample().await)
+        .filter(|first| !first.is_empty())
+        .context("no node answers from an active machine")?;
+    let absent_from =
+        |sample: &Sample| Vec::from_iter(operator.node_ids().filter(|it| !sample.contains_key(it)));
+    let mut missed = BTreeSet::from_iter(absent_from(&first));
     let rounds = period.div_duration_f64(SAMPLE_EVERY).ceil().max(1.0) as u32;
     let (mut last, mut demand) = (Sample::new(), BTreeMap::<_, f64>::new());
     for _ in 0..rounds {
         tokio::time::sleep(period / rounds).await;
         last = sample().await;
+        missed.extend(absent_from(&last));
         for (node, report) in &last {
             for stock in &report.status.stocks {
                 let key = (*node, stock.destination, stock.grade.priority, stock.grade.shielded);
@@ -48,10 +55,11 @@ pub async fn measure(operator: &Operator, period: Duration) -> Result<Measured> 
     }
 
     let map = &operator.map;
-    let silent = operator.node_ids().filter(|node| !last.contains_key(node));
-    let left_out =
-        |node: NodeId| format!("node {:?} does not answer, and is left out", map.nodes[node.index()].name);
-    let mut notes = silent.map(left_out).collect();
+    let note = |node: &NodeId| match (&map.nodes[node.index()].name, last.contains_key(node)) {
+        (name, true) => format!("node {name:?} was measured for only part of the time"),
+        (name, false) => format!("node {name:?} does not answer or has no active machine, and is left out"),
+    };
+    let mut notes = missed.iter().map(note).collect();
     let node = |entry: &MapNode| Node { name: entry.name.clone(), at_km: entry.at_km, ..Node::default() };
     let (nodes, links) = (map.nodes.iter().map(node).collect(), links(map, &first, &last, &mut notes)?);
     let mut scenario = Scenario::new(Network { name: map.name.clone(), nodes, links }, period.as_secs_f64());
@@ -69,7 +77,7 @@ pub async fn measure(operator: &Operator, period: Duration) -> Result<Measured> 
             });
         }
     }
-    Ok(Measured { scenario, notes, is_whole: last.len() == operator.node_ids().count() })
+    Ok(Measured { scenario, notes, is_whole: missed.is_empty() })
 }
 
 fn links(map: &NetworkMap, first: &Sample, last: &Sample, notes: &mut Vec<String>) -> Result<Vec<Link>> {

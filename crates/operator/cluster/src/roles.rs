@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use keybraid_core::{MachineId, NodeId, Role, Side, Voters};
-use keybraid_etsi::Request;
+use keybraid_etsi::{ApiError, Request};
 use keybraid_model::Exposure;
 use keybraid_node::admin_api::{HAND_OVER_PATH, STAND_ALONE_PATH, STOP_PATH, StatusReport, TAKE_OVER_PATH};
 use tokio::time::{Instant, sleep};
@@ -35,7 +35,7 @@ impl Operator {
         }
         self.wait_for(to, "in step", |report| report.status.machine.role == Role::Standby).await?;
         self.wait_until_connected(to).await?;
-        self.order(to.partner(), HAND_OVER_PATH).await?;
+        self.begin(to.partner(), HAND_OVER_PATH).await?;
         self.finish_hand_over(to).await.context(Begun)
     }
 
@@ -122,7 +122,7 @@ impl Operator {
     }
 
     async fn vouch_for(&self, machine: MachineId) -> Result<()> {
-        self.order(machine, TAKE_OVER_PATH).await?;
+        self.begin(machine, TAKE_OVER_PATH).await?;
         self.wait_for(machine, "active", |report| report.status.machine.role == Role::Active)
             .await
             .context(Begun)
@@ -177,6 +177,12 @@ impl Operator {
             );
             sleep(10 * POLL_INTERVAL).await;
         }
+    }
+
+    /// A first order, to a machine that has just answered. It may obey one that it does not answer.
+    async fn begin(&self, machine: MachineId, path: &str) -> Result<()> {
+        let outcome = self.order(machine, path).await;
+        outcome.map_err(|cause| if cause.is::<ApiError>() { cause } else { cause.context(Begun) })
     }
 
     async fn order(&self, machine: MachineId, path: &str) -> Result<()> {

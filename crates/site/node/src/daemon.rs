@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keybraid_https::{Port, Strangers, listen};
+use keybraid_https::{Port, Strangers};
 use keybraid_store::{Records, Store};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -76,18 +76,44 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
     let beside = |path: &Path| settings_path.with_file_name("").join(path);
     let key = storage_key(&settings_path, &config)?;
     let data = data.map_or_else(|| beside(&config.settings.data), Path::to_path_buf);
+    // Opening the store records a start and may migrate it, so whatever can refuse a start comes first.
+    let ports = Ports::bind(&config)?;
+    let is_numbered = crate::number::check(&data, config.core.id)?;
     let (store, records) = Store::open(&data, &key, config.settings.audit)?;
     drop(key);
-    crate::number::check(&data, config.core.id)?;
+    if !is_numbered {
+        crate::number::note(&data, config.core.id);
+    }
     let trail = ChangeTrail::open(store.audit(), &data, &config);
 
     let runtime = match thread_count(&config) {
         0 | 1 => crowding::watch(&mut Builder::new_current_thread(), is_crowded).enable_all().build(),
         threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     }?;
-    let outcome = runtime.block_on(serve(config, settings_path, &data, store, records, trail, &hung_up));
+    let outcome =
+        runtime.block_on(serve(config, settings_path, &data, (store, records), ports, trail, &hung_up));
     runtime.shutdown_timeout(Duration::from_secs(1));
     outcome
+}
+
+/// With how many connections each may hold.
+struct Ports {
+    api: Port,
+    peer: Port,
+    monitor: Option<Port>,
+    allowance: Allowance,
+}
+
+impl Ports {
+    fn bind(config: &Loaded) -> Result<Self> {
+        let settings = &config.settings;
+        Ok(Self {
+            api: Port::bind(settings.api_listen)?,
+            peer: Port::bind(settings.peer_listen)?,
+            monitor: settings.monitor_listen.map(Port::bind).transpose()?,
+            allowance: Allowance::of(config)?,
+        })
+    }
 }
 
 fn thread_count(config: &Loaded) -> usize {
@@ -103,8 +129,8 @@ async fn serve(
     config: Loaded,
     settings_path: PathBuf,
     data: &Path,
-    store: Store,
-    records: Records,
+    (store, records): (Store, Records),
+    ports: Ports,
     trail: ChangeTrail,
     hung_up: &AtomicBool,
 ) -> Result<()> {
@@ -112,9 +138,8 @@ async fn serve(
         [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()].map(signal);
     let (mut terminate, mut interrupt, mut hangup) = (terminate?, interrupt?, hangup?);
     let settings = &config.settings;
-    let (api_port, peer_listener) = (Port::bind(settings.api_listen)?, listen(settings.peer_listen)?);
-    let (monitor_port, allowance) =
-        (settings.monitor_listen.map(Port::bind).transpose()?, Allowance::of(&config)?);
+    let Ports { api: api_port, peer: peer_port, monitor: monitor_port, allowance } = ports;
+    let peer_listener = peer_port.open()?;
     tracing::info!(
         "node {:?} serves https://{}, with {} stored records",
         settings.name,

@@ -9,24 +9,25 @@ use keybraid_core::NodeId;
 
 const FILE: &str = "node-number.txt";
 
-pub fn check(data: &Path, NodeId(number): NodeId) -> Result<()> {
+/// Returns whether the folder has a number.
+pub fn check(data: &Path, NodeId(number): NodeId) -> Result<bool> {
     let path = data.join(FILE);
-    match std::fs::read_to_string(&path) {
-        Err(cause) if cause.kind() == ErrorKind::NotFound => {
-            // A full disk must not keep the node from starting.
-            if let Err(cause) = keybraid_tls::replace_file(&path, &format!("{number}\n")) {
-                tracing::warn!("cannot note the node's number: {cause}");
-            }
-        }
-        noted => {
-            let noted = noted.with_context(|| path.display().to_string())?;
-            ensure!(
-                noted.trim().parse() == Ok(number),
-                "{} says that this node is number {:?}, but the map has it at {number}. Put the map's nodes back in order",
-                path.display(),
-                noted.trim()
-            );
-        }
+    let noted = match std::fs::read_to_string(&path) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(false),
+        noted => noted.with_context(|| path.display().to_string())?,
+    };
+    ensure!(
+        noted.trim().parse() == Ok(number),
+        "{} says that this node is number {:?}, but the map has it at {number}. Put the map's nodes back in order",
+        path.display(),
+        noted.trim()
+    );
+    Ok(true)
+}
+
+/// A full disk must not keep the node from starting.
+pub fn note(data: &Path, NodeId(number): NodeId) {
+    if let Err(cause) = keybraid_tls::replace_file(&data.join(FILE), &format!("{number}\n")) {
+        tracing::warn!("cannot note the node's number: {cause}");
     }
-    Ok(())
 }

@@ -34,6 +34,7 @@ async fn a_network_starts_and_changes_with_rsa_certificates_from_a_ca_that_keeps
     bank.issue("issuing", "root", "/DC=org/DC=bank/CN=Issuing", &format!("-newkey rsa:2048 {CA}"), 2000);
     bank.sh("cat issuing.pem root.pem > chain.pem");
     write(bank.path("small.toml"), SMALL).unwrap();
+    bank.run(dir, "up @small.toml --ca-cert @chain.pem --rsa").fails(1, "8 signing requests");
     bank.run(dir, "up @small.toml --ca-cert @chain.pem --rsa").fails(2, "8 signing requests");
     assert_eq!(run_in(dir, "admin certs").code, Some(1));
     bank.run(dir, &format!("admin --offline {}", signed(&bank, dir))).succeeds();

@@ -275,10 +275,7 @@ impl Departure {
     }
 
     fn refusal(&self, cause: anyhow::Error) -> anyhow::Error {
-        anyhow!(
-            "{:?} cannot leave yet: {cause:#}. To remove it whatever is lost, add --force to its removal or to `sync`",
-            self.name()
-        )
+        refusal(&self.name(), cause)
     }
 
     /// Changes nothing.
@@ -385,6 +382,32 @@ impl Departure {
     }
 }
 
+fn refusal(name: &str, cause: anyhow::Error) -> anyhow::Error {
+    // The mark moves to the outside, where it sets the exit code.
+    let is_begun = cause.is::<Begun>();
+    let causes = Vec::from_iter(cause.chain().skip(is_begun.into()).map(ToString::to_string));
+    let refusal = anyhow!(
+        "{name:?} cannot leave yet: {}. To remove it whatever is lost, add --force to its removal or to `sync`",
+        causes.join(": ")
+    );
+    if is_begun { refusal.context(Begun) } else { refusal }
+}
+
 fn is_active(report: &StatusReport) -> bool {
     report.status.machine.role == Role::Active
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_is_marked_as_begun_if_its_cause_is() {
+        let cause = || anyhow!("no answer").context("west");
+        let (plain, begun) =
+            (refusal("west.standby", cause()), refusal("west.standby", cause().context(Begun)));
+        assert!(begun.is::<Begun>() && !plain.is::<Begun>());
+        assert!(format!("{plain:#}").contains("cannot leave yet: west: no answer. "));
+        assert_eq!(format!("{begun:#}"), format!("{Begun}: {plain:#}"));
+    }
 }

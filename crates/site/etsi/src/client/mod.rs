@@ -44,6 +44,11 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// Whether a request that had been sent may have been served all the same.
+    pub fn leaves_doubt(&self) -> bool {
+        self.is_passing() || matches!(self, Self::Malformed(_))
+    }
+
     /// Whether the network failed or damaged something, so that a new connection may do better.
     pub fn is_passing(&self) -> bool {
         use tokio_rustls::rustls::AlertDescription as Alert;

@@ -51,6 +51,8 @@ struct Machine {
     /// handshakes, one for each call made meanwhile.
     opening: Option<JoinHandle<Result<Connection, ClientError>>>,
     redial_at: Instant,
+    /// Twins share this too.
+    was_asked: Arc<AtomicBool>,
 }
 
 impl Site {
@@ -87,9 +89,8 @@ impl Site {
 
     /// The same machines, with no connection yet.
     pub fn twin(&self) -> Self {
-        let twin = |machine: &Machine| Machine::new(machine.endpoint.clone());
-        let second = self.second.as_deref().map(twin).map(Box::new);
-        Self { first: twin(&self.first), second, prefers_second: self.prefers_second.clone(), ..*self }
+        let second = self.second.as_deref().map(Machine::twin).map(Box::new);
+        Self { first: self.first.twin(), second, prefers_second: self.prefers_second.clone(), ..*self }
     }
 
     /// Connects to each machine ahead of need, and returns when one has answered.
@@ -112,6 +113,11 @@ impl Site {
 
     pub fn is_connected(&self) -> bool {
         self.first.open.is_some() || self.second.as_ref().is_some_and(|second| second.open.is_some())
+    }
+
+    /// Whether it or a twin has ever got as far as sending a request.
+    pub fn was_asked(&self) -> bool {
+        [&self.first].into_iter().chain(self.second.as_deref()).any(|it| it.was_asked.load(Ordering::Relaxed))
     }
 
     /// Any status is an `Ok`, as in [`Connection::send`].
@@ -156,7 +162,7 @@ impl Site {
         let is_served = outcome.as_ref().is_ok_and(|reply| reply.status.is_success());
         let loser = if by_spare { usual } else { spare };
         if !self.keeps_spare {
-            *loser = Machine::new(loser.endpoint.clone());
+            *loser = loser.twin();
         } else if is_served {
             loser.let_call_finish();
         }
@@ -248,7 +254,13 @@ fn later() -> Instant {
 
 impl Machine {
     fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, open: None, opening: None, redial_at: Instant::now() }
+        Self { endpoint, open: None, opening: None, redial_at: Instant::now(), was_asked: Arc::default() }
+    }
+
+    fn twin(&self) -> Self {
+        let mut twin = Self::new(self.endpoint.clone());
+        twin.was_asked = self.was_asked.clone();
+        twin
     }
 
     fn dial(&mut self) -> &mut JoinHandle<Result<Connection, ClientError>> {
@@ -310,6 +322,7 @@ impl Machine {
         loop {
             let call = async {
                 self.connect().await?;
+                self.was_asked.store(true, Ordering::Relaxed);
                 self.open.as_mut().expect("just connected").send(request).await
             };
             match call.await {
