@@ -1,8 +1,7 @@
 //! What a machine says that it can do is what it can do.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{MILLISECOND, MachineId, NodeStatus, Refusal, SECOND};
-use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Which};
+use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request, Which};
 
 use crate::net::*;
 
@@ -63,7 +62,7 @@ fn one_disk_that_is_a_little_too_slow_costs_a_covered_site_no_calls() {
         for round in 0..200 {
             let calls = [(); 3].map(|()| {
                 net.wait(20 * MILLISECOND);
-                let request = keybraid_sim::world::Request::Issue(pair.request.clone());
+                let request = Request::Issue(pair.request.clone());
                 net.world().call_machine(slow.partner(), request, Delivery::Whole)
             });
             for call in calls {
@@ -101,7 +100,42 @@ fn giving_way_for_a_slow_disk_does_not_stop_a_pair_within_the_node() {
         (0..20).filter(|_| serves()).count()
     });
     assert_eq!(served[0], 20);
-    open_bug("S68", "got no key", || assert!(served[1] > 0, "the pair got no key for 5 s"));
+    assert!(served[1] > 0, "the pair got no key for 5 s");
+}
+
+#[test]
+fn a_machine_holds_on_only_while_it_is_just_slowish_and_a_pair_would_lose_its_lease() {
+    let within = Pair::new(0, A, A);
+    for (pair, hung, slow_ms, holds_on) in [
+        (&within, &[R3, R4][..], 97, true),
+        (&within, &[R3], 97, false),
+        (&within, &[R3, R4], 5000, false),
+        (&Pair::a_to_b(), &[R3, R4], 97, false),
+    ] {
+        println!("to {:?}, with {hung:?} hung and syncs of {slow_ms} ms", pair.request.slave_node);
+        let mut net = Net::warm();
+        net.world().reconfigure(A, |config| config.witnesses = vec![R3, R4, B]);
+        net.world().add_standby(A);
+        net.rekey_for(3 * SECOND, pair);
+        let hangs = Vec::from_iter(hung.iter().map(|voter| net.begin(Fault::HungDisk(*voter))));
+        let slow = net.world().resolve(A, Which::Active);
+        for (machine, ms) in [(slow, slow_ms), (slow.partner(), 10)] {
+            let fault = Fault::SlowDisk { node: A, sync_time: ms * MILLISECOND };
+            net.begin(fault.at(Which::Side(machine.side)));
+        }
+        let is_active_after = |net: &mut Net, calls| {
+            for _ in 0..calls {
+                let request = Request::Issue(pair.request.clone());
+                let call = net.world().call_machine(slow.partner(), request, Delivery::Whole);
+                net.finish_asking(pair, call);
+                net.wait(100 * MILLISECOND);
+            }
+            net.world().resolve(A, Which::Active) == slow
+        };
+        assert_eq!(is_active_after(&mut net, if holds_on { 20 } else { 2 }), holds_on);
+        hangs.into_iter().for_each(|hang| net.end(hang));
+        assert!(!is_active_after(&mut net, 10));
+    }
 }
 
 /// With no voters, neither machine can go on without the other's disk.

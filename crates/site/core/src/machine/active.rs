@@ -398,15 +398,24 @@ impl Active {
         if could && !parts.canvass.could_win(&parts.port) {
             parts.canvass.silent(now).for_each(|voter| parts.reach.suspect(&mut parts.port, voter));
         }
-        let has_stalled = |since| {
-            let began = self.commit.map_or(since, |commit| commit.began.min(since));
-            parts.port.has_waited_until(began + parts.port.patience(time_allowed(since - began)))
-        };
         could
-            && (self.own_behind_since.is_some_and(has_stalled)
+            && (self.has_stalled(&mut parts.port)
                 || parts.port.is_expiring
                 || parts.port.is_stopping
                 || parts.reach.is_outdone(&mut parts.port, &parts.directory))
+    }
+
+    /// Whether this disk is too far behind the partner's. One that is only slowish still serves some calls, which is
+    /// better than none from a successor that gets no lease. The witnesses are asked in time to have answered.
+    fn has_stalled(&mut self, port: &mut Port) -> bool {
+        let Some(since) = self.own_behind_since else { return false };
+        let began = self.commit.map_or(since, |commit| commit.began.min(since));
+        let mut has_taken = |time| port.has_waited_until(began + port.patience(time));
+        let (other, allowed) = (since - began, time_allowed(since - began));
+        let holds_on = (self.node.as_mut()).is_some_and(|node| {
+            node.needs_lease() && has_taken(allowed / 2) && !node.could_successor_lease()
+        });
+        has_taken(if holds_on { other + DISK_LAG } else { allowed })
     }
 
     /// Moves between being alone and being in step.

@@ -43,6 +43,8 @@ pub struct Node {
     next_expiry: Micros,
     /// A sync has finished or a witness has spoken, so whatever waits for those should look again.
     progress: bool,
+    /// A master has asked this run for a key whose slave is here too.
+    has_pair_within: bool,
 }
 
 impl Node {
@@ -74,6 +76,7 @@ impl Node {
             next_expiry: env.now,
             env,
             progress: true,
+            has_pair_within: false,
         };
         for (key, value) in stored {
             journal::decode(&key)
@@ -110,6 +113,7 @@ impl Node {
                 }
             }
             Input::Issue(id, mut request) => {
+                self.has_pair_within |= request.slave_node == env.me();
                 env.blind.spare_slave(&mut request);
                 self.masters.submit(env.now, id, request)
             }
@@ -294,6 +298,17 @@ impl Node {
 
     pub(crate) fn is_ready(&self) -> bool {
         self.stocks.common.serials.is_leased()
+    }
+
+    /// Whether some pair lives on this run's lease. One within the node has no destination to borrow serials from.
+    pub(crate) fn needs_lease(&self) -> bool {
+        self.has_pair_within && self.is_ready()
+    }
+
+    /// Whether the witnesses have just shown that they could give the next run one. If not, they are asked.
+    pub(crate) fn could_successor_lease(&mut self) -> bool {
+        self.progress |= self.witnesses.probe(self.env.now);
+        self.witnesses.could_lease()
     }
 
     pub(crate) fn are_commits_too_slow(&self) -> bool {

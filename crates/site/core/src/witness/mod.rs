@@ -11,6 +11,7 @@
 mod answers;
 mod for_others;
 mod leasing;
+mod probe;
 mod roll_call;
 mod roster;
 
@@ -86,6 +87,7 @@ pub(crate) struct Witnesses {
     has_begun: bool,
     answers: Answers,
     roll_call: Option<roll_call::RollCall>,
+    probe: probe::Probe,
     /// The witnesses' runs that had answered before the stamp was made.
     candidates: Runs,
     /// Those, and the last run that was heard of each other witness.
@@ -121,6 +123,7 @@ impl Witnesses {
             has_begun: false,
             answers: Answers::default(),
             roll_call: None,
+            probe: probe::Probe::default(),
             candidates: Runs::new(),
             named: Runs::new(),
             conflict: None,
@@ -174,6 +177,7 @@ impl Witnesses {
                     self.next_send = 0;
                 }
                 self.answers.latest.insert(from, kept);
+                self.probe.on_recorded(from);
                 (kept, roster, self.note.stamp)
             }
             _ => return,
@@ -380,6 +384,7 @@ impl Witnesses {
                     || kept.note.serial_ceiling < note.serial_ceiling
                     || kept.note.incarnation < note.incarnation
                     || !self.has_roster(witness)
+                    || self.probe.awaits(env.now, witness)
             };
             let message = if !self.answers.has_answered(witness) {
                 WitnessMessage::Ask { run }
