@@ -9,4 +9,4 @@
 
 **Fix.** `World::config` and `World::latest_config` read the host that is at the machine's address. No check has changed.
 
-**Test.** `the_seeds_of_l77_and_t6_pass` in `crates/lab/sim/tests/search.rs`.
+**Test.** `the_seeds_of_l77_l78_s70_and_t6_pass` in `crates/lab/sim/tests/search.rs`.

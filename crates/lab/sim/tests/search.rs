@@ -28,13 +28,11 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 #[test]
 fn the_seeds_of_open_bugs_fail_for_those_alone() {
     let mut failures = BTreeMap::new();
-    for seed in [450_191_820, 770_001_729, 770_010_878, 3_299_424_886_232, 4_398_936_511_306] {
+    for seed in [450_191_820, 770_001_729, 770_010_878] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
     open_bug_seed("P8", "missed a rekey", 770_001_729, &mut failures);
     open_bug_seed("S60", "pair 2 cannot collect", 770_010_878, &mut failures);
-    open_bug_seed("L78", "got NotFound", 3_299_424_886_232, &mut failures);
-    open_bug_seed("S70", "neither of two copies", 4_398_936_511_306, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }
 
@@ -47,8 +45,8 @@ fn the_seeds_of_l68_s61_and_w56_pass() {
 }
 
 #[test]
-fn the_seeds_of_l77_and_t6_pass() {
-    for seed in [4_398_936_512_502, 4_398_936_511_201] {
+fn the_seeds_of_l77_l78_s70_and_t6_pass() {
+    for seed in [4_398_936_512_502, 3_299_424_886_232, 4_398_936_511_306, 4_398_936_511_201] {
         let summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
         assert!(summary.failures.is_empty(), "{summary}");
     }

@@ -1,8 +1,10 @@
 //! Two processes run as one node.
 
 use keybraid_core::wire::{MachineMessage, Message, Packet, PoolMessage, Seat, WitnessMessage};
-use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Side};
-use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
+use keybraid_core::{
+    AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Served, Side,
+};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -130,7 +132,7 @@ fn a_restart_is_not_taken_for_a_copy_although_the_clock_has_gone_back() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     net.rekey_for(SECOND, &pair);
     net.begin(Fault::ClockJump { node: A, by_ms: -600_000 });
-    let crash = keybraid_sim::world::Crash { silent: true, ..Default::default() };
+    let crash = Crash { silent: true, ..Default::default() };
     let kill = net.begin(Fault::Kill(A, crash));
     net.end(kill);
     net.wait(SECOND);
@@ -480,4 +482,107 @@ fn one_voter_cannot_stop_a_waiting_machine() {
     (0..5).for_each(|_| net.world().inject(R1, A, taken.clone()));
     net.end(down);
     net.within(5 * SECOND, |net| net.status(A).machine.covered);
+}
+
+/// A copy follows in the standby's place, or goes on alone, and stores a key. Then every other machine goes back to
+/// before the key. Returns the key, and the faults that keep the standby and the rest down.
+fn restore_all_but_a_copy(net: &mut Net, active: Side, is_alone: bool) -> (Served, FaultId, Vec<FaultId>) {
+    let crash = Crash { disk: net.back_up(), ..Crash::default() };
+    let restore = |net: &mut Net, side| net.begin(Fault::Kill(A, crash).at(Which::Side(side)));
+    let standby = restore(net, active.other());
+    net.begin(copy_of(A, false).at(Which::Side(active.other())));
+    net.within(5 * SECOND, |net| net.world().second_copy(A).unwrap().status().machine.covered);
+    let mut rest = Vec::from_iter(is_alone.then(|| restore(net, active)));
+    net.wait(SECOND);
+    assert_eq!(net.world().second_copy(A).unwrap().is_alone(), is_alone);
+    // No key of this size was bound before the backup.
+    let pair = Pair::a_to_b().with(|request| request.key_bytes = 100);
+    let call = net.world().call_copy(A, Request::Issue(pair.request.clone()), Delivery::Whole);
+    let keys = net.finish_asking(&pair, call).unwrap().unwrap();
+    rest.extend((!is_alone).then(|| restore(net, active)));
+    rest.extend([R1, R2, R3, R4, B].map(|node| net.begin(Fault::Kill(node, crash))));
+    (keys, standby, rest)
+}
+
+/// The times vary the order in which the three processes speak.
+#[test]
+fn a_restored_machine_pairs_with_the_copy_of_its_partner_that_has_the_latest_disk() {
+    for (side, is_alone) in SIDES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for (down_ms, lag_ms) in (100..150).step_by(17).flat_map(|down| [(down, 0), (down, 25)]) {
+            println!(
+                "{side:?}, alone: {is_alone}, down for {down_ms} ms, and the standby {lag_ms} ms longer"
+            );
+            let (mut net, _) = covered_and_active_on(side);
+            net.rekey_for(SECOND, &Pair::a_to_b());
+            let (keys, standby, rest) = restore_all_but_a_copy(&mut net, side, is_alone);
+            net.wait(down_ms * MILLISECOND);
+            rest.into_iter().for_each(|restore| net.end(restore));
+            net.wait(lag_ms * MILLISECOND);
+            net.end(standby);
+            net.collect_within(10 * SECOND, &Pair::a_to_b(), &keys);
+            net.wait(SECOND);
+            let roles = [side, side.other()].map(|it| net.world().machine(machine_of_a(it)).unwrap().role());
+            assert_eq!(roles, [Role::Standby, Role::Replaced]);
+        }
+    }
+}
+
+#[test]
+fn it_does_not_wait_for_such_a_copy_once_that_has_gone() {
+    let (mut net, _) = covered_and_active_on(Side::First);
+    let crash = Crash { disk: net.back_up(), ..Crash::default() };
+    net.rekey_for(SECOND, &Pair::a_to_b());
+    let copy = net.begin(copy_of(A, false).at(Which::Standby));
+    let restore = net.begin(Fault::Kill(A, crash));
+    net.wait(100 * MILLISECOND);
+    net.end(restore);
+    net.wait(120 * MILLISECOND);
+    net.end(copy);
+    net.wait(500 * MILLISECOND);
+    let roles = SIDES.map(|side| net.world().machine(machine_of_a(side)).unwrap().role());
+    assert_eq!(roles, [Role::Active, Role::Standby]);
+}
+
+/// The old list calls the original replaced, and the new one the copy.
+#[test]
+fn one_of_two_copies_stops_although_an_empty_disk_has_taken_a_wholly_new_list_of_witnesses() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.world().reconfigure(A, |config| config.witnesses = vec![R1, R2, R3]);
+    net.rekey_for(2 * SECOND, &pair);
+    let down = net.kill(A, DiskFate::Empty);
+    // The new witness will know nothing of the old list, and hear the original first.
+    let (witness_is_down, copy) = (net.kill(R4, DiskFate::Empty), net.begin(copy_of(A, false)));
+    net.wait(2 * SECOND);
+    net.world().reconfigure(A, |config| config.witnesses = vec![R4]);
+    net.wait(10 * MILLISECOND);
+    net.end(witness_is_down);
+    net.end(down);
+    net.wait(2 * SECOND);
+    let roles = [net.status(A).machine.role, net.world().second_copy(A).unwrap().role()];
+    assert_eq!(roles, [Role::Active, Role::Replaced]);
+    assert!(net.was_raised(AlarmKind::SecondCopy, AlarmSubject::Node(A)));
+    net.end(copy);
+    net.wait(2 * SECOND);
+    net.rekey_for(SECOND, &pair);
+}
+
+/// The list in force calls the copy replaced, and the wanted one the original.
+#[test]
+fn the_holder_outlasts_a_copy_that_only_the_wanted_witnesses_favour() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.world().reconfigure(A, |config| config.witnesses = vec![R1, R2, R3]);
+    net.rekey_for(2 * SECOND, &pair);
+    let witness_is_down = net.kill(R4, DiskFate::Empty);
+    net.world().reconfigure(A, |config| config.witnesses = vec![R4]);
+    net.wait(SECOND);
+    let (first, apart) = (net.sent.len(), net.begin(Fault::Partition(Partition::of(vec![A, R4]))));
+    net.end(witness_is_down);
+    copy_during_a_pause(&mut net, A, false);
+    net.wait(100 * MILLISECOND);
+    let is_refusal = |packet: &Packet| matches!(packet, Packet::Machine(MachineMessage::Replaced { .. }));
+    assert!(net.sent[first..].iter().any(|sent| sent.from == R4 && is_refusal(&sent.packet)));
+    net.end(apart);
+    net.wait(3 * SECOND);
+    let roles = [net.status(A).machine.role, net.world().second_copy(A).unwrap().role()];
+    assert_eq!(roles, [Role::Active, Role::Replaced]);
 }

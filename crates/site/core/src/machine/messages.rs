@@ -33,6 +33,8 @@ pub(crate) enum ToPartner {
         machines: BTreeSet<MachineId>,
     },
     Busy(Busy),
+    /// The sender has no session, and its disk has come this far.
+    Disk(Position),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ mod follower;
 mod following;
 mod inputs;
 mod lateness;
+mod latest;
 pub(crate) mod messages;
 mod numbering;
 mod parts;
@@ -78,7 +79,7 @@ impl Machine {
         now: Now,
     ) -> Result<Self, DamagedRecord> {
         let mut port = Port::new(config, machines, entropy(), now);
-        let (directory, reach, votes, calls, replaced) = Default::default();
+        let (directory, reach, votes, calls, replaced, latest_disk) = Default::default();
         let (disk, roll) = Disk::new(stored, &port.config.witnesses)?;
         let canvass = Canvass::new(roll, Roll::of(&port.config.witnesses), disk.position);
         let (life, entropy) = (port.random(), Box::new(entropy));
@@ -92,6 +93,7 @@ impl Machine {
             votes,
             calls,
             replaced,
+            latest_disk,
             entropy,
             life,
             latest,
@@ -182,6 +184,7 @@ impl Machine {
         while !self.poll_role() {}
         self.review_service();
         self.review_votes();
+        self.tell_of_disk();
         let is_running = self.node().is_some();
         let wants_records = self.parts.port.has_partner() || !is_running;
         let Parts { port, disk, directory, canvass, reach, replaced, .. } = &mut self.parts;

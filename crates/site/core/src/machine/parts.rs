@@ -6,6 +6,7 @@ use super::calls::Calls;
 use super::canvass::Canvass;
 use super::directory::Directory;
 use super::disk::{DISK_LAG, Disk};
+use super::latest::Latest;
 use super::port::Port;
 use super::reach::Reach;
 use super::replaced::Replaced;
@@ -27,6 +28,7 @@ pub(super) struct Parts {
     pub votes: Option<Votes>,
     pub calls: Calls,
     pub replaced: Replaced,
+    pub latest_disk: Latest,
     pub entropy: Entropy,
     /// See [`Candidate::life`](super::messages::Candidate::life).
     pub life: u64,

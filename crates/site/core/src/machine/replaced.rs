@@ -1,6 +1,7 @@
 //! Notices that another process holds this one's node.
 //!
-//! It takes the word of half of the witnesses, so that no one peer can stop a node.
+//! It takes the word of half of the witnesses, so that no one peer can stop a node. Two copies may have different
+//! lists in force, each of which favours its own. So half of the list that is wanted will do too, if they keep saying it.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,8 @@ use crate::{AlarmKind, MILLISECOND, Micros, NodeId, SECOND, Side, quorum};
 pub(super) const ASK_EVERY: Micros = 250 * MILLISECOND;
 /// Long enough for a few questions to be lost.
 const WORD_LASTS: Micros = SECOND;
+/// A copy that its own witnesses refuse has stopped sooner, and the wanted ones then take this process instead.
+const INSISTS_AFTER: Micros = 2 * ASK_EVERY - 50 * MILLISECOND;
 /// A peer that has dealt with a copy has compared ledgers with this process again within this long.
 const DOUBT_LASTS: Micros = 5 * SECOND;
 /// The alarm outlasts the copy by long enough to be scraped.
@@ -25,6 +28,8 @@ pub(super) struct Replaced {
     witnesses: Vec<NodeId>,
     /// When each witness last said that it has been replaced, and by which machine.
     words: BTreeMap<NodeId, (Micros, Side)>,
+    /// Since when, and until when, each wanted witness has said that a copy has replaced it.
+    wanted_words: BTreeMap<NodeId, (Micros, Micros)>,
     /// Enough have said so at once. This incarnation must end, since it may hold key that the other has spent.
     pub is_replaced: bool,
     /// The other is a copy of this very machine. Nothing can tell a copy that has gone from one that is paused, and
@@ -43,6 +48,7 @@ impl Replaced {
     pub fn begin(&mut self, own: Incarnation) {
         self.own = own;
         self.words.clear();
+        self.wanted_words.clear();
         (self.is_replaced, self.has_heard_of_partner, self.doubt_until) = (false, false, 0);
     }
 
@@ -63,6 +69,14 @@ impl Replaced {
             self.words.insert(from, (port.time(), by));
             self.is_replaced |= self.is_said(port, |_| true);
             self.is_copy |= self.is_said(port, |by| by == port.machines.side);
+        }
+        if by == port.machines.side && port.config.witnesses.contains(&from) {
+            let now = port.time();
+            self.wanted_words.retain(|_, (_, last)| now < *last + WORD_LASTS);
+            self.wanted_words.entry(from).or_insert((now, now)).1 = now;
+            if self.do_wanted_insist(&port.config.witnesses) {
+                (self.is_replaced, self.is_copy) = (true, true);
+            }
         }
     }
 
@@ -110,7 +124,8 @@ impl Replaced {
         if (is_waiting || is_running && self.is_in_doubt(port.time()))
             && port.is_due(&mut self.next_ask, ASK_EVERY)
         {
-            for &witness in &self.witnesses {
+            let wanted = port.config.witnesses.iter().filter(|witness| !self.witnesses.contains(witness));
+            for witness in Vec::from_iter(self.witnesses.iter().chain(wanted).copied()) {
                 directory.tell(
                     port,
                     witness,
@@ -120,6 +135,11 @@ impl Replaced {
         }
         let is_raised = !port.reached(self.alarm_until);
         port.set_alarm(AlarmKind::SecondCopy, is_raised);
+    }
+
+    fn do_wanted_insist(&self, wanted: &[NodeId]) -> bool {
+        let words = wanted.iter().filter_map(|witness| self.wanted_words.get(witness));
+        words.filter(|(first, last)| *last >= first + INSISTS_AFTER).count() >= quorum::half(wanted.len())
     }
 
     fn is_said(&self, port: &Port, by: impl Fn(Side) -> bool) -> bool {

@@ -3,7 +3,7 @@
 use super::active::Active;
 use super::api::{Action, Line, Machines};
 use super::following::Following;
-use super::messages::ToPartner;
+use super::messages::{Candidate, ToPartner};
 use super::parts::Parts;
 use super::vote::Stance;
 use super::votes::Votes;
@@ -75,6 +75,18 @@ impl Machine {
             State::Waiting(_) if replaced.is_copy => *votes = None,
             State::Waiting(_) => {}
             _ => _ = votes.get_or_insert_with(|| Votes::new(port.random())),
+        }
+    }
+
+    pub(super) fn tell_of_disk(&mut self) {
+        let has_session = match &self.state {
+            State::Waiting(_) => false,
+            State::Following(_) => true,
+            State::Active(active) => active.followers_line().is_some(),
+        };
+        let parts = &mut self.parts;
+        if !has_session && parts.port.has_partner() && !parts.is_out() {
+            parts.latest_disk.tell(&mut parts.port, parts.disk.position);
         }
     }
 
@@ -155,6 +167,14 @@ impl Machine {
         if let ToPartner::Seat(seat) = message {
             let machine = parts.port.me().partner();
             return self.on_seat(Line { machine, serial: line }, seat);
+        }
+        if let ToPartner::Disk(position) | ToPartner::Waiting(Candidate { position, .. }) = message {
+            parts.latest_disk.on_heard(&parts.port, line, position);
+            let is_outdone = matches!(self.state, State::Waiting(_))
+                && parts.latest_disk.ahead_of(&parts.port, position.max(parts.disk.position)).is_some();
+            if is_outdone || matches!(message, ToPartner::Disk(_)) {
+                return;
+            }
         }
         parts.port.partners_line = Some(line);
         if let ToPartner::Active { incarnation, .. } = message {

@@ -113,7 +113,8 @@ impl Waiting {
             if !self.seeking.is_quiet() {
                 let offer =
                     if is_fit(parts) { ToPartner::Waiting(self.candidate(parts)) } else { ToPartner::Unfit };
-                parts.port.tell_partner(None, &offer);
+                let line = parts.latest_disk.ahead_of(&parts.port, parts.disk.position);
+                parts.port.tell_partner(line, &offer);
             }
             parts.port.tell_partner(None, &ToPartner::Seat(Seat::Wanted { session: self.session }));
         }
