@@ -1,11 +1,25 @@
 # A47: a starting node serves a revoked application if its neighbours are starting too
 
-**Found by** a model testing the fix of [A45](A45.md). It is another case of [A26](A26.md). **Open, and not attempted.**
+**Found by** a model testing the fix of [A45](A45.md). It is another case of [A26](A26.md).
 
 **How it shows.** An application is revoked while its node and both neighbours are down, and the three start together. In 11 of 26 starts it got keys for about a second. With a CRL of 50,000 entries at 20 Mbit/s, one run lasted 16 s.
 
-**Likely cause.** `CatchUp::give` names only the editions that a machine holds. One that is itself still catching up answers that it has nothing new, and passes the news on a second later. A dial that is refused just before a neighbour listens also ends the wait.
+**Cause.** A machine named only the editions that it held. One that was itself still catching up answered that it had nothing new, and passed the news on a second later. A dial that was refused just before a neighbour listened also ended the wait.
 
-**Fix to try.** Have `give` name the editions that the machine awaits, and say if it has yet to hear its own contacts. Pass on at once what a start has fetched.
+**Fix.** Both machines open a comparison by saying what they hold, what they await, and how much longer they give their own contacts (`shown.rs`).
 
-**Test.** `bugs/cases/a47_neighbours_start_together.py`, which shows it by timing.
+- A start waits out its second unless every contact has answered, and waits as long as any contact that is starting too, for 2 s at most.
+- An edition that a contact awaits is waited for like one that it holds.
+- A machine that waits tells its contacts at once what it has fetched or been shown.
+
+**No ring.** Nobody waits for another to finish waiting, only until a time. Word at second hand lasts 10 s, and only what is left of that is passed on. So only a machine to which the holder has shown the edition can renew it, and A45's minute bounds the whole.
+
+**Also mended.** A second call to one machine ended the first, so a fetch and a retry could keep cutting short each other's large edition. They now take turns.
+
+**What lost, on paper.** Waiting until each contact is sure makes a ring wait on itself. Calling a starting contact's own contacts costs a handshake between every two machines when all start.
+
+**What stays.** News that reaches no machine of the district within those 2 s comes too late, as for a node whose neighbours are all silent.
+
+**Cost.** A start takes 1 s longer while a contact is down or starting, and 2 s at most. A machine that names an edition and never sends it can hold up starting machines beyond its own contacts, each for a minute.
+
+**Tests.** `a_starting_node_serves_nobody_while_a_later_edition_is_arriving_at_its_neighbour` and `a_starting_node_waits_for_a_contact_that_does_not_listen_yet` in `crates/keybraid/tests/processes/daemon/service.rs`, and the rings in `crates/site/node/src/shown.rs`.

@@ -8,22 +8,21 @@ use std::time::Duration;
 use anyhow::Result;
 use arrayvec::ArrayVec;
 use keybraid_core::MachineId;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::config::{Current, Edition, Loaded, Refused, SharedFile, Update};
 use crate::framing::CATCH_UP_PROTOCOL;
 use crate::logging::explain;
 use crate::peers::{Stream, dial_for, receive, send, within};
 use crate::reconfigure::Reconfigurer;
-use crate::shown::Shown;
+use crate::shown::{MAX_EDITIONS, Opening, START_LIMIT, Shown};
 
-/// A starting node serves nobody until its contacts have answered or failed, or this long has passed.
-/// One answer is not enough, since that contact may have been down too. What they have [`Shown`] is waited for longer.
-const START_LIMIT: Duration = Duration::from_secs(1);
 /// News is passed on after this long, by when the operator has usually told everyone.
 const PASS_ON_AFTER: Duration = Duration::from_secs(1);
+/// A contact that awaits an edition is asked this often whether it still does.
+const ASK_AGAIN_EVERY: Duration = Duration::from_millis(500);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 /// With nothing to tell, a node still compares with one of its contacts this often.
 const COMPARE_EVERY: Duration = Duration::from_secs(60);
@@ -31,27 +30,76 @@ const COMPARE_EVERY: Duration = Duration::from_secs(60);
 const FETCH_SPACING: Duration = Duration::from_millis(100);
 const EXCHANGE_LIMIT: Duration = Duration::from_secs(60);
 const MAX_EXCHANGES: usize = 32;
-/// A node has one, and one for each side of a race.
-const MAX_EDITIONS: usize = 64;
 /// For a list of IDs or digests, and for editions or files.
 const MAX_LIST_BYTES: u32 = 64 << 10;
 const MAX_CONTENT_BYTES: u32 = 64 << 20;
 
 #[derive(Clone)]
 pub struct CatchUp {
-    pub config: Current,
-    pub reconfigurer: Arc<Reconfigurer>,
-    pub shown: Arc<Shown>,
+    config: Current,
+    reconfigurer: Arc<Reconfigurer>,
+    shown: watch::Sender<Shown>,
+    /// Each is held while its machine is called, since a second call would end the first.
+    lines: Arc<Mutex<BTreeMap<MachineId, Arc<Mutex<()>>>>>,
 }
 
 impl CatchUp {
+    pub fn new(config: Current, reconfigurer: Arc<Reconfigurer>, shown: watch::Sender<Shown>) -> Self {
+        Self { config, reconfigurer, shown, lines: Arc::default() }
+    }
+
     /// Returns once the node has heard what it missed while it was down, or has nobody to hear it from.
+    /// What it has been [`Shown`] by then may still be on its way.
     pub async fn start(self, callers: mpsc::Receiver<(MachineId, Stream)>, ahead: mpsc::Receiver<MachineId>) {
-        let (heard, has_heard) = oneshot::channel();
+        let (deadline, (heard, has_heard)) = (Instant::now() + START_LIMIT, oneshot::channel());
+        let config = self.current();
+        for peer in config.contacts() {
+            tokio::spawn(self.clone().keep_in_step(peer, config.revision.editions.clone()));
+        }
+        drop(config);
         tokio::spawn(self.clone().answer(callers));
         tokio::spawn(self.clone().fetch(ahead));
-        tokio::spawn(self.call(heard));
-        let _ = has_heard.await;
+        tokio::spawn(self.clone().call(heard));
+        // One answer is not enough, since that contact may have been down too. One that refuses the
+        // connection may be about to start, and will then call.
+        if timeout_at(deadline, has_heard).await != Ok(Ok(true)) {
+            sleep_until(deadline).await;
+        }
+        let mut next = Some(Instant::now());
+        while let Some(time) = next {
+            sleep_until(time).await;
+            self.shown.send_modify(|shown| next = shown.end_start(Instant::now()));
+        }
+    }
+
+    /// While this machine waits, `peer` may be waiting with it, so each hears at once what the other has learnt.
+    async fn keep_in_step(mut self, peer: MachineId, mut told_held: Vec<String>) {
+        let (mut changes, mut told_awaited) = (self.shown.subscribe(), BTreeSet::new());
+        let (mut was_waiting, mut ask_at) = (true, Instant::now());
+        loop {
+            let (config, now) = (self.config.borrow_and_update().clone(), Instant::now());
+            let (is_waiting, awaited, waits_with_peer) = {
+                let (shown, held) = (changes.borrow_and_update(), &config.editions);
+                if !shown.may_wait(now) {
+                    return;
+                }
+                (shown.is_waiting(now, held), shown.awaited(now, held), shown.waits_with(now, held, peer))
+            };
+            let has_news = told_held != config.revision.editions || !awaited.is_subset(&told_awaited);
+            let is_due = has_news && (was_waiting || is_waiting) || waits_with_peer && now >= ask_at;
+            (told_held, was_waiting) = (config.revision.editions.clone(), is_waiting);
+            drop(config);
+            if is_due {
+                told_awaited.extend(awaited);
+                self.clone().exchange_with(peer).await;
+                ask_at = Instant::now() + ASK_AGAIN_EVERY;
+            }
+            tokio::select! {
+                Ok(()) = self.config.changed() => {}
+                _ = changes.changed() => {}
+                () = sleep(ASK_AGAIN_EVERY), if is_waiting => {}
+            }
+        }
     }
 
     async fn answer(self, mut callers: mpsc::Receiver<(MachineId, Stream)>) {
@@ -62,8 +110,9 @@ impl CatchUp {
             if exchanges.len() < MAX_EXCHANGES {
                 let this = self.clone();
                 let exchange = tokio::spawn(within(EXCHANGE_LIMIT, async move {
-                    this.give(&mut stream).await?;
-                    this.take(peer, &mut stream).await
+                    let theirs = this.open(peer, &mut stream).await?;
+                    this.give(&theirs, &mut stream).await?;
+                    this.take(peer, &theirs, &mut stream).await
                 }));
                 exchanges.insert(peer, exchange).inspect(|earlier| earlier.abort());
             }
@@ -85,8 +134,9 @@ impl CatchUp {
     }
 
     /// Keeps calling each contact until the two have compared since this node's editions last changed.
-    async fn call(mut self, heard: oneshot::Sender<()>) {
-        let (mut heard, deadline) = (Some(heard), Instant::now() + START_LIMIT);
+    /// `heard` is told whether all did so at the first try.
+    async fn call(mut self, heard: oneshot::Sender<bool>) {
+        let mut heard = Some(heard);
         let (mut told, mut told_of, mut turn) = (BTreeSet::new(), Vec::new(), 0);
         loop {
             let config = self.config.borrow_and_update().clone();
@@ -95,17 +145,12 @@ impl CatchUp {
             }
             let contacts = config.contacts();
             drop(config);
-            let mut calls: JoinSet<_> =
+            let calls: JoinSet<_> =
                 contacts.difference(&told).map(|peer| self.clone().exchange_with(*peer)).collect();
-            while heard.is_some() {
-                match timeout_at(deadline, calls.join_next()).await {
-                    Ok(Some(answer)) => told.extend(answer.ok().flatten()),
-                    Ok(None) | Err(_) => heard = None,
-                }
-            }
             told.extend(calls.join_all().await.into_iter().flatten());
 
             let is_done = contacts.is_subset(&told);
+            heard.take().map(|heard| heard.send(is_done));
             tokio::select! {
                 Ok(()) = self.config.changed() => sleep(PASS_ON_AFTER).await,
                 () = sleep(if is_done { COMPARE_EVERY } else { RETRY_EVERY }) => if is_done {
@@ -118,23 +163,34 @@ impl CatchUp {
 
     /// Returns the peer unless it should be called again.
     async fn exchange_with(self, peer: MachineId) -> Option<MachineId> {
+        let line = self.lines.lock().await.entry(peer).or_default().clone();
+        let _turn = line.lock().await;
         let exchange = async {
             let mut stream = dial_for(CATCH_UP_PROTOCOL, self.current(), peer).await?;
-            self.take(peer, &mut stream).await?;
-            self.give(&mut stream).await
+            let theirs = self.open(peer, &mut stream).await?;
+            self.take(peer, &theirs, &mut stream).await?;
+            self.give(&theirs, &mut stream).await
         };
         let failed = |error: &_| tracing::debug!("cannot compare with {peer:?}: {}", explain(error));
         within(EXCHANGE_LIMIT, exchange).await.inspect_err(failed).ok().map(|()| peer)
     }
 
-    async fn take(&self, peer: MachineId, stream: &mut Stream) -> Result<()> {
+    /// Both speak at once, so that neither's news waits behind a large edition.
+    async fn open(&self, peer: MachineId, stream: &mut Stream) -> Result<Opening> {
+        let (config, asked) = (self.current(), Instant::now());
+        let own = self.shown.borrow().opening(asked, &config.editions);
+        drop(config);
+        send(stream, &own).await?;
+        let theirs = receive(stream, MAX_LIST_BYTES).await?;
         let config = self.current();
-        let by = format!("node {:?}", config.machine_name(peer));
-        // A node that lacks files claims to have nothing, so that it is offered everything.
-        let is_behind = config.is_behind();
-        send(stream, if is_behind { &[][..] } else { &config.revision.editions }).await?;
-        let shown: ArrayVec<String, MAX_EDITIONS> = receive(stream, MAX_LIST_BYTES).await?;
-        self.shown.note(peer, shown.to_vec());
+        self.shown.send_modify(|shown| shown.note(asked, &config.editions, peer, &theirs));
+        Ok(theirs)
+    }
+
+    async fn take(&self, peer: MachineId, theirs: &Opening, stream: &mut Stream) -> Result<()> {
+        let config = self.current();
+        let (by, is_behind) = (format!("node {:?}", config.machine_name(peer)), config.is_behind());
+        let settle = || self.shown.send_modify(|shown| shown.settle(peer, &theirs.holds));
         let offered: ArrayVec<Edition, MAX_EDITIONS> = receive(stream, MAX_CONTENT_BYTES).await?;
         let editions = Vec::from_iter(offered.into_iter().filter(|edition| config.editions.is_news(edition)));
         drop(config);
@@ -144,7 +200,7 @@ impl CatchUp {
             match self.reconfigurer.clone().apply(Update::shared(editions, []), by.clone()).await {
                 Err(Refused::Lacks(files)) => wanted = files,
                 Err(Refused::Disk(cause)) => {
-                    self.shown.settle(peer);
+                    settle();
                     return Err(cause);
                 }
                 _ => {}
@@ -157,16 +213,14 @@ impl CatchUp {
             true => Ok(()),
             false => self.reconfigurer.clone().apply(Update::shared(Vec::new(), files), by).await.map(drop),
         };
-        self.shown.settle(peer);
+        settle();
         Ok(taken?)
     }
 
-    async fn give(&self, stream: &mut Stream) -> Result<()> {
-        let held: BTreeSet<String> = receive(stream, MAX_LIST_BYTES).await?;
+    async fn give(&self, theirs: &Opening, stream: &mut Stream) -> Result<()> {
         let mut editions: Vec<Edition> = self.current().editions.all().cloned().collect();
-        editions.retain(|edition| !held.contains(edition.id()));
+        editions.retain(|edition| theirs.holds.iter().all(|id| id != edition.id()));
         editions.truncate(MAX_EDITIONS);
-        send(stream, &Vec::from_iter(editions.iter().map(Edition::id))).await?;
         send(stream, &editions).await?;
         let wanted = receive(stream, MAX_LIST_BYTES).await?;
         send(stream, &self.reconfigurer.signed_files(wanted).await).await

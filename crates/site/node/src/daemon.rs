@@ -180,7 +180,7 @@ async fn serve(
     );
     // Before the first application is served, since it may have been revoked while the node was down.
     // Until then a caller is refused its connection, and not left to wait.
-    CatchUp { config: inlets.config, reconfigurer: api.reconfigurer.clone(), shown: api.shown.clone() }
+    CatchUp::new(inlets.config, api.reconfigurer.clone(), api.shown.clone())
         .start(catch_up_callers, inlets.ahead)
         .await;
     let accepting = tokio::spawn(api.clone().serve(api_port.open()?));

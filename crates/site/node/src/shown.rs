@@ -1,46 +1,147 @@
-//! The later editions that other machines have shown to one that has just started. It serves no application until they
-//! have arrived, since any may revoke that application, and one with a large CRL can take many seconds.
+//! What other machines have said of later editions. One that has just started serves no application until those have
+//! arrived, since any may revoke that application, and one with a large CRL can take many seconds.
+//!
+//! Its contacts may have been down too, so each machine also says what it awaits itself, and whether it is still
+//! starting. Nobody waits for another to finish waiting, only until a time, and passes on only what is left of it.
 
-use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use arrayvec::{ArrayString, ArrayVec};
 use keybraid_core::MachineId;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::config::Editions;
 
+/// A starting machine gives its contacts this long to answer, or to start.
+pub const START_LIMIT: Duration = Duration::from_secs(1);
+/// Those that started later may have it wait until this long after its own start.
+const SHARED_START_LIMIT: Duration = Duration::from_secs(2);
 /// An ID proves nothing, so a machine that is slow, dying or lying is waited for no longer than this.
 pub const WAIT_LIMIT: Duration = Duration::from_secs(60);
+/// Word of an edition at second hand lapses this long after it left a machine to which its holder had shown it.
+const HEARSAY_LIMIT: Duration = Duration::from_secs(10);
+/// A node has one, and one for each side of a race.
+pub const MAX_EDITIONS: usize = 64;
+
+pub type Id = ArrayString<64>;
+
+/// What each machine says first when two compare editions.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Opening {
+    pub holds: ArrayVec<Id, MAX_EDITIONS>,
+    /// Those that it has only heard of, each with the milliseconds for which that counts.
+    pub awaits: ArrayVec<(Id, u32), MAX_EDITIONS>,
+    /// How much longer it gives its own contacts.
+    pub starting_ms: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Claim {
+    until: Instant,
+    is_hearsay: bool,
+    /// Service goes on through a new change, and stops only for one that the machine may have missed.
+    stops_service: bool,
+}
 
 pub struct Shown {
-    until: Instant,
-    /// The IDs that each machine had when the two first compared, until it has sent all that goes with them.
-    owed: Mutex<BTreeMap<MachineId, Vec<String>>>,
+    started: Instant,
+    is_starting: bool,
+    /// When the last of the contacts that are starting too will have heard its own.
+    contacts_start_until: Instant,
+    /// Each machine that has compared with this one, and the IDs that it has named and not yet sent.
+    claims: BTreeMap<MachineId, BTreeMap<Id, Claim>>,
 }
 
 impl Shown {
     pub fn new(started: Instant) -> Self {
-        Self { until: started + WAIT_LIMIT, owed: Mutex::default() }
+        Self { started, is_starting: true, contacts_start_until: started, claims: BTreeMap::new() }
     }
 
-    /// Only the first time counts. What a machine shows later is a new change, and service goes on through those.
-    pub fn note(&self, peer: MachineId, ids: Vec<String>) {
-        self.owed().entry(peer).or_insert(ids);
+    pub fn opening(&self, now: Instant, held: &Editions) -> Opening {
+        let left_ms = |until: Instant| until.saturating_duration_since(now).as_millis() as u32;
+        let mut awaits = BTreeMap::<Id, u32>::new();
+        for (id, claim) in self.open_claims(now, held).filter(|(id, _)| !held.has_heard_of(id)) {
+            let longest = awaits.entry(*id).or_default();
+            *longest = left_ms(claim.until.min(now + HEARSAY_LIMIT)).max(*longest);
+        }
+        let start_ends = self.contacts_start_until.max(self.started + START_LIMIT);
+        Opening {
+            holds: held.all().filter_map(|edition| Id::from(edition.id()).ok()).take(MAX_EDITIONS).collect(),
+            awaits: awaits.into_iter().take(MAX_EDITIONS).collect(),
+            starting_ms: if self.is_starting { left_ms(start_ends) } else { 0 },
+        }
     }
 
-    /// The peer has no more to send, whether or not its editions could be taken.
-    pub fn settle(&self, peer: MachineId) {
-        self.owed().insert(peer, Vec::new());
+    /// Takes what `peer` said on a connection that was opened at `asked`.
+    pub fn note(&mut self, asked: Instant, held: &Editions, peer: MachineId, theirs: &Opening) {
+        let after = |ms: u32| asked + Duration::from_millis(ms.into());
+        if theirs.starting_ms > 0 {
+            let until = after(theirs.starting_ms).min(self.started + SHARED_START_LIMIT);
+            self.contacts_start_until = self.contacts_start_until.max(until);
+        }
+        let stops_service = !self.claims.contains_key(&peer) || self.is_waiting(asked, held);
+        let holds = theirs.holds.iter().map(|id| (id, asked + WAIT_LIMIT, false));
+        let awaits = theirs.awaits.iter().map(|(id, ms)| (id, after(*ms).min(asked + HEARSAY_LIMIT), true));
+        let claims = self.claims.entry(peer).or_default();
+        claims.retain(|id, claim| asked < claim.until && claim.is_open(id, held));
+        for (id, until, is_hearsay) in holds.chain(awaits) {
+            let new = Claim { until, is_hearsay, stops_service };
+            if let Some(old) = claims.get_mut(id) {
+                *old = Claim { stops_service: old.stops_service || stops_service, ..old.or_longer(new) };
+            } else if new.is_open(id, held) && claims.len() < 2 * MAX_EDITIONS {
+                claims.insert(*id, new);
+            }
+        }
     }
 
-    /// Whether one of them, or its files, has yet to come from anywhere.
-    pub fn is_awaited(&self, now: Instant, held: &Editions) -> bool {
-        let lacks = |id: &String| !held.has_heard_of(id) || held.later().any(|later| later.id() == id);
-        now < self.until && self.owed().values().flatten().any(lacks)
+    /// The peer has sent all that goes with these, whether or not they could be taken.
+    pub fn settle(&mut self, peer: MachineId, ids: &[Id]) {
+        self.claims.entry(peer).or_default().retain(|id, _| !ids.contains(id));
     }
 
-    fn owed(&self) -> MutexGuard<'_, BTreeMap<MachineId, Vec<String>>> {
-        self.owed.lock().expect("no holder panics")
+    /// Call once the machine has heard its own contacts. If theirs may have more to tell, it says when to call again.
+    pub fn end_start(&mut self, now: Instant) -> Option<Instant> {
+        self.is_starting = now < self.contacts_start_until;
+        self.is_starting.then_some(self.contacts_start_until)
+    }
+
+    pub fn may_wait(&self, now: Instant) -> bool {
+        now < self.started + WAIT_LIMIT
+    }
+
+    /// Whether applications must wait, for the start or for something that has yet to come from anywhere.
+    pub fn is_waiting(&self, now: Instant, held: &Editions) -> bool {
+        self.may_wait(now)
+            && (self.is_starting || self.open_claims(now, held).any(|(_, claim)| claim.stops_service))
+    }
+
+    /// Whether they wait for an edition that `peer` awaits too.
+    pub fn waits_with(&self, now: Instant, held: &Editions, peer: MachineId) -> bool {
+        self.claims.get(&peer).into_iter().flatten().any(|(id, claim)| {
+            claim.is_hearsay && claim.stops_service && now < claim.until && claim.is_open(id, held)
+        })
+    }
+
+    pub fn awaited(&self, now: Instant, held: &Editions) -> BTreeSet<Id> {
+        self.open_claims(now, held).map(|(id, _)| *id).collect()
+    }
+
+    fn open_claims(&self, now: Instant, held: &Editions) -> impl Iterator<Item = (&Id, &Claim)> {
+        self.claims.values().flatten().filter(move |(id, claim)| now < claim.until && claim.is_open(id, held))
+    }
+}
+
+impl Claim {
+    /// Whether the edition has yet to come, or else files that its holder may send.
+    fn is_open(&self, id: &str, held: &Editions) -> bool {
+        !held.has_heard_of(id) || !self.is_hearsay && held.later().any(|later| later.id() == id)
+    }
+
+    fn or_longer(self, other: Self) -> Self {
+        if other.until > self.until { other } else { self }
     }
 }
 
@@ -50,16 +151,86 @@ mod tests {
 
     use super::*;
 
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn peer(number: u16) -> MachineId {
+        MachineId::first(NodeId(number))
+    }
+
+    fn holding(id: &str) -> Opening {
+        Opening { holds: [Id::from(id).unwrap()].into_iter().collect(), ..Opening::default() }
+    }
+
+    fn serving_from(started: Instant) -> Shown {
+        let mut shown = Shown::new(started);
+        assert_eq!(shown.end_start(started), None);
+        shown
+    }
+
     #[test]
     fn each_machine_is_waited_for_once_and_not_for_good() {
         let (started, held) = (Instant::now(), Editions::default());
-        let (shown, [first, second]) = (Shown::new(started), [1, 2].map(NodeId).map(MachineId::first));
-        shown.note(first, vec!["later".into()]);
-        shown.settle(second);
-        shown.note(second, vec!["a new change".into()]);
-        assert!(shown.is_awaited(started + WAIT_LIMIT / 2, &held));
-        assert!(!shown.is_awaited(started + WAIT_LIMIT, &held));
-        shown.settle(first);
-        assert!(!shown.is_awaited(started, &held));
+        let mut shown = serving_from(started);
+        shown.note(started, &held, peer(2), &Opening::default());
+        shown.note(started, &held, peer(2), &holding("a new change"));
+        assert!(!shown.is_waiting(started, &held));
+        shown.note(started + SECOND, &held, peer(1), &holding("later"));
+        assert!(shown.is_waiting(started + WAIT_LIMIT / 2, &held));
+        assert!(!shown.is_waiting(started + WAIT_LIMIT, &held));
+        // An exchange that began earlier, on another connection.
+        shown.settle(peer(1), &[]);
+        assert!(shown.is_waiting(started + SECOND, &held));
+        shown.settle(peer(1), &holding("later").holds);
+        assert!(!shown.is_waiting(started + SECOND, &held));
+    }
+
+    /// Each machine of a ring hears the one before it.
+    fn go_round(ring: &mut [Shown], now: Instant) {
+        let held = Editions::default();
+        for from in 0..ring.len() {
+            let opening = ring[from].opening(now, &held);
+            ring[(from + 1) % ring.len()].note(now, &held, peer(from as u16), &opening);
+        }
+    }
+
+    #[test]
+    fn a_ring_waits_while_one_of_it_is_sent_an_edition_and_cannot_keep_itself_waiting() {
+        let (started, held) = (Instant::now(), Editions::default());
+        let mut ring = [(); 5].map(|()| serving_from(started));
+        ring[0].note(started, &held, peer(9), &holding("later"));
+        for second in 0..50 {
+            let now = started + second * SECOND;
+            go_round(&mut ring, now);
+            let waiting = ring.iter().filter(|shown| shown.is_waiting(now, &held)).count();
+            assert_eq!(waiting, if second < 30 { ring.len() } else { 0 }, "after {second} s");
+            if second == 20 {
+                ring[0].settle(peer(9), &holding("later").holds);
+            }
+        }
+    }
+
+    #[test]
+    fn a_ring_that_starts_together_waits_for_its_last_machine_but_only_so_long() {
+        let first = Instant::now();
+        for (late, wait) in [(SECOND / 2, SECOND * 3 / 2), (SECOND * 3 / 2, SHARED_START_LIMIT)] {
+            let mut ring = [first, first, first + late].map(Shown::new);
+            (0..3).for_each(|_| go_round(&mut ring, first + late));
+            assert_eq!(ring[1].end_start(first + late), Some(first + wait));
+            go_round(&mut ring, first + wait);
+            assert_eq!(ring[1].end_start(first + wait), None);
+        }
+    }
+
+    #[test]
+    fn what_a_liar_names_is_bounded() {
+        let (started, held) = (Instant::now(), Editions::default());
+        let mut shown = serving_from(started);
+        for number in 0..1000 {
+            let awaits = [(Id::from(&number.to_string()).unwrap(), u32::MAX)].into_iter().collect();
+            shown.note(started, &held, peer(1), &Opening { awaits, ..Opening::default() });
+        }
+        assert_eq!(shown.awaited(started, &held).len(), 2 * MAX_EDITIONS);
+        assert_eq!(shown.opening(started, &held).awaits.len(), MAX_EDITIONS);
+        assert!(shown.is_waiting(started, &held) && !shown.is_waiting(started + HEARSAY_LIMIT, &held));
     }
 }

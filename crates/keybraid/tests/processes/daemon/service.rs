@@ -9,16 +9,17 @@ use std::time::Duration;
 use keybraid_node::config::Editions;
 use keybraid_node::framing::CATCH_UP_PROTOCOL;
 use keybraid_node::{receive_json, send_json};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 
 use super::peers::dial_west_for;
 use super::*;
-use crate::harness::{KEYBRAID, until};
+use crate::harness::{KEYBRAID, chain, until};
 
 /// Takes over west from the cluster, after this shell command.
 fn run_west_after(setup: &str, net: &mut Net, log: Stdio) -> Child {
@@ -98,15 +99,12 @@ async fn a_peer_cannot_have_a_long_list_or_many_editions_parsed() {
     let edition = Editions::read(&net.dir().join("edition")).unwrap().in_force.unwrap();
     let exchange = async |ids: usize, editions: usize| {
         let mut stream = dial_west_for(Some(CATCH_UP_PROTOCOL), &net, &spur).await;
-        send_json(&mut stream, &vec![edition.id(); ids]).await?;
-        for _ids_and_then_editions in 0..2 {
+        send_json(&mut stream, &json!({ "holds": vec![edition.id(); ids] })).await?;
+        for _opening_and_then_editions in 0..2 {
             receive_json::<Value>(&mut stream, u32::MAX).await?;
         }
-        send_json(&mut stream, &serde_json::json!({})).await?;
-        for _files_and_then_ids in 0..2 {
-            receive_json::<Value>(&mut stream, u32::MAX).await?;
-        }
-        send_json(&mut stream, &[edition.id()]).await?;
+        send_json(&mut stream, &json!({})).await?;
+        let _files: Value = receive_json(&mut stream, u32::MAX).await?;
         send_json(&mut stream, &vec![&edition; editions]).await?;
         receive_json::<Value>(&mut stream, u32::MAX).await
     };
@@ -125,38 +123,66 @@ async fn a_starting_node_waits_for_a_slow_contact_although_another_has_answered(
     assert!(began.elapsed() >= Duration::from_secs(1), "it served after {:?}", began.elapsed());
 }
 
-/// The test plays `east`, which names an edition and then takes its time. In the end it turns out to have none.
 #[tokio::test]
-async fn a_starting_node_serves_nobody_while_a_later_edition_is_arriving() {
+async fn a_starting_node_waits_for_a_contact_that_does_not_listen_yet() {
     let mut net = Net::start(NETWORK).await;
-    let address = net.cluster.settings("east").unwrap().peer_listen;
-    let mut tls =
-        keybraid_tls::peer_server(&load(net.layout().node("east").identity()), &trust(&net)).unwrap();
-    Arc::make_mut(&mut tls).alpn_protocols = vec![CATCH_UP_PROTOCOL.into()];
     ["west", "east"].into_iter().for_each(|node| net.kill(node));
-    let (east, tls) = (TcpListener::bind(address).await.unwrap(), TlsAcceptor::from(tls));
+    let began = Instant::now();
     net.restart("west");
-    // It is also dialled for keys, and those connections never begin with a list.
-    let mut stream = loop {
-        if let Ok(mut stream) = tls.accept(east.accept().await.unwrap().0).await
-            && &*keybraid_tls::Identity::of_peer(stream.get_ref().1).unwrap().name == "west"
-            && receive_json::<Vec<String>>(&mut stream, 1 << 16).await.is_ok()
-        {
-            break stream;
-        }
-    };
-    send_json(&mut stream, &["a later edition"]).await.unwrap();
+    until("it answers", async || net.app("alice").endpoint.connect().await.is_ok()).await;
+    assert!(began.elapsed() >= Duration::from_secs(1), "it served after {:?}", began.elapsed());
+}
 
-    let (alice, request) = (net.app("alice"), Request::status("anna"));
+/// Starts `caller` again, and plays `holder` to it: names an edition, and takes its time.
+async fn name_an_edition(net: &mut Net, holder: &str, caller: &str) -> TlsStream<TcpStream> {
+    let address = net.cluster.settings(holder).unwrap().peer_listen;
+    let mut tls =
+        keybraid_tls::peer_server(&load(net.layout().node(holder).identity()), &trust(net)).unwrap();
+    Arc::make_mut(&mut tls).alpn_protocols = vec![CATCH_UP_PROTOCOL.into()];
+    [caller, holder].into_iter().for_each(|node| net.kill(node));
+    let (listener, tls) = (TcpListener::bind(address).await.unwrap(), TlsAcceptor::from(tls));
+    net.restart(caller);
+    // It is also dialled for keys, and those connections never begin with JSON.
+    loop {
+        if let Ok(mut stream) = tls.accept(listener.accept().await.unwrap().0).await
+            && &*keybraid_tls::Identity::of_peer(stream.get_ref().1).unwrap().name == caller
+            && receive_json::<Value>(&mut stream, 1 << 16).await.is_ok()
+        {
+            send_json(&mut stream, &json!({ "holds": ["a later edition"] })).await.unwrap();
+            return stream;
+        }
+    }
+}
+
+/// Checks that `alice`'s node refuses her, until the holder turns out to have no edition.
+async fn refuses_until_the_exchange_ends(net: &Net, node: &str, mut stream: TlsStream<TcpStream>) {
+    let (alice, request) = (net.app("alice"), Request::status("bob"));
     let gets = async |status: u16| alice.send(&request).await.is_ok_and(|reply| reply.status == status);
-    until("west refuses", async || gets(503).await).await;
+    until("it refuses", async || gets(503).await).await;
     for _ in 0..20 {
-        assert!(gets(503).await && !net.status("west").await.ready, "it serves on the old edition");
+        assert!(gets(503).await && !net.status(node).await.ready, "it serves on the old edition");
         tokio::time::sleep(Duration::from_millis(25)).await;
     }
 
-    send_json(&mut stream, &serde_json::json!([])).await.unwrap();
+    send_json(&mut stream, &json!([])).await.unwrap();
     receive_json::<Value>(&mut stream, u32::MAX).await.unwrap();
-    send_json(&mut stream, &serde_json::json!({})).await.unwrap();
-    until("west serves", async || gets(200).await).await;
+    send_json(&mut stream, &json!({})).await.unwrap();
+    until("it serves", async || gets(200).await).await;
+}
+
+#[tokio::test]
+async fn a_starting_node_serves_nobody_while_a_later_edition_is_arriving() {
+    let mut net = Net::start(NETWORK).await;
+    let stream = name_an_edition(&mut net, "east", "west").await;
+    refuses_until_the_exchange_ends(&net, "west", stream).await;
+}
+
+/// Of these, `n0` compares editions only with `n1` and `n4`.
+#[tokio::test]
+async fn a_starting_node_serves_nobody_while_a_later_edition_is_arriving_at_its_neighbour() {
+    let mut net = Net::start(&chain(5, 400.0)).await;
+    net.kill("n0");
+    let stream = name_an_edition(&mut net, "n2", "n1").await;
+    net.restart("n0");
+    refuses_until_the_exchange_ends(&net, "n0", stream).await;
 }

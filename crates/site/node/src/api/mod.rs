@@ -8,7 +8,6 @@ mod skip;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
 
 use keybraid_core::Refusal;
 use keybraid_https::{HttpError, HttpRequest, Response, ServeLimits, Server, StatusCode};
@@ -16,6 +15,8 @@ use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
 use keybraid_tls::Identity;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::callers::Callers;
 use crate::change_trail::ChangeTrail;
@@ -45,7 +46,7 @@ pub struct Api {
     audit: AuditReader,
     disk: Disk,
     pub reconfigurer: Arc<Reconfigurer>,
-    pub shown: Arc<Shown>,
+    pub shown: watch::Sender<Shown>,
 }
 
 impl Api {
@@ -83,7 +84,7 @@ impl Api {
             Reconfigurer::new(settings_path, config.clone(), engine.clone(), server.clone(), trail);
         let due_callers = Arc::<DueCallers>::default();
         tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
-        let shown = Arc::new(Shown::new(Instant::now()));
+        let shown = watch::Sender::new(Shown::new(Instant::now()));
         Arc::new(Self {
             callers,
             due_callers,
@@ -122,7 +123,8 @@ impl Api {
     }
 
     fn awaits_edition(&self) -> bool {
-        self.shown.is_awaited(Instant::now(), &self.config().editions)
+        let config = self.config();
+        self.shown.borrow().is_waiting(Instant::now(), &config.editions)
     }
 
     fn config(&self) -> Arc<Loaded> {

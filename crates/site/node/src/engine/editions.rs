@@ -8,15 +8,13 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::config::{Editions, Loaded};
 use crate::peers::Peers;
-use crate::shown::WAIT_LIMIT;
+use crate::shown::{MAX_EDITIONS, WAIT_LIMIT};
 
 const ASK_SPACING: Micros = 2 * MILLISECOND;
 /// A machine that has owed an answer for this long is asked again, and is waited for only if it is needed.
 const SILENT_AFTER: Micros = 50 * MILLISECOND;
 /// Silence towards an older question than this says nothing of the next.
 const SILENCE_COUNTS_FOR: Micros = SECOND;
-/// As many as a node passes on.
-const MAX_EDITIONS: usize = 64;
 
 /// Whom a call must hear from.
 pub struct Doubt {
