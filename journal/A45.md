@@ -12,8 +12,17 @@ with any machine is unknown to it, or that edition's files are missing. That end
 The operator is served meanwhile, so `sync` can bring the edition. A contact that was ahead likewise holds back final answers for a minute after it falls silent.
 
 **Not changed.** A machine that has been running, as through a partition, serves until it has verified the edition. Refusing on an unsigned ID there would interrupt service
-in ordinary changes, and let any one node stop its neighbours at will. An edition that needs more than a minute to cross the network still does not arrive by itself.
+in ordinary changes, and let any one node stop its neighbours at will.
+
+**A slow edition.** One that needed more than a minute to cross the network never arrived by itself, since an exchange ended then and the next began again.
+The minute is now for each 64 KiB (`peers/json.rs`). An exchange can so outlast its peer's certificate, which is checked again before anything is given.
+
+**What stays open.** A start serves again after its minute, although the edition is still arriving: with a CRL of 50,000 entries, at under about 0.5 Mbit/s.
+Until its last byte an edition's signature proves nothing, so the node sees the same from an honest contact on a slow line as from a liar that sends noise as slowly.
+Any rule that always waits for the first lets the second stop the node for as long, which at the limits above is 17 hours. Signing an edition's new revocations apart from its CRL entries
+would shrink the case, but not end it, since the news may be the CRL itself. That changes the signed format, and was not built.
 
 **Cost.** A contact that names an edition and then dies or lies can keep a starting machine from serving for a minute. The exchange is now `keybraid-catch-up/2`, so it does not work with a node of an earlier release.
 
-**Tests.** `a_starting_node_serves_nobody_while_a_later_edition_is_arriving` in `crates/keybraid/tests/processes/daemon/service.rs`, and those in `crates/site/node/src/shown.rs` and `crates/site/node/src/engine/editions.rs`.
+**Tests.** `a_starting_node_serves_nobody_while_a_later_edition_is_arriving` in `crates/keybraid/tests/processes/daemon/service.rs`, `an_edition_that_takes_over_a_minute_arrives` there, whose last check is expected to fail,
+`no_peer_can_stop_a_running_node_by_naming_an_edition_nor_take_one_once_it_is_revoked`, and those in `crates/site/node/src/shown.rs` and `crates/site/node/src/engine/editions.rs`.

@@ -15,6 +15,7 @@
 **No ring.** Nobody waits for another to finish waiting, only until a time. Word at second hand lasts 10 s, and only what is left of that is passed on. So only a machine to which the holder has shown the edition can renew it, and A45's minute bounds the whole.
 
 **Also mended.** A second call to one machine ended the first, so a fetch and a retry could keep cutting short each other's large edition. They now take turns.
+And a node whose standby awaits an edition no longer shows as covered (`a_standby_that_awaits_an_edition_is_no_cover`).
 
 **What lost, on paper.** Waiting until each contact is sure makes a ring wait on itself. Calling a starting contact's own contacts costs a handshake between every two machines when all start.
 

@@ -263,7 +263,8 @@ impl NodeView {
         let rate = |counter: fn(&StatusReport) -> u64| {
             both.iter().filter_map(Readings::window).fold(0.0, |sum, span| sum + span.rate(counter))
         };
-        let is_copying = both.iter().filter_map(Readings::latest).any(|report| report.is_copying_trail);
+        // Only a machine itself knows that it is copying the trail, or awaits an edition.
+        let is_covered = both.iter().filter_map(Readings::latest).all(|it| it.status.machine.covered);
         let stocks = status.into_iter().flat_map(|status| &status.stocks);
         Self {
             name: node.name.clone(),
@@ -284,7 +285,7 @@ impl NodeView {
             frozen_bytes: status.map_or(0, |status| status.frozen_bytes),
             silent_witnesses: status.map_or(Vec::new(), |status| status.silent_witnesses.clone()),
             machines: node.sides().zip(both).filter(|_| is_paired).map(machine).collect(),
-            covered: is_paired.then(|| status.is_some_and(|status| status.machine.covered) && !is_copying),
+            covered: is_paired.then_some(status.is_some() && is_covered),
             uncollected_keys: status.map_or(0, |status| status.uncollected_keys),
         }
     }

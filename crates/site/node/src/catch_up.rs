@@ -8,14 +8,15 @@ use std::time::Duration;
 use anyhow::Result;
 use arrayvec::ArrayVec;
 use keybraid_core::MachineId;
+use keybraid_tls::Identity;
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::config::{Current, Edition, Loaded, Refused, SharedFile, Update};
 use crate::framing::CATCH_UP_PROTOCOL;
 use crate::logging::explain;
-use crate::peers::{Stream, dial_for, receive, send, within};
+use crate::peers::{STALL_LIMIT, Stream, dial_for, receive, send, within};
 use crate::reconfigure::Reconfigurer;
 use crate::shown::{MAX_EDITIONS, Opening, START_LIMIT, Shown};
 
@@ -28,7 +29,6 @@ const RETRY_EVERY: Duration = Duration::from_secs(2);
 const COMPARE_EVERY: Duration = Duration::from_secs(60);
 /// An edition that cannot be taken must not be fetched for every call.
 const FETCH_SPACING: Duration = Duration::from_millis(100);
-const EXCHANGE_LIMIT: Duration = Duration::from_secs(60);
 const MAX_EXCHANGES: usize = 32;
 /// For a list of IDs or digests, and for editions or files.
 const MAX_LIST_BYTES: u32 = 64 << 10;
@@ -109,11 +109,11 @@ impl CatchUp {
             exchanges.retain(|_, exchange| !exchange.is_finished());
             if exchanges.len() < MAX_EXCHANGES {
                 let this = self.clone();
-                let exchange = tokio::spawn(within(EXCHANGE_LIMIT, async move {
+                let exchange = tokio::spawn(async move {
                     let theirs = this.open(peer, &mut stream).await?;
                     this.give(&theirs, &mut stream).await?;
                     this.take(peer, &theirs, &mut stream).await
-                }));
+                });
                 exchanges.insert(peer, exchange).inspect(|earlier| earlier.abort());
             }
         }
@@ -161,18 +161,21 @@ impl CatchUp {
         }
     }
 
-    /// Returns the peer unless it should be called again.
+    /// Returns the peer unless it should be called again. A slow exchange goes on after that, and holds up no other peer's.
     async fn exchange_with(self, peer: MachineId) -> Option<MachineId> {
         let line = self.lines.lock().await.entry(peer).or_default().clone();
-        let _turn = line.lock().await;
-        let exchange = async {
+        let exchange = async move {
             let mut stream = dial_for(CATCH_UP_PROTOCOL, self.current(), peer).await?;
             let theirs = self.open(peer, &mut stream).await?;
             self.take(peer, &theirs, &mut stream).await?;
             self.give(&theirs, &mut stream).await
         };
-        let failed = |error: &_| tracing::debug!("cannot compare with {peer:?}: {}", explain(error));
-        within(EXCHANGE_LIMIT, exchange).await.inspect_err(failed).ok().map(|()| peer)
+        let failed = move |error: &_| tracing::debug!("cannot compare with {peer:?}: {}", explain(error));
+        let in_turn = async {
+            let turn = line.lock_owned().await;
+            tokio::spawn(async move { (exchange.await.inspect_err(failed).ok(), drop(turn)).0 }).await.ok()?
+        };
+        timeout(STALL_LIMIT, in_turn).await.ok()?.map(|()| peer)
     }
 
     /// Both speak at once, so that neither's news waits behind a large edition.
@@ -197,7 +200,7 @@ impl CatchUp {
 
         let mut wanted = BTreeMap::new();
         if is_behind || !editions.is_empty() {
-            match self.reconfigurer.clone().apply(Update::shared(editions, []), by.clone()).await {
+            match self.apply(Update::shared(editions, []), by.clone()).await? {
                 Err(Refused::Lacks(files)) => wanted = files,
                 Err(Refused::Disk(cause)) => {
                     settle();
@@ -211,19 +214,34 @@ impl CatchUp {
             receive(stream, if wanted.is_empty() { MAX_LIST_BYTES } else { MAX_CONTENT_BYTES }).await?;
         let taken = match files.is_empty() {
             true => Ok(()),
-            false => self.reconfigurer.clone().apply(Update::shared(Vec::new(), files), by).await.map(drop),
+            false => self.apply(Update::shared(Vec::new(), files), by).await?,
         };
         settle();
         Ok(taken?)
     }
 
     async fn give(&self, theirs: &Opening, stream: &mut Stream) -> Result<()> {
+        self.check_standing(stream)?;
         let mut editions: Vec<Edition> = self.current().editions.all().cloned().collect();
         editions.retain(|edition| theirs.holds.iter().all(|id| id != edition.id()));
         editions.truncate(MAX_EDITIONS);
         send(stream, &editions).await?;
         let wanted = receive(stream, MAX_LIST_BYTES).await?;
-        send(stream, &self.reconfigurer.signed_files(wanted).await).await
+        self.check_standing(stream)?;
+        let files = within(STALL_LIMIT, async { Ok(self.reconfigurer.signed_files(wanted).await) }).await?;
+        send(stream, &files).await
+    }
+
+    /// An exchange may outlast the peer's certificate, or its place in the map.
+    fn check_standing(&self, stream: &Stream) -> Result<()> {
+        let (config, peer) = (self.current(), Identity::of_peer(stream.get_ref().1)?);
+        config.admit_node(&peer)?;
+        Ok(config.trust.check(&peer)?)
+    }
+
+    /// Fails if the disk hangs.
+    async fn apply(&self, update: Update, by: String) -> Result<Result<(), Refused>> {
+        within(STALL_LIMIT, async { Ok(self.reconfigurer.clone().apply(update, by).await.map(drop)) }).await
     }
 
     fn current(&self) -> Arc<Loaded> {

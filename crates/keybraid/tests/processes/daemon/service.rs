@@ -6,9 +6,11 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keybraid_node::config::Editions;
+use keybraid_bugs::open_bug;
+use keybraid_node::config::{Edition, Editions, SharedFile};
 use keybraid_node::framing::CATCH_UP_PROTOCOL;
 use keybraid_node::{receive_json, send_json};
+use keybraid_tls::Role;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -134,21 +136,23 @@ async fn a_starting_node_waits_for_a_contact_that_does_not_listen_yet() {
 }
 
 /// Starts `caller` again, and plays `holder` to it: names an edition, and takes its time.
-async fn name_an_edition(net: &mut Net, holder: &str, caller: &str) -> TlsStream<TcpStream> {
+async fn name_an_edition(net: &mut Net, holder: &str, caller: &str, id: &str) -> TlsStream<TcpStream> {
     let address = net.cluster.settings(holder).unwrap().peer_listen;
     let mut tls =
         keybraid_tls::peer_server(&load(net.layout().node(holder).identity()), &trust(net)).unwrap();
     Arc::make_mut(&mut tls).alpn_protocols = vec![CATCH_UP_PROTOCOL.into()];
-    [caller, holder].into_iter().for_each(|node| net.kill(node));
+    let machine = map(net).machine_named(caller).unwrap();
+    net.cluster.kill(machine).unwrap();
+    net.kill(holder);
     let (listener, tls) = (TcpListener::bind(address).await.unwrap(), TlsAcceptor::from(tls));
-    net.restart(caller);
+    net.cluster.restart(machine).unwrap();
     // It is also dialled for keys, and those connections never begin with JSON.
     loop {
         if let Ok(mut stream) = tls.accept(listener.accept().await.unwrap().0).await
             && &*keybraid_tls::Identity::of_peer(stream.get_ref().1).unwrap().name == caller
             && receive_json::<Value>(&mut stream, 1 << 16).await.is_ok()
         {
-            send_json(&mut stream, &json!({ "holds": ["a later edition"] })).await.unwrap();
+            send_json(&mut stream, &json!({ "holds": [id] })).await.unwrap();
             return stream;
         }
     }
@@ -173,7 +177,7 @@ async fn refuses_until_the_exchange_ends(net: &Net, node: &str, mut stream: TlsS
 #[tokio::test]
 async fn a_starting_node_serves_nobody_while_a_later_edition_is_arriving() {
     let mut net = Net::start(NETWORK).await;
-    let stream = name_an_edition(&mut net, "east", "west").await;
+    let stream = name_an_edition(&mut net, "east", "west", "a later edition").await;
     refuses_until_the_exchange_ends(&net, "west", stream).await;
 }
 
@@ -182,7 +186,81 @@ async fn a_starting_node_serves_nobody_while_a_later_edition_is_arriving() {
 async fn a_starting_node_serves_nobody_while_a_later_edition_is_arriving_at_its_neighbour() {
     let mut net = Net::start(&chain(5, 400.0)).await;
     net.kill("n0");
-    let stream = name_an_edition(&mut net, "n2", "n1").await;
+    let stream = name_an_edition(&mut net, "n2", "n1", "a later edition").await;
     net.restart("n0");
     refuses_until_the_exchange_ends(&net, "n0", stream).await;
+}
+
+#[tokio::test]
+async fn a_standby_that_awaits_an_edition_is_no_cover() {
+    let mut net = Net::start(&NETWORK.replace(r#""west", apps"#, r#""west", standby = true, apps"#)).await;
+    let operator = net.cluster.operator().unwrap();
+    let (active, standby) = match net.status("west").await.machine.role {
+        keybraid_core::Role::Active => ("west", "west.standby"),
+        _ => ("west.standby", "west"),
+    };
+    let status = async |name| {
+        let machine = operator.map.machine_named(name).unwrap();
+        eventually(async || operator.machine_status(machine).await).await.status.machine
+    };
+    let _stream = name_an_edition(&mut net, "east", standby, "a later edition").await;
+    until("it follows", async || {
+        let own = status(standby).await;
+        own.role == keybraid_core::Role::Standby && !own.is_serving && status(active).await.covered
+    })
+    .await;
+    let overview: Value = serde_json::from_str(&net.run("status --json --seconds 1").stdout).unwrap();
+    assert_eq!(overview["nodes"][0]["covered"], false);
+}
+
+/// The next edition, of which no node has heard.
+fn edition_that_revokes_alice(net: &Net) -> Edition {
+    let last = Editions::read(&net.dir().join("edition")).unwrap().in_force.unwrap();
+    let (mut revoked, files) = (last.revocations.clone(), SharedFile::ALL.map(|file| (file, String::new())));
+    revoked.applications.insert("alice".into(), 1);
+    Edition::sign(&load(net.layout().operator()), &[last], Vec::new(), &files.into(), revoked).unwrap()
+}
+
+/// Blanks stand for a large CRL, and pauses for a slow network.
+#[tokio::test]
+async fn an_edition_that_takes_over_a_minute_arrives() {
+    let mut net = Net::start(NETWORK).await;
+    let (edition, alice) = (edition_that_revokes_alice(&net), net.app("alice"));
+    let mut stream = name_an_edition(&mut net, "east", "west", edition.id()).await;
+    let (json, blanks) = (serde_json::to_vec(&[edition]).unwrap(), vec![b' '; 128 << 10]);
+    stream.write_u32_le((json.len() + 13 * blanks.len()) as u32).await.unwrap();
+    for _ in 0..13 {
+        stream.write_all(&blanks).await.and(stream.flush().await).expect("the node gave up");
+        tokio::time::sleep(Duration::from_secs(5)).await;
+    }
+    let meanwhile = status_of(&alice, &Request::status("bob")).await;
+    stream.write_all(&json).await.and(stream.flush().await).expect("the node gave up");
+    receive_json::<Value>(&mut stream, u32::MAX).await.expect("the node gave up");
+    assert_ne!(status_of(&alice, &Request::status("bob")).await, 200);
+    open_bug("A45", "served while", || assert_ne!(meanwhile, 200, "she was served while it arrived"));
+}
+
+#[tokio::test]
+async fn no_peer_can_stop_a_running_node_by_naming_an_edition_nor_take_one_once_it_is_revoked() {
+    let mut net = Net::start(NETWORK).await;
+    net.kill("spur");
+    let stolen = authority(&net).issue(Role::Node, "spur", &[]).unwrap().credentials().unwrap();
+    let open = async |holds: &[&str]| {
+        let mut stream = dial_west_for(Some(CATCH_UP_PROTOCOL), &net, &stolen).await;
+        send_json(&mut stream, &json!({ "holds": holds })).await.unwrap();
+        for _opening_and_then_editions in 0..2 {
+            receive_json::<Value>(&mut stream, u32::MAX).await.unwrap();
+        }
+        stream
+    };
+    // Only what a machine says first can hold up one that has just started.
+    open(&[]).await;
+    let mut stream = open(&["a later edition"]).await;
+    assert_eq!(status_of(&net.app("alice"), &Request::status("bob")).await, 200);
+
+    let file = net.dir().join("stolen.pem");
+    std::fs::write(&file, stolen.identity.to_pem()).unwrap();
+    net.run(&format!("admin revoke-cert {}", file.display())).fails(1, "spur");
+    send_json(&mut stream, &json!({})).await.unwrap();
+    assert!(receive_json::<Value>(&mut stream, u32::MAX).await.is_err());
 }

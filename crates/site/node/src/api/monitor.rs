@@ -33,7 +33,7 @@ impl Api {
         report.status.has_loan &= may_serve;
         report.status.machine.is_serving &= may_serve;
         let is_copying_trail = self.disk.refill.is_copying();
-        report.status.machine.covered &= !is_copying_trail;
+        report.status.machine.covered &= may_serve && !is_copying_trail;
         let expiring = self.due_callers.warnings(&self.config());
         if !expiring.is_empty() {
             report.status.alarms.push(Alarm { kind: AlarmKind::CertificateExpiring, about });

@@ -18,7 +18,7 @@ pub use ahead::connect_ahead;
 pub use connection::Connection;
 use connection::{Drain, Outbox};
 pub use establish::{Stream, accept_peers, dial_for, within};
-pub use json::{receive, send};
+pub use json::{STALL_LIMIT, receive, send};
 use names::Names;
 
 use crate::config::{Current, Loaded};
