@@ -1,6 +1,7 @@
 //! Accepts connections from callers who have yet to prove who they are, without letting them use up the process.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io::{Error, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -32,13 +33,14 @@ struct Place {
 pub struct Strangers {
     listener: TcpListener,
     places: Arc<Mutex<Places>>,
+    most: usize,
     free: Arc<Semaphore>,
     accepted: u64,
 }
 
 impl Strangers {
     pub fn new(listener: TcpListener, most: usize) -> Self {
-        Self { listener, places: Arc::default(), free: Semaphore::new(most).into(), accepted: 0 }
+        Self { listener, places: Arc::default(), most, free: Semaphore::new(most).into(), accepted: 0 }
     }
 
     /// Failures, such as running out of files, are logged and waited out.
@@ -61,7 +63,18 @@ impl Strangers {
         let has_begun = Arc::<AtomicBool>::default();
         let place = Place { has_begun: has_begun.clone(), _keep_open };
         lock(&self.places).entry(address.ip()).or_default().insert(key, place);
-        (stream, Stranger { address, has_begun, key, places: self.places.clone(), evicted, _room })
+        (
+            stream,
+            Stranger {
+                address,
+                has_begun,
+                key,
+                places: self.places.clone(),
+                most: self.most,
+                evicted,
+                _room,
+            },
+        )
     }
 
     async fn make_room(&self) -> OwnedSemaphorePermit {
@@ -111,6 +124,7 @@ pub struct Stranger {
     pub(crate) has_begun: Arc<AtomicBool>,
     key: (Instant, u64),
     places: Arc<Mutex<Places>>,
+    most: usize,
     evicted: oneshot::Receiver<()>,
     _room: OwnedSemaphorePermit,
 }
@@ -123,8 +137,12 @@ impl Stranger {
         exchange: impl Future<Output = T>,
     ) -> std::io::Result<T> {
         tokio::select! {
-            ended = tokio::time::timeout(patience, exchange) => Ok(ended?),
-            _ = &mut self.evicted => Err(std::io::Error::other("too many connections are waiting to be identified")),
+            ended = tokio::time::timeout(patience, exchange) => ended.map_err(|_| {
+                Error::new(ErrorKind::TimedOut, format!("it took too long: the limit is {patience:?}"))
+            }),
+            _ = &mut self.evicted => Err(Error::other(format!(
+                "too many connections are waiting to be identified: the limit is {}", self.most
+            ))),
         }
     }
 }
@@ -150,6 +168,20 @@ mod tests {
         tokio::spawn(first.allow(Duration::from_secs(60), std::future::pending::<()>()));
         strangers.accept().await;
         began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stranger_that_is_turned_away_has_its_limit_named() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _callers =
+            [(); 2].map(|()| std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+        let mut strangers = Strangers::new(listener, 1);
+        let stall =
+            |(_, it): (_, Stranger), s| it.allow(Duration::from_secs(s), std::future::pending::<()>());
+        let crowded_out = tokio::spawn(stall(strangers.accept().await, 1 << 20));
+        let slow = stall(strangers.accept().await, 10).await;
+        assert!(crowded_out.await.unwrap().unwrap_err().to_string().ends_with("the limit is 1"));
+        assert!(slow.unwrap_err().to_string().ends_with("the limit is 10s"));
     }
 
     #[tokio::test(start_paused = true)]
