@@ -3,10 +3,11 @@
 use std::fs::{copy, read_to_string, write};
 use std::path::{Path, PathBuf};
 
+use keybraid_bugs::open_bug;
 use keybraid_cluster::{Layout, Operator};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::{CONFIGURATION_PATH, STATUS_PATH, Update};
-use keybraid_node::config::{Edition, Editions, NetworkMap, SharedFile, directory_text};
+use keybraid_node::config::{ASIDE_FILE, Edition, Editions, NetworkMap, SharedFile, directory_text};
 use keybraid_tls::{Credentials, is_from_a_crl, replace_file};
 use serde_json::{Value, json};
 
@@ -286,26 +287,48 @@ async fn a_crl_is_not_sent_again_for_each_link_simulator_but_every_copy_gives_it
     }
 }
 
+/// One long entry of this CA's stands for many. It is sent twice, in the map and in the edition.
+fn add_entry(dir: &Path, ca: usize, mib: usize) {
+    let path = dir.join("map.json");
+    let mut map = NetworkMap::parse(&read_to_string(&path).unwrap()).unwrap();
+    map.revoked_certs.insert(format!("{ca:02}/{}", "0".repeat(mib << 20)));
+    write(path, map.to_text()).unwrap();
+}
+
+#[test]
+fn a_name_can_be_revoked_after_long_crls_have_raced() {
+    let deployed = Deployed::bundle_in(Scratch::large());
+    let sides = [0, 1, 2].map(|side| {
+        let dir = deployed.machine(&format!("side-{side}"));
+        copy_folder(&deployed.dir, &dir);
+        add_entry(&dir, side, 11);
+        run_in(&dir, "admin --offline enrol carol --node west").succeeds();
+        dir
+    });
+    // As `pull` leaves the losers' editions for the next change.
+    let revoke_after = |loser: &Path, name: &str| {
+        let aside = serde_json::to_string(&[last_edition(loser)]).unwrap();
+        write(sides[0].join("edition").join(ASIDE_FILE), aside).unwrap();
+        run_in(&sides[0], &format!("admin --offline revoke {name}"))
+    };
+    revoke_after(&sides[1], "alice").succeeds();
+    let third = revoke_after(&sides[2], "bob");
+    open_bug("A29", "the limit is 63 MiB", || assert_eq!(third.code, Some(0), "{}", third.stderr));
+}
+
 #[test]
 fn a_change_that_nodes_could_not_be_sent_is_refused_and_room_is_left_to_revoke() {
     let (deployed, bank) = (Deployed::bundle_in(Scratch::large()), Bank::new());
     let admin = |words: &str| bank.run(&deployed.dir, &format!("admin --offline {words}"));
-    // One long entry stands for many. It is sent twice, in the map and in the edition.
-    let add_entry = |mib: usize| {
-        let path = deployed.dir.join("map.json");
-        let mut map = NetworkMap::parse(&read_to_string(&path).unwrap()).unwrap();
-        map.revoked_certs.insert(format!("00/{}", "0".repeat(mib << 20)));
-        write(path, map.to_text()).unwrap();
-    };
     list_one(&bank);
     // A race with a list as long would leave no room.
-    add_entry(13);
+    add_entry(&deployed.dir, 0, 13);
     admin("revoke alice").succeeds();
     let last = last_edition(&deployed.dir);
     for change in ["trust-ca @listed.pem", "enrol carol --node west"] {
         admin(change).fails(2, "the limit is 48 MiB");
     }
-    add_entry(19);
+    add_entry(&deployed.dir, 0, 19);
     admin("sync").fails(2, "the limit is 63 MiB");
     assert_eq!(last_edition(&deployed.dir).id(), last.id());
 }

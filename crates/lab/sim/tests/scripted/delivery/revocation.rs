@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{AuditEvent, Denied, MILLISECOND, NodeId, Refusal, Revocations, Revoked, SECOND, Served};
 use keybraid_sim::world::{Delivery, DiskFate};
 
@@ -133,6 +134,24 @@ fn keys_are_erased_although_the_masters_node_has_lost_its_disk() {
         net.within(5 * SECOND, |net| is_erased(net, &keys));
         let entries = expired_at(&mut net, A) + expired_at(&mut net, B) - before;
         assert_eq!(entries, usize::from(pair.request.slave_node == B));
+    }
+}
+
+#[test]
+fn keys_are_erased_although_no_node_remembers_whose_they_are() {
+    // The source has yet to tell, or the destination forgets in its turn.
+    for (wait, lost) in [(0, &[A][..]), (3 * SECOND, &[A, B])] {
+        let mut net = Net::warm();
+        let keys = net.ask(&Pair::a_to_b()).unwrap();
+        net.wait(wait);
+        for node in lost {
+            net.restart(&[*node], DiskFate::Empty);
+            net.wait(10 * SECOND);
+        }
+        let heirs = revoke(&mut net, &EVERY_NODE, [1, 0]);
+        net.wait(10 * SECOND);
+        assert_eq!(net.collect(&heirs, &keys).unwrap_err(), Denied::NotFound);
+        open_bug("A34", "still on a disk", || assert!(is_erased(&net, &keys), "the key is still on a disk"));
     }
 }
 
