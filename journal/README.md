@@ -175,13 +175,14 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L68](L68.md): a slave is told that an acknowledged key is gone.
 - [L69](L69.md): a node that had lost its disk retired before its keepers' shares were back.
 - [L70](L70.md): a restore took back a rise of `key_lifetime_s`.
-- [L71](L71.md) (**open**): a new machine that copies a full trail drops recent entries before old ones.
+- [L71](L71.md): a new machine that copies a full trail drops recent entries before old ones.
 - [L72](L72.md): after the clocks were put back, a standby never got the audit entries that it had missed.
-- [L73](L73.md) (**open**): a key that was asked for as the standby failed had one copy.
+- [L73](L73.md): a key that was asked for as the standby failed had one copy.
 - [L74](L74.md): a rise of the lifetime was lost while the slave's node was silent.
 - [L76](L76.md): a removal did not count keys again after its order had lapsed.
 - [L77](L77.md): a crash took back a rise of `key_lifetime_s`.
-- [L78](L78.md) (**open**): after a restore of every node, a key that only a stray copy of a standby has is not found.
+- [L78](L78.md): after a restore of every node, a key that only a stray copy of a standby has is not found.
+- [L79](L79.md): an old disk gave a retry keys that had been erased.
 
 ### A revocation does not hold, or one caller stops a node
 
@@ -213,11 +214,11 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A26](A26.md): a site that was down during `revoke` serves the revoked application as it starts.
 - [A27](A27.md): the slave's node delivered a revoked master's keys.
 - [A28](A28.md): `apply` withheld a restriction from a name that was enrolled again.
-- [A29](A29.md): a large CRL stopped every later change.
+- [A29](A29.md) (**open**): a large CRL stopped every later change.
 - [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA.
 - [A31](A31.md): a move wiped out a master's debt under its cap.
 - [A33](A33.md): a saved removal that could not go ahead held up `revoke`.
-- [A34](A34.md): `revoke` did not erase keys whose owner the master's node had forgotten.
+- [A34](A34.md) (**open**): `revoke` did not erase keys whose owner the master's node had forgotten.
 - [A35](A35.md): a name that was revoked at the upgrade left its keys to its next holder.
 - [A36](A36.md): `install-cert` revived a certificate that was revoked by a hand edit.
 - [A38](A38.md): a `retire-node` that lost a race to `renew` held up every later change.
@@ -227,9 +228,9 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A42](A42.md): a lost `replace --host` that was held back blocked `revoke` and `sync --force`.
 - [A43](A43.md): a name that was enrolled again while its site waited after the upgrade kept the revoked holder's keys.
 - [A44](A44.md): after a colleague's renewal and a `pull`, `revoke-cert` left an auditor her access.
-- [A45](A45.md): a node that was down serves a revoked application while a later edition is arriving.
+- [A45](A45.md) (**open**): a node that was down serves a revoked application while a later edition is arriving.
 - [A46](A46.md): a thief's key comes alive at the next revocation of its name.
-- [A47](A47.md) (**open**): a starting node serves a revoked application if its neighbours are starting too.
+- [A47](A47.md): a starting node serves a revoked application if its neighbours are starting too.
 
 ### Something stops or hangs
 
@@ -297,10 +298,10 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S65](S65.md): the Rust client's `close` waited 2 s for each connection.
 - [S66](S66.md): two devices at one address with different series locked the directory.
 - [S67](S67.md): a node whose certificate was from a CA that lost a race was cut off.
-- [S68](S68.md) (**open**): a machine gives way while its witnesses' disks hang, and pairs within the node stop.
+- [S68](S68.md): a machine gives way while its witnesses' disks hang, and pairs within the node stop.
 - [S69](S69.md): each refused `remove-standby` renewed the keys that it waited for.
-- [S70](S70.md) (**open**): two copies of a machine both go on, under different lists of witnesses.
-- [S71](S71.md) (**open**): with the standby active, a busy pair within its node made every `remove-standby` fail.
+- [S70](S70.md): two copies of a machine both go on, under different lists of witnesses.
+- [S71](S71.md): with the standby active, a busy pair within its node made every `remove-standby` fail.
 - [S72](S72.md): a late memo to a silent node had a retry refused.
 
 ### Wrong answers
@@ -349,11 +350,11 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W42](W42.md): after its source restarted, a collected key was recorded as expired.
 - [W44](W44.md): a moved master's IDs went back after a quick restore of every disk.
 - [W45](W45.md): after a move, the old node listed a served pair as going without.
-- [W46](W46.md) (**open**): two wrong answers about keys that are gone.
+- [W46](W46.md): two wrong answers about keys that are gone.
 - [W47](W47.md): a standby listed a served pair as going without.
 - [W48](W48.md): `status` stayed at 0 for a pair at one node.
 - [W49](W49.md): two moves of one master at once gave it two homes, and its IDs went back.
-- [W50](W50.md): a node whose every sync outlasted a call said that it was ready.
+- [W50](W50.md) (**open**): a node whose every sync outlasted a call said that it was ready.
 - [W51](W51.md): a revocation that went ahead was reported as missing from every node.
 - [W52](W52.md): a count that was seldom refreshed hid a cut link.
 - [W53](W53.md): `node --check` refused a node that had missed a retirement.
@@ -382,6 +383,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W77](W77.md): a key that its slave had been sent got no late memo.
 - [W78](W78.md): the wait for a former home was spent on calls that could get no key.
 - [W79](W79.md): another application's move marked first replies as possible repeats.
+- [W81](W81.md): `one-copy` stayed raised for keys that no disk had.
 
 ### Not served in 200 ms, or not refused at once
 

@@ -15,12 +15,13 @@ const CUT_S: f64 = 20.0;
 const KILL_S: f64 = 40.0;
 const DURATION_S: f64 = 60.0;
 const ROW_S: f64 = 4.0;
-/// The part of the load that one core carries, two, and so on, with room for a takeover. The 60 nodes need one to idle on.
-const LOADS: [f64; 5] = [0.05, 0.1, 0.3, 0.5, 0.7];
+/// The part of the load that one core carries, two, and so on, with room for a takeover, and for a virtual machine whose
+/// host is busy. The 60 nodes need half a core to idle on.
+const LOADS: [f64; 7] = [0.01, 0.02, 0.1, 0.2, 0.35, 0.5, 0.7];
 
 /// Run Tidewater on real processes, cut its busiest link, and kill a machine at its busiest site. It takes 90 s
 ///
-/// With fewer than six cores, the pairs rekey less often.
+/// With fewer than eight cores, the pairs rekey less often.
 #[derive(clap::Args)]
 pub struct Args {
     /// Give a second machine to every node that is not relay_only [default: only to the busiest]
@@ -41,7 +42,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Scenario { name: "demo".into(), head_start_s: HEAD_START_S, duration_s: DURATION_S, ..steady };
     let caveat = (load < 1.0).then(|| {
         let (percent, every_s) = (100.0 * load, 1.0 / load);
-        format!("This run is at {percent:.0}% of the full load, a rekey every {every_s:.1} s, since it has only {cores} of six cores.")
+        format!("This run is at {percent:.0}% of the full load, a rekey every {every_s:.1} s, since it has only {cores} of eight cores.")
     });
     let outcome = until_interrupted(show(scenario.with_load(load)?, caveat.as_deref()))?;
     println!("\n{outcome}");
@@ -219,7 +220,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn two_cores_get_a_tenth_of_the_load_and_six_get_all() {
-        assert_eq!([1, 2, 6, 32].map(load_for), [0.05, 0.1, 1.0, 1.0]);
+    fn two_cores_get_a_fiftieth_of_the_load_and_eight_get_all() {
+        assert_eq!([1, 2, 7, 8, 32].map(load_for), [0.01, 0.02, 0.7, 1.0, 1.0]);
     }
 }
