@@ -339,6 +339,35 @@ fn a_moved_slave_gets_no_lower_id_when_the_masters_node_restarts_without_witness
     }
 }
 
+/// R1's spares are below the pair's last ID, and A no longer knows that the slave has left R1.
+#[test]
+fn a_node_that_is_restored_to_before_a_move_borrows_nothing_until_it_hears_of_that() {
+    for (has_heard, has_bound_since) in [(true, false), (false, true)] {
+        let (mut net, mut mover) = (Net::warm(), Mover::default());
+        let (unmoved, resident) = (Pair::new(0, A, R1), Pair::new(1, A, R1));
+        net.rekey(&unmoved);
+        let old_disk = net.back_up();
+        net.wait(MILLISECOND);
+        mover.relocate(&"slave-0".into(), R1, B);
+        tell(&mut net, &mover, if has_heard { &[A, R1, B] } else { &[A, B] });
+        if has_bound_since {
+            net.rekey(&resident);
+        }
+        run_ahead(&mut net, A);
+        let last = net.rekey(&Pair::a_to_b()).keys[0].0;
+
+        net.begin(Fault::Partition(Partition::of(vec![A, R1])));
+        let behind = net.begin(Fault::OldSettings { node: A, has_old_map: false });
+        net.restart(&[A], old_disk);
+        for _ in 0..40 {
+            net.wait(100 * MILLISECOND);
+            assert!(net.ask(&unmoved).iter().all(|served| served.keys[0].0 > last), "the ID went back");
+        }
+        net.end(behind);
+        net.within(SECOND, |net| net.try_rekey(&resident).is_ok());
+    }
+}
+
 #[cfg(debug_assertions)]
 #[test]
 #[should_panic(expected = "the ID went back")]

@@ -41,8 +41,15 @@ fn enter(env: &mut Env, common: &mut Common, shared: &mut Shared, offered: Vec<(
     shared.unsent.push_back(common.ledger.bind(env, shared.id, keys, StockMessage::Bound(last)));
 }
 
-pub(super) fn on_borrow(common: &mut Common, shared: &mut Shared) {
+/// A source that lacks a move may have been restored, and have issued higher IDs for a slave that it takes to be here
+/// still. So it waits for its loan until it has caught up.
+pub(super) fn lend(env: &Env, common: &mut Common, shared: &mut Shared) {
+    let known_before = common.lender.known_moves(shared.id.source);
+    let is_behind = shared.known_moves < known_before.max(env.config.moves.count());
+    if is_behind || !std::mem::take(&mut shared.is_loan_wanted) {
+        return;
+    }
     let highest = common.ledger.account(shared.id).complete_to;
     let first = common.lender.lend(shared.id, highest);
-    shared.send(StockMessage::Lent(first, common.lender.known_moves(shared.id.source)));
+    shared.send(StockMessage::Lent(first, known_before));
 }

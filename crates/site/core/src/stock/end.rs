@@ -159,7 +159,8 @@ impl End {
                     cx.common.ledger.pairs.pass_all(self.shared.id.destination);
                 }
                 self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
-                (self.shared.unsent, self.shared.known_moves) = Default::default();
+                (self.shared.unsent, self.shared.known_moves, self.shared.is_loan_wanted) =
+                    Default::default();
                 self.rivals = Rivals::open(cx.common.ledger.account(self.shared.id).complete_to);
                 self.shared.pool.open_session(&mut self.shared.channel);
                 self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
@@ -221,8 +222,14 @@ impl End {
             }
             (Bind(keys), None) => destination::on_bind(env, common, shared, keys),
             (Renumber(moves), None) => destination::on_renumber(env, common, shared, moves),
-            (Borrow, None) => destination::on_borrow(common, shared),
-            (KnownMoves(count), None) => shared.known_moves = count,
+            (Borrow, None) => {
+                shared.is_loan_wanted = true;
+                destination::lend(env, common, shared)
+            }
+            (KnownMoves(count), None) => {
+                shared.known_moves = count;
+                destination::lend(env, common, shared)
+            }
             (Sighted(claim, seen), None) => common.seeker.on_sighting(env, shared.id.source, claim, seen),
             (Check(asked_at), None) => {
                 shared.send(Checked(asked_at, common.ledger.highest_serial(shared.id.source).unwrap_or(0)))

@@ -30,13 +30,23 @@ pub(super) struct Shared {
     pub unsent: VecDeque<Pending<StockMessage>>,
     /// Its last `KnownMoves`.
     pub known_moves: u64,
+    /// Its last `Borrow` has yet to be answered.
+    pub is_loan_wanted: bool,
 }
 
 impl Shared {
     pub fn new(env: &mut Env, id: StockId) -> Self {
         let channel = Channel::new(env, ChannelId::Stock(id));
-        let (shipping, unsent, known_moves) = Default::default();
-        Self { id, channel, pool: Pool::new(ChannelId::Stock(id)), shipping, unsent, known_moves }
+        let (shipping, unsent, known_moves, is_loan_wanted) = Default::default();
+        Self {
+            id,
+            channel,
+            pool: Pool::new(ChannelId::Stock(id)),
+            shipping,
+            unsent,
+            known_moves,
+            is_loan_wanted,
+        }
     }
 
     pub fn send(&mut self, message: StockMessage) {
