@@ -11,7 +11,7 @@
 
 use super::Stocks;
 use super::context::Common;
-use super::ledger::{Replay, State};
+use super::ledger::Replay;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
@@ -79,9 +79,7 @@ impl Stocks {
             return Finding::Denied(Denied::SinglePath);
         }
         let may_be_stale = ledger.may_be_stale(env, place, untagged);
-        let is_unconfirmed = matches!(held.state, State::Sent(_))
-            && held.state.retried_by(request).is_none()
-            && held.stored.read_under.is_empty();
+        let is_unconfirmed = held.state.awaits_evidence(request) && held.stored.read_under.is_empty();
         self.common.ledger.on_asked(place, untagged);
         if !is_whole || may_be_stale {
             self.ask_for(env, place, untagged, !request.refuse_single_path);

@@ -4,7 +4,7 @@ use keybraid_core::{
     Denied, Event, Input, Limits, MILLISECOND, NodeId, Progress, Refusal, SECOND, Served, Side,
 };
 use keybraid_sim::mover::Mover;
-use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Which};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
 
 use crate::net::*;
 
@@ -98,6 +98,29 @@ fn a_slave_that_was_down_for_a_minute_has_not_moved_on() {
     net.rekey(&pair);
     read_on(&mut net, &pair, 2, 100);
     net.collect(&under(1, &pair), &keys).unwrap();
+}
+
+/// A client that calls both machines drops the slower reply, and word of the other's reading has yet to come.
+#[test]
+fn a_repeat_waits_for_evidence_although_another_reply_with_the_key_was_dropped() {
+    for is_masters in [false, true] {
+        let (mut net, node) = (Net::warm(), if is_masters { A } else { B });
+        let (pair, retrying) = (Pair::new(0, A, node), under(1, &Pair::new(0, A, node)));
+        let keys = net.ask(&retrying).unwrap();
+        net.collect_with(&retrying, &keys, Delivery::Stalled);
+        let slower =
+            if is_masters { Request::Issue(retrying.request.clone()) } else { retrying.collection(&keys) };
+        net.call(node, slower, Delivery::Broken);
+        net.wait(MILLISECOND);
+        let repeat = net.world().call(node, pair.collection(&keys), Delivery::Whole);
+        net.wait(10 * MILLISECOND);
+        for progress in [Progress::Written, Progress::ReadUnder(retrying.request.retry.unwrap())] {
+            let ids = vec![keys.keys[0].0];
+            net.world().command(node.into(), Event::Node(Input::Replied { ids, progress }));
+        }
+        assert_eq!(net.finish_collecting(&pair, &keys, repeat).unwrap().err(), Some(Denied::NotFound));
+        net.collect(&retrying, &keys).unwrap();
+    }
 }
 
 /// A session that ends reports all of the standby's replies at once.

@@ -31,12 +31,13 @@ impl Ledger {
             let key = stored.key.clone().expect("the key was just found");
             let taker =
                 Issued { id, master: request.master.clone(), slave: request.slave.clone(), retry: None };
+            let is_one_of_several = matches!(state, State::Sent(_) | State::Dropped(_));
             let reply = state.retried_by(request).unwrap_or_else(|| {
                 taker.audit(env, AuditEvent::Delivered, &key, &stored.paths);
                 let is_repeat = has_travelled || *state != State::Fresh || stored.is_handed_over;
-                Reply { token: request.retry, is_repeat }
+                Reply { token: request.retry, is_repeat, is_one_of_several }
             });
-            *state = State::Sent(reply);
+            *state = State::Sent(Reply { is_one_of_several, ..reply });
             if stored.issued.is_none() {
                 (stored.issued, stored.revoked) = (Some(taker), request.revoked);
             }
@@ -79,7 +80,12 @@ impl Ledger {
                 }
                 (Progress::Unsent | Progress::Unknown, State::Sent(reply)) if !stored.is_handed_over => {
                     stored.is_in_reply = reply.is_repeat || progress == Progress::Unknown;
-                    *state = State::InDoubt
+                    // The report can also be of a second reply to its master, which has a token and is at this node.
+                    let may_be_masters = stock.source == env.me()
+                        && stored.issued.as_ref().is_some_and(|key| key.retry.is_some());
+                    let is_another_out =
+                        progress == Progress::Unsent && (reply.is_one_of_several || may_be_masters);
+                    *state = if is_another_out { State::Dropped(reply.token) } else { State::InDoubt }
                 }
                 (Progress::Unsent | Progress::Unknown, _) | (_, State::Fresh) => {}
                 (Progress::Written, _) if !planted::has(Bug::TakeWrittenAsRead) => {
@@ -93,8 +99,8 @@ impl Ledger {
 
     fn on_written(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
         let Some(held) = self.get_mut(stock, untagged) else { return };
-        if held.state == State::InDoubt {
-            held.state = State::Sent(Reply { token: None, is_repeat: true });
+        if matches!(held.state, State::InDoubt | State::Dropped(_)) {
+            held.state = State::Sent(Reply { token: None, is_repeat: true, is_one_of_several: true });
         }
         if !held.stored.is_handed_over {
             env.counters.keys_delivered += 1;

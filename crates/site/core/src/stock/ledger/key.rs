@@ -132,8 +132,10 @@ pub(crate) enum State {
     Fresh,
     /// It is from the disk, and only as current as the disk is.
     Loaded,
-    /// The other node has sent it again, or a reply with it was dropped on the way. That may not have been this one.
+    /// The other node has sent it again, or a reply with it was dropped and no more will be heard of any.
     InDoubt,
+    /// One of several replies with it was dropped on the way. This is the last one's token.
+    Dropped(Option<RetryToken>),
     /// This is the last reply that it was put in.
     Sent(Reply),
 }
@@ -143,6 +145,8 @@ pub(crate) struct Reply {
     pub(super) token: Option<RetryToken>,
     /// The slave may have had the key before.
     pub(super) is_repeat: bool,
+    /// An earlier reply to the slave may still be on its way.
+    pub(super) is_one_of_several: bool,
 }
 
 impl State {
@@ -150,6 +154,12 @@ impl State {
     pub fn retried_by(self, request: &CollectRequest) -> Option<Reply> {
         let Self::Sent(reply) = self else { return None };
         (reply.token.is_some() && reply.token == request.retry).then_some(reply)
+    }
+
+    /// Whether a reply to some other call may yet be shown to have been read.
+    pub fn awaits_evidence(self, request: &CollectRequest) -> bool {
+        let (Self::Sent(Reply { token, .. }) | Self::Dropped(token)) = self else { return false };
+        token.is_none() || token != request.retry
     }
 }
 
