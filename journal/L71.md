@@ -17,4 +17,5 @@
   | Follow only once the copy is done | No takeover for half an hour |
   | A second chain for copied entries | New formats for the store and for exports |
 
+- **On real processes,** with a limit of 1 MB, a new standby had lost 38 of the 109 keys from during and just after its copy, once a third of the trail had turned over. With the fix it lost none (one run each).
 - **Tests.** `a_copied_trail_does_not_push_out_later_entries` and `entries_made_during_a_copy_outlast_it_…` in `crates/site/store/tests/audit.rs`.

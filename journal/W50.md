@@ -8,4 +8,6 @@
 
 **Cost.** Between 95 and 190 ms a node serves only some calls, and still says that it is ready. Saying otherwise would turn away the calls that it can serve. With syncs of 150 ms and 50 calls a second, it served 11 of 200. A covered site now [leaves such a disk behind](P29.md).
 
+**Fix to try.** Let `/readyz` give 503 while a slow disk costs most calls, and go on serving. It cannot simply be `ready`, for which a hand-over waits, or such a machine could not be replaced.
+
 **Test.** `nor_is_one_whose_every_sync_outlasts_a_call_and_it_spends_no_key` in `crates/lab/sim/tests/scripted/readiness.rs`. For the case that is **open**, `a_node_that_says_it_is_ready_serves_most_calls` in `supply/hitches.rs` is expected to fail.

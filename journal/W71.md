@@ -4,7 +4,7 @@
 
 **Cause.** A destination with a follower asked nobody before it replied. A follower rules out a copy of the node, but not a new home. Any destination also believed a source that knew of a later move.
 
-**Fix.** Every destination now puts [L15](L15.md)'s question to the key's source. It marks the reply if no answer comes in 100 ms, or if the source has [forwarded a key](W79.md) after a move that it has not heard of.
+**Fix.** Every destination now puts [L15](L15.md)'s question to the key's source. It marks the reply if no answer comes in 100 ms, or if the source has [forwarded](W82.md) that key or a later one.
 
 **Cost.** At a site with a standby, two more messages for each `dec_keys`, sent while its reply is committed, and up to 100 ms when the master's node has just fallen silent. Keys are marked while that node is out of reach.
 

@@ -4,8 +4,6 @@
 
 **Cause.** A destination marked every key while its source knew of more moves than it did, whoever had moved.
 
-**Fix.** The source's answer says how many moves it knew of when it last promised a key of this stock to another home. Only that is compared.
-
-**Cost.** A node that has missed the move of one of its own slaves still marks that stock's other keys, once the slave has fetched one elsewhere.
+**Fix.** Only a stock from which the source has promised a key to another home is affected. [W82](W82.md) has the present rule, and its cost.
 
 **Test.** `another_applications_move_marks_no_key_…` in `crates/lab/sim/tests/scripted/delivery/moved.rs`.

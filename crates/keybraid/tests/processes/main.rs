@@ -13,6 +13,7 @@ mod certificates;
 mod checked_first;
 mod clients;
 mod command_line;
+mod conflicts;
 mod daemon;
 mod departures;
 mod devices;

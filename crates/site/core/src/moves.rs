@@ -69,7 +69,7 @@ impl Moves {
         self.histories.get(application)
     }
 
-    /// It only grows, so two nodes with the same count know of the same moves.
+    /// It only grows, so two nodes with the same count know of the same moves, unless their editions have raced.
     pub(crate) fn count(&self) -> u64 {
         self.count
     }

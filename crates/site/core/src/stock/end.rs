@@ -235,9 +235,9 @@ impl End {
                 shared.send(Checked(asked_at, common.ledger.highest_serial(shared.id.source).unwrap_or(0)))
             }
             (Check(asked_at), Some(_)) => {
-                shared.send(Checked(asked_at, common.ledger.account(shared.id).forwarded_as_of))
+                shared.send(Checked(asked_at, common.ledger.account(shared.id).forwarded_below))
             }
-            (Checked(asked_at, forwarded_as_of), None) => self.rivals.on_answer(asked_at, forwarded_as_of),
+            (Checked(asked_at, forwarded_below), None) => self.rivals.on_answer(asked_at, forwarded_below),
             (Checked(asked_at, highest), Some(source)) => {
                 source.check.on_answer(asked_at);
                 common.serials.on_bound_at_peer(highest);

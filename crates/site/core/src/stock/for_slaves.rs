@@ -81,6 +81,9 @@ impl Stocks {
         let may_be_stale = ledger.may_be_stale(env, place, untagged);
         let is_unconfirmed = held.state.awaits_evidence(request) && held.stored.read_under.is_empty();
         self.common.ledger.on_asked(place, untagged);
+        if is_whole && place.destination != env.me() {
+            self.common.ledger.on_forwarded(place, untagged);
+        }
         if !is_whole || may_be_stale {
             self.ask_for(env, place, untagged, !request.refuse_single_path);
             return Finding::Unsure(Refusal::CatchingUp);

@@ -314,7 +314,7 @@ pub(super) fn sight(
         let (is_marked, is_picky) = (held.stored.single_path, held.stored.refuses_single_path);
         // No recount asks the new home.
         ledger.leave_quota(stock, untagged);
-        ledger.account(stock).forwarded_as_of = moves.count();
+        ledger.on_forwarded(stock, untagged);
         Some(match is_marked {
             true => Sighting::Marked,
             false if !is_picky && !claim.refuse_single_path && has_one_path(env) => Sighting::Narrow,

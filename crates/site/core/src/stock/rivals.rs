@@ -19,8 +19,8 @@ pub(super) struct Rivals {
     pub check: Check,
     /// A copy may have had a session since the keys up to this one were bound.
     earlier_keys: KeyId,
-    /// How many moves the source knew of when it last sent a key of this stock to another home.
-    forwarded_as_of: u64,
+    /// The source has promised another home no key of this stock from this serial number on.
+    forwarded_below: u64,
 }
 
 impl Default for Rivals {
@@ -31,12 +31,12 @@ impl Default for Rivals {
 
 impl Rivals {
     pub fn open(earlier_keys: KeyId) -> Self {
-        Self { check: Check::of_destination(), earlier_keys, forwarded_as_of: 0 }
+        Self { check: Check::of_destination(), earlier_keys, forwarded_below: 0 }
     }
 
-    pub fn on_answer(&mut self, asked_at: Micros, forwarded_as_of: u64) {
+    pub fn on_answer(&mut self, asked_at: Micros, forwarded_below: u64) {
         self.check.on_answer(asked_at);
-        self.forwarded_as_of = forwarded_as_of;
+        self.forwarded_below = self.forwarded_below.max(forwarded_below);
     }
 
     fn may_have_had(&self, env: &Env, shared: &Shared, untagged: KeyId, since: Micros) -> Option<bool> {
@@ -44,7 +44,7 @@ impl Rivals {
         if untagged <= self.earlier_keys {
             Some(true)
         } else if self.check.covers(env, since) {
-            Some(self.forwarded_as_of > env.config.moves.count())
+            Some(untagged.serial() < self.forwarded_below)
         } else {
             (!channel.is_open() || liveness.is_cut_off() || liveness.is_suspect(env.now)).then_some(true)
         }

@@ -310,6 +310,13 @@ impl Loaded {
         self.editions.later().next().is_some() || self.check_whole().is_err()
     }
 
+    /// Whether other nodes may have other applications or homes in force, until an operator settles a race.
+    pub fn has_rival_directory(&self) -> bool {
+        // An edition of revocations alone has no files.
+        let harmless = ["", self.revision.digest(SharedFile::Directory)];
+        self.editions.rivals().any(|rival| !harmless.contains(&rival.digest(SharedFile::Directory)))
+    }
+
     pub fn alarms(&self) -> impl Iterator<Item = AlarmKind> + use<> {
         let conflict = self.editions.rivals().next().map(|_| AlarmKind::ConfigConflict);
         conflict.into_iter().chain(self.is_behind().then_some(AlarmKind::ConfigBehind))

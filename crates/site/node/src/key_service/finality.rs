@@ -9,6 +9,8 @@
 //! | names keys                                   | the nodes that issued them     |
 //! | is from a revoked name, or its keys are gone | nobody                         |
 //! | is any other                                 | some other node                |
+//!
+//! While it knows of a rival directory, only a revoked name gets a final answer.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -25,6 +27,8 @@ const DEADLINE: Duration = Duration::from_millis(180);
 const LEAST_WAIT: Duration = Duration::from_millis(4);
 
 pub(super) enum Needs {
+    /// Like the next, but a revocation holds on every side of a race.
+    Revoked(Vec<NodeId>),
     /// Their word is welcome, and the answer stands without it.
     Nobody(Vec<NodeId>),
     EachOf(Vec<NodeId>),
@@ -39,11 +43,14 @@ impl KeyService {
         waited: Duration,
         needs: Needs,
     ) -> Result<(), Rejection> {
+        if config.has_rival_directory() && !matches!(needs, Needs::Revoked(_)) {
+            return Err(UNSURE);
+        }
         let machines = |node: &NodeId| Vec::from_iter(config.other_machines(*node));
         let mut asked: BTreeSet<_> = config.contacts();
         let others = Vec::from_iter(asked.iter().copied().filter(|machine| machine.node != config.core.id));
         let mut needed = match &needs {
-            Needs::Nobody(nodes) => {
+            Needs::Revoked(nodes) | Needs::Nobody(nodes) => {
                 asked.extend(nodes.iter().flat_map(machines));
                 Vec::new()
             }

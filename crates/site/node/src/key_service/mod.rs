@@ -85,7 +85,7 @@ impl KeyService {
         if config.admit(identity, Role::Application).is_ok() {
             let needs = match home {
                 _ if !matches!(config.standing(identity), Standing::Good(_)) => {
-                    Needs::Nobody(Vec::from_iter(home))
+                    Needs::Revoked(Vec::from_iter(home))
                 }
                 Some(home) => Needs::EachOf(vec![home]),
                 None => Needs::AnyOther,

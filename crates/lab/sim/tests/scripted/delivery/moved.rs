@@ -220,6 +220,37 @@ fn a_home_that_has_not_heard_of_the_move_marks_a_key_that_was_had_at_the_new_one
 }
 
 #[test]
+fn so_does_one_whose_slave_has_moved_to_the_masters_node() {
+    let (mut net, mut mover, old) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    net.rekey_for(SECOND, &old);
+    let keys = net.ask(&old).unwrap();
+    mover.relocate(&old.request.slave, B, A);
+    mover.tell(net.world(), A.into());
+    net.collect_with(&Pair::new(0, A, A), &keys, Delivery::Unconfirmed).unwrap().unwrap();
+    assert!(net.collect(&old, &keys).unwrap().possible_repeat);
+}
+
+/// After a race, the old home can know of as many moves as the source, or of more.
+#[test]
+fn so_does_a_home_that_has_heard_of_other_moves_and_it_marks_no_later_key() {
+    for strangers in [&["carol"][..], &["carol", "dave"]] {
+        let (mut net, old, other) = (Net::warm(), Pair::a_to_b(), Pair::new(1, A, B));
+        let (mut ours, mut theirs) = (Mover::default(), Mover::default());
+        net.rekey_for(SECOND, &old);
+        let keys = net.ask(&old).unwrap();
+        ours.relocate(&old.request.slave, B, R1);
+        [A, R1].into_iter().for_each(|node| ours.tell(net.world(), node.into()));
+        strangers.iter().for_each(|name| theirs.relocate(&(*name).into(), R2, R3));
+        theirs.tell(net.world(), B.into());
+        let new = Pair::new(0, A, R1);
+        net.within(5 * SECOND, |net| net.collect_with(&new, &keys, Delivery::Unconfirmed).unwrap().is_ok());
+        assert!(net.collect(&old, &keys).unwrap().possible_repeat, "{strangers:?}");
+        let later = net.ask(&other).unwrap();
+        assert!(!net.collect(&other, &later).unwrap().possible_repeat, "{strangers:?}");
+    }
+}
+
+#[test]
 fn another_applications_move_marks_no_key_at_a_node_that_has_not_heard_of_it() {
     let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
     net.rekey_for(SECOND, &pair);
