@@ -53,6 +53,12 @@ fn the_seeds_of_l77_l78_s70_and_t6_pass() {
 }
 
 #[test]
+fn the_seed_of_l82_passes() {
+    let summary = search(1_100_421_631_783..1_100_421_631_784, NonZeroUsize::MIN, || {});
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn four_hundred_seeds_that_aim_at_roles_break_no_promise() {
     let summary = search(ROLE_SEEDS..ROLE_SEEDS + 400, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");

@@ -586,3 +586,46 @@ fn the_holder_outlasts_a_copy_that_only_the_wanted_witnesses_favour() {
     let roles = [net.status(A).machine.role, net.world().second_copy(A).unwrap().role()];
     assert_eq!(roles, [Role::Active, Role::Replaced]);
 }
+
+/// A copy of the first machine outranks the standby, which does not hear it. The original then leads that standby.
+fn with_a_copy_that_leads_nobody() -> (Net, Pair) {
+    let (mut net, pair) = covered_and_active_on(Side::First);
+    let [first, second] = SIDES.map(|side| move |fault: Fault| fault.at(Which::Side(side)));
+    // With equal disks, the standby offers itself to whichever process spoke last.
+    net.within(SECOND, |net| {
+        let [a, b] = SIDES.map(|side| net.world().machine_disk(machine_of_a(side)).clone());
+        a == b
+    });
+    let down = net.kill(A, DiskFate::Kept);
+    net.end(down);
+    net.begin(first(copy_of(A, false)));
+    net.wait(30 * MILLISECOND);
+    let pause = net.begin(first(Fault::Pause(A)));
+    net.wait(100 * MILLISECOND);
+    let deaf = net.begin(second(Fault::Cut(A, Cut::Inbound)));
+    net.wait(120 * MILLISECOND);
+    [deaf, pause].into_iter().for_each(|fault| net.end(fault));
+    net.within(200 * MILLISECOND, |net| {
+        net.world().machine(machine_of_a(Side::First)).unwrap().status().ready
+    });
+    (net, pair)
+}
+
+#[test]
+fn a_copy_that_leads_nobody_stops_once_the_original_has_paired_up() {
+    let (mut net, pair) = with_a_copy_that_leads_nobody();
+    net.rekey_for(200 * MILLISECOND, &pair);
+    assert_eq!(net.world().second_copy(A).unwrap().role(), Role::Replaced);
+}
+
+/// No disk is lost. The standby cannot take over, so it offers itself to the copy, which has seen that life of it before.
+#[test]
+fn nor_does_it_overwrite_what_its_partner_has_stored_for_the_original() {
+    let (mut net, pair) = with_a_copy_that_leads_nobody();
+    let keys = net.ask(&pair).unwrap();
+    let apart = net.begin(Fault::Cut(A, Cut::OtherNodes));
+    net.begin(Fault::Kill(A, Crash::default()).at(Which::Side(Side::First)));
+    net.wait(SECOND);
+    net.end(apart);
+    net.collect_within(5 * SECOND, &pair, &keys);
+}

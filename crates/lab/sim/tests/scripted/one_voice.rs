@@ -116,16 +116,14 @@ fn a_confirmation_that_waited_through_a_pause_does_not_let_the_machine_store_key
     assert!(net.rekey(&retrying).keys[0].0 > last);
 }
 
-/// The first machine hears no other node, so only its partner's new life shows that it may have been replaced.
-#[test]
-fn a_machine_that_was_cut_off_does_not_resume_with_a_partner_that_has_served_since() {
+fn cut_off_until_its_partner_restarts(disk: DiskFate) {
     let (mut net, pair) = covered(NEW);
     net.rekey(&pair);
     let [from_partner, from_others] =
         [Cut::Everyone, Cut::OtherNodes].map(|cut| net.begin(Fault::Cut(A, cut).at(FIRST)));
     net.wait(SECOND);
     let waiting = net.ask(&pair).unwrap();
-    let down = net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE));
+    let down = net.begin(power_cut(A, disk).at(SECOND_MACHINE));
     [from_partner, down].into_iter().for_each(|fault| net.end(fault));
     for _ in 0..100 {
         let request = Request::Issue(pair.request.clone());
@@ -137,6 +135,12 @@ fn a_machine_that_was_cut_off_does_not_resume_with_a_partner_that_has_served_sin
     }
     net.end(from_others);
     net.collect_within(5 * SECOND, &pair, &waiting);
+}
+
+/// The first machine hears no other node. If its partner's disk is empty, only that one's new life shows what it missed.
+#[test]
+fn a_machine_that_was_cut_off_does_not_resume_with_a_partner_that_has_served_since() {
+    [DiskFate::Kept, DiskFate::Empty].into_iter().for_each(cut_off_until_its_partner_restarts);
 }
 
 #[cfg(debug_assertions)]

@@ -9,6 +9,7 @@ use super::vote::Stance;
 use super::votes::Votes;
 use super::waiting::{PATIENCE, Waiting};
 use super::{Machine, State};
+use crate::wire::Position;
 use crate::{AlarmKind, Micros, SECOND};
 
 /// Starts, catch-ups and a witness's restart are all over sooner.
@@ -78,13 +79,40 @@ impl Machine {
         }
     }
 
+    /// The connection to the process that it leads or follows.
+    pub(super) fn session_line(&self) -> Option<u64> {
+        match &self.state {
+            State::Waiting(_) => None,
+            State::Following(following) => Some(following.line),
+            State::Active(active) => active.followers_line(),
+        }
+    }
+
+    /// A copy of the partner that is active, and leads nobody, asks for no [seat](super::seat) until it steps down.
+    fn on_partners_disk(&mut self, line: u64, position: Position) {
+        let (is_copys, parts) = (self.session_line().is_some_and(|it| it != line), &mut self.parts);
+        parts.latest_disk.on_heard(&parts.port, line, position);
+        if is_copys && position < parts.disk.position {
+            parts.port.tell_partner(Some(line), &ToPartner::Disk(parts.disk.position));
+        }
+        self.yield_to_later_disk(line, position);
+    }
+
+    /// The partner has followed another process since, and this one would overwrite what they acted on. Only the vote
+    /// or another follower can show otherwise.
+    fn yield_to_later_disk(&mut self, line: u64, position: Position) {
+        if let State::Active(active) = &mut self.state
+            && position > self.parts.disk.position
+            && !self.parts.canvass.is_alone()
+            && active.followers_line().is_none_or(|followers| followers == line)
+        {
+            active.end_session();
+            self.step_down();
+        }
+    }
+
     pub(super) fn tell_of_disk(&mut self) {
-        let has_session = match &self.state {
-            State::Waiting(_) => false,
-            State::Following(_) => true,
-            State::Active(active) => active.followers_line().is_some(),
-        };
-        let parts = &mut self.parts;
+        let (has_session, parts) = (self.session_line().is_some(), &mut self.parts);
         if !has_session && parts.port.has_partner() && !parts.is_out() {
             parts.latest_disk.tell(&mut parts.port, parts.disk.position);
         }
@@ -168,11 +196,12 @@ impl Machine {
             let machine = parts.port.me().partner();
             return self.on_seat(Line { machine, serial: line }, seat);
         }
-        if let ToPartner::Disk(position) | ToPartner::Waiting(Candidate { position, .. }) = message {
-            parts.latest_disk.on_heard(&parts.port, line, position);
-            let is_outdone = matches!(self.state, State::Waiting(_))
-                && parts.latest_disk.ahead_of(&parts.port, position.max(parts.disk.position)).is_some();
-            if is_outdone || matches!(message, ToPartner::Disk(_)) {
+        if let ToPartner::Disk(position) = message {
+            return self.on_partners_disk(line, position);
+        }
+        if let (ToPartner::Waiting(Candidate { position, .. }), State::Waiting(_)) = (&message, &self.state) {
+            parts.latest_disk.on_heard(&parts.port, line, *position);
+            if parts.latest_disk.ahead_of(&parts.port, parts.disk.position.max(*position)).is_some() {
                 return;
             }
         }
@@ -185,7 +214,8 @@ impl Machine {
             _ if parts.is_out() => {}
             (State::Active(active), ToPartner::Follow(follow)) => active.on_follow(&mut parts.port, follow),
             (State::Active(active), ToPartner::Waiting(candidate)) => {
-                keeps_role = active.on_candidate(parts, line, candidate)
+                keeps_role = active.on_candidate(parts, line, candidate);
+                self.yield_to_later_disk(line, candidate.position);
             }
             (State::Active(active), ToPartner::Active { incarnation, is_alone, .. }) => {
                 // The later one need not be the winner, and voters on a closed list would never tell it so.
