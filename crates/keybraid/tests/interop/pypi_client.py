@@ -6,6 +6,7 @@ Arguments: the CA, and then the port, certificate and key of `alice` and of `bob
 import base64
 import sys
 
+import second_fetch
 from etsi_qkd_014_client import QKD014Client
 
 
@@ -20,20 +21,24 @@ def main(ca: str, *ends: str) -> None:
     assert code == 200, status
     assert (status.master_sae_id, status.slave_sae_id) == ("alice", "bob")
 
-    # With no options the package sends a GET, and with any a POST.
-    for options, sizes in [({}, [32]), ({"number": 3, "size": 512}, [64, 64, 64])]:
+    def issue(sizes: list[int], **options: int) -> second_fetch.Fetch:
         code, issued = alice.get_key("bob", **options)
         assert code == 200, issued
         assert [len(base64.b64decode(key.key)) for key in issued.keys] == sizes
-        ids = [key.key_id for key in issued.keys]
 
-        code, collected = bob.get_key_with_key_IDs("alice", ids)
-        assert code == 200, collected
-        assert [vars(key) for key in collected.keys] == [vars(k) for k in issued.keys]
+        def fetch() -> bool:
+            code, reply = bob.get_key_with_key_IDs("alice", [key.key_id for key in issued.keys])
+            if code != 200:
+                assert (code, reply.message) == (400, "one or more keys specified are not found on KME")
+                return False
+            assert [vars(key) for key in reply.keys] == [vars(key) for key in issued.keys]
+            return True
 
-        code, error = bob.get_key_with_key_IDs("alice", ids)
-        assert code == 400, code
-        assert error.message == "one or more keys specified are not found on KME"
+        return fetch
+
+    # With no options the package sends a GET, and with any a POST.
+    second_fetch.check(lambda: issue([32]))
+    second_fetch.check(lambda: issue([64, 64, 64], number=3, size=512))
 
     code, error = alice.get_key("bob", size=257)
     assert (code, error.message) == (400, "size shall be a multiple of 8")

@@ -1,5 +1,4 @@
-//! Other people's client programs. Each closes its connection after a call, and must do so within 50 ms
-//! for its second fetch to be refused.
+//! Other people's client programs. They do not wait out a refusal, so they need prompt cores.
 
 use std::process::{Command, Stdio};
 
