@@ -15,7 +15,12 @@ So the files are now in memory, and those tests call once. The ones that also ne
 
 **What failed.** The tests of alerts repeat their last scrape for three minutes, so they must still wait until it lists no passing refusal. Without that, one failed once in 15 runs, just after it had killed a relay.
 
-**What is left.** The outside clients must close within the real 50 ms, which one missed once with ten tests on each core. A stall of over 1 s is a hang to `drill`, so it can still fail the process tests that run one. The harness's `Pair` waits for service, since most tests use it across a fault, and checks each key that it gets.
+**The harness** waited out any broken connection and any 503, and some twenty calls any error at all, even a 400 for an acknowledged key. Now a call is made again only if nothing listens yet, or for 30 s after one of the four refusals that follow a start, a fault or a stall (`harness/calls.rs`).
+In a run with two tests on each core, no call had needed anything else, or waited for over 0.7 s.
+
+**The outside clients** in Python close after each call, and one missed the 50 ms with ten tests on each core. They now time their fetch. After one that took under 40 ms, a second must get 400 at once. Only after a slower one may it get the same keys, and the client then starts again with new ones.
+
+**What is left.** A stall of over 1 s is a hang to `drill`, so it can still fail the process tests that run one. The harness cannot tell those four refusals from a busy machine's, so only `tests/timed`, the drills, the audit and the simulator fail on a needless one.
 
 **Tests that had only been seen to pass.** Those of A30, A36, K23, L5, L63, L65, L66, P13, P24, S32, S33, S45, T3, W7, W9, W16, W19, W20, W22, W23, W28, W32 and W33 were run with their fixes taken out. Each failed.
 

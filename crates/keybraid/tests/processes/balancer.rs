@@ -19,7 +19,7 @@ async fn a_close_through_the_balancer_does_not_finish_a_key() {
         Daemon::start(&Vec::from_iter(command.split(' ').chain([recipe])), &net.dir().join("haproxy.log"));
     let own = net.layout().application("bob").read().unwrap().credentials().unwrap();
     let (bob, mut pair) = (App::calling(&format!("https://localhost:{port}"), net.layout(), own), net.pair());
-    eventually(async || bob.send(&Request::status("alice")).await).await;
+    once_listening(async || bob.send(&Request::status("alice")).await).await.unwrap();
 
     for _ in 0..5 {
         let (key, _) = pair.issue().await;

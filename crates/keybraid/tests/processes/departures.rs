@@ -1,5 +1,7 @@
 //! A machine leaves only once nothing depends on it, and then serves no more.
 
+use std::path::PathBuf;
+
 use keybraid_client::Want;
 use keybraid_core::Role;
 use keybraid_etsi::Request;
@@ -25,6 +27,15 @@ async fn is_shut_out(app: &App) {
 async fn finish(slave: &App, key: keybraid_client::Key) {
     let key = keybraid_etsi::Key { id: key.id, bytes: key.bytes };
     assert_eq!(slave.dec_keys("alice", &key).await.unwrap().keys, [key]);
+}
+
+/// A change may be refused until word of the reading has come, and for nothing else.
+async fn once_it_is_finished(change: impl Fn() -> Outcome) -> Outcome {
+    let attempt = async || match change() {
+        refused if refused.code == Some(2) && refused.stderr.contains("the only copy") => Err(refused),
+        outcome => Ok(outcome),
+    };
+    eventually(attempt).await.succeeds()
 }
 
 /// Issues a key that no other node can give out, and returns the check that it can still be collected.
@@ -71,7 +82,7 @@ async fn a_nodes_only_machine_is_replaced_once_it_has_no_only_copy_and_is_told()
         (fleet.app_at("alice", "west"), client_in(&fleet.dir, "alice").new_key("carol").await.unwrap());
     fleet.admin("replace west").fails(2, "the only copy");
     finish(&fleet.app_at("carol", "west"), key).await;
-    until("the key is finished", async || fleet.admin("replace west").code == Some(0)).await;
+    once_it_is_finished(|| fleet.admin("replace west")).await;
     is_shut_out(&at_old).await;
 }
 
@@ -96,17 +107,48 @@ async fn without_the_vote_no_machine_of_a_site_leaves_and_none_is_stopped() {
     leave_a_key(&fleet).await(&fleet).await;
 }
 
+/// Runs a command that drops `west.standby`, while alice calls both machines until that one has stopped.
+/// The IDs must rise, and the machine that stays must have every key.
+async fn drop_the_standby_during_calls(
+    fleet: &mut Fleet,
+    at_standby: App,
+    dir: PathBuf,
+    words: &'static str,
+) {
+    let alices = [at_standby, fleet.app_at("alice", "west")];
+    let (carol, mut last) = (fleet.app_at("carol", "west"), None);
+    let mut check = async |key: &keybraid_etsi::Key| {
+        assert!(last.replace(key.id) < Some(key.id), "an ID went back");
+        carol.collect("alice", key).await;
+    };
+    for alice in &alices {
+        check(&once_recovered(async || alice.enc_keys("carol").await).await.unwrap().keys[0]).await;
+    }
+    let change = std::thread::spawn(move || run_in(&dir, words));
+    until("it has stopped", async || {
+        for alice in &alices {
+            if let Ok(issued) = alice.enc_keys("carol").await {
+                check(&issued.keys[0]).await;
+            }
+        }
+        change.is_finished() && fleet.processes.get_mut("west.standby").unwrap().has_ended()
+    })
+    .await;
+    change.join().unwrap().succeeds();
+    check(&once_recovered(async || alices[1].enc_keys("carol").await).await.unwrap().keys[0]).await;
+}
+
 #[tokio::test]
 async fn an_active_standby_that_is_edited_out_of_the_map_hands_over_and_is_revoked() {
     let mut fleet = Fleet::start(&diamond(true)).await;
     fleet.admin("hand-over west --to west.standby").succeeds();
     let (collect, mut map) = (leave_a_key_for("bob", &fleet).await, fleet.operator().map);
+    let (at_standby, dir) = (fleet.app_at("alice", "west.standby"), fleet.dir.clone());
     map.nodes[0].standby = None;
     std::fs::write(fleet.dir.join("map.json"), map.to_text()).unwrap();
-    fleet.admin("sync").succeeds();
+    drop_the_standby_during_calls(&mut fleet, at_standby, dir, "admin sync").await;
 
     assert_eq!(fleet.operator().map.revoked_certs.len(), 1);
-    until("it has stopped", async || fleet.processes.get_mut("west.standby").unwrap().has_ended()).await;
     collect(&fleet).await;
 }
 
@@ -126,10 +168,9 @@ async fn a_standby_whose_change_loses_a_race_is_stopped_and_revoked() {
     fleet.install(&fleet.dir.clone(), "west.standby");
     until("it is in step", async || fleet.report("west.standby").await.status.machine.role == Role::Standby)
         .await;
-    let collect = leave_a_key(&fleet).await;
+    let (collect, at_standby) = (leave_a_key(&fleet).await, fleet.app_at("alice", "west.standby"));
 
-    run_in(&copy, "admin pull").succeeds();
-    until("it has stopped", async || fleet.processes.get_mut("west.standby").unwrap().has_ended()).await;
+    drop_the_standby_during_calls(&mut fleet, at_standby, copy, "admin pull").await;
     fleet.admin("pull").succeeds();
     let NetworkMap { nodes, revoked_certs, .. } = fleet.operator().map;
     assert!(nodes[0].standby.is_none() && revoked_certs.len() == 1);
@@ -185,9 +226,7 @@ async fn a_running_node_is_retired_only_after_its_applications_and_keys_have_lef
     apply(&retired).fails(2, "the only copy");
     finish(&fleet.app_at("carol", "north"), key.clone()).await;
 
-    let said = eventually(async || Some(apply(&retired)).filter(|it| it.code == Some(0)).ok_or("refused"))
-        .await
-        .stdout;
+    let said = once_it_is_finished(|| apply(&retired)).await.stdout;
     is_shut_out(&at_old).await;
     let trail = said.lines().find_map(|line| line.strip_prefix("Audit trail: ")).unwrap();
     let found = keybraid(&["audit", "query", "--export", trail, "--id", &key.id.to_string()]);
@@ -230,8 +269,7 @@ async fn neither_node_of_a_key_leaves_while_the_other_awaits_its_new_machine() {
         fleet.admin(&format!("replace {first}")).succeeds();
         fleet.admin(&format!("replace {second}")).fails(2, &format!("shares with {first:?}"));
         fleet.install(&fleet.dir.clone(), first);
-        let collected =
-            eventually(async || client_in(&fleet.dir, "bob").collect_key("alice", key.id).await).await;
+        let collected = client_in(&fleet.dir, "bob").collect_key("alice", key.id).await.unwrap();
         assert_eq!(collected.bytes, key.bytes);
     }
 }
@@ -275,7 +313,7 @@ async fn the_kept_trail_has_the_last_keys_of_a_machine_with_a_slow_disk() {
 async fn replace_west_while_it_issues(fleet: &Fleet) {
     let (alice, dir) = (fleet.app_at("alice", "west"), fleet.dir.clone());
     // The first key has no stock to come from, so a slow disk may be too late with it.
-    let mut issued = vec![eventually(async || alice.enc_keys("bob").await).await.keys[0].id];
+    let mut issued = vec![once_recovered(async || alice.enc_keys("bob").await).await.unwrap().keys[0].id];
     let replace = std::thread::spawn(move || run_in(&dir, "admin replace west"));
     while !replace.is_finished() {
         issued.extend(alice.enc_keys("bob").await.map(|reply| reply.keys[0].id));

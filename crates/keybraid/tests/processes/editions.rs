@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use keybraid_cluster::{Layout, Operator};
 use keybraid_core::AlarmKind;
-use keybraid_etsi::{ClientError, Reply, Request};
+use keybraid_etsi::{Reply, Request};
 use keybraid_node::admin_api::{CONFIGURATION_PATH, StatusReport, Update};
 use keybraid_node::config::{Edition, Editions, Revocations, SharedFile};
 use rustix::process::Signal;
@@ -70,7 +70,7 @@ impl Running {
         let url = &map.nodes.iter().find(|entry| entry.name == node).unwrap().url;
         let operator = App::calling(url, &layout, layout.operator().read().unwrap().credentials().unwrap());
         let request = Request::post(CONFIGURATION_PATH, serde_json::to_vec(update).unwrap());
-        eventually(async || operator.send(&request).await).await
+        once_listening(async || operator.send(&request).await).await.unwrap()
     }
 }
 
@@ -88,7 +88,7 @@ fn update_from(dir: &Path) -> Update {
 /// Waits for the node to answer. Its first answer is the one that counts.
 async fn is_admitted(app: &App) -> bool {
     let peer = if app.name == "alice" { "bob" } else { "alice" };
-    eventually(async || app.send(&Request::status(peer)).await).await.status != 401
+    once_listening(async || app.send(&Request::status(peer)).await).await.unwrap().status != 401
 }
 
 #[tokio::test]
@@ -381,23 +381,11 @@ async fn a_thiefs_key_does_not_come_alive_at_the_next_revocation_of_its_name() {
     for change in ["pull --revoked-operator drop", "revoke bob", "enrol bob --node east"] {
         run_in(net.dir(), &format!("admin {change}")).succeeds();
     }
-    let answer = async || match carol.dec_keys("bob", &stolen).await {
-        Err(ClientError::Api(error)) if error.status != 503 => Ok(false),
-        answer => answer.map(|_| true),
-    };
-    assert!(!eventually(answer).await, "the thief's key passes for the new holder's");
+    let status = final_status(&carol, &Request::dec_keys("bob", &[stolen.id])).await;
+    assert!(matches!(status, 400 | 401), "the thief's key passes for the new holder's: {status}");
     Pair::enrolled(net.dir(), "bob", "carol").rekey().await;
 }
 
-/// Retries only what the manual says to, and returns the first other status.
-async fn final_status(app: &App, request: &Request) -> u16 {
-    let ask = async || {
-        app.send(request).await.ok().map(|reply| reply.status.as_u16()).filter(|status| *status != 503)
-    };
-    eventually(async || ask().await.ok_or("no final answer")).await
-}
-
-/// Only `west` is told, and passes the news on a second later.
 #[tokio::test]
 async fn a_node_that_has_yet_to_hear_of_an_enrolment_gives_no_final_answer() {
     let net = Running::start().await;
@@ -449,7 +437,7 @@ async fn a_machine_with_no_role_gives_no_final_answer() {
     net.restart("n1");
     let bob = net.app("bob");
     for request in ["nobody", "alice"].map(Request::status) {
-        assert_eq!(eventually(async || bob.send(&request).await).await.status, 503);
+        assert_eq!(once_listening(async || bob.send(&request).await).await.unwrap().status, 503);
     }
 }
 
@@ -462,7 +450,7 @@ async fn a_node_that_starts_without_a_name_keeps_its_keys() {
     run_in(net.dir(), "admin enrol erin --node west").succeeds();
     let pair = Pair::enrolled(net.dir(), "erin", "bob");
     let request = Request::enc_keys("bob", 1, 256).with_idempotency_key("first");
-    let ask = async || eventually(async || pair.master.send(&request).await?.keys()).await.keys;
+    let ask = async || once_recovered(async || pair.master.send(&request).await?.keys()).await.unwrap().keys;
     let keys = ask().await;
 
     net.kill("west").await;

@@ -31,7 +31,7 @@ impl OnlyCopy {
 
     async fn collect(self) {
         let Self(carol, key) = self;
-        assert_eq!(eventually(async || carol.dec_keys("alice", &key).await).await.keys, [key]);
+        carol.collect("alice", &key).await;
     }
 }
 
@@ -93,7 +93,7 @@ async fn pull_does_not_stop_a_standby_that_serves_alone() {
         async || operator.machine_status(machine).await.unwrap().status.machine.role == Role::Active;
     until("it has taken over", is_active).await;
     fleet.admin("pull").fails(1, "\"west\" must run");
-    eventually(async || standby.enc_keys("bob").await).await;
+    once_recovered(async || standby.enc_keys("bob").await).await.unwrap();
 }
 
 #[tokio::test]
@@ -150,7 +150,7 @@ async fn a_revocation_goes_ahead_of_a_removal_by_hand_and_outlasts_its_undoing()
     edit_map(&fleet.dir, |map| map.nodes[0].standby = None);
     fleet.admin("revoke bob").fails(1, "\"west\" must run");
     assert!(!is_let_in(&bob).await);
-    eventually(async || standby.enc_keys("dave").await).await;
+    once_recovered(async || standby.enc_keys("dave").await).await.unwrap();
 
     edit_map(&fleet.dir, |map| *map = signed);
     fleet.revive_and_wait(&["west"]).await;

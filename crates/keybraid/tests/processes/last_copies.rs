@@ -34,7 +34,7 @@ async fn collect(fleet: &Fleet, slave: &str, key: &Key) {
 
 /// With no token, so that the key is not kept for a retry.
 async fn finish(carol: &App, key: &Key) {
-    assert_eq!(eventually(async || carol.dec_keys("alice", key).await).await.keys, std::slice::from_ref(key));
+    carol.collect("alice", key).await;
 }
 
 /// How many keys within `west` have no shares.
@@ -95,12 +95,23 @@ async fn a_keeper_is_not_retired_while_it_has_a_share_of_a_waiting_key() {
     let fleet = Fleet::start(&SMALL.replace("apps = [\"alice\"]", "apps = ['alice', 'carol']")).await;
     // A shielded key has a share at both of its node's neighbours.
     let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
+    let key = alice.new_keys("carol", want).await.unwrap().keys.remove(0);
+    fleet.admin("retire-node north").fails(2, "between applications of \"west\"");
+    finish(&fleet.app_at("carol", "west"), &Key { id: key.id, bytes: key.bytes }).await;
+    fleet.admin("retire-node north").succeeds();
+}
+
+#[tokio::test]
+async fn nor_is_it_while_a_key_that_was_read_is_kept_for_a_retry() {
+    let fleet = Fleet::start(&SMALL.replace("apps = [\"alice\"]", "apps = ['alice', 'carol']")).await;
+    let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
     let keys = alice.new_keys("carol", Want { count: 2, ..want }).await.unwrap().keys;
     let [waiting, read] = [0, 1].map(|at| Key { id: keys[at].id, bytes: keys[at].bytes.clone() });
     // A retry under the client's token would still get this one.
     collect(&fleet, "carol", &read).await;
     fleet.admin("retire-node north").fails(2, "2 keys between applications of \"west\"");
     finish(&fleet.app_at("carol", "west"), &waiting).await;
+    fleet.admin("retire-node north").fails(2, "between applications of \"west\"");
     fleet.admin("revoke carol").succeeds();
     fleet.admin("retire-node north").succeeds();
 }
@@ -136,9 +147,8 @@ async fn a_key_that_was_sent_but_not_read_keeps_its_only_machine() {
     let (key, carol) = (issue(&fleet, "alice", "carol").await, fleet.app_at("carol", "west"));
     // With no further request on the connection, nothing shows that the reply was read.
     let mut connection = carol.endpoint.connect().await.unwrap();
-    let mut is_sent =
-        async || connection.send(&Request::dec_keys("alice", &[key.id])).await.unwrap().status == 200;
-    until("it is sent", &mut is_sent).await;
+    let request = Request::dec_keys("alice", &[key.id]);
+    once_recovered(async || connection.send(&request).await?.keys()).await.unwrap();
     until("it is noted", async || fleet.report("west").await.status.uncollected_keys == 0).await;
     fleet.admin("replace west").fails(2, "the only copy");
 }

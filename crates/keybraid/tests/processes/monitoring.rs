@@ -136,7 +136,7 @@ async fn each_machine_lists_a_refused_pair_until_either_has_served_it() {
     }
     net.restart("east");
     for caller in [&callers[1][0], &callers[2][1]] {
-        eventually(async || caller.enc_keys("bob").await).await;
+        once_recovered(async || caller.enc_keys("bob").await).await.unwrap();
     }
     for machine in machines {
         let listed = eventually(async || {

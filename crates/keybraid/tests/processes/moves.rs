@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use keybraid_cluster::Operator;
-use keybraid_etsi::{Key, Reply, Request};
+use keybraid_etsi::{Key, Request};
 use keybraid_model::Network;
 
 use crate::harness::*;
@@ -183,9 +183,7 @@ async fn a_key_that_is_gone_is_neither_another_pairs_nor_lost() {
     let mut pair = net.pair();
     let is_gone = async |pair: &Pair, key: &Key| {
         let collect = Request::dec_keys("alice", &[key.id]);
-        let is_final = |reply: &Reply| reply.status != 503;
-        let ask = async || pair.slave.send(&collect).await.ok().filter(is_final).ok_or("refused");
-        assert_eq!(eventually(ask).await.status, 400);
+        assert_eq!(final_status(&pair.slave, &collect).await, 400);
     };
     let (at_old_home, _) = pair.issue().await;
     pair.collect(&at_old_home).await;

@@ -191,12 +191,11 @@ async fn rekey_until_all_have_relayed(net: &Net, pair: &mut Pair, nodes: &[&str]
 }
 
 async fn assert_gone(pair: &Pair, key: &Key) {
-    let verdict = eventually(async || match pair.slave.dec_keys(&pair.master.name, key).await {
+    match once_recovered(async || pair.slave.dec_keys(&pair.master.name, key).await).await {
         Ok(_) => panic!("{} was delivered twice", key.id),
-        Err(ClientError::Api(error)) if error.reason.is_none() => Ok(error),
-        Err(temporary) => Err(temporary),
-    });
-    assert_eq!(verdict.await, ApiError::KEYS_NOT_FOUND);
+        Err(ClientError::Api(error)) => assert_eq!(error, ApiError::KEYS_NOT_FOUND),
+        Err(error) => panic!("{error}"),
+    }
 }
 
 #[tokio::test]

@@ -93,7 +93,7 @@ async fn a_key_that_took_one_path_goes_unmarked_only_to_those_enrolled_for_it() 
     assert_eq!(status(&net.app("alice"), "/key?remoteSystemID=sue").await, 503);
 
     let issued = get(&anna, "/key?remoteSystemID=sam").await;
-    until("it is refused", async || status(&sam, &collecting(&issued, "anna")).await == 401).await;
+    assert_eq!(final_status(&sam, &Request::get(&collecting(&issued, "anna"))).await, 401);
     let collect = Request::dec_keys("anna", &[&issued["keyId"]]);
     assert!(sam.send(&collect).await.unwrap().keys().unwrap().extension.single_path);
 }

@@ -13,7 +13,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::sleep;
 
 use crate::harness::{
-    App, Daemon, Net, PATIENCE, SMALL, Scratch, Up, claim_ports, eventually, keybraid, ring, run_in, until,
+    App, Daemon, Net, PATIENCE, SMALL, Scratch, Up, claim_ports, eventually, keybraid, once_recovered, ring,
+    run_in, until,
 };
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -190,8 +191,8 @@ async fn a_standby_is_added_replaced_and_removed_while_the_node_runs() {
     let url = ClusterFile::read(&up.dir).unwrap().nodes["east"].standby.clone().unwrap().url;
     let carol =
         App::calling(&url, &layout, layout.application("carol").read().unwrap().credentials().unwrap());
-    let own = eventually(async || carol.enc_keys("bob").await).await.keys.remove(0);
-    eventually(async || pair.slave.dec_keys("carol", &own).await).await;
+    let own = once_recovered(async || carol.enc_keys("bob").await).await.unwrap().keys.remove(0);
+    pair.slave.collect("carol", &own).await;
 
     let (key, _) = pair.issue().await;
     admin("remove-standby east").succeeds();

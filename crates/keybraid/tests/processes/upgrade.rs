@@ -110,7 +110,7 @@ impl Released {
     async fn assert_is_collected(&self, key: &Value) {
         let request = Request::dec_keys(key["master"].as_str().unwrap(), &[&key["key_ID"]]);
         let slave = self.app(&key["slave"]);
-        let collected = eventually(async || slave.send(&request).await?.keys()).await;
+        let collected = once_recovered(async || slave.send(&request).await?.keys()).await.unwrap();
         assert_eq!(BASE64_STANDARD.encode(collected.keys[0].bytes.expose()), key["key"]);
     }
 
@@ -303,7 +303,7 @@ async fn a_name_that_was_revoked_and_enrolled_again_keeps_its_keys_through_two_s
     let to_frank = Vec::from_iter(waiting.iter().filter(|key| key["slave"] == "frank"));
     let (alice, retry) = (released.app(&"alice".into()), Request::enc_keys("frank", 2, 256));
     let retry = retry.with_idempotency_key("enrolled-again");
-    let again = eventually(async || alice.send(&retry).await?.keys()).await.keys;
+    let again = once_recovered(async || alice.send(&retry).await?.keys()).await.unwrap().keys;
     assert_eq!(
         Vec::from_iter(again.iter().map(|key| Value::from(key.id.to_string()))),
         Vec::from_iter(to_frank.iter().map(|key| key["key_ID"].clone()))
@@ -346,12 +346,7 @@ async fn a_name_that_is_revoked_at_the_upgrade_leaves_no_key_to_its_next_holder(
     for key in franks {
         let request = Request::dec_keys(key["master"].as_str().unwrap(), &[&key["key_ID"]]);
         let slave = released.app(&key["slave"]);
-        let answer = eventually(async || {
-            let status = slave.send(&request).await?.status;
-            anyhow::ensure!(status != 503, "it cannot say yet");
-            Ok(status)
-        });
-        assert_eq!(answer.await, 400, "{key}");
+        assert_eq!(final_status(&slave, &request).await, 400, "{key}");
     }
 }
 

@@ -127,7 +127,7 @@ async fn a_lost_disk_loses_no_key_within_its_node_and_no_masters_token() {
         issued.push((served(&alice, &call).await.keys, call, slave));
     }
     lose_disk(&mut net, "west");
-    eventually(async || alice.endpoint.connect().await).await;
+    once_listening(async || alice.endpoint.connect().await).await.unwrap();
     for (keys, call, slave) in issued {
         assert_eq!(served_after_a_crash(&alice, &call).await.keys, keys, "the retry got a new key");
         assert_eq!(
@@ -143,14 +143,14 @@ async fn a_lost_disk_does_not_forget_a_keeper_whose_link_was_retired() {
     let (alice, anna) = (net.app("alice"), net.app("anna"));
     // A key that took two paths has a share at both neighbours.
     let keys = eventually(async || {
-        let reply = alice.enc_keys("anna").await.map_err(drop)?;
+        let reply = once_recovered(async || alice.enc_keys("anna").await).await.unwrap();
         if reply.extension.single_path { Err(()) } else { Ok(reply.keys) }
     })
     .await;
     net.run("admin retire-link west relay").succeeds();
     net.kill("relay");
     lose_disk(&mut net, "west");
-    eventually(async || alice.enc_keys("bob").await).await;
+    once_recovered(async || alice.enc_keys("bob").await).await.unwrap();
     let call = Request::dec_keys("alice", &[keys[0].id]);
     for _ in 0..3 {
         assert_eq!(send(&anna, &call).await.success().unwrap_err().reason, Some(Refusal::CatchingUp));

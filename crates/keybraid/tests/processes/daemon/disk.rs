@@ -18,7 +18,7 @@ fn run_west_by_hand(net: &mut Net) -> Child {
 }
 
 async fn wait_for_west(net: &Net) {
-    eventually(async || net.app("alice").endpoint.connect().await).await;
+    once_listening(async || net.app("alice").endpoint.connect().await).await.unwrap();
 }
 
 async fn ending(node: Child) -> (Option<i32>, String) {

@@ -20,7 +20,7 @@ use keybraid_node::config::{Application, NetworkMap, NodeSettings, directory_tex
 use keybraid_tls::{Authority, Credentials, Trust};
 
 pub use crate::harness::amend_settings;
-use crate::harness::{App, Net, PATIENCE, eventually};
+use crate::harness::{App, Net, PATIENCE, eventually, once_listening, once_recovered};
 
 /// A triangle, and a spur that only one path reaches.
 const NETWORK: &str = r#"

@@ -32,7 +32,7 @@ impl West {
     }
 
     async fn admits_alice(&self) -> bool {
-        eventually(async || self.alice.send(&Request::status("bob")).await).await.status != 401
+        once_listening(async || self.alice.send(&Request::status("bob")).await).await.unwrap().status != 401
     }
 
     /// What `admin` would send after this change.

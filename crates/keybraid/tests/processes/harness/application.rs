@@ -4,13 +4,11 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use keybraid_cluster::{Layout, Operator};
-use keybraid_etsi::{
-    ApiError, ClientError, ContainerExtension, Endpoint, Key, KeyContainer, Reply, Request, StatusCode,
-};
+use keybraid_etsi::{ClientError, ContainerExtension, Endpoint, Key, KeyContainer, Reply, Request};
 use keybraid_node::config::parse_directory;
 use keybraid_tls::{Credentials, Role, Trust, api_client};
 
-use super::{PATIENCE, eventually};
+use super::{PATIENCE, once_recovered};
 
 /// Keeps the certificate and CAs that it was made with.
 #[derive(Clone)]
@@ -57,6 +55,12 @@ impl App {
         tokio::time::timeout(PATIENCE, fetch).await.expect("the node never answered")
     }
 
+    /// An acknowledged key may never be "not found".
+    pub async fn collect(&self, master: &str, key: &Key) {
+        let fetched = once_recovered(async || self.dec_keys(master, key).await).await.unwrap();
+        assert_eq!(fetched.keys, std::slice::from_ref(key));
+    }
+
     /// The status that the node answers `enc_keys` with, or `None` if it will not talk.
     pub async fn enc_keys_status(&self, slave: &str) -> Option<u16> {
         Some(self.send(&Request::enc_keys(slave, 1, 256)).await.ok()?.status.as_u16())
@@ -88,28 +92,17 @@ impl Pair {
         Ok((key, extension))
     }
 
-    /// Waits out refusals and nodes that are down.
     pub async fn issue(&mut self) -> (Key, ContainerExtension) {
-        eventually(async || self.try_issue().await.map_err(must_be_temporary)).await
+        once_recovered(async || self.try_issue().await).await.unwrap()
     }
 
-    /// Waits likewise. An acknowledged key may never be "not found".
     pub async fn collect(&self, key: &Key) {
-        let fetch = async || self.slave.dec_keys(&self.master.name, key).await.map_err(must_be_temporary);
-        assert_eq!(eventually(fetch).await.keys, std::slice::from_ref(key));
+        self.slave.collect(&self.master.name, key).await;
     }
 
     pub async fn rekey(&mut self) -> ContainerExtension {
         let (key, extension) = self.issue().await;
         self.collect(&key).await;
         extension
-    }
-}
-
-fn must_be_temporary(error: ClientError) -> ClientError {
-    match &error {
-        ClientError::Io(_) => error,
-        ClientError::Api(ApiError { status: StatusCode::SERVICE_UNAVAILABLE, reason: Some(_), .. }) => error,
-        _ => panic!("{error}"),
     }
 }

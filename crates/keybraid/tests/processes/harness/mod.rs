@@ -1,6 +1,7 @@
 //! Networks to test, and applications to test them with.
 
 mod application;
+mod calls;
 mod deployed;
 mod fleet;
 mod program;
@@ -18,6 +19,7 @@ use keybraid_node::config::NodeSettings;
 use tempfile::TempDir;
 
 pub use application::{App, Pair};
+pub use calls::{final_status, once_listening, once_recovered};
 pub use deployed::{Deployed, PORTS_NEEDED, claim_ports};
 pub use fleet::{Fleet, SIMULATOR, client_in};
 pub use program::{Daemon, KEYBRAID, Outcome, Up, keybraid};
@@ -197,6 +199,8 @@ pub fn copy_folder(from: &Path, to: &Path) {
 }
 
 /// Tries until it succeeds, and fails the test with the last error after [`PATIENCE`].
+///
+/// It would hide a wrong answer, so an application's call takes [`once_recovered`] instead.
 pub async fn eventually<T, E: Debug>(mut attempt: impl AsyncFnMut() -> Result<T, E>) -> T {
     let started = Instant::now();
     loop {

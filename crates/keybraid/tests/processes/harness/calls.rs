@@ -1,0 +1,49 @@
+//! The only grounds on which a test makes an application's call again. Any other outcome is the answer.
+
+use std::io::ErrorKind;
+use std::time::{Duration, Instant};
+
+use keybraid_core::Refusal::{CatchingUp, Overloaded, PeerUnreachable, Shortage};
+use keybraid_etsi::{ApiError, ClientError, Request, StatusCode};
+
+use super::{App, eventually};
+
+/// The time that the manual gives service to return.
+const RECOVERY: Duration = Duration::from_secs(30);
+
+/// Waits for a process to start. Once it takes a connection, it owes an answer.
+pub async fn once_listening<T>(
+    mut call: impl AsyncFnMut() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
+    eventually(async || match call().await {
+        Err(ClientError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => Err(error),
+        outcome => Ok(outcome),
+    })
+    .await
+}
+
+/// Also waits out the refusals that follow a start, a fault or a stall of this machine.
+pub async fn once_recovered<T>(
+    mut call: impl AsyncFnMut() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
+    let mut first_refused = None;
+    loop {
+        match once_listening(&mut call).await {
+            Err(ClientError::Api(ApiError {
+                status: StatusCode::SERVICE_UNAVAILABLE,
+                reason: Some(CatchingUp | PeerUnreachable | Shortage | Overloaded),
+                ..
+            })) if first_refused.get_or_insert_with(Instant::now).elapsed() < RECOVERY => {}
+            outcome => return outcome,
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// The status of the first reply that is no such refusal.
+pub async fn final_status(app: &App, request: &Request) -> u16 {
+    match once_recovered(async || Ok(app.send(request).await?.success()?.status)).await {
+        Ok(status) | Err(ClientError::Api(ApiError { status, .. })) => status.as_u16(),
+        Err(error) => panic!("{error}"),
+    }
+}
