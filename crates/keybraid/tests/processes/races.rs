@@ -227,3 +227,16 @@ async fn a_node_whose_certificate_is_from_a_ca_that_lost_a_race_stays_in_reach()
     }
     assert_eq!(keybraid_tls::Trust::load([copy.join("ca.pem")]).unwrap().authorities().len(), 1);
 }
+
+#[tokio::test]
+async fn the_directory_whose_new_ca_lost_a_race_issues_with_the_old_one_again() {
+    let (mut fleet, copy) = with_two_operators().await;
+    fleet.admin("--offline add-ca").succeeds();
+    let lost = read(fleet.dir.join("authority.key"));
+    split(&mut fleet, 2, &["sync"], (&copy, &["drain n3"])).await;
+    fleet.admin("pull").succeeds();
+    assert_eq!(read(fleet.dir.join("authority.key.old2")), lost);
+    let before = fleet.report("n1").await.revision.certificate;
+    fleet.admin("renew --node n1").succeeds();
+    assert_ne!(fleet.report("n1").await.revision.certificate, before);
+}

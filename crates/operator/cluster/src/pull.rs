@@ -10,6 +10,7 @@ use keybraid_node::config::{
     ASIDE_FILE, Change, EDITION_FILE, Edition, Editions, NetworkMap, Revocations, SharedFile,
 };
 use keybraid_tls::{Pem, is_from_a_crl};
+use zeroize::Zeroizing;
 
 use crate::deployment::{Loser, Race, Records};
 use crate::race::{self, Side};
@@ -346,6 +347,9 @@ fn adopt(
         }
         let key = Some(path.with_extension("key")).filter(|key| !kept.contains(key));
         superseded.extend(key.and_then(|key| set_key_aside(&key, &cert, change)));
+        if path == layout.authority().cert {
+            bring_key_back(&layout.authority().key, &cert, change);
+        }
         // A key may share the certificate's file.
         let is_more = |old: &str| files::has_private_key(old) || files::only_certificates(old).is_err();
         if change.read(&path).is_some_and(|old| is_more(&old)) {
@@ -354,6 +358,15 @@ fn adopt(
         change.update(path, &cert);
     }
     Ok(superseded)
+}
+
+/// An `add-ca` that lost a race has set aside the key of the CA that still issues.
+fn bring_key_back(path: &Path, cert: &str, change: &mut Transaction) {
+    let fits = |key: &Zeroizing<String>| Pem { cert: cert.into(), key: key.clone() }.credentials().is_ok();
+    let key = change.copies_set_aside(path).find(fits);
+    if let Some(key) = key.filter(|_| !change.will_exist(path)) {
+        change.write(path.into(), key);
+    }
 }
 
 /// Never deletes a key: a CA's may be the only copy.

@@ -97,11 +97,14 @@ impl Transaction {
 
     /// Keeps a file under a name that ends in `.old1` or the like, which it returns.
     pub fn set_aside(&mut self, path: &Path) -> Option<PathBuf> {
-        let mut names = (1..).map(|n| path.with_added_extension(format!("old{n}")));
-        let aside = names.find(|aside| !self.will_exist(aside))?;
+        let aside = names_aside(path).find(|aside| !self.will_exist(aside))?;
         self.write(aside.clone(), self.read(path)?);
         self.remove(path.into());
         Some(aside)
+    }
+
+    pub fn copies_set_aside(&self, path: &Path) -> impl Iterator<Item = Zeroizing<String>> {
+        names_aside(path).map_while(|aside| self.read(&aside))
     }
 
     /// The caller holds the directory's lock.
@@ -197,6 +200,10 @@ pub(crate) fn finish(root: &Path) -> Result<()> {
 fn folders(root: &Path, plan: &[Planned]) -> BTreeSet<PathBuf> {
     let above: BTreeSet<&Path> = plan.iter().flat_map(|step| step.path.ancestors().skip(1)).collect();
     above.into_iter().map(|folder| root.join(folder)).filter(|folder| folder.is_dir()).collect()
+}
+
+fn names_aside(path: &Path) -> impl Iterator<Item = PathBuf> {
+    (1..).map(move |n| path.with_added_extension(format!("old{n}")))
 }
 
 fn write_new(path: &Path, text: &str) -> io::Result<()> {
