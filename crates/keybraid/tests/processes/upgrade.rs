@@ -327,13 +327,15 @@ async fn a_name_that_is_revoked_at_the_upgrade_leaves_no_key_to_its_next_holder(
         }
     }
     // Until its standby starts, `east` takes changes but does not run its node.
-    let _nodes = NODES.map(|machine| released.start("node", machine));
+    let [_west, _north, _south, east] = NODES.map(|machine| released.start("node", machine));
     let operator = Operator::open(&released.path("operator")).unwrap();
     let answer = async || operator.statuses().await.iter().filter(|(_, report)| report.is_ok()).count();
     until("they answer", async || answer().await == NODES.len()).await;
     let enrolled = released.run("admin enrol frank --node east");
     assert!(enrolled.stdout.contains("In force on 4 of 6"), "nor the link simulator: {enrolled:?}");
-    let _standby = released.start("node", "east.standby");
+    // It then starts with the name enrolled.
+    drop(east);
+    let _east = ["east", "east.standby"].map(|machine| released.start("node", machine));
     until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
 
     let waiting = released.json("waiting.jsonl");

@@ -24,7 +24,7 @@ pub(crate) const UNISSUED_LIFETIME: Micros = 600 * SECOND;
 
 pub(crate) struct Env {
     pub config: Config,
-    /// As this process started, and so before any change that an upgraded network has made.
+    /// As at the upgrade, and so before any change that an upgraded network has made.
     pub first_revocations: Arc<Revocations>,
     pub now: Micros,
     pub unix_ms: u64,

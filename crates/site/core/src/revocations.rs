@@ -24,7 +24,7 @@ impl From<BTreeMap<SmolStr, u32>> for Revocations {
 
 impl Revocations {
     /// The counts at which each name last had a holder.
-    pub(crate) fn of_last_holders(&self) -> Self {
+    pub fn of_last_holders(&self) -> Self {
         let last = |name, count: u32| count.saturating_sub(self.vacant.contains(name).into());
         BTreeMap::from_iter(self.counts.iter().map(|(name, count)| (name.clone(), last(name, *count)))).into()
     }

@@ -148,7 +148,8 @@ async fn serve(
     );
 
     let (audit, has_new_disk) = (store.audit(), records.is_empty());
-    let (engine, inlets) = Engine::start(config, store, records)?;
+    let last_holders = crate::upgrade::last_holders(data, store.is_upgrade(), &config.core.revocations)?;
+    let (engine, inlets) = Engine::start(config, store, records, last_holders)?;
     let mut engine = tokio::spawn(engine.run());
     tokio::spawn(connect_ahead(inlets.config.clone(), inlets.role.clone(), inlets.peer_events.clone()));
     let (callers, catch_up_callers) = tokio::sync::mpsc::channel(WAITING_CALLERS);

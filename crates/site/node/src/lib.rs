@@ -27,6 +27,7 @@ mod refill;
 mod refused;
 mod shown;
 pub mod skip;
+mod upgrade;
 
 pub use daemon::{check, run};
 pub use engine::DiskFailure;

@@ -51,6 +51,11 @@ impl Store {
         Ok((Self { folder, folding: Some(thread) }, records))
     }
 
+    /// Whether the folder had a format before 5 when it was opened.
+    pub fn is_upgrade(&self) -> bool {
+        self.folder.is_upgrade
+    }
+
     /// Fails if [`open`](Self::open) would refuse this for any folder.
     pub fn check_identity(identity: &[u8]) -> Result<(), StoreError> {
         seal::Sealer::new(identity).map(drop)

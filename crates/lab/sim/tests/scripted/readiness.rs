@@ -206,3 +206,18 @@ fn both_machines_know_of_a_loan() {
         assert_eq!(claims(net.world().machine(machine).unwrap().status()), (false, true, true));
     }
 }
+
+#[test]
+fn a_follower_too_waits_for_the_nodes_that_it_is_a_witness_for() {
+    let (mut net, first) = (Net::warm(), MachineId::first(A));
+    net.world().add_standby(A);
+    net.rekey_for(2 * SECOND, &Pair::a_to_b());
+    net.kill(B, DiskFate::Kept);
+    net.restart(&[A], DiskFate::Kept);
+    let mut claims_after = |time| {
+        net.wait(time);
+        [first, first.partner()].map(|machine| claims(net.world().machine(machine).unwrap().status()))
+    };
+    assert_eq!(claims_after(2 * SECOND), [(false, false, true); 2]);
+    assert_eq!(claims_after(3 * SECOND), [(true, false, true); 2]);
+}

@@ -321,6 +321,7 @@ impl Active {
         if let Some(follower) = &mut self.follower {
             (follower.is_ready, follower.is_covered, follower.has_hung) = (is_ready, is_covered, has_hung);
             follower.has_loan = self.node.as_ref().is_some_and(Node::has_loan);
+            follower.is_rejoining = self.node.as_ref().is_some_and(Node::is_rejoining);
             for (destination, grade) in self.asked.drain(..) {
                 let bytes = self.node.as_ref().map_or(0, |node| node.stock_bytes(destination, grade));
                 follower.push(&mut parts.port, Order::Stock(destination, grade, bytes));

@@ -30,6 +30,7 @@ pub(super) struct Following {
     pub is_covered: bool,
     pub has_loan: bool,
     pub has_hung: bool,
+    pub is_rejoining: bool,
     pub stock_bytes: BTreeMap<(NodeId, Grade), u64>,
     /// The stocks for which a newer figure is on its way.
     pub asked: BTreeSet<(NodeId, Grade)>,
@@ -64,6 +65,7 @@ impl Following {
             is_covered: false,
             has_loan: false,
             has_hung: false,
+            is_rejoining: false,
             stock_bytes: BTreeMap::new(),
             asked: BTreeSet::new(),
             known_moves: 0,
@@ -99,7 +101,7 @@ impl Following {
         }
         let (now, beat) = (parts.port.time(), if lead.beat == 0 { IDLE_BEAT } else { lead.beat.min(SECOND) });
         (self.beat_due, self.is_ready, self.is_covered) = (now + beat, lead.is_ready, lead.is_covered);
-        (self.has_loan, self.has_hung) = (lead.has_loan, lead.has_hung);
+        (self.has_loan, self.has_hung, self.is_rejoining) = (lead.has_loan, lead.has_hung, lead.is_rejoining);
         parts.port.lateness.note(now, self.transit.delay(now, lead.sent_at));
         self.owes_answer |= !lead.needs_no_answer;
         self.known_moves = lead.moves;

@@ -72,6 +72,8 @@ pub(crate) struct Lead {
     pub has_loan: bool,
     /// A commit has waited so long, for either disk, that no call can be served.
     pub has_hung: bool,
+    /// The node has just started, and some for which it is a witness do not count on it yet.
+    pub is_rejoining: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

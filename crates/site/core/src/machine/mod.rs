@@ -33,6 +33,8 @@ pub mod vote;
 mod votes;
 mod waiting;
 
+use std::sync::Arc;
+
 use active::Active;
 pub use api::*;
 use canvass::Canvass;
@@ -49,7 +51,7 @@ use crate::journal::decode;
 use crate::wire::Incarnation;
 use crate::{
     Batch, Config, DamagedRecord, Grade, Input, MachineStatus, Micros, Node, NodeId, NodeStatus, Now,
-    RecordKey, Role, Secret, Voters,
+    RecordKey, Revocations, Role, Secret, Voters,
 };
 
 enum State {
@@ -75,10 +77,23 @@ impl Machine {
         config: Config,
         machines: Machines,
         stored: Vec<(RecordKey, Secret)>,
+        entropy: impl FnMut() -> Box<dyn rand::CryptoRng + Send> + Send + 'static,
+        now: Now,
+    ) -> Result<Self, DamagedRecord> {
+        Self::upgraded_under(config.revocations.clone(), config, machines, stored, entropy, now)
+    }
+
+    /// The same, where any keys from before store format 5 are the last holders' under `revocations`.
+    pub fn upgraded_under(
+        revocations: Arc<Revocations>,
+        config: Config,
+        machines: Machines,
+        stored: Vec<(RecordKey, Secret)>,
         mut entropy: impl FnMut() -> Box<dyn rand::CryptoRng + Send> + Send + 'static,
         now: Now,
     ) -> Result<Self, DamagedRecord> {
         let mut port = Port::new(config, machines, entropy(), now);
+        port.first_revocations = revocations;
         let (directory, reach, votes, calls, replaced, latest_disk) = Default::default();
         let (disk, roll) = Disk::new(stored, &port.config.witnesses)?;
         let canvass = Canvass::new(roll, Roll::of(&port.config.witnesses), disk.position);
@@ -263,7 +278,9 @@ impl Machine {
         let Parts { port, calls, canvass, disk, .. } = &self.parts;
         let mut status = self.node().map(Node::status).unwrap_or_default();
         let (has_role, is_ready, has_loan) = match &self.state {
-            State::Following(it) => (!port.has_just_woken() && !it.has_hung, it.is_ready, it.has_loan),
+            State::Following(it) => {
+                (!port.has_just_woken() && !it.has_hung, it.is_ready && !it.is_rejoining, it.has_loan)
+            }
             State::Active(it) => {
                 (self.is_serving() && !it.has_hung(port.time()), status.ready, status.has_loan)
             }

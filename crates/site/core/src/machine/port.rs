@@ -22,7 +22,7 @@ const PAUSE: Micros = 200 * MILLISECOND;
 
 pub(super) struct Port {
     pub config: Config,
-    /// As the process started. A machine may take changes for long before it runs its node.
+    /// As at the upgrade. A machine may take changes for long before it runs its node.
     pub first_revocations: Arc<Revocations>,
     pub machines: Machines,
     pub is_expiring: bool,

@@ -217,7 +217,7 @@ impl Node {
             run: self.witnesses.run,
             frozen_bytes: self.frozen_bytes(),
             silent_witnesses: self.witnesses.silent(&self.env),
-            ready: self.is_ready() && self.notes_for_others.has_rejoined(&self.env),
+            ready: self.is_ready() && !self.is_rejoining(),
             has_loan: self.has_loan(),
             links: self.carrier.status(self.env.now),
             stocks: self.stocks.status(self.env.now),
@@ -316,8 +316,11 @@ impl Node {
     }
 
     pub(crate) fn has_loan(&self) -> bool {
-        self.stocks.common.serials.lives_on_loans(self.env.now)
-            && self.notes_for_others.has_rejoined(&self.env)
+        self.stocks.common.serials.lives_on_loans(self.env.now) && !self.is_rejoining()
+    }
+
+    pub(crate) fn is_rejoining(&self) -> bool {
+        !self.notes_for_others.has_rejoined(&self.env)
     }
 
     fn frozen_bytes(&self) -> u64 {
