@@ -7,6 +7,8 @@
 //! holds it. Neither end's memory shows as much, since a copy of its process may have run.
 
 mod reserve;
+#[cfg(test)]
+mod tests;
 mod working;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -197,11 +199,11 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
         }
     }
 
-    /// Leader only: discards the oldest key until at most `bytes` are usable, and as many frozen.
+    /// Leader only: discards the oldest key until at most `bytes` are usable, and as many frozen, in no more pieces
+    /// than a message can list.
     pub fn trim(&mut self, env: &mut Env, channel: &mut Channel, bytes: u64) {
-        let over =
-            [&self.reserve.usable, &self.reserve.frozen].into_iter().filter(|shelf| shelf.bytes > bytes);
-        self.discard(env, channel, over.flat_map(|shelf| shelf.oldest(shelf.bytes - bytes)).collect());
+        let shelves = [&self.reserve.usable, &self.reserve.frozen];
+        self.discard(env, channel, shelves.into_iter().flat_map(|shelf| shelf.excess(bytes)).collect());
     }
 
     /// Leader only: discards the pieces of the reserve whose label `is_doomed`, and every grant under way.

@@ -15,6 +15,9 @@ use crate::journal::{self, Record};
 use crate::planted::{self, Bug};
 use crate::wire::{BlockId, ChannelId, Span};
 
+/// Of one shelf. A session opens by listing both in one message.
+const MAX_PIECES: usize = 1 << 17;
+
 /// One piece of the reserve, with what its leader needs to know to use it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Shelved<Label, Bytes = Secret> {
@@ -78,13 +81,25 @@ impl<Label> Shelf<Label> {
 
     /// The oldest pieces that add up to at least `bytes`, or all that there are.
     pub fn oldest(&self, bytes: u64) -> Vec<Span> {
+        self.oldest_covering(bytes, 0)
+    }
+
+    /// The oldest pieces, without which it would hold at most `bytes`, and could be listed.
+    pub fn excess(&self, bytes: u64) -> Vec<Span> {
+        match (self.bytes.saturating_sub(bytes), self.pieces.len().saturating_sub(MAX_PIECES)) {
+            (0, 0) => Vec::new(),
+            (bytes, pieces) => self.oldest_covering(bytes, pieces),
+        }
+    }
+
+    fn oldest_covering(&self, bytes: u64, pieces: usize) -> Vec<Span> {
         let mut by_age: Vec<_> =
             self.pieces.iter().map(|(span, piece)| (piece.shelved_unix_ms(), *span)).collect();
         by_age.sort_unstable();
-        let mut total = 0;
+        let (mut total, mut count) = (0, 0);
         let still_short = |span: &Span| {
-            let short = total < bytes;
-            total += u64::from(span.len);
+            let short = total < bytes || count < pieces;
+            (total, count) = (total + u64::from(span.len), count + 1);
             short
         };
         by_age.into_iter().map(|(_, span)| span).take_while(still_short).collect()
