@@ -1,5 +1,6 @@
 //! Voters that have standbys themselves, and changes of the list.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::{MachineMessage, Motion, Packet};
 use keybraid_core::{Config, MachineId, NodeId, Role, SECOND, Side};
 use keybraid_sim::world::{Crash, Cut, DiskFate, Fault, Which};
@@ -46,26 +47,49 @@ fn nodes_that_all_have_standbys_survive_losing_every_second_machine() {
     }
 }
 
+/// Sites with standbys, of which the first few are active on those, and three relays that vote.
+fn sites_with_standbys(count: u16, on_second: usize) -> (Net, Pair, Vec<NodeId>) {
+    let (sites, relays) = (Vec::from_iter((0..count).map(NodeId)), [0, 1, 2].map(|it| NodeId(count + it)));
+    let links = Vec::from_iter((0..count + 3).flat_map(|b| (0..b).map(move |a| (NodeId(a), NodeId(b)))));
+    let (mut net, pair) = (Net::cold(&links, Default::default()), Pair::new(0, NodeId(0), NodeId(count - 1)));
+    for site in &sites {
+        net.world().reconfigure(*site, |config| config.witnesses = relays.into());
+        net.world().add_standby(*site);
+    }
+    net.wait(3 * SECOND);
+    sites[..on_second].iter().for_each(|site| net.world().hand_over(*site));
+    net.rekey_for(2 * SECOND, &pair);
+    (net, pair, sites)
+}
+
+fn split_leaves_all_on_one_side(net: &mut Net, pair: &Pair, sites: &[NodeId]) {
+    sites.iter().for_each(|site| _ = net.begin(Fault::Cut(*site, Cut::OtherSide).at(FIRST)));
+    net.wait(SECOND / 2);
+    let on_first = sites.iter().filter(|site| role(net, **site, Side::First) == Role::Active).count();
+    assert!([0, sites.len()].contains(&on_first), "sites are on both sides, {on_first} on the first");
+    net.rekey_for(SECOND, pair);
+}
+
 #[test]
 fn when_first_and_second_machines_are_parted_every_site_takes_the_same_side() {
-    let (sites, relays) = (Vec::from_iter((0..10).map(NodeId)), [10, 11, 12].map(NodeId));
-    let links = Vec::from_iter((0..13).flat_map(|b| (0..b).map(move |a| (NodeId(a), NodeId(b)))));
     for on_second in [0, 1, 3, 5, 9, 10] {
-        let (mut net, pair) = (Net::cold(&links, Default::default()), Pair::new(0, NodeId(0), NodeId(9)));
-        for site in &sites {
-            net.world().reconfigure(*site, |config| config.witnesses = relays.into());
-            net.world().add_standby(*site);
-        }
-        net.wait(3 * SECOND);
-        sites[..on_second].iter().for_each(|site| net.world().hand_over(*site));
-        net.rekey_for(2 * SECOND, &pair);
-        sites.iter().for_each(|site| _ = net.begin(Fault::Cut(*site, Cut::OtherSide).at(FIRST)));
-        net.wait(SECOND / 2);
-        let on_first =
-            sites.iter().filter(|site| role(&mut net, **site, Side::First) == Role::Active).count();
-        assert!([0, sites.len()].contains(&on_first), "{on_first} on the first side, from {on_second}");
-        net.rekey_for(SECOND, &pair);
+        let (mut net, pair, sites) = sites_with_standbys(10, on_second);
+        split_leaves_all_on_one_side(&mut net, &pair, &sites);
     }
+}
+
+#[test]
+fn also_if_a_standby_has_not_heard_from_the_other_sites() {
+    let (mut net, pair, sites) = sites_with_standbys(3, 0);
+    open_bug("P46", "sites are on both sides", || split_leaves_all_on_one_side(&mut net, &pair, &sites));
+}
+
+#[test]
+fn also_if_the_split_parts_each_sites_own_machines_first() {
+    let (mut net, pair, sites) = sites_with_standbys(10, 1);
+    sites.iter().for_each(|site| _ = net.begin(Fault::Cut(*site, Cut::Partner)));
+    net.wait(SECOND / 2);
+    open_bug("P46", "sites are on both sides", || split_leaves_all_on_one_side(&mut net, &pair, &sites));
 }
 
 #[test]
