@@ -1,8 +1,8 @@
 //! Stored key stays frozen until something that was not rolled back with it speaks for it.
 
-use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, NodeId, SECOND};
+use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, SECOND};
 use keybraid_model::LinkFault;
-use keybraid_sim::world::{DiskFate, Fault, FaultId, Partition};
+use keybraid_sim::world::{DiskFate, Fault, FaultId, Partition, Which};
 
 use crate::net::*;
 
@@ -196,5 +196,37 @@ fn a_thaw_does_not_override_evidence_of_a_rollback_at_either_end() {
         net.begin(Fault::Thaw { discard: false });
         net.wait(SECOND);
         assert_eq!(net.pool_bytes(link.0, link.1), 0);
+    }
+}
+
+/// Each site hands over to a standby that is stopping too, so a relay's witnesses seem to restart together.
+#[test]
+fn reserves_survive_every_machine_being_asked_to_stop_at_once() {
+    let sites = [A, B, R2, R4];
+    for (early, lag) in
+        [Which::Active, Which::Standby].into_iter().flat_map(|it| [(it, 0), (it, 3 * MILLISECOND)])
+    {
+        let (mut net, _) = on_reserves();
+        sites.into_iter().for_each(|site| net.world().add_standby(site));
+        net.wait(3 * SECOND);
+        let (before, early) = (reserves(&net), sites.map(|site| net.world().resolve(site, early)));
+        let stop =
+            |net: &mut Net, it: MachineId| net.begin(Fault::Terminate(it.node).at(Which::Side(it.side)));
+        let mut stops = Vec::from_iter(
+            [R1, R3].map(MachineId::first).into_iter().chain(early).map(|it| stop(&mut net, it)),
+        );
+        net.wait(lag);
+        stops.extend(early.map(|it| stop(&mut net, it.partner())));
+        net.wait(SECOND);
+        stops.into_iter().for_each(|stop| net.end(stop));
+        net.wait(3 * SECOND);
+        net.begin(Fault::Thaw { discard: false });
+        net.wait(SECOND);
+        // Each run of a node takes some key from the reserve, and leaves none of it.
+        let after = pools(&net);
+        assert!(
+            after.iter().zip(&before).all(|(after, before)| *after > before / 2),
+            "{after:?} of {before:?}"
+        );
     }
 }

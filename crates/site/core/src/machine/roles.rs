@@ -44,7 +44,10 @@ impl Machine {
         let keeps_role = match &mut self.state {
             State::Waiting(waiting) => !waiting.poll(&mut self.parts),
             State::Following(following) => following.poll(&mut self.parts),
-            State::Active(active) => active.poll(&mut self.parts),
+            State::Active(active) => {
+                active.node.iter_mut().for_each(|node| node.set_stopping(self.parts.port.is_stopping));
+                active.poll(&mut self.parts)
+            }
         };
         match &self.state {
             _ if keeps_role => {}

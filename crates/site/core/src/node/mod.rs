@@ -284,6 +284,10 @@ impl Node {
         self.witnesses.gone.clone_from(gone);
     }
 
+    pub(crate) fn set_stopping(&mut self, is_stopping: bool) {
+        self.witnesses.is_stopping = is_stopping;
+    }
+
     pub(crate) fn commit_soon(&mut self) {
         self.env.journal.hurry();
     }

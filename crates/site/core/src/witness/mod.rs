@@ -57,6 +57,8 @@ pub(crate) struct Witnesses {
     pub run: RunId,
     /// The nodes that an operator has said will not come back.
     pub gone: Arc<BTreeSet<NodeId>>,
+    /// Its process is about to end.
+    pub is_stopping: bool,
     /// Its records are the last run's, straight from memory.
     is_heir: bool,
     /// The node's other machine may have spent this disk's key. No operator can know, so only witnesses can save it.
@@ -104,6 +106,7 @@ impl Witnesses {
         Self {
             run: env.random(),
             gone: Arc::default(),
+            is_stopping: false,
             is_heir: false,
             may_be_behind: false,
             witness_run,
@@ -290,23 +293,26 @@ impl Witnesses {
         })
     }
 
-    /// Starts afresh once so many witnesses have restarted together that the rest cannot confirm a stamp.
+    /// Starts afresh once so many witnesses have restarted together that the rest cannot confirm a stamp. A run that is
+    /// about to end need not: it takes no further stamp or lease, and the next run freezes its reserves.
     fn review_trust(&mut self, env: &mut Env) -> Option<Ruling> {
         if self.is_quorum(|it| self.answers.has_answered(it) && !self.answers.awaited.contains_key(&it)) {
             self.answers.miss_the_rest(env.now);
         }
-        let is_present = |witness| self.answers.is_present(env.now, witness);
-        let may_confirm =
-            |witness| self.answers.is_trusted(witness) && !self.answers.is_lost(env.now, witness);
-        (self.is_quorum(is_present) && !self.is_quorum(may_confirm)).then(|| {
+        (!self.is_stopping && self.has_lost_quorum(env.now)).then(|| {
             (self.judges, self.is_ceiling_lost) = (None, true);
             self.begin_lineage(env);
             if planted::has(Bug::TrustMemory) { Ruling::Vouched } else { Ruling::Unwitnessed }
         })
     }
 
+    fn has_lost_quorum(&self, now: Micros) -> bool {
+        let may_confirm = |witness| self.answers.is_trusted(witness) && !self.answers.is_lost(now, witness);
+        self.is_quorum(|witness| self.answers.is_present(now, witness)) && !self.is_quorum(may_confirm)
+    }
+
     pub fn advance(&mut self, env: &mut Env, serials: &mut Serials) {
-        if self.has_begun {
+        if self.has_begun && !(self.is_stopping && self.has_lost_quorum(env.now)) {
             self.advance_lease(env, serials);
             self.advance_stamp(env);
         }
