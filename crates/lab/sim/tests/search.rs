@@ -59,6 +59,12 @@ fn the_seed_of_l82_passes() {
 }
 
 #[test]
+fn the_seed_of_t8_passes() {
+    let summary = search(2_199_943_255_698..2_199_943_255_699, NonZeroUsize::MIN, || {});
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn four_hundred_seeds_that_aim_at_roles_break_no_promise() {
     let summary = search(ROLE_SEEDS..ROLE_SEEDS + 400, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");

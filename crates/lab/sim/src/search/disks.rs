@@ -5,7 +5,8 @@ use keybraid_core::{KeyId, MachineId, NodeId, Role, Secret};
 
 use crate::world::{Records, Which, World};
 
-/// The places among the kinds of record of one key and of a page of 64, which are part of the stored format.
+/// The places among the kinds of record of a reserve, one key and a page of 64, which are part of the stored format.
+pub(super) const RESERVE_RECORD: u8 = 3;
 const KEY_RECORD: u8 = 5;
 pub(super) const PAGE_RECORD: u8 = 11;
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use keybraid_check::Excuse;
-use keybraid_core::{Micros, NodeId};
+use keybraid_core::{Micros, NodeId, Secret};
 
 use super::clients::Clients;
-use super::disks::{PAGE_RECORD, awaits};
+use super::disks::{PAGE_RECORD, RESERVE_RECORD, awaits};
 use super::order::Order;
 use crate::lab::Lab;
 use crate::micros;
@@ -88,11 +88,22 @@ impl Clients {
 
     /// Why a collected key may wait on a disk until it expires.
     fn why_unerased(&self, order: &Order, holders: &BTreeSet<NodeId>, lab: &Lab) -> Option<Excuse> {
+        let exchange = order.exchange();
         if self.has_expired(order) {
-            return None;
+            // A reserve from before the key was cut has no such lifetime, and stays frozen until an operator acts.
+            let is_only_in_reserves = |node| {
+                let disks = lab.world.machines_of(node).map(|machine| lab.world.machine_disk(machine));
+                let has_bytes =
+                    |record: &Secret| record.expose().array_windows().any(|run| Some(*run) == order.sample);
+                let mut with_bytes = disks.flatten().filter(|(_, record)| has_bytes(record)).peekable();
+                with_bytes.peek().is_some() && with_bytes.all(|(name, _)| name[0] == RESERVE_RECORD)
+            };
+            let ends = <[_; 2]>::from(exchange.ends);
+            let is_forgotten = lab.safety.may_be_forgotten(&exchange)
+                && holders.iter().chain(&ends).all(|node| is_only_in_reserves(*node));
+            return is_forgotten.then_some(Excuse::ForgottenByBoth);
         }
         let stranded = self.may_be_stranded(order).then_some(Excuse::Stranded);
-        let exchange = order.exchange();
         // An end that has no entry for it could tell the other that it is finished.
         // Old disks may have its bytes in a reserve, whose record is longer at the source.
         let has_bytes = |end| {

@@ -130,6 +130,15 @@ impl Fault {
         }
     }
 
+    fn may_hide_a_process(&self) -> bool {
+        match self.kind() {
+            Self::SecondCopy { .. } | Self::HandOver(_) | Self::ClockJump { .. } => false,
+            Self::OldSettings { has_old_map, .. } => *has_old_map,
+            Self::Partition(_) | Self::Noise(_) => true,
+            other => other.node().is_some(),
+        }
+    }
+
     pub(super) fn strikes(&self, machine: MachineId) -> bool {
         self.node() == Some(machine.node)
             && !matches!(self, Self::At(which, _) if *which != Which::Side(machine.side))
@@ -239,6 +248,9 @@ impl World {
         if let Some(trace) = &self.trace {
             trace.fault(self.now, "ends", &fault);
         }
+        if fault.may_hide_a_process() {
+            self.on_peers_reachable(fault.node());
+        }
         if let Fault::SecondCopy { node, copy_is_left } = *fault.kind() {
             self.end_copy(node, copy_is_left);
         }
@@ -291,12 +303,7 @@ impl World {
 
     /// Whether any fault could keep a process and those who would challenge it from hearing each other.
     pub(super) fn may_hide_a_process(&self) -> bool {
-        self.faults.values().any(|fault| match fault.kind() {
-            Fault::SecondCopy { .. } | Fault::HandOver(_) | Fault::ClockJump { .. } => false,
-            Fault::OldSettings { has_old_map, .. } => *has_old_map,
-            Fault::Partition(_) | Fault::Noise(_) => true,
-            other => other.node().is_some(),
-        })
+        self.faults.values().any(Fault::may_hide_a_process)
     }
 
     fn struck_by(&self, fault: &Fault) -> Vec<HostId> {

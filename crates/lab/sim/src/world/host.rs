@@ -22,6 +22,8 @@ const START_UNIX_MS: u64 = 1_800_000_000_000;
 const SHORTEST_SLEEP: Micros = 50;
 /// How long the daemon runs on after SIGTERM.
 const STOP_GRACE: Micros = 100 * MILLISECOND;
+/// A silent holder has 150 ms to answer, and a silent witness is asked again after 200. Messages take time too.
+const HELD_WITHIN: Micros = 250 * MILLISECOND;
 
 pub type Records = HashMap<RecordKey, Secret>;
 
@@ -68,6 +70,8 @@ struct Running {
     is_sync_overdue: bool,
     /// It has run beside a copy of itself, and may rightly have lost to that.
     may_lose: bool,
+    /// Until then, a copy's peers may have yet to hear of it, or be challenging an original that had died silently.
+    unheld_until: Micros,
     /// What arrived during a pause.
     backlog: Vec<MachineEvent>,
 }
@@ -195,6 +199,10 @@ impl World {
     pub(super) fn start(&mut self, id: HostId) {
         let (machines, mut seeds) = (self.arrangement(id), ChaCha8Rng::from_rng(&mut self.rng));
         let entropy = move || Box::new(ChaCha8Rng::from_rng(&mut seeds)) as _;
+        let (spare, own) =
+            (self.spare_host(self.hosts[id].machine.node), self.host_of(self.hosts[id].machine));
+        let follows_the_dead = id == spare && self.hosts[own].is_powerless;
+        let unheld_until = if follows_the_dead { self.now + HELD_WITHIN } else { 0 };
         let host = &mut self.hosts[id];
         match Machine::new(
             host.settings.in_force().clone(),
@@ -216,6 +224,7 @@ impl World {
                     unsynced: None,
                     is_sync_overdue: false,
                     may_lose: false,
+                    unheld_until,
                     backlog,
                 });
                 (host.runs, host.is_powerless) = (host.runs + 1, false);
@@ -297,8 +306,16 @@ impl World {
         }
     }
 
+    /// A fault has ended, of this node if of any. Nobody dials a copy of another, which is unknown until it speaks again.
+    pub(super) fn on_peers_reachable(&mut self, struck: Option<NodeId>) {
+        let copies = self.hosts.iter_mut().filter(|host| host.is_spare && Some(host.machine.node) != struck);
+        for running in copies.filter_map(|host| host.running.as_mut()) {
+            running.unheld_until = self.now + HELD_WITHIN;
+        }
+    }
+
     /// Of two processes of one machine, the `newcomer` may lose. The other may only if, before that is decided,
-    /// it has no role or some fault could keep it from being heard.
+    /// it has no role, its peers have yet to take it for the holder, or some fault could keep it from being heard.
     pub(super) fn note_contest(&mut self, node: NodeId, newcomer: Option<HostId>) {
         let spare = self.spare_host(node);
         if self.process(spare).is_none() {
@@ -311,7 +328,9 @@ impl World {
         };
         let (is_open, is_disturbed) = (![a, b].contains(&Role::Replaced), self.may_hide_a_process());
         for (host, role) in rivals.into_iter().zip([a, b]) {
-            let may_lose = is_open && (newcomer == Some(host) || is_disturbed || role == Role::Waiting);
+            let is_unheld = self.hosts[host].running.as_ref().is_some_and(|it| self.now < it.unheld_until);
+            let may_lose =
+                is_open && (newcomer == Some(host) || is_disturbed || is_unheld || role == Role::Waiting);
             self.hosts[host].running.iter_mut().for_each(|running| running.may_lose |= may_lose);
         }
     }

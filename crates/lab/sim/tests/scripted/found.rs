@@ -1,8 +1,8 @@
 //! Bugs that the fault search found, each cut down to its cause.
 
-use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND};
+use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Priority, Refusal, Role, SECOND};
 use keybraid_model::LinkFault;
-use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request};
+use keybraid_sim::world::{Crash, Delivery, DiskFate, Fault, Partition, Request};
 
 use crate::net::*;
 
@@ -186,4 +186,36 @@ fn a_masters_broken_retry_is_not_taken_for_the_reply_that_its_slave_reads() {
     net.collect(&pair, &keys).unwrap();
     net.wait(SECOND);
     assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+}
+
+/// Its peers are still challenging the dead process when that is restarted, so the copy never held the node.
+#[test]
+fn a_copy_that_starts_just_before_its_dead_original_may_lose_and_is_then_restarted() {
+    let mut net = Net::warm();
+    let down = net.begin(Fault::Kill(A, Crash { silent: true, ..Crash::default() }));
+    net.wait(SECOND);
+    let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: true });
+    net.wait(134 * MILLISECOND);
+    net.end(down);
+    net.wait(2 * SECOND);
+    assert_eq!(net.world().second_copy(A).unwrap().role(), Role::Replaced);
+    net.end(copy);
+    net.world().restart_replaced();
+    net.within(5 * SECOND, |net| net.try_rekey(&Pair::a_to_b()).is_ok());
+}
+
+#[test]
+fn so_may_one_that_its_witnesses_have_yet_to_hear_since_they_came_back() {
+    let mut net = Net::warm();
+    let [own, others @ ..] = EVERY_NODE.map(|node| net.kill(node, DiskFate::Kept));
+    let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: true });
+    net.wait(50 * MILLISECOND);
+    others.into_iter().for_each(|kill| net.end(kill));
+    net.wait(10 * MILLISECOND);
+    net.end(own);
+    net.wait(2 * SECOND);
+    assert_eq!(net.world().second_copy(A).unwrap().role(), Role::Replaced);
+    net.end(copy);
+    net.world().restart_replaced();
+    net.within(5 * SECOND, |net| net.status(A).machine.role == Role::Active);
 }
