@@ -55,7 +55,7 @@ pub const TRAIL_REFILL: Target = Target {
 };
 
 static RUNTIME: LazyLock<Runtime> =
-    LazyLock::new(|| Builder::new_current_thread().build().expect("a runtime"));
+    LazyLock::new(|| Builder::new_current_thread().enable_time().build().expect("a runtime"));
 
 fn lines<const N: usize>(messages: [Value; N]) -> Vec<u8> {
     messages.map(|message| message.to_string()).join("\n").into()
