@@ -87,9 +87,10 @@ fn a_node_that_knows_of_fewer_revocations_erases_nothing() {
 }
 
 /// Format 4 had neither counts in its tags nor records of terms.
+const TERMS_RECORD: u8 = 12;
+
 #[test]
 fn keys_that_wait_at_an_upgrade_live_until_the_next_revocation() {
-    const TERMS_RECORD: u8 = 12;
     let (mut net, with_token) =
         (Net::warm(), |pair: Pair| pair.with(|request| request.retry = Some([1; 16])));
     let retried = net.ask(&with_token(Pair::a_to_b())).unwrap();
@@ -110,6 +111,70 @@ fn keys_that_wait_at_an_upgrade_live_until_the_next_revocation() {
     net.collect_within(5 * SECOND, &pair, &second);
     let heirs = revoke(&mut net, &[B], [3, 1]);
     assert_eq!(net.collect(&heirs, &third).unwrap_err(), Denied::NotFound);
+}
+
+/// The slave's node goes back to its disk from before the upgrade. Returns what the pair's latest holders then get.
+fn collect_from_a_disk_of_format_4(pair: Pair, at_upgrade: Revoked, later: Revoked) -> Result<(), Denied> {
+    let (mut net, home) = (Net::warm(), pair.request.slave_node);
+    let keys = net.ask(&pair).unwrap();
+    // Nor did it say whose each key was.
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    let down = EVERY_NODE.map(|node| net.kill(node, DiskFate::Kept));
+    EVERY_NODE.into_iter().for_each(|node| net.world().delete_records(node.into(), TERMS_RECORD));
+    let copy = net.back_up();
+    revoke(&mut net, &EVERY_NODE, at_upgrade);
+    down.into_iter().for_each(|down| net.end(down));
+    net.wait(10 * SECOND);
+    revoke(&mut net, &EVERY_NODE, later);
+    net.wait(10 * SECOND);
+    net.restart(&[home], copy);
+    net.wait(10 * SECOND);
+    // What it has heard must be on its disk.
+    let down = (home != A).then(|| net.kill(A, DiskFate::Kept));
+    net.restart(&[home], DiskFate::Kept);
+    net.wait(10 * SECOND);
+    let answer = net.collect(&pair.with(|request| request.revoked = later), &keys).map(drop);
+    down.into_iter().for_each(|down| net.end(down));
+    answer
+}
+
+#[test]
+fn a_disk_from_before_the_upgrade_revives_no_key_and_loses_none() {
+    for (at_upgrade, later) in [([0, 0], [0, 1]), ([2, 1], [3, 1]), ([2, 1], [2, 1])] {
+        let expected = if at_upgrade == later { Ok(()) } else { Err(Denied::NotFound) };
+        assert_eq!(collect_from_a_disk_of_format_4(Pair::a_to_b(), at_upgrade, later), expected, "{later:?}");
+    }
+    let within_a = |later| collect_from_a_disk_of_format_4(Pair::new(0, A, A), [2, 1], later);
+    assert_eq!(within_a([2, 1]), Ok(()));
+    let answer = within_a([2, 2]);
+    open_bug("A48", "a revoked holder's key", || assert!(answer.is_err(), "it got a revoked holder's key"));
+}
+
+/// The whole machine goes back, so it is upgraded under counts from before the key's holders.
+#[test]
+fn the_counts_of_a_master_node_from_long_before_the_upgrade_kill_no_key() {
+    let mut net = Net::warm();
+    net.ask(&Pair::a_to_b()).unwrap();
+    net.wait(3 * SECOND);
+    let down = net.kill(A, DiskFate::Kept);
+    net.world().delete_records(A.into(), TERMS_RECORD);
+    let copy = net.back_up();
+    net.end(down);
+    net.wait(10 * SECOND);
+    let keys = net.ask(&Pair::a_to_b()).unwrap();
+    net.wait(3 * SECOND);
+    let down = [net.kill(A, copy), net.kill(B, DiskFate::Kept)];
+    net.world().delete_records(B.into(), TERMS_RECORD);
+    let pair = revoke(&mut net, &[B], [2, 1]);
+    net.end(down[1]);
+    net.wait(10 * SECOND);
+    net.end(down[0]);
+    net.wait(10 * SECOND);
+    revoke(&mut net, &EVERY_NODE, [2, 1]);
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(10 * SECOND);
+    net.collect(&pair, &keys).unwrap();
 }
 
 fn expired_at(net: &mut Net, node: NodeId) -> usize {

@@ -58,6 +58,11 @@ pub(crate) struct Account {
 }
 
 impl Account {
+    /// Whether any key up to this one is whole here.
+    pub(super) fn has_bytes_up_to(&self, last: KeyId) -> bool {
+        self.entries.range(..=last).any(|(_, held)| held.stored.key.is_some())
+    }
+
     pub fn holds_keys(&self) -> bool {
         !self.entries.is_empty()
     }

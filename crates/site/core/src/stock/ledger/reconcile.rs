@@ -63,7 +63,7 @@ impl Ledger {
     /// The messages that open a session. They replace any reports that were still to be made.
     pub fn listing(&mut self, env: &mut Env, stock: StockId) -> Vec<StockMessage> {
         self.finish_reported_now(env, stock);
-        let mut messages = self.upgrade_messages(stock);
+        let mut messages = self.upgrade_messages(env, stock);
         let account = self.account(stock);
         account.finished = account.lapsed.iter().map(|(_, untagged)| *untagged).collect();
         account.read.clear();
@@ -117,7 +117,8 @@ impl Ledger {
                 false => finished.push(untagged),
             }
         }
-        if self.may_be_behind(env, stock) {
+        let may_be_behind = self.may_be_behind(env, stock);
+        if may_be_behind {
             finished.iter().for_each(|untagged| self.on_outdated(stock, *untagged));
         }
         self.finish_reported(env, stock, finished);
@@ -133,6 +134,7 @@ impl Ledger {
         let account = self.account(stock);
         account.store_watermark(env, stock, theirs.complete_to);
         account.is_caught_up = true;
+        account.terms.settle_counts(env, stock, may_be_behind);
         if std::mem::take(&mut account.terms.is_from_old_disk) {
             account.terms.store(env, stock);
             self.store_pages(env);

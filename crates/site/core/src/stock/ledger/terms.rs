@@ -6,6 +6,7 @@
 //! The source's setting ends it. The destination cannot see a key issued, and keeps it at least that long.
 //! Then it [drops](super::dropped) it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,8 @@ pub(super) struct Terms {
     /// When this run found its disk to be old. Only the other node knows what the keys until then were promised.
     rolled_back_at: Option<Micros>,
     upgrade: Option<Upgrade>,
+    /// Those of the other node's counts at its upgrade that are below this one's.
+    lower_counts: BTreeMap<AppName, u32>,
     /// A run found its disk to be old, and the ledgers have not been compared since.
     pub is_from_old_disk: bool,
     /// It is written with the stock's first key, so keys without it are of format 4.
@@ -86,6 +89,16 @@ impl Terms {
     pub fn forget_before(&mut self, oldest: Micros) {
         self.earlier.retain(|(until, _)| *until >= oldest);
         self.rolled_back_at.take_if(|at| *at < oldest);
+    }
+
+    /// Call once the other node's counts have all come. An old copy of a disk may have been upgraded again, under later
+    /// counts. A current disk keeps its own, since the other's may be from a machine that was restored whole.
+    pub fn settle_counts(&mut self, env: &mut Env, stock: StockId, may_be_behind: bool) {
+        let lower = std::mem::take(&mut self.lower_counts);
+        if let Some(upgrade) = self.upgrade.as_mut().filter(|_| may_be_behind && !lower.is_empty()) {
+            Arc::make_mut(&mut upgrade.counts).counts.extend(lower);
+            self.store(env, stock);
+        }
     }
 
     /// Writes them if they have changed.
@@ -183,25 +196,33 @@ impl Ledger {
     }
 
     /// The terms, for the other node, which may have lost its own.
-    pub(super) fn upgrade_messages(&mut self, stock: StockId) -> Vec<StockMessage> {
-        let terms = &self.account(stock).terms;
-        let longest = StockMessage::LongestLifetime(terms.longest_since(0));
-        let Some(Upgrade { last_key, counts }) = &terms.upgrade else { return vec![longest] };
-        let counts = Vec::from_iter(counts.counts.clone());
-        counts
+    pub(super) fn upgrade_messages(&mut self, env: &Env, stock: StockId) -> Vec<StockMessage> {
+        let account = self.account(stock);
+        let longest = StockMessage::LongestLifetime(account.terms.longest_since(0));
+        let Some(Upgrade { last_key, counts }) = &account.terms.upgrade else { return vec![longest] };
+        let mut counts = counts.counts.clone();
+        // A name that was first revoked later must be listed, since no part says that another lacks it.
+        if account.has_bytes_up_to(*last_key) {
+            env.config.revocations.counts.keys().for_each(|name| _ = counts.entry(name.clone()).or_default());
+        }
+        Vec::from_iter(counts)
             .chunks(NAMES_PER_MESSAGE)
             .map(|part| StockMessage::Upgraded(*last_key, part.to_vec()))
             .chain([longest])
             .collect()
     }
 
-    /// A node that still has such keys keeps its own counts, since the other's disk may have been upgraded later.
+    /// A node that still has such keys keeps its own counts, until it [settles](Terms::settle_counts) them.
     pub fn on_upgraded(&mut self, stock: StockId, last_key: KeyId, counts: Vec<(AppName, u32)>) {
         let account = self.account(stock);
-        let has_own = account.entries.range(..=last_key).any(|(_, held)| held.stored.key.is_some());
+        let last_key = account.terms.upgrade.as_ref().map_or(last_key, |own| own.last_key.max(last_key));
+        let has_own = account.has_bytes_up_to(last_key);
         let upgrade = account.terms.upgrade.get_or_insert_default();
-        upgrade.last_key = upgrade.last_key.max(last_key);
-        if !has_own && upgrade.counts.counts.len() + counts.len() <= MAX_NAMES {
+        upgrade.last_key = last_key;
+        if has_own {
+            let is_lower = |(name, count): &(AppName, u32)| upgrade.counts.counts.get(name) > Some(count);
+            account.terms.lower_counts.extend(counts.into_iter().filter(is_lower));
+        } else if upgrade.counts.counts.len() + counts.len() <= MAX_NAMES {
             let counts = counts.into_iter().filter(|(name, _)| name.len() <= MAX_NAME_BYTES);
             Arc::make_mut(&mut upgrade.counts).counts.extend(counts);
         }
