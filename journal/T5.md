@@ -22,6 +22,6 @@ In a run with two tests on each core, no call had needed anything else, or waite
 
 **What is left.** A stall of over 1 s is a hang to `drill`, so it can still fail the process tests that run one. The harness cannot tell those four refusals from a busy machine's, so only `tests/timed`, the drills, the audit and the simulator fail on a needless one.
 
-**Tests that had only been seen to pass.** Those of A30, A36, K23, L5, L63, L65, L66, P13, P24, S32, S33, S45, T3, W7, W9, W16, W19, W20, W22, W23, W28, W32 and W33 were run with their fixes taken out. Each failed.
+**Tests that had only been seen to pass.** Those of A30, A36, A45, K23, L5, L63, L65, L66, P13, P24, S32, S33, S45, S69, T3, W7, W9, W16, W19, W20, W22, W23, W28, W32, W33 and W73 were run with their fixes taken out. Each failed.
 
 **Tests.** `https/tests/evidence.rs`, `a_second_fetch_by_curl_is_refused`, and `timed/outside_clients.rs`.
