@@ -17,7 +17,7 @@ in ordinary changes, and let any one node stop its neighbours at will.
 **A slow edition.** One that needed more than a minute to cross the network never arrived by itself, since an exchange ended then and the next began again.
 The minute is now for each 64 KiB (`peers/json.rs`). An exchange can so outlast its peer's certificate, which is checked again before anything is given.
 
-**What stays open.** A start serves again after its minute, although the edition is still arriving: with a CRL of 50,000 entries, at under about 0.5 Mbit/s.
+**What stays open.** A start serves again after its minute, although the edition is still arriving: with a CRL of 50,000 entries, at 1.5 Mbit/s with two contacts and 3 Mbit/s with four, since [each sends a copy](A51.md).
 Until its last byte an edition's signature proves nothing, so the node sees the same from an honest contact on a slow line as from a liar that sends noise as slowly.
 Any rule that always waits for the first lets the second stop the node for as long, which at the limits above is 17 hours. Signing an edition's new revocations apart from its CRL entries
 would shrink the case, but not end it, since the news may be the CRL itself. That changes the signed format, and was not built.

@@ -12,7 +12,7 @@
 - An edition that a contact awaits is waited for like one that it holds.
 - A machine that waits tells its contacts at once what it has fetched or been shown.
 
-**No ring.** Nobody waits for another to finish waiting, only until a time. Word at second hand lasts 10 s, and only what is left of that is passed on. So only a machine to which the holder has shown the edition can renew it, and A45's minute bounds the whole.
+**No ring.** Word at second hand is passed on for 10 s, and only with what is left of that. [A49](A49.md) and [A50](A50.md) mended how long a machine acts on it. So only a machine to which the holder has shown the edition can renew it, and A45's minute bounds the whole.
 
 **Also mended.** A second call to one machine ended the first, so a fetch and a retry could keep cutting short each other's large edition. They now take turns.
 And a node whose standby awaits an edition no longer shows as covered (`a_standby_that_awaits_an_edition_is_no_cover`).

@@ -83,7 +83,7 @@ impl CatchUp {
                 if !shown.may_wait(now) {
                     return;
                 }
-                (shown.is_waiting(now, held), shown.awaited(now, held), shown.waits_with(now, held, peer))
+                (shown.is_waiting(now, held), shown.awaited(now, held), shown.waits_with(held, peer))
             };
             let has_news = told_held != config.revision.editions || !awaited.is_subset(&told_awaited);
             let is_due = has_news && (was_waiting || is_waiting) || waits_with_peer && now >= ask_at;
@@ -184,8 +184,12 @@ impl CatchUp {
         let own = self.shown.borrow().opening(asked, &config.editions);
         drop(config);
         send(stream, &own).await?;
-        let theirs = receive(stream, MAX_LIST_BYTES).await?;
+        let mut theirs: Opening = receive(stream, MAX_LIST_BYTES).await?;
         let config = self.current();
+        // No other machine is asked again, so its word would stand too long.
+        if !config.contacts().contains(&peer) {
+            theirs.awaits.clear();
+        }
         self.shown.send_modify(|shown| shown.note(asked, &config.editions, peer, &theirs));
         Ok(theirs)
     }

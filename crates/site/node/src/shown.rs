@@ -2,7 +2,8 @@
 //! arrived, since any may revoke that application, and one with a large CRL can take many seconds.
 //!
 //! Its contacts may have been down too, so each machine also says what it awaits itself, and whether it is still
-//! starting. Nobody waits for another to finish waiting, only until a time, and passes on only what is left of it.
+//! starting. Its word stands until it next speaks. A ring cannot keep itself waiting, since word at second hand is
+//! passed on only for a time, and only with what is left of that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,10 +21,13 @@ pub const START_LIMIT: Duration = Duration::from_secs(1);
 const SHARED_START_LIMIT: Duration = Duration::from_secs(2);
 /// An ID proves nothing, so a machine that is slow, dying or lying is waited for no longer than this.
 pub const WAIT_LIMIT: Duration = Duration::from_secs(60);
-/// Word of an edition at second hand lapses this long after it left a machine to which its holder had shown it.
+/// Word of an edition at second hand is passed on until this long after it left a machine to which its holder had shown it.
 const HEARSAY_LIMIT: Duration = Duration::from_secs(10);
 /// A node has one, and one for each side of a race.
 pub const MAX_EDITIONS: usize = 64;
+
+/// Bounds what a liar can cost.
+const MAX_MISSED: usize = 1024;
 
 pub type Id = ArrayString<64>;
 
@@ -31,16 +35,25 @@ pub type Id = ArrayString<64>;
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Opening {
+    /// It has the files of the first.
     pub holds: ArrayVec<Id, MAX_EDITIONS>,
-    /// Those that it has only heard of, each with the milliseconds for which that counts.
-    pub awaits: ArrayVec<(Id, u32), MAX_EDITIONS>,
+    /// What it has been told of and lacks, each with the milliseconds for which that may be passed on.
+    pub awaits: ArrayVec<(News, u32), MAX_EDITIONS>,
     /// How much longer it gives its own contacts.
     pub starting_ms: u32,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct News {
+    id: Id,
+    /// Some machine has its files. One that goes ahead of a removal has none.
+    has_files: bool,
+}
+
 struct Claim {
-    until: Instant,
+    news: News,
+    noted: Instant,
+    passed_on_until: Instant,
     is_hearsay: bool,
     /// Service goes on through a new change, and stops only for one that the machine may have missed.
     stops_service: bool,
@@ -51,21 +64,24 @@ pub struct Shown {
     is_starting: bool,
     /// When the last of the contacts that are starting too will have heard its own.
     contacts_start_until: Instant,
-    /// Each machine that has compared with this one, and the IDs that it has named and not yet sent.
-    claims: BTreeMap<MachineId, BTreeMap<Id, Claim>>,
+    /// Each machine that has compared with this one, and what it has named and not yet sent.
+    claims: BTreeMap<MachineId, Vec<Claim>>,
+    /// The editions that have stopped service. They do so again if word of them has failed meanwhile.
+    missed: BTreeSet<Id>,
 }
 
 impl Shown {
     pub fn new(started: Instant) -> Self {
-        Self { started, is_starting: true, contacts_start_until: started, claims: BTreeMap::new() }
+        let (claims, missed) = Default::default();
+        Self { started, is_starting: true, contacts_start_until: started, claims, missed }
     }
 
     pub fn opening(&self, now: Instant, held: &Editions) -> Opening {
         let left_ms = |until: Instant| until.saturating_duration_since(now).as_millis() as u32;
-        let mut awaits = BTreeMap::<Id, u32>::new();
-        for (id, claim) in self.open_claims(now, held).filter(|(id, _)| !held.has_heard_of(id)) {
-            let longest = awaits.entry(*id).or_default();
-            *longest = left_ms(claim.until.min(now + HEARSAY_LIMIT)).max(*longest);
+        let mut awaits = BTreeMap::<News, u32>::new();
+        for claim in self.to_pass_on(now, held) {
+            let longest = awaits.entry(claim.news).or_default();
+            *longest = left_ms(claim.passed_on_until.min(now + HEARSAY_LIMIT)).max(*longest);
         }
         let start_ends = self.contacts_start_until.max(self.started + START_LIMIT);
         Opening {
@@ -82,24 +98,38 @@ impl Shown {
             let until = after(theirs.starting_ms).min(self.started + SHARED_START_LIMIT);
             self.contacts_start_until = self.contacts_start_until.max(until);
         }
-        let stops_service = !self.claims.contains_key(&peer) || self.is_waiting(asked, held);
-        let holds = theirs.holds.iter().map(|id| (id, asked + WAIT_LIMIT, false));
-        let awaits = theirs.awaits.iter().map(|(id, ms)| (id, after(*ms).min(asked + HEARSAY_LIMIT), true));
+        let may_have_missed = !self.claims.contains_key(&peer) || self.is_waiting(asked, held);
+        let holds = theirs.holds.iter().zip(0..).map(|(&id, place)| News { id, has_files: place == 0 });
+        let holds = holds.map(|news| (news, asked + WAIT_LIMIT, false));
+        let awaits =
+            theirs.awaits.iter().map(|&(news, ms)| (news, after(ms).min(asked + HEARSAY_LIMIT), true));
         let claims = self.claims.entry(peer).or_default();
-        claims.retain(|id, claim| asked < claim.until && claim.is_open(id, held));
-        for (id, until, is_hearsay) in holds.chain(awaits) {
-            let new = Claim { until, is_hearsay, stops_service };
-            if let Some(old) = claims.get_mut(id) {
-                *old = Claim { stops_service: old.stops_service || stops_service, ..old.or_longer(new) };
-            } else if new.is_open(id, held) && claims.len() < 2 * MAX_EDITIONS {
-                claims.insert(*id, new);
+        // It may have spoken since, on another connection.
+        let stands =
+            |old: &Claim| if old.is_hearsay { old.noted > asked } else { asked < old.passed_on_until };
+        claims.retain(|old| stands(old) && old.news.is_lacking(held));
+        for (news, passed_on_until, is_hearsay) in holds.chain(awaits).filter(|it| it.0.is_lacking(held)) {
+            let is_unheard = !held.has_heard_of(&news.id);
+            let stops_service = may_have_missed || is_unheard && self.missed.contains(&news.id);
+            if stops_service && self.missed.len() < MAX_MISSED {
+                self.missed.insert(news.id);
+            }
+            if let Some(old) = claims.iter_mut().find(|old| (old.news, old.is_hearsay) == (news, is_hearsay))
+            {
+                old.passed_on_until = old.passed_on_until.max(passed_on_until);
+                old.stops_service |= stops_service;
+            } else if claims.len() < 2 * MAX_EDITIONS {
+                claims.push(Claim { news, noted: asked, passed_on_until, is_hearsay, stops_service });
             }
         }
     }
 
-    /// The peer has sent all that goes with these, whether or not they could be taken.
+    /// The peer has sent all that it has of these, whether or not they could be taken.
     pub fn settle(&mut self, peer: MachineId, ids: &[Id]) {
-        self.claims.entry(peer).or_default().retain(|id, _| !ids.contains(id));
+        self.claims
+            .entry(peer)
+            .or_default()
+            .retain(|claim| claim.is_hearsay || !ids.contains(&claim.news.id));
     }
 
     /// Call once the machine has heard its own contacts. If theirs may have more to tell, it says when to call again.
@@ -115,33 +145,33 @@ impl Shown {
     /// Whether applications must wait, for the start or for something that has yet to come from anywhere.
     pub fn is_waiting(&self, now: Instant, held: &Editions) -> bool {
         self.may_wait(now)
-            && (self.is_starting || self.open_claims(now, held).any(|(_, claim)| claim.stops_service))
+            && (self.is_starting || self.claims.values().flatten().any(|claim| claim.holds_up(held)))
     }
 
     /// Whether they wait for an edition that `peer` awaits too.
-    pub fn waits_with(&self, now: Instant, held: &Editions, peer: MachineId) -> bool {
-        self.claims.get(&peer).into_iter().flatten().any(|(id, claim)| {
-            claim.is_hearsay && claim.stops_service && now < claim.until && claim.is_open(id, held)
-        })
+    pub fn waits_with(&self, held: &Editions, peer: MachineId) -> bool {
+        self.claims.get(&peer).into_iter().flatten().any(|claim| claim.is_hearsay && claim.holds_up(held))
     }
 
-    pub fn awaited(&self, now: Instant, held: &Editions) -> BTreeSet<Id> {
-        self.open_claims(now, held).map(|(id, _)| *id).collect()
+    pub fn awaited(&self, now: Instant, held: &Editions) -> BTreeSet<News> {
+        self.to_pass_on(now, held).map(|claim| claim.news).collect()
     }
 
-    fn open_claims(&self, now: Instant, held: &Editions) -> impl Iterator<Item = (&Id, &Claim)> {
-        self.claims.values().flatten().filter(move |(id, claim)| now < claim.until && claim.is_open(id, held))
+    fn to_pass_on(&self, now: Instant, held: &Editions) -> impl Iterator<Item = &Claim> {
+        self.claims.values().flatten().filter(move |it| now < it.passed_on_until && it.news.is_lacking(held))
+    }
+}
+
+impl News {
+    /// Whether the edition has yet to come, or else its files.
+    fn is_lacking(&self, held: &Editions) -> bool {
+        !held.has_heard_of(&self.id) || self.has_files && held.later().any(|later| later.id() == &self.id)
     }
 }
 
 impl Claim {
-    /// Whether the edition has yet to come, or else files that its holder may send.
-    fn is_open(&self, id: &str, held: &Editions) -> bool {
-        !held.has_heard_of(id) || !self.is_hearsay && held.later().any(|later| later.id() == id)
-    }
-
-    fn or_longer(self, other: Self) -> Self {
-        if other.until > self.until { other } else { self }
+    fn holds_up(&self, held: &Editions) -> bool {
+        self.stops_service && self.news.is_lacking(held)
     }
 }
 
@@ -200,7 +230,7 @@ mod tests {
         ring[0].note(started, &held, peer(9), &holding("later"));
         for second in 0..50 {
             let now = started + second * SECOND;
-            go_round(&mut ring, now);
+            (0..2).for_each(|_| go_round(&mut ring, now));
             let waiting = ring.iter().filter(|shown| shown.is_waiting(now, &held)).count();
             assert_eq!(waiting, if second < 30 { ring.len() } else { 0 }, "after {second} s");
             if second == 20 {
@@ -221,16 +251,32 @@ mod tests {
         }
     }
 
+    fn awaiting(id: &str) -> Opening {
+        let news = News { id: Id::from(id).unwrap(), has_files: true };
+        Opening { awaits: [(news, u32::MAX)].into_iter().collect(), ..Opening::default() }
+    }
+
+    #[test]
+    fn a_contacts_word_stands_until_it_speaks_again() {
+        let (started, held) = (Instant::now(), Editions::default());
+        let (mut shown, later) = (serving_from(started), started + 3 * HEARSAY_LIMIT);
+        shown.note(started + SECOND, &held, peer(1), &awaiting("second"));
+        // What it said earlier comes late.
+        shown.note(started, &held, peer(1), &Opening::default());
+        assert!(shown.is_waiting(later, &held) && shown.opening(later, &held).awaits.is_empty());
+        assert!(!shown.is_waiting(started + WAIT_LIMIT, &held));
+        shown.note(later, &held, peer(1), &Opening::default());
+        assert!(!shown.is_waiting(later, &held));
+        shown.note(later, &held, peer(1), &holding("second"));
+        assert!(shown.is_waiting(later, &held));
+    }
+
     #[test]
     fn what_a_liar_names_is_bounded() {
         let (started, held) = (Instant::now(), Editions::default());
         let mut shown = serving_from(started);
-        for number in 0..1000 {
-            let awaits = [(Id::from(&number.to_string()).unwrap(), u32::MAX)].into_iter().collect();
-            shown.note(started, &held, peer(1), &Opening { awaits, ..Opening::default() });
-        }
-        assert_eq!(shown.awaited(started, &held).len(), 2 * MAX_EDITIONS);
+        (0..2000).for_each(|number| shown.note(started, &held, peer(1), &holding(&number.to_string())));
+        assert_eq!((shown.awaited(started, &held).len(), shown.missed.len()), (2 * MAX_EDITIONS, MAX_MISSED));
         assert_eq!(shown.opening(started, &held).awaits.len(), MAX_EDITIONS);
-        assert!(shown.is_waiting(started, &held) && !shown.is_waiting(started + HEARSAY_LIMIT, &held));
     }
 }

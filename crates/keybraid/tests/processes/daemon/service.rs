@@ -158,8 +158,19 @@ async fn name_an_edition(net: &mut Net, holder: &str, caller: &str, id: &str) ->
     }
 }
 
-/// Checks that `alice`'s node refuses her, until the holder turns out to have no edition.
-async fn refuses_until_the_exchange_ends(net: &Net, node: &str, mut stream: TlsStream<TcpStream>) {
+/// Returns once the other end has asked for their files.
+async fn send_editions(stream: &mut TlsStream<TcpStream>, editions: &[Edition]) {
+    send_json(stream, editions).await.unwrap();
+    receive_json::<Value>(stream, u32::MAX).await.unwrap();
+}
+
+/// Checks that `alice`'s node refuses her, until the holder turns out to have no more.
+async fn refuses_until_the_exchange_ends(
+    net: &Net,
+    node: &str,
+    mut stream: TlsStream<TcpStream>,
+    has_sent_editions: bool,
+) {
     let (alice, request) = (net.app("alice"), Request::status("bob"));
     let gets = async |status: u16| alice.send(&request).await.is_ok_and(|reply| reply.status == status);
     until("it refuses", async || gets(503).await).await;
@@ -168,8 +179,9 @@ async fn refuses_until_the_exchange_ends(net: &Net, node: &str, mut stream: TlsS
         tokio::time::sleep(Duration::from_millis(25)).await;
     }
 
-    send_json(&mut stream, &json!([])).await.unwrap();
-    receive_json::<Value>(&mut stream, u32::MAX).await.unwrap();
+    if !has_sent_editions {
+        send_editions(&mut stream, &[]).await;
+    }
     send_json(&mut stream, &json!({})).await.unwrap();
     until("it serves", async || gets(200).await).await;
 }
@@ -178,7 +190,7 @@ async fn refuses_until_the_exchange_ends(net: &Net, node: &str, mut stream: TlsS
 async fn a_starting_node_serves_nobody_while_a_later_edition_is_arriving() {
     let mut net = Net::start(NETWORK).await;
     let stream = name_an_edition(&mut net, "east", "west", "a later edition").await;
-    refuses_until_the_exchange_ends(&net, "west", stream).await;
+    refuses_until_the_exchange_ends(&net, "west", stream, false).await;
 }
 
 /// Of these, `n0` compares editions only with `n1` and `n4`.
@@ -188,7 +200,18 @@ async fn a_starting_node_serves_nobody_while_a_later_edition_is_arriving_at_its_
     net.kill("n0");
     let stream = name_an_edition(&mut net, "n2", "n1", "a later edition").await;
     net.restart("n0");
-    refuses_until_the_exchange_ends(&net, "n0", stream).await;
+    refuses_until_the_exchange_ends(&net, "n0", stream, false).await;
+}
+
+#[tokio::test]
+async fn a_starting_node_serves_nobody_while_its_neighbour_fetches_an_editions_files() {
+    let mut net = Net::start(&chain(5, 400.0)).await;
+    let edition = edition_that_revokes(&net, &[]);
+    net.kill("n0");
+    let mut stream = name_an_edition(&mut net, "n2", "n1", edition.id()).await;
+    send_editions(&mut stream, &[edition]).await;
+    net.restart("n0");
+    refuses_until_the_exchange_ends(&net, "n0", stream, true).await;
 }
 
 #[tokio::test]
@@ -214,10 +237,10 @@ async fn a_standby_that_awaits_an_edition_is_no_cover() {
 }
 
 /// The next edition, of which no node has heard.
-fn edition_that_revokes_alice(net: &Net) -> Edition {
+fn edition_that_revokes(net: &Net, names: &[&str]) -> Edition {
     let last = Editions::read(&net.dir().join("edition")).unwrap().in_force.unwrap();
     let (mut revoked, files) = (last.revocations.clone(), SharedFile::ALL.map(|file| (file, String::new())));
-    revoked.applications.insert("alice".into(), 1);
+    revoked.applications.extend(names.iter().map(|name| (name.to_string(), 1)));
     Edition::sign(&load(net.layout().operator()), &[last], Vec::new(), &files.into(), revoked).unwrap()
 }
 
@@ -225,7 +248,7 @@ fn edition_that_revokes_alice(net: &Net) -> Edition {
 #[tokio::test]
 async fn an_edition_that_takes_over_a_minute_arrives() {
     let mut net = Net::start(NETWORK).await;
-    let (edition, alice) = (edition_that_revokes_alice(&net), net.app("alice"));
+    let (edition, alice) = (edition_that_revokes(&net, &["alice"]), net.app("alice"));
     let mut stream = name_an_edition(&mut net, "east", "west", edition.id()).await;
     let (json, blanks) = (serde_json::to_vec(&[edition]).unwrap(), vec![b' '; 128 << 10]);
     stream.write_u32_le((json.len() + 13 * blanks.len()) as u32).await.unwrap();
