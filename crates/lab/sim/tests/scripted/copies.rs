@@ -1,6 +1,6 @@
 //! Two processes run as one node.
 
-use keybraid_core::wire::{MachineMessage, Message, Packet, PoolMessage, Seat, WitnessMessage};
+use keybraid_core::wire::{MachineMessage, Message, Motion, Packet, PoolMessage, Seat, WitnessMessage};
 use keybraid_core::{
     AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Served, Side,
 };
@@ -628,4 +628,58 @@ fn nor_does_it_overwrite_what_its_partner_has_stored_for_the_original() {
     net.wait(SECOND);
     net.end(apart);
     net.collect_within(5 * SECOND, &pair, &keys);
+}
+
+/// Restarted voters count both machines as granted, so either process could win once the first machine gives way.
+#[test]
+fn a_process_that_its_copy_has_outdone_does_not_win_the_vote_as_their_partner_follows_that_copy() {
+    let (mut net, _) = covered_and_active_on(Side::First);
+    net.rekey_for(SECOND, &Pair::a_to_b());
+    let (keys, standby, rest) = restore_all_but_a_copy(&mut net, Side::First, false);
+    net.wait(SECOND);
+    net.end(standby);
+    net.wait(200 * MILLISECOND);
+    rest.into_iter().for_each(|restore| net.end(restore));
+    net.wait(125 * MILLISECOND);
+    // It wakes, with any claim due again, just as the first machine has released a majority.
+    let (first, pause) = (net.sent.len(), net.begin(Fault::Pause(A).at(Which::Side(Side::Second))));
+    let is_release = |sent: &&Sent| {
+        matches!(sent.packet, Packet::Machine(MachineMessage::Motion { motion: Motion::Release { .. }, .. }))
+    };
+    let deadline = net.now() + SECOND;
+    while net.sent[first..].iter().filter(is_release).count() < 3 {
+        assert!(net.step(deadline), "no grant was given back");
+    }
+    net.end(pause);
+    net.wait(SECOND);
+    assert_eq!(net.world().machine(machine_of_a(Side::Second)).unwrap().status().machine.takeovers, 0);
+    net.collect_within(10 * SECOND, &Pair::a_to_b(), &keys);
+}
+
+/// Both disks stored the key, but the voters last heard of the node before that.
+#[test]
+fn a_machine_that_is_restored_just_after_it_took_over_does_not_overwrite_its_partner() {
+    for (is_on_word, lasts_ms) in [(true, 1), (true, 20), (true, 200), (false, 20), (false, 200)] {
+        println!("on an operator's word: {is_on_word}, for {lasts_ms} ms");
+        let (mut net, pair) = covered_and_active_on(Side::First);
+        let kill = |net: &mut Net, side, disk| {
+            net.begin(Fault::Kill(A, Crash { disk, ..Crash::default() }).at(Which::Side(side)))
+        };
+        net.rekey(&pair);
+        net.wait(100 * MILLISECOND);
+        let (old_disk, keys) = (net.back_up(), net.ask(&pair).unwrap());
+        let partner_is_down = kill(&mut net, Side::First, DiskFate::Kept);
+        if is_on_word {
+            let restart = kill(&mut net, Side::Second, DiskFate::Kept);
+            net.end(restart);
+            net.wait(SECOND);
+            net.world().take_over(machine_of_a(Side::Second));
+        }
+        net.wait(lasts_ms * MILLISECOND);
+        let restore = kill(&mut net, Side::Second, old_disk);
+        net.end(restore);
+        net.wait(SECOND);
+        net.end(partner_is_down);
+        net.collect_within(5 * SECOND, &pair, &keys);
+    }
 }

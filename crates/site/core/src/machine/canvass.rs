@@ -60,6 +60,9 @@ pub(super) struct Canvass {
     stance: Stance,
     /// The last commit that this machine knows its node to have acted on.
     pub reached: Position,
+    /// Where its disk was as it began to serve alone, until the node has acted on a later commit. Grants that it took
+    /// meanwhile would let an earlier copy of that disk win, since the voters' news of the node can be seconds old.
+    alone_from: Option<Position>,
     /// The last that this machine has.
     pub disk: Position,
     answers: BTreeMap<NodeId, Answer>,
@@ -88,6 +91,7 @@ impl Canvass {
             is_stored: false,
             stance: Stance::Watching,
             reached: Position::default(),
+            alone_from: None,
             disk,
             answers: BTreeMap::new(),
             runs: Runs::new(),
@@ -162,6 +166,7 @@ impl Canvass {
     /// Ends any claim. `stance` must not be a new one.
     pub fn take(&mut self, port: &mut Port, directory: &Directory, stance: Stance) {
         (self.wanting_since, self.is_last_resort) = (None, false);
+        self.alone_from = (stance == Stance::Alone).then_some(self.disk);
         self.against.clear();
         if self.stance != stance {
             self.change(port, directory, stance);
@@ -270,6 +275,7 @@ impl Canvass {
         if let Some(motion) = self.stance.hear(side, witness, tally, self.roll.voters.len())
             && self.is_stored
             && !self.is_quiet
+            && self.alone_from.is_none()
         {
             port.answer(from, self.message(self.roll.name, witness, motion));
         }
@@ -286,6 +292,9 @@ impl Canvass {
     }
 
     pub fn poll(&mut self, port: &mut Port, directory: &Directory) {
+        if self.alone_from.take_if(|from| self.reached > *from).is_some() {
+            self.next_ask = 0;
+        }
         let period = self
             .wanting_since
             .map_or(ASK_EVERY, |since| ((port.time() - since) / 4).clamp(RESEND_CLAIM, ASK_EVERY));

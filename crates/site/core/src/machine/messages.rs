@@ -35,6 +35,8 @@ pub(crate) enum ToPartner {
     Busy(Busy),
     /// The sender has no session, and its disk has come this far.
     Disk(Position),
+    /// Answers `Disk`. Another process of the receiver's machine has a later one than both.
+    Outdone,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -95,7 +95,9 @@ impl Machine {
     fn on_partners_disk(&mut self, line: u64, position: Position) {
         let (is_copys, parts) = (self.session_line().is_some_and(|it| it != line), &mut self.parts);
         parts.latest_disk.on_heard(&parts.port, line, position);
-        if is_copys && position < parts.disk.position {
+        if parts.latest_disk.ahead_of(&parts.port, position.max(parts.disk.position)).is_some() {
+            parts.port.tell_partner(Some(line), &ToPartner::Outdone);
+        } else if is_copys && position < parts.disk.position {
             parts.port.tell_partner(Some(line), &ToPartner::Disk(parts.disk.position));
         }
         self.yield_to_later_disk(line, position);
@@ -199,8 +201,10 @@ impl Machine {
             let machine = parts.port.me().partner();
             return self.on_seat(Line { machine, serial: line }, seat);
         }
-        if let ToPartner::Disk(position) = message {
-            return self.on_partners_disk(line, position);
+        match (&message, &mut self.state) {
+            (ToPartner::Disk(position), _) => return self.on_partners_disk(line, *position),
+            (ToPartner::Outdone, State::Waiting(waiting)) => return waiting.on_outdone(parts),
+            _ => {}
         }
         if let (ToPartner::Waiting(Candidate { position, .. }), State::Waiting(_)) = (&message, &self.state) {
             parts.latest_disk.on_heard(&parts.port, line, *position);

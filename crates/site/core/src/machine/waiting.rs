@@ -77,6 +77,14 @@ impl Waiting {
         }
     }
 
+    /// The partner is about to follow a copy of this machine, and so to give back grants that would let this one win.
+    pub fn on_outdone(&mut self, parts: &mut Parts) {
+        if !parts.canvass.is_alone() {
+            parts.take_stance(Stance::Watching);
+            self.claim_at = parts.port.time() + parts.port.patience(PATIENCE);
+        }
+    }
+
     pub fn on_partner_unfit(&mut self) {
         if self.was_in_step {
             self.claim_at = 0;
