@@ -437,8 +437,8 @@ pub enum StockMessage {
     Noted(KeyId, Visit),
     /// Asks whether a copy of the source has bound keys. The answer repeats the source's time, and gives the highest
     /// serial number that the destination has bound from that node, in any grade.
-    /// A destination asks too, to learn that the session is still its own. That answer's number is how many moves the
-    /// source knew of when it last promised a key of the stock to another home.
+    /// A destination asks too, to learn that the session is still its own. That answer's number is above the serial of
+    /// every key of the stock that the source has promised to another home.
     Check(u64),
     Checked(u64, u64),
     /// Whose these waiting keys or shares are, so that a revocation erases them whatever becomes of the source's disk.
@@ -456,6 +456,8 @@ pub enum StockMessage {
     /// The destination has erased each of these after a lifetime of so many seconds, and says whether its slave may
     /// have had it. It still lists them as missing, until the source has finished them or sent them again.
     Dropped(Vec<(KeyId, u64, bool)>),
+    /// From the destination: as [`LinkMessage::Blind`], of an application that has called there.
+    Blind(AppName, u32),
 }
 
 /// What a source did with a bound key, which it must know again if it loses its disk.

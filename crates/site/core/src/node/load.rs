@@ -31,7 +31,7 @@ impl Node {
             | Record::Terms(_)
             | Record::Visit(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
-            Record::Blind(_) => env.blind.load(value)?,
+            Record::Blind(number) => env.blind.load(number, value)?,
             Record::Debts => self.masters.caps.load(env.now, value)?,
             Record::Position => {}
         }

@@ -112,9 +112,8 @@ impl Node {
                     link.on_fetched(env, device, block, bytes);
                 }
             }
-            Input::Issue(id, mut request) => {
+            Input::Issue(id, request) => {
                 self.has_pair_within |= request.slave_node == env.me();
-                env.blind.spare_slave(&mut request);
                 self.masters.submit(env.now, id, request)
             }
             Input::Collect(id, request) => self.slaves.submit(env, stocks, id, request),

@@ -35,12 +35,10 @@ pub(crate) struct Slaves {
 }
 
 impl Slaves {
-    pub fn submit(&mut self, env: &mut Env, stocks: &mut Stocks, id: RequestId, mut request: CollectRequest) {
-        if request.is_blind {
-            env.blind.add(&mut env.journal, (request.slave.clone(), request.revoked[1]));
+    pub fn submit(&mut self, env: &mut Env, stocks: &mut Stocks, id: RequestId, request: CollectRequest) {
+        if request.is_blind && env.blind.add(&mut env.journal, (request.slave.clone(), request.revoked[1])) {
+            stocks.on_blind_caller();
         }
-        request.refuse_single_path |=
-            !request.master_accepts_single_path && env.blind.has(&request.master, request.revoked[0]);
         self.consider(env, stocks, Call { id, request, arrived: env.now });
     }
 
@@ -55,7 +53,10 @@ impl Slaves {
         }
     }
 
-    fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, call: Call) {
+    fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, mut call: Call) {
+        let request = &mut call.request;
+        request.refuse_single_path |=
+            !request.master_accepts_single_path && env.blind.has(&request.master, request.revoked[0]);
         let Call { id, ref request, arrived } = call;
         if self.guesses.are_too_many(env.now, request) {
             return env.refuse(id, Refusal::RateLimit);

@@ -83,7 +83,8 @@ impl Masters {
         self.defer(env, order, Refusal::Overloaded)
     }
 
-    fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, order: Order) {
+    fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, mut order: Order) {
+        order.request.refuse_single_path |= env.blind.must_spare_slave(&order.request);
         let request = &order.request;
         // The machine that admitted the caller has yet to hear of it.
         if env.config.revocations.since(&request.master, &request.slave, request.revoked) {

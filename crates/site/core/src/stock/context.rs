@@ -61,11 +61,15 @@ impl Common {
         ids.iter().all(|id| *id > last && self.ledger.is_vacant(stock, *id)).then_some(ids)
     }
 
-    /// Whether the pair's other orders have used the room that this one had, or its call has turned out to have keys.
+    /// Whether the pair's other orders have used the room that this one had, or its call has turned out to have keys,
+    /// or its slave to be blind.
     pub fn is_outdated(&self, env: &Env, Order { request, share_of, .. }: &Order) -> bool {
         let ledger = &self.ledger;
         let may_have_keys = || ledger.recalled(env, request).is_some() || ledger.is_held_up(env, request);
-        share_of.is_none() && (ledger.pairs.exceeds_quota(env, request) || may_have_keys())
+        share_of.is_none()
+            && (ledger.pairs.exceeds_quota(env, request)
+                || may_have_keys()
+                || env.blind.must_spare_slave(request))
     }
 
     /// With bound keys of its own stock.

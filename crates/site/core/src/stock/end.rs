@@ -35,6 +35,8 @@ pub(super) struct End {
     landing: Landing,
     pub ledger_sync: LedgerSync,
     bad_frame_until: Option<Micros>,
+    /// How many of this node's blind callers the session has told the source of.
+    blind_told: usize,
 }
 
 impl End {
@@ -46,6 +48,7 @@ impl End {
             landing: Landing::default(),
             ledger_sync: LedgerSync::default(),
             bad_frame_until: None,
+            blind_told: 0,
         }
     }
 
@@ -162,6 +165,7 @@ impl End {
                 (self.shared.unsent, self.shared.known_moves, self.shared.is_loan_wanted) =
                     Default::default();
                 self.rivals = Rivals::open(cx.common.ledger.account(self.shared.id).complete_to);
+                self.blind_told = 0;
                 self.shared.pool.open_session(&mut self.shared.channel);
                 self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
             }
@@ -278,13 +282,14 @@ impl End {
                 self.ledger_sync.on_memos_stored(env.now, &mut common.ledger, shared, ids)
             }
             (Dropped(keys), Some(_)) => self.ledger_sync.on_dropped(env, &mut common.ledger, shared, keys),
+            (Blind(name, revoked), Some(_)) => env.blind.hear(&mut env.journal, (name, revoked)),
             // These are for the other end.
             (
                 Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Noted(..) | Lifetime(_)
                 | Owners(_) | Lasts(..) | Strays(_),
                 Some(_),
             )
-            | (Bound(_) | Lent(..) | Seek(..) | Visited(..) | Dropped(_), None) => {}
+            | (Bound(_) | Lent(..) | Seek(..) | Visited(..) | Dropped(_) | Blind(..), None) => {}
         }
     }
 
@@ -401,6 +406,11 @@ impl End {
         let moves = cx.env.config.moves.count();
         if shared.channel.leads && std::mem::replace(&mut shared.known_moves, moves) != moves {
             shared.send(StockMessage::KnownMoves(moves));
+        }
+        if !shared.channel.leads && shared.channel.is_open() {
+            for (name, revoked) in cx.env.blind.own_news(&mut self.blind_told) {
+                shared.send(StockMessage::Blind(name.clone(), *revoked));
+            }
         }
         match &mut self.source {
             Some(source) => source.advance(cx, shared, self.ledger_sync.is_in_step()),

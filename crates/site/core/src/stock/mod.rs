@@ -201,6 +201,11 @@ impl Stocks {
         self.table.each(|end| end.shared.channel.peer == peer && end.on_connection(env, is_open));
     }
 
+    /// The sources are to hear of it.
+    pub fn on_blind_caller(&mut self) {
+        self.table.each(|end| !end.shared.channel.leads);
+    }
+
     /// A sync has finished, a witness has answered or a timer is due.
     pub fn on_progress(&mut self) {
         self.table.activate_waiting();
