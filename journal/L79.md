@@ -12,4 +12,6 @@ The retry got those keys, even if an earlier retry had had others, and the slave
 **Cost.** While its disk may be old, a node answers such a retry with `catching_up` until that node or those keepers are back. The slave could not collect the keys sooner.
 A stray retry for a key that was collected gets new keys then, as it does after any restart.
 
+A rollback too short for the witnesses to notice was missed: see [L83](L83.md).
+
 **Tests.** `scripted/keepers/given_up.rs`.

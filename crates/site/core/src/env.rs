@@ -44,8 +44,12 @@ pub(crate) struct Env {
     pub may_grant: bool,
     /// No witness has spoken for the disk yet, or one has shown it to be old.
     pub disk_may_be_old: bool,
+    /// When this run found that, or that an earlier one had. `None` once the lost history's keys have had their lifetime.
+    pub disk_lost_at: Option<Micros>,
     /// No follower confirms its replies, so nothing else shows that no copy of it serves too.
     pub is_alone: bool,
+    /// An operator has told it to be so, since its partner may be about to leave. Its voters may never agree.
+    pub stands_alone: bool,
     /// No copy of this node had a later lease at this time, and whether a call waits to hear so of a later one.
     pub unrivalled_as_of: Option<Micros>,
     pub awaits_roll_call: bool,
@@ -72,7 +76,9 @@ impl Env {
             wake: Micros::MAX,
             may_grant: false,
             disk_may_be_old: true,
+            disk_lost_at: None,
             is_alone: true,
+            stands_alone: false,
             unrivalled_as_of: None,
             awaits_roll_call: false,
             leaves_until: 0,
@@ -86,6 +92,11 @@ impl Env {
 
     pub fn is_retired(&self, node: NodeId) -> bool {
         self.config.topology.retired.contains(&node)
+    }
+
+    /// Whether a call that the disk does not show may have had keys all the same.
+    pub fn may_have_lost_calls(&self) -> bool {
+        self.disk_may_be_old || self.disk_lost_at.is_some()
     }
 
     /// Whether the witnesses have shown that no copy of this node had a later lease by then. If not, they are asked.

@@ -43,6 +43,8 @@ pub(crate) enum Record {
     Generations,
     /// They are numbered from 0, with no gap.
     Blind(u32),
+    /// It is there for as long as [`Env::disk_lost_at`](crate::env::Env::disk_lost_at) is set.
+    LostDisk,
 }
 
 impl Record {

@@ -508,7 +508,7 @@ impl Active {
             if parts.disk.is_shared(&parts.port) {
                 node.set_incarnation(self.numbering.current.number);
             }
-            node.set_alone(parts.canvass.is_alone());
+            node.set_alone(parts.canvass.is_alone(), parts.port.time() < self.stands_alone_until);
             node.set_gone(&parts.port.machines.gone);
             parts.replaced.set_witnesses(node.witnesses());
             node.set_slack(parts.port.lateness.round_trip());

@@ -275,7 +275,8 @@ impl Node {
         &self.witnesses.roster().list
     }
 
-    pub(crate) fn set_alone(&mut self, is_alone: bool) {
+    pub(crate) fn set_alone(&mut self, is_alone: bool, stands_alone: bool) {
+        self.env.stands_alone = stands_alone;
         self.progress |= std::mem::replace(&mut self.env.is_alone, is_alone) != is_alone;
     }
 

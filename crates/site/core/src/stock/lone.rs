@@ -19,7 +19,7 @@ const HEARD_WITHIN: Micros = 4 * SECOND;
 impl Stocks {
     /// A request for a pair at this node is likely to follow.
     pub fn expect_within_node(&mut self, env: &mut Env, grade: Grade) {
-        if env.is_alone {
+        if Ledger::needs_shares(env) {
             let best = self.common.keepers.ranked(env, grade).into_iter().rev().take(SHARES);
             best.for_each(|stock| self.expect(env, stock));
         }
@@ -28,7 +28,7 @@ impl Stocks {
     /// The key that is ready for such pairs. Without keepers only the quota limits it.
     pub fn bytes_within_node(&self, env: &Env, grade: Grade) -> u64 {
         let keepers = self.common.keepers.ranked(env, grade);
-        if !env.is_alone || env.config.topology.neighbours(env.me()).is_empty() {
+        if !Ledger::needs_shares(env) {
             return u64::from(env.config.limits.quota_keys) * u64::from(DEFAULT_KEY_BYTES);
         }
         let mut held =

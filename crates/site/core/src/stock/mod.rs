@@ -252,6 +252,7 @@ impl Stocks {
     pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
         if matches!(ruling, Ruling::RolledBack) {
             self.common.ledger.on_old_disk(env);
+            Ledger::note_lost_disk(env);
         }
         self.table.each(|end| {
             end.shared.pool.apply(env, &mut end.shared.channel, ruling);

@@ -6,12 +6,16 @@ use keybraid_sim::world::{DiskFate, Fault};
 use super::{KEEPERS, retry, with_token, within_a};
 use crate::net::*;
 
-/// Returns the disk from before the keys were given up.
-fn refuse_and_give_up(net: &mut Net, pair: &Pair) -> DiskFate {
+fn refuse(net: &mut Net, pair: &Pair) {
     net.rekey_for(2 * SECOND, &pair.clone().with(|request| request.retry = None));
     let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 220 * MILLISECOND });
     assert_eq!(refusal(&net.ask(pair)), Some(Refusal::Overloaded));
     net.end(slow);
+}
+
+/// Returns the disk from before the keys were given up.
+fn refuse_and_give_up(net: &mut Net, pair: &Pair) -> DiskFate {
+    refuse(net, pair);
     net.wait(5 * SECOND);
     assert_eq!(net.status(A).uncollected_keys, u64::from(pair.request.count));
     let old_disk = net.back_up();
@@ -53,5 +57,26 @@ fn a_retry_waits_for_the_nodes_that_know_whether_its_keys_are_gone() {
         let keys = retry(&mut net, &pair);
         net.wait(5 * SECOND);
         net.collect(&pair, &keys).expect("the key was acknowledged");
+    }
+}
+
+/// A stamp moves on only every few seconds, so the witnesses may not notice so short a step back.
+#[test]
+fn a_disk_from_just_before_the_keys_were_given_up_gives_no_retry_erased_keys() {
+    for pair in [Pair::a_to_b(), within_a()].map(with_token) {
+        for phase in 0..4 {
+            let mut net = Net::warm();
+            net.wait(phase * SECOND);
+            refuse(&mut net, &pair);
+            net.wait(9500 * MILLISECOND);
+            let old_disk = net.back_up();
+            net.within(2 * SECOND, |net| net.status(A).uncollected_keys == 0);
+            net.wait(100 * MILLISECOND);
+            net.restart(&[A], old_disk);
+            net.wait(SECOND);
+            let keys = retry(&mut net, &pair);
+            net.wait(5 * SECOND);
+            net.collect(&pair, &keys).expect("the key was acknowledged");
+        }
     }
 }

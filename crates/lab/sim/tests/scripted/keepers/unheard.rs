@@ -241,3 +241,55 @@ fn another_pairs_call_does_not_spend_the_wait_for_a_former_home() {
     net.end(former);
     assert_eq!(retry(&mut net, &pair).keys, keys.keys);
 }
+
+/// The former home is back within its second.
+fn assert_waits_for(net: &mut Net, former: FaultId, pair: &Pair, keys: &Served) {
+    let until = net.now() + 500 * MILLISECOND;
+    while net.now() < until {
+        assert!(refusal(&net.ask(pair)).is_some(), "it got other keys");
+        net.wait(20 * MILLISECOND);
+    }
+    net.end(former);
+    assert_eq!(retry(net, pair).keys, keys.keys);
+}
+
+#[test]
+fn nor_does_a_call_for_a_slave_that_has_always_been_at_the_new_home() {
+    for home in [R1, A] {
+        let (mut net, pair) = (Net::warm(), with_token(Pair::a_to_b()));
+        let keys = net.ask(&pair).unwrap();
+        relocate(&mut net, &mut Mover::default(), &pair.request.slave, B, home);
+        let former = net.kill(B, DiskFate::Kept);
+        net.restart(&[A], DiskFate::Empty);
+        retry(&mut net, &other_call(&Pair::new(1, A, home), 0));
+        net.wait(2 * SECOND);
+        assert_waits_for(&mut net, former, &pair.with(|request| request.slave_node = home), &keys);
+    }
+}
+
+#[test]
+fn a_second_start_after_a_lost_disk_waits_for_a_former_home_too() {
+    for shielded in [false, true] {
+        let pair = with_token(Pair::a_to_b()).with(|request| request.grade.shielded = shielded);
+        let mut net = Net::warm();
+        let keys = net.ask(&pair).unwrap();
+        relocate(&mut net, &mut Mover::default(), &pair.request.slave, B, A);
+        let former = net.kill(B, DiskFate::Kept);
+        for disk in [DiskFate::Empty, DiskFate::Kept] {
+            net.restart(&[A], disk);
+            net.wait(3 * SECOND);
+        }
+        assert_waits_for(&mut net, former, &pair.with(|request| request.slave_node = A), &keys);
+    }
+}
+
+#[test]
+fn a_start_waits_for_no_silent_neighbour_once_the_lost_disks_keys_have_expired() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 30, ..Limits::default() });
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(640 * SECOND);
+    net.kill(R3, DiskFate::Kept);
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(3 * SECOND);
+    net.rekey(&with_token(within_a()));
+}

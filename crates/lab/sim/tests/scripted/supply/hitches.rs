@@ -239,7 +239,10 @@ fn a_batch_that_was_given_up_takes_no_more_key_whatever_it_was_refused_for() {
 
 /// How many of 40 calls are refused while every disk takes this long over each sync.
 fn refusals_on_disks(sync_ms: u64, pair: &Pair) -> usize {
-    let mut net = Net::warm();
+    refusals_in(Net::warm(), sync_ms, pair)
+}
+
+fn refusals_in(mut net: Net, sync_ms: u64, pair: &Pair) -> usize {
     net.rekey_for(2 * SECOND, &pair.clone().with(|request| request.retry = None));
     net.world().sync_time = sync_ms * MILLISECOND;
     let is_refused = |number: &u8| {
@@ -259,6 +262,19 @@ fn disks_within_the_limit_refuse_no_call() {
     let [within_a, with_token] = [&within_a, &with_token].map(|pair| refusals_on_disks(85, pair));
     open_bug("P34", "were refused", || assert_eq!(within_a, 0, "calls within the node were refused"));
     open_bug("P39", "were refused", || assert_eq!(with_token, 0, "calls with a token were refused"));
+}
+
+#[test]
+fn disks_within_the_limit_refuse_no_call_within_a_node_that_has_a_standby() {
+    let refusals = |sync_ms, retry| {
+        let mut net = Net::warm();
+        net.world().add_standby(A);
+        net.wait(5 * SECOND);
+        refusals_in(net, sync_ms, &Pair::new(0, A, A).with(|request| request.retry = retry))
+    };
+    assert_eq!([refusals(85, None), refusals(60, Some([0; 16]))], [0; 2]);
+    let with_token = refusals(85, Some([0; 16]));
+    open_bug("P45", "were refused", || assert_eq!(with_token, 0, "calls with a token were refused"));
 }
 
 /// A call waits for the sync that is under way and then for its own, so only those that come near the end of one are served.

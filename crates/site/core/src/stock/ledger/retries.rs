@@ -37,7 +37,7 @@ pub(super) fn call_stocks(env: &Env, request: &IssueRequest) -> Vec<StockId> {
     // A token can be guessed, and no third node may choose a shielded pair's key. A former home has to be believed after a lost disk.
     let is_believed = |stock: &StockId| match stock.destination {
         home if home == source => stock.grade.shielded,
-        home => home == request.slave_node || stock.grade.shielded && env.disk_may_be_old,
+        home => home == request.slave_node || stock.grade.shielded && env.may_have_lost_calls(),
     };
     stocks.filter(|stock| !request.grade.shielded || is_believed(stock)).collect()
 }
@@ -231,11 +231,11 @@ impl Ledger {
         }
     }
 
-    /// Unties such keys from their tokens, and erases them when that is durable.
+    /// Unties such keys from their tokens, and erases them once any disk that lacks that would be known to be old.
     pub fn expire_unseen(&mut self, env: &mut Env) {
         for (call, _) in Vec::from_iter(self.retries.unseen.extract_if(.., |_, at| env.now >= *at)) {
             let Some(keys) = self.untie(env, call) else { continue };
-            self.retries.given_up.push_back(env.journal.once_durable(keys));
+            self.retries.given_up.push_back(env.journal.once_witnessed(keys));
         }
         while let Some((stock, ids)) = env.journal.release_next(&mut self.retries.given_up) {
             ids.into_iter().for_each(|id| self.finish(env, stock, id, Ending::Expired));

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::env::Env;
-use crate::journal::Pending;
+use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::journal::{Pending, Record};
 use crate::stock::ledger::Ledger;
 use crate::stock::ledger::retries::call_stocks;
 use crate::wire::{Kept, Packet, StockId, WitnessMessage};
@@ -34,15 +34,13 @@ struct Poll {
     answered: Option<Micros>,
     /// With the tokens of the first answer, which has those of every earlier run.
     kept: Answer,
-    /// Until then a call with a token may be waiting for its first answer.
-    awaited_until: Option<Micros>,
+    /// Until then a call with a token may be waiting for its first answer. Each slave's home has its own wait.
+    awaited_until: BTreeMap<NodeId, Micros>,
 }
 
 #[derive(Default)]
 pub(super) struct Census {
     polls: BTreeMap<NodeId, Poll>,
-    /// By its slave's home, when a call with a token could first have had new keys.
-    servable_at: BTreeMap<NodeId, Micros>,
     /// This node's own answers, with their nonces. A machine that has been replaced can finish no commit.
     answers: BTreeMap<NodeId, (u64, Pending<Answer>)>,
 }
@@ -69,6 +67,19 @@ impl Poll {
 }
 
 impl Ledger {
+    /// The witnesses will vouch for this disk in the next run, which must still wait for the nodes that have memos.
+    pub fn note_lost_disk(env: &mut Env) {
+        env.disk_lost_at = Some(env.now);
+        env.journal.put(Record::LostDisk, &true);
+    }
+
+    pub fn forget_lost_disk(env: &mut Env) {
+        let lasts = env.config.limits.key_lifetime_s.saturating_mul(SECOND).saturating_add(UNISSUED_LIFETIME);
+        if env.disk_lost_at.take_if(|at| env.now - *at >= lasts).is_some() {
+            env.journal.delete(Record::LostDisk);
+        }
+    }
+
     /// The stocks in which any run of this node may have left shares of that grade.
     pub fn possible_keepers(env: &Env, grade: Grade) -> Vec<StockId> {
         let nodes = env.config.topology.ever_linked_to(env.me()).into_iter();
@@ -103,7 +114,7 @@ impl Ledger {
                 poll.ask(env, stock.destination, ASK_SILENT_EVERY);
             }
         }
-        is_cut_off && env.disk_may_be_old || self.is_held_up(env, request)
+        is_cut_off && env.may_have_lost_calls() || self.is_held_up(env, request)
     }
 
     /// The call could have keys now. Silence says nothing before that, so the wait for other nodes begins here.
@@ -111,25 +122,21 @@ impl Ledger {
         if request.retry.is_none() || self.is_cut_off(env, request) {
             return;
         }
-        let until = *self.memos.census.servable_at.entry(request.slave_node).or_insert(env.now) + PATIENCE;
-        if env.now < until {
-            for stock in self.unheard_holders(env, request) {
-                let poll = self.memos.census.polls.entry(stock.destination).or_default();
-                poll.awaited_until = poll.awaited_until.max(Some(until));
-            }
+        for stock in self.unheard_holders(env, request) {
+            let poll = self.memos.census.polls.entry(stock.destination).or_default();
+            poll.awaited_until.entry(request.slave_node).or_insert(env.now + PATIENCE);
         }
     }
 
     /// Whether such a call must not have new keys yet, although it could.
     pub fn is_held_up(&self, env: &Env, request: &IssueRequest) -> bool {
-        let Census { polls, servable_at, .. } = &self.memos.census;
-        let is_silent = |stock: StockId| polls.get(&stock.destination).is_none_or(|it| it.answered.is_none());
-        let is_early = || {
-            servable_at.get(&request.slave_node).is_some_and(|at| env.now < at + PATIENCE)
-                && self.unheard_holders(env, request).into_iter().any(is_silent)
+        let is_awaited = |stock: StockId| {
+            let silent = self.memos.census.polls.get(&stock.destination).filter(|it| it.answered.is_none());
+            silent.and_then(|it| it.awaited_until.get(&request.slave_node)) > Some(&env.now)
         };
+        let is_early = || self.unheard_holders(env, request).into_iter().any(is_awaited);
         request.retry.is_some()
-            && (!self.may_keep_call(env, request).is_empty() || env.disk_may_be_old && is_early())
+            && (!self.may_keep_call(env, request).is_empty() || env.may_have_lost_calls() && is_early())
     }
 
     /// Whether the call is within this node, and this run has heard from no neighbour that could keep its shares.
@@ -191,9 +198,9 @@ impl Ledger {
         let Census { polls, answers, .. } = &mut self.memos.census;
         // A question may have been lost, and the next call may not come before the wait is over.
         for (node, poll) in polls.iter_mut().filter(|(_, poll)| poll.answered.is_none()) {
-            if poll.awaited_until > Some(env.now) {
+            if poll.awaited_until.values().any(|until| env.now < *until) {
                 poll.ask(env, *node, ASK_AGAIN_AFTER);
-            } else if poll.awaited_until.is_some() && env.disk_may_be_old && !env.is_retired(*node) {
+            } else if !poll.awaited_until.is_empty() && env.may_have_lost_calls() && !env.is_retired(*node) {
                 poll.ask(env, *node, ASK_SILENT_EVERY);
             }
         }

@@ -21,7 +21,7 @@ use crate::{IssueRequest, KeyId};
 impl Ledger {
     /// Whether a new key within the node would need them.
     pub fn needs_shares(env: &Env) -> bool {
-        env.is_alone && !env.config.topology.neighbours(env.me()).is_empty()
+        (env.is_alone || env.stands_alone) && !env.config.topology.neighbours(env.me()).is_empty()
     }
 
     /// The first commit, for keys that have just been bound.
@@ -60,7 +60,8 @@ impl Ledger {
             if ids.last().copied() == last {
                 self.on_servable(env, request);
                 // An old disk may have missed the second commit and the reply.
-                if self.awaits_memos_of(env, request) || Self::needs_shares(env) && env.disk_may_be_old {
+                if self.awaits_memos_of(env, request) || Self::needs_shares(env) && env.may_have_lost_calls()
+                {
                     return true;
                 }
                 if !Self::needs_shares(env) {
