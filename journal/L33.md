@@ -29,10 +29,12 @@ A key that an earlier run may have issued is called unknown only once every neig
 **Limits,** which the [threat model](../docs/threat-model.md) has too.
 
 - The key is lost if a keeper loses its disk along with the node. That is two disks, as for any key. Surviving it would take a third share, and half as much link key again.
-- A keeper can spoil a key that has to be rebuilt, even a shielded one. A check value would be computed from key, so it would have to travel under pad as part of each share. This was not tried.
-- Keys from before the upgrade have no shares, for the one lifetime that they last. No key can be given shares once it exists ([L73](L73.md)).
+- **Open.** A keeper can spoil a key that has to be rebuilt, even a shielded one, and the slave then gets other bytes than its master. No fix can bring the key back, since the other share says nothing of it.
+  A check value could turn that into a lost key. It would be computed from key, so it would have to travel under pad as part of each share, and no share could then be a key that was bound ahead. This was not tried.
+- **Open.** Keys from before the upgrade have no shares, for the one lifetime that they last. No key can be given shares once it exists ([L66](L66.md)).
 
 **Cost.** Twice the key's length in link key, and more for second lanes, so these pairs are now bounded by supply. Two round trips and a sync at the keepers in each call. They are refused when the node is cut off from all key.
 
 **Tests.** `scripted/keepers.rs`, and `a_lost_disk_loses_no_key_within_its_node_and_no_masters_token` on processes. The checker excuses such a key only if a keeper, seen on the wire, lost its disk too.
 It also checks each key's marks against its shares' paths.
+`a_keeper_that_alters_its_share_…` in `scripted/keepers.rs`, and `a_key_within_one_node_from_before_the_upgrade_…` in `processes/upgrade.rs`, are expected to fail.

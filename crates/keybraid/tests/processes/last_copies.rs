@@ -1,9 +1,12 @@
 //! A machine leaves only while another node is seen to have each of its unfinished keys.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use keybraid_bugs::open_bug;
 use keybraid_client::Want;
 use keybraid_cluster::{Departures, Deployment};
 use keybraid_core::Refusal;
@@ -11,6 +14,7 @@ use keybraid_etsi::{ClientError, Key, Request};
 use keybraid_node::admin_api::{
     HOLDINGS_PATH, Holdings, LEAVE_PATH, READY_PATH, SERVING_PATH, STAND_ALONE_PATH,
 };
+use keybraid_node::config::NodeSettings;
 use rustix::process::Signal;
 
 use crate::harness::*;
@@ -72,7 +76,7 @@ async fn a_node_waits_for_a_new_disk_that_serves_but_has_not_met_it() {
     let dial = |fleet: &Fleet, from: &str, to: &str, is_cut: bool| {
         let path = fleet.dir.join("nodes").join(from).join("node.toml");
         let text = std::fs::read_to_string(&path).unwrap();
-        let mut settings = keybraid_node::config::NodeSettings::parse(&text).unwrap();
+        let mut settings = NodeSettings::parse(&text).unwrap();
         settings.dial =
             is_cut.then(|| (to.into(), hole.local_addr().unwrap().to_string())).into_iter().collect();
         std::fs::write(path, settings.to_text().unwrap()).unwrap();
@@ -301,16 +305,36 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_before_its_keepers_have_a
     collect(&fleet, "carol", &Key { id: key.id, bytes: key.bytes }).await;
 }
 
+#[tokio::test]
+async fn a_node_that_has_lost_its_disk_does_not_retire_while_a_former_neighbour_keeps_a_share() {
+    let mut fleet = Fleet::start(&sites()).await;
+    let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
+    let key = alice.new_keys("carol", want).await.unwrap().keys.remove(0);
+    for change in ["move alice --node east", "move carol --node east"] {
+        fleet.admin(change).succeeds();
+    }
+    for change in ["retire-link west north", "retire-link west south"] {
+        fleet.admin(change).succeeds();
+    }
+    fleet.install(&fleet.dir.clone(), "west");
+    until("it is active", async || fleet.report("west").await.status.machine.is_serving).await;
+    fleet.admin("retire-node west").fails(2, "keeps shares of 1 keys");
+    for change in ["add-link west north --kbps 30", "add-link west south --kbps 30"] {
+        fleet.admin(change).succeeds();
+    }
+    collect(&fleet, "carol", &Key { id: key.id, bytes: key.bytes }).await;
+}
+
 fn with_standby() -> String {
     sites().replace("apps = ['alice", "standby = true, apps = ['alice")
 }
 
-/// Takes a removal's steps with `meanwhile` in place of the export, and returns why it is refused.
+/// Takes a removal's steps up to the save, with `meanwhile` in place of the export. Returns why it is refused, if it is.
 async fn refusal_of(
     fleet: &mut Fleet,
     remove: impl FnOnce(&mut Deployment),
     meanwhile: impl AsyncFnOnce(&mut Fleet),
-) -> String {
+) -> Option<String> {
     let mut deployment = Deployment::open(&fleet.dir).unwrap();
     let survey = fleet.operator().survey(false).await.unwrap();
     remove(&mut deployment);
@@ -321,7 +345,11 @@ async fn refusal_of(
         meanwhile(fleet).await;
         Ok(())
     };
-    departures.while_still(&deployment, export).await.unwrap_err().to_string()
+    departures.while_still(&deployment, export).await.err().map(|cause| cause.to_string())
+}
+
+fn remove_standby(deployment: &mut Deployment) {
+    deployment.remove_standby(deployment.node_id("west").unwrap()).unwrap();
 }
 
 fn replace(machine: &str) -> impl FnOnce(&mut Deployment) {
@@ -331,7 +359,8 @@ fn replace(machine: &str) -> impl FnOnce(&mut Deployment) {
 #[tokio::test]
 async fn a_machine_does_not_leave_if_its_partner_has_stopped_during_the_export() {
     let mut fleet = Fleet::start(&with_standby()).await;
-    let refusal = refusal_of(&mut fleet, replace("west.standby"), async |fleet| fleet.kill(&["west"])).await;
+    let refusal =
+        refusal_of(&mut fleet, replace("west.standby"), async |fleet| fleet.kill(&["west"])).await.unwrap();
     assert!(refusal.contains("\"west.standby\" cannot leave yet"), "{refusal}");
 }
 
@@ -342,23 +371,80 @@ async fn a_last_machine_does_not_leave_if_it_has_restarted_during_the_export() {
         fleet.kill(&["east"]);
         fleet.revive_and_wait(&["east"]).await;
     };
-    let refusal = refusal_of(&mut fleet, replace("east"), restart).await;
+    let refusal = refusal_of(&mut fleet, replace("east"), restart).await.unwrap();
     // The order may be due to be repeated while it is down.
     assert!(refusal.contains("has restarted") || refusal.contains("cannot leave yet"), "{refusal}");
+}
+
+/// Ends the order to stand alone, as a minute would. Returns a key that has no shares.
+async fn issue_after_a_lapse(fleet: &Fleet) -> Key {
+    let (operator, stand_down) = (fleet.operator(), Request::post(STAND_ALONE_PATH, b"false".to_vec()));
+    loop {
+        operator.call_machine(operator.map.machine_named("west").unwrap(), &stand_down).await.unwrap();
+        let key = issue(fleet, "alice", "carol").await;
+        if unshared(fleet).await > 0 {
+            return key;
+        }
+    }
+}
+
+/// Whether `carol` gets the key once `west` has lost its disk.
+async fn outlives_the_disk(fleet: &mut Fleet, key: &Key) -> bool {
+    fleet.install(&fleet.dir.clone(), "west");
+    let (carol, request) = (fleet.app_at("carol", "west"), Request::dec_keys("alice", &[key.id]));
+    let answer = async || carol.send(&request).await.ok().filter(|it| it.status != 503).ok_or("no answer");
+    eventually(answer).await.status == 200
+}
+
+/// Nothing reads the command's output, so it stops at its first line, which follows the last check.
+#[tokio::test]
+async fn a_removal_that_is_suspended_after_its_last_check_loses_no_key() {
+    let mut fleet = Fleet::start(&with_standby()).await;
+    let (mut output, mut terminal) = UnixStream::pair().unwrap();
+    output.set_nonblocking(true).unwrap();
+    while output.write(b"\n").is_ok() {}
+    output.set_nonblocking(false).unwrap();
+    let mut remove = Command::new(KEYBRAID)
+        .args(["admin", "remove-standby", "west", "--dir"])
+        .arg(&fleet.dir)
+        .stdout(OwnedFd::from(output))
+        .spawn()
+        .unwrap();
+    let is_kept = |entry: std::fs::DirEntry| entry.file_name().to_string_lossy().starts_with("trail-");
+    until("it has saved", async || std::fs::read_dir(&fleet.dir).unwrap().flatten().any(is_kept)).await;
+    let key = issue_after_a_lapse(&fleet).await;
+    std::io::copy(&mut terminal, &mut std::io::sink()).unwrap();
+    remove.wait().unwrap();
+    let is_kept = outlives_the_disk(&mut fleet, &key).await;
+    open_bug("L76", "is gone", || assert!(is_kept, "the key is gone"));
+}
+
+#[tokio::test]
+async fn a_site_with_no_voters_gives_its_keys_shares_while_its_standby_is_removed() {
+    let mut fleet = Fleet::start(&with_standby()).await;
+    for machine in ["west", "west.standby"] {
+        let path = fleet.dir.join("nodes").join(machine).join("node.toml");
+        let mut settings = NodeSettings::parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
+        settings.witnesses.clear();
+        std::fs::write(path, settings.to_text().unwrap()).unwrap();
+    }
+    fleet.admin("sync").succeeds();
+    let has_none =
+        async |machine| fleet.report(machine).await.status.voters.is_some_and(|it| it.in_force.is_empty());
+    until("it has no voters", async || has_none("west").await && has_none("west.standby").await).await;
+
+    assert_eq!(refusal_of(&mut fleet, remove_standby, async |_| {}).await, None);
+    // No check follows.
+    let key = issue(&fleet, "alice", "carol").await;
+    fleet.admin("remove-standby west --force").succeeds();
+    assert!(outlives_the_disk(&mut fleet, &key).await, "the key is gone");
 }
 
 #[tokio::test]
 async fn a_standby_does_not_leave_if_it_was_in_step_for_a_key_during_the_export() {
     let mut fleet = Fleet::start(&with_standby()).await;
-    let lapse = async |fleet: &mut Fleet| {
-        let (operator, stand_down) = (fleet.operator(), Request::post(STAND_ALONE_PATH, b"false".to_vec()));
-        while unshared(fleet).await == 0 {
-            operator.call_machine(operator.map.machine_named("west").unwrap(), &stand_down).await.unwrap();
-            issue(fleet, "alice", "carol").await;
-        }
-    };
-    let remove = |it: &mut Deployment| it.remove_standby(it.node_id("west").unwrap()).unwrap();
-    let refusal = refusal_of(&mut fleet, remove, lapse).await;
+    let lapse = async |fleet: &mut Fleet| _ = issue_after_a_lapse(fleet).await;
+    let refusal = refusal_of(&mut fleet, remove_standby, lapse).await.unwrap();
     assert!(refusal.contains("the second copy of"), "{refusal}");
 }
 
@@ -377,4 +463,24 @@ async fn a_slaves_node_is_not_retired_in_one_change_with_a_dead_masters_node() {
     fleet.kill(&["west"]);
     fleet.admin(&format!("apply --yes {}", file.display())).fails(2, "the only copy");
     collect(&fleet, "bob", &key).await;
+}
+
+#[tokio::test]
+async fn a_standby_whose_change_lost_a_race_leaves_no_key_with_one_copy() {
+    let mut fleet = Fleet::start(&sites()).await;
+    let (copy, host, rest) = (fleet.copy(), fleet.new_host(), ["north", "south", "east"]);
+    fleet.kill(&rest);
+    fleet.admin(&format!("add-standby west --host {host}")).fails(1, "north");
+    fleet.kill(&["west"]);
+    fleet.revive(&rest);
+    let has_spread = async || run_in(&copy, "admin drain north").stdout.contains("4 of 5");
+    until("the rest have the other change", has_spread).await;
+    fleet.revive(&["west"]);
+    fleet.install(&fleet.dir.clone(), "west.standby");
+    fleet.report("west").await;
+    let key = issue_after_a_lapse(&fleet).await;
+    run_in(&copy, "admin pull").succeeds();
+    fleet.admin("pull").succeeds();
+    let is_kept = outlives_the_disk(&mut fleet, &key).await;
+    open_bug("L66", "is gone", || assert!(is_kept, "the key is gone"));
 }

@@ -8,6 +8,7 @@ use std::process::Command;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use keybraid_bugs::open_bug;
 use keybraid_cluster::{IdentityFiles, Layout, Operator};
 use keybraid_core::{NodeId, Role};
 use keybraid_etsi::Request;
@@ -288,6 +289,26 @@ fn a_signed_export_still_verifies() {
         ]);
         assert!(verdict.succeeds().stdout.contains("signed by node \"west\""));
     }
+}
+
+#[tokio::test]
+async fn a_key_within_one_node_from_before_the_upgrade_outlives_its_disk() {
+    let released = Released::format_2();
+    let _links = released.start("links", "links");
+    let mut nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
+    until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
+    let alice = released.app(&"alice".into());
+    // New keys have their shares by now.
+    eventually(async || alice.enc_keys("carol").await).await;
+    drop(nodes.remove(0));
+    std::fs::remove_dir_all(released.path("machines/west/data")).unwrap();
+    let _west = released.start("node", "west");
+
+    let key = released.json("waiting.jsonl").into_iter().find(|key| key["slave"] == "carol").unwrap();
+    let (carol, request) = (released.app(&key["slave"]), Request::dec_keys("alice", &[&key["key_ID"]]));
+    let answer = async || carol.send(&request).await.ok().filter(|it| it.status != 503).ok_or("no answer");
+    let status = eventually(answer).await.status;
+    open_bug("L33", "is gone", || assert_eq!(status, 200, "the key is gone"));
 }
 
 /// Format 4 does not say how often a key's names had been revoked, which is not to say never.

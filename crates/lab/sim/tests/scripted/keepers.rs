@@ -5,6 +5,7 @@ mod unheard;
 
 use std::collections::BTreeMap;
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::{Claim, Message, RelayMessage};
 use keybraid_core::{
     AlarmKind, AlarmSubject, AuditEvent, Denied, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served,
@@ -411,4 +412,22 @@ fn shortage_is_raised_for_a_refused_call_and_not_for_a_refused_share() {
         let is_raised = |node| net.was_raised(AlarmKind::Shortage, AlarmSubject::Node(node));
         assert_eq!(KEEPERS.into_iter().any(is_raised), is_refused);
     }
+}
+
+#[test]
+fn a_keeper_that_alters_its_share_does_not_give_a_shielded_pair_different_keys() {
+    const KEY_RECORD: u8 = 5;
+    let (mut net, pair) = (Net::warm(), within_a().with(|request| request.grade.shielded = true));
+    let keys = net.ask(&pair).unwrap();
+    let down = net.kill(R1, DiskFate::Kept);
+    let names = Vec::from_iter(net.world().disk(R1).keys().filter(|name| name[0] == KEY_RECORD).cloned());
+    let [share] = &names[..] else { panic!("only the share has a record of its own") };
+    // The record starts with the key's length and its bytes.
+    net.world().record_mut(R1.into(), share).unwrap().expose_mut()[16] ^= 1;
+    net.end(down);
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    let reply = net.call(A, pair.collection(&keys), Delivery::Whole).unwrap();
+    let is_right = reply.ok().is_none_or(|served| served.keys == keys.keys);
+    open_bug("L33", "another key", || assert!(is_right, "the slave has another key than its master"));
 }

@@ -1,9 +1,12 @@
 //! Two processes serve as one node, and nothing has yet stopped either. The checker holds IDs to their order.
 
-use keybraid_core::{Denied, MILLISECOND, MachineId, Micros, SECOND, Served, Side};
-use keybraid_sim::world::{Crash, Cut, Delivery, Fault, FaultId, Request, Which};
+use keybraid_bugs::open_bug;
+use keybraid_core::{Denied, MILLISECOND, MachineId, Micros, NodeId, SECOND, Served, Side};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
 use crate::net::*;
+
+const SECOND_MACHINE: Which = Which::Side(Side::Second);
 
 fn ask_at(net: &mut Net, side: Side, pair: &Pair) -> Option<Served> {
     let (machine, request) = (MachineId { node: pair.node, side }, Request::Issue(pair.request.clone()));
@@ -17,7 +20,7 @@ fn alone() -> (Net, FaultId) {
     net.world().add_standby(A);
     net.wait(5 * SECOND);
     let power_cut = Fault::Kill(A, Crash { silent: true, ..Crash::default() });
-    let down = net.begin(power_cut.at(Which::Side(Side::Second)));
+    let down = net.begin(power_cut.at(SECOND_MACHINE));
     (net, down)
 }
 
@@ -65,7 +68,7 @@ fn ids_of_a_pair_at_two_nodes_rise_after_a_false_take_over() {
 fn a_key_that_only_the_machine_which_stops_had_stored_can_be_collected() {
     let pair = Pair::new(0, A, A);
     let (mut net, keys, cut) = false_take_over(&pair, SECOND);
-    net.begin(Fault::Kill(A, Crash::default()).at(Which::Side(Side::Second)));
+    net.begin(Fault::Kill(A, Crash::default()).at(SECOND_MACHINE));
     net.end(cut);
     net.wait(10 * SECOND);
     let reply = net.collect(&pair, &keys);
@@ -90,7 +93,7 @@ fn a_key_that_both_machines_deliver_is_marked_as_a_repeat() {
         let cut = take_over_falsely(&mut net, down);
         net.within(5 * SECOND, |net| collect_at(net, Side::Second, pair, &keys).is_some());
         if is_back {
-            net.begin(Fault::Kill(A, Crash::default()).at(Which::Side(Side::Second)));
+            net.begin(Fault::Kill(A, Crash::default()).at(SECOND_MACHINE));
             net.end(cut);
             net.wait(10 * SECOND);
         }
@@ -112,4 +115,69 @@ fn only_the_first_call_waits_for_a_silent_source_and_none_is_marked_once_it_answ
     net.end(pause);
     net.wait(10 * MILLISECOND);
     assert!(!net.collect(&pair, &third).unwrap().possible_repeat);
+}
+
+/// These nodes get standbys, which are in step for `work` and then lose power by the faults that are returned.
+fn alone_after<T>(net: &mut Net, nodes: &[NodeId], work: impl FnOnce(&mut Net) -> T) -> (T, Vec<FaultId>) {
+    nodes.iter().for_each(|node| net.world().add_standby(*node));
+    net.wait(5 * SECOND);
+    let done = work(net);
+    let down = nodes.iter().map(|node| {
+        net.begin(Fault::Kill(*node, Crash { silent: true, ..Crash::default() }).at(SECOND_MACHINE))
+    });
+    let down = Vec::from_iter(down);
+    net.wait(2 * SECOND);
+    (done, down)
+}
+
+/// The first machines sleep while their partners, on an operator's false word, do `work` and stop.
+fn while_asleep<T>(
+    net: &mut Net,
+    nodes: &[NodeId],
+    down: Vec<FaultId>,
+    work: impl FnOnce(&mut Net) -> T,
+) -> (T, Vec<FaultId>) {
+    let sleep = |node: &NodeId| [Fault::Pause(*node), Fault::Cut(*node, Cut::Everyone)];
+    let asleep = Vec::from_iter(
+        nodes.iter().flat_map(sleep).map(|fault| net.begin(fault.at(Which::Side(Side::First)))),
+    );
+    down.into_iter().for_each(|fault| net.end(fault));
+    nodes.iter().for_each(|&node| net.world().take_over(MachineId { node, side: Side::Second }));
+    let done = work(net);
+    nodes.iter().for_each(|node| _ = net.begin(Fault::Kill(*node, Crash::default()).at(SECOND_MACHINE)));
+    (done, asleep)
+}
+
+/// The second machine delivers on the word of one witness, which the first then cannot reach.
+#[test]
+fn a_repeat_is_marked_although_the_other_machine_never_reached_the_source() {
+    let (mut net, pair) = (Net::warm(), Pair::new(0, B, A));
+    let (keys, down) = alone_after(&mut net, &[A], |net| net.ask(&pair).unwrap());
+    let apart = net.begin(Fault::Partition(Partition::of(vec![A, R3])));
+    let ((), asleep) = while_asleep(&mut net, &[A], down, |net| {
+        net.within(5 * SECOND, |net| collect_at(net, Side::Second, &pair, &keys).is_some())
+    });
+    net.kill(R3, DiskFate::Kept);
+    asleep.into_iter().chain([apart]).for_each(|fault| net.end(fault));
+    net.wait(SECOND);
+    let again = collect_at(&mut net, Side::First, &pair, &keys).expect("the key is not finished");
+    open_bug("L15", "is not marked", || assert!(again.possible_repeat, "the repeat is not marked"));
+}
+
+/// The first machines wake to find only each other.
+#[test]
+fn ids_rise_although_the_slaves_node_was_falsely_taken_over_too() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let ((), down) = alone_after(&mut net, &[A, B], |net| net.rekey_for(5 * SECOND, &pair));
+    let (earlier, asleep) = while_asleep(&mut net, &[A, B], down, |net| {
+        net.wait(2 * SECOND);
+        ask_at(net, Side::Second, &pair).expect("the second machines serve")
+    });
+    net.begin(Fault::Partition(Partition::of(vec![A, B])));
+    asleep.into_iter().for_each(|fault| net.end(fault));
+    net.wait(100 * MILLISECOND);
+    // The checker is not told of this call.
+    let last = net.call(A, Request::Issue(pair.request.clone()), Delivery::Whole);
+    let is_in_order = last.and_then(Result::ok).is_none_or(|served| served.keys[0].0 > earlier.keys[0].0);
+    open_bug("L15", "is lower", || assert!(is_in_order, "the later ID is lower"));
 }

@@ -356,8 +356,9 @@ impl Departure {
         };
         if !self.is_stray {
             self.former.wait_for(survivor, "active", is_active).await?;
-            if self.needs_vote() {
-                self.former.win_vote(survivor).await?;
+            match self.needs_vote() {
+                true => self.former.win_vote(survivor).await?,
+                false => self.former.stand_alone(survivor, true).await?,
             }
         }
         Ok(None)

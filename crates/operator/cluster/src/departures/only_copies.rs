@@ -5,6 +5,7 @@
 //!
 //! A standby leaves for good once each key between its node's own applications has shares.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,6 +13,7 @@ use futures_util::future::{join_all, try_join_all};
 use keybraid_core::{Holding, MachineId, NodeId, Role};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::{HOLDINGS_PATH, Holdings, LEAVE_PATH};
+use keybraid_node::config::NetworkMap;
 use tokio::time::{Instant, sleep};
 
 use super::{Departure, Departures, Kind};
@@ -169,8 +171,8 @@ impl Departure {
         all: &Departures,
         staying: &Operator,
     ) -> Result<()> {
-        let (node, topology) = (self.machine.node, self.former.map.topology()?);
-        let check = async |&(keeper, _): &(NodeId, _)| {
+        let node = self.machine.node;
+        let check = async |keeper: NodeId| {
             let name = &self.former.map.nodes[keeper.index()].name;
             let operator = match all.last_machine_of(keeper) {
                 Some(leaving) => &leaving.former,
@@ -193,7 +195,7 @@ impl Departure {
             );
             Ok(())
         };
-        try_join_all(topology.neighbours(node).iter().map(check)).await.map(drop)
+        try_join_all(ever_linked_to(&self.former.map, node).map(check)).await.map(drop)
     }
 }
 
@@ -202,6 +204,15 @@ impl Departures {
     fn last_machine_of(&self, node: NodeId) -> Option<&Departure> {
         self.all.iter().find(|it| it.machine.node == node && it.survivor.is_none() && it.report.is_some())
     }
+}
+
+fn ever_linked_to(map: &NetworkMap, node: NodeId) -> impl Iterator<Item = NodeId> {
+    let former = map.withdrawn.links.iter().chain(&map.withdrawn.pads).map(|(ends, _)| ends);
+    let links = map.links.iter().map(|link| &link.ends).chain(former);
+    let names =
+        BTreeSet::from_iter(links.filter(|ends| ends.contains(&map.nodes[node.index()].name)).flatten());
+    let linked = (0..).map(NodeId).zip(&map.nodes).filter(move |(_, other)| names.contains(&other.name));
+    linked.map(|(id, _)| id).filter(move |id| *id != node)
 }
 
 fn is_retired(deployment: &Deployment, node: NodeId) -> bool {

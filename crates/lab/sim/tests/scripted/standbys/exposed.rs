@@ -1,5 +1,6 @@
 //! Keys and tokens whose only other copy is, or was to be, on the standby.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{Denied, MILLISECOND, Micros, Refusal, SECOND, Served};
 use keybraid_sim::world::{Cut, DiskFate, Fault, FaultId, Which};
 
@@ -164,4 +165,15 @@ fn a_token_that_the_standby_had_outlives_the_disk_once_the_standby_is_removed() 
         net.restart(&[A], DiskFate::Empty);
         assert_kept(&mut net, &pair, &keys);
     }
+}
+
+#[test]
+fn a_local_key_that_a_dead_standby_had_gets_another_second_copy() {
+    let ((mut net, _), pair) = (covered(), Pair::new(1, A, A));
+    let keys = net.ask(&pair).unwrap();
+    net.world().remove_standby(A);
+    net.wait(60 * SECOND);
+    net.restart(&[A], DiskFate::Empty);
+    let reply = settled(&mut net, |net| net.collect(&pair, &keys));
+    open_bug("L66", "is gone", || assert!(reply.is_ok(), "the key is gone"));
 }

@@ -55,6 +55,7 @@ impl Ledger {
     pub fn expire(&mut self, env: &mut Env) {
         self.begin_sweeps(env);
         self.forget_upgrades(env);
+        Self::forget_lost_disk(env);
         self.read.forget_idle_pairs();
         self.strays.expire(env.now);
         self.pairs.expire(env);
