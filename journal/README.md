@@ -103,6 +103,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [K21](K21.md): keys that a relay in hostile hands had seen were issued after its revocation.
 - [K22](K22.md): a retired link simulator's pad stayed in use.
 - [K23](K23.md): after an upgrade from 0.1.0, a device's repeats became pad.
+- [K24](K24.md): after a lost disk, a SKIP master's key went whole through one relay.
 
 ### Saved data is lost
 
@@ -120,7 +121,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L12](L12.md): one `apply` moved applications and retired their node.
 - [L13](L13.md): `status` was clean while keys had one copy.
 - [L14](L14.md): a journal that was cut to no bytes went unnoticed.
-- [L15](L15.md): two copies of one machine put IDs out of order.
+- [L15](L15.md) (**open**): two copies of one machine put IDs out of order.
 - [L16](L16.md): a key that a copy had loaded expired early.
 - [L17](L17.md): `admin` signed edits that nodes refuse.
 - [L18](L18.md): `remove-standby` after `replace` dropped audit entries.
@@ -138,7 +139,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L30](L30.md): a moved slave's deliveries left no trace in a crash.
 - [L31](L31.md): a crash of all a node's machines lost half a second of audit entries.
 - [L32](L32.md): `up --dir` overwrote a user's own CA and keys.
-- [L33](L33.md): one empty disk lost a key between two applications of one node.
+- [L33](L33.md) (**open**): one empty disk lost a key between two applications of one node.
 - [L34](L34.md): `add-ca` deleted the only copy of the CA's key.
 - [L35](L35.md): a slave that pipelines loses its keys when replies are dropped.
 - [L36](L36.md): one large key blocked the restoring of all others.
@@ -170,7 +171,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L63](L63.md): one `apply` retired a dead node and the running one that had the only copy of its keys.
 - [L64](L64.md): `replace` took away every copy of a key that was read under an `Idempotency-Key`.
 - [L65](L65.md): the `--force` that `install-cert` asks for also carried out a held-back removal.
-- [L66](L66.md): removing a keeper or a standby left waiting keys with one copy.
+- [L66](L66.md) (**open**): removing a keeper or a standby left waiting keys with one copy.
 - [L67](L67.md): a fall of `key_lifetime_s` and one empty disk shortened a waiting key's life.
 - [L68](L68.md): a slave is told that an acknowledged key is gone.
 - [L69](L69.md): a node that had lost its disk retired before its keepers' shares were back.
@@ -179,10 +180,16 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L72](L72.md): after the clocks were put back, a standby never got the audit entries that it had missed.
 - [L73](L73.md): a key that was asked for as the standby failed had one copy.
 - [L74](L74.md): a rise of the lifetime was lost while the slave's node was silent.
-- [L76](L76.md): a removal did not count keys again after its order had lapsed.
+- [L76](L76.md) (**open**): a removal did not count keys again after its order had lapsed.
 - [L77](L77.md): a crash took back a rise of `key_lifetime_s`.
 - [L78](L78.md): after a restore of every node, a key that only a stray copy of a standby has is not found.
 - [L79](L79.md): an old disk gave a retry keys that had been erased.
+- [L80](L80.md): after a lost disk, a waiting call got a single-path key for a SKIP slave.
+- [L81](L81.md): with a relay down, a master's node never heard that its slave uses SKIP.
+- [L82](L82.md): a copy that led nobody could overwrite its partner's later disk.
+- [L83](L83.md): a rollback that no witness sees still gave a retry keys that were erased.
+- [L84](L84.md): an old process of a machine won the vote as its partner paired with a later copy.
+- [L85](L85.md): just after a takeover, an old disk won the vote and overwrote a key that both disks had.
 
 ### A revocation does not hold, or one caller stops a node
 
@@ -231,6 +238,10 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A45](A45.md) (**open**): a node that was down serves a revoked application while a later edition is arriving.
 - [A46](A46.md): a thief's key comes alive at the next revocation of its name.
 - [A47](A47.md): a starting node serves a revoked application if its neighbours are starting too.
+- [A48](A48.md) (**open**): a disk from before the upgrade gives a revoked holder's keys to the name's next holder.
+- [A49](A49.md): a starting node serves under its old files while its neighbours fetch the new ones.
+- [A50](A50.md): a starting node forgets an awaited edition while it fetches an earlier one.
+- [A51](A51.md): every contact sends a starting node the whole edition, twice, so A45 needs no very slow line.
 
 ### Something stops or hangs
 
@@ -303,6 +314,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S70](S70.md): two copies of a machine both go on, under different lists of witnesses.
 - [S71](S71.md): with the standby active, a busy pair within its node made every `remove-standby` fail.
 - [S72](S72.md): a late memo to a silent node had a retry refused.
+- [S74](S74.md): a reserve of very many small pieces kept its link from opening again.
 
 ### Wrong answers
 
@@ -383,7 +395,13 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W77](W77.md): a key that its slave had been sent got no late memo.
 - [W78](W78.md): the wait for a former home was spent on calls that could get no key.
 - [W79](W79.md): another application's move marked first replies as possible repeats.
+- [W80](W80.md): a retry got new keys before its slave's former home had time to answer.
 - [W81](W81.md): `one-copy` stayed raised for keys that no disk had.
+- [W82](W82.md): after two racing moves, a slave's old node repeated a key unmarked, and denied a live one.
+- [W83](W83.md): in a conflict of editions, a slave got a final 400 or 401 for a live key.
+- [W84](W84.md): a node that was restored to before a slave's move issued lower IDs.
+- [W85](W85.md): a dropped reply let a second fetch overtake the evidence that another was read.
+- [W86](W86.md): a slave that moved to its master's node got a key again at its old node, unmarked.
 
 ### Not served in 200 ms, or not refused at once
 
@@ -428,6 +446,9 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P40](P40.md): shares of keys that had been sent were restored at any price.
 - [P41](P41.md): a slow device's link stayed down long after its far end was back.
 - [P42](P42.md): a dropped key was sent again over and over.
+- [P43](P43.md): stopping every machine for an upgrade discarded reserves.
+- [P45](P45.md) (**open**): disks within the limit refuse local calls with an `Idempotency-Key` at a node with a standby.
+- [P46](P46.md) (**open**): a split between first and second machines can leave sites on both sides.
 
 ### Checks that cannot see a bug
 
@@ -437,6 +458,8 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [T4](T4.md): excuses were widened after failing runs.
 - [T5](T5.md): some tests passed by trying again.
 - [T6](T6.md): the search read the settings of a machine that had been thrown away.
+- [T7](T7.md): the search left a copy stopped that had rightly lost.
+- [T8](T8.md): the search took a frozen reserve for a key that had outlived its lifetime.
 
 ### Limits of earlier releases
 
