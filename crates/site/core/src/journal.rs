@@ -45,6 +45,7 @@ pub(crate) enum Record {
     Blind(u32),
     /// It is there for as long as [`Env::disk_lost_at`](crate::env::Env::disk_lost_at) is set.
     LostDisk,
+    Suspects,
 }
 
 impl Record {

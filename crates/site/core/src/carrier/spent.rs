@@ -22,7 +22,7 @@ const MAX_FULL_GENERATIONS: usize = 64;
 const PAGE_IDS: usize = 32;
 /// Release 0.1.0 kept only the first IDs of a block. No block of its had this many more.
 const OLD_KEPT_IDS: usize = 64;
-const OLD_UNKEPT_IDS: usize = 3 << 10;
+const OLD_UNKEPT_IDS: u32 = 3 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Page {
@@ -66,7 +66,7 @@ impl OldBlock {
 }
 
 /// A device, by the names that it had when it served some keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Origin {
     pub peer: NodeId,
     pub device: u8,
@@ -90,7 +90,7 @@ pub(crate) struct SpentKeys {
     /// By the link's peer and their slot.
     old_blocks: BTreeMap<(NodeId, u8), OldBlock>,
     /// How many of a device's next keys may be the rest of an old block that it has begun to repeat.
-    suspect: BTreeMap<Origin, usize>,
+    suspect: BTreeMap<Origin, u32>,
 }
 
 impl SpentKeys {
@@ -111,6 +111,7 @@ impl SpentKeys {
                 generation.add(&fingerprints, key_bytes);
                 generation.pages = generation.pages.max(page + 1);
             }
+            Record::Suspects => self.suspect = journal::decode(value)?,
             _ => return None,
         }
         Some(())
@@ -119,13 +120,24 @@ impl SpentKeys {
     /// The places of the IDs that have been taken before, or may have been, or that come a second time.
     pub fn repeats<'a>(
         &mut self,
+        journal: &mut Journal,
         origin: Origin,
         ids: impl IntoIterator<Item = &'a DeviceKeyId>,
     ) -> Vec<u32> {
-        let mut seen = BTreeSet::new();
+        let (mut seen, before) = (BTreeSet::new(), self.suspect.get(&origin).copied());
         let mut is_fresh =
             |id| !self.is_suspect(origin, id) && self.if_fresh(origin, id).is_some_and(|id| seen.insert(id));
-        ids.into_iter().zip(0..).filter(|(id, _)| !is_fresh(id)).map(|(_, place)| place).collect()
+        let places =
+            ids.into_iter().zip(0..).filter(|(id, _)| !is_fresh(id)).map(|(_, place)| place).collect();
+        self.suspect.retain(|_, left| *left > 0);
+        if self.suspect.get(&origin).copied() != before {
+            match self.suspect.is_empty() {
+                true => journal.delete(Record::Suspects),
+                false => journal.put(Record::Suspects, &self.suspect),
+            }
+            journal.hurry();
+        }
+        places
     }
 
     /// Takes each of a device's keys in turn.

@@ -14,7 +14,9 @@ impl Node {
         match record {
             Record::OwnNote => self.witnesses.load(&mut self.stocks.common.serials, value)?,
             Record::WitnessNote(node) => self.notes_for_others.load(node, value)?,
-            Record::Intake { .. } | Record::Taken { .. } => self.carrier.spent.load(record, value)?,
+            Record::Intake { .. } | Record::Taken { .. } | Record::Suspects => {
+                self.carrier.spent.load(record, value)?
+            }
             Record::Generations => self.generations = journal::decode(value)?,
             Record::Secrets(ChannelId::Link(ends))
             | Record::Reserve(ChannelId::Link(ends), _)

@@ -26,13 +26,24 @@ impl End {
         let mut journal = Journal::default();
         let taken =
             self.spent.record(&mut journal, self.origin, &ids, ids.len() * KEY_BYTES, self.store_bytes);
+        self.commit(journal);
+        taken
+    }
+
+    fn commit(&mut self, journal: Journal) {
         for (key, value) in journal.into_batch().writes {
             _ = match value {
                 Some(value) => self.disk.insert(key, value),
                 None => self.disk.remove(&key),
             };
         }
-        taken
+    }
+
+    fn repeats(&mut self, ids: Range<usize>) -> usize {
+        let (ids, mut journal) = (Vec::from_iter(ids.map(|id| name(id).into())), Journal::default());
+        let repeats = self.spent.repeats(&mut journal, self.origin, &ids);
+        self.commit(journal);
+        repeats.len()
     }
 
     fn takes(&mut self, ids: impl IntoIterator<Item = usize>) -> bool {
@@ -193,16 +204,22 @@ fn what_the_first_release_recorded_counts_for_a_whole_window() {
 
 #[test]
 fn the_keys_that_follow_a_repeat_of_a_block_that_the_first_release_cut_short_are_left_out() {
-    let mut end = End::new(100);
-    for (slot, ids) in [(0, 0..64), (1, 5000..5063)] {
-        let folded = Vec::from_iter(ids.map(|id: u64| 0xabc << 32 ^ id));
-        end.disk.insert(vec![4, 1, slot], Secret::copy_of(&postcard::to_allocvec(&(0u64, folded)).unwrap()));
+    for is_restarted in [false, true] {
+        let mut end = End::new(100);
+        for (slot, ids) in [(0, 0..64), (1, 5000..5063)] {
+            let block = (0u64, Vec::from_iter(ids.map(|id: u64| 0xabc << 32 ^ id)));
+            end.disk.insert(vec![4, 1, slot], Secret::copy_of(&postcard::to_allocvec(&block).unwrap()));
+        }
+        end.restart();
+        let mut repeats = |ids: Range<usize>| {
+            if is_restarted {
+                end.restart();
+            }
+            end.repeats(ids)
+        };
+        assert_eq!(repeats(5000..5100), 63, "a short block was kept whole");
+        assert_eq!([0..10, 10..100, 100..2048].map(&mut repeats), [10, 90, 1948]);
+        assert_eq!([2048..4000, 4000..4100].map(repeats), [1088, 0]);
+        assert_eq!(end.disk.len(), 2, "nothing is left of the count");
     }
-    end.restart();
-    let mut repeats = |ids: Range<usize>| {
-        end.spent.repeats(end.origin, &Vec::from_iter(ids.map(|id| name(id).into()))).len()
-    };
-    assert_eq!(repeats(5000..5100), 63, "a short block was kept whole");
-    assert_eq!([0..10, 10..100, 100..2048].map(&mut repeats), [10, 90, 1948]);
-    assert_eq!([2048..4000, 4000..4100].map(repeats), [1088, 0]);
 }

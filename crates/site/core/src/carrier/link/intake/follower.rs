@@ -95,7 +95,8 @@ impl Intake {
         for Following { step, fetching } in all.values_mut() {
             *step = match take(step) {
                 Step::Named(kind, mut naming) if fetching.is_none() => {
-                    let repeats = spent.repeats(self.origin(channel, &naming), &naming.device_ids);
+                    let repeats =
+                        spent.repeats(&mut env.journal, self.origin(channel, &naming), &naming.device_ids);
                     strike(&mut naming.device_ids, &repeats);
                     let (device, block, ids) = (naming.device, naming.block, naming.device_ids.clone());
                     if ids.is_empty() {

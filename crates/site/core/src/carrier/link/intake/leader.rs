@@ -201,7 +201,7 @@ impl Intake {
             Naming { block: env.random(), device_ids: Vec::new(), device: number, series, store_bytes };
         let origin = self.origin(channel, &naming);
         let Some(device) = self.devices.get(number) else { return false };
-        let repeats = spent.repeats(origin, device.gathered.iter().map(|key| &key.id));
+        let repeats = spent.repeats(&mut env.journal, origin, device.gathered.iter().map(|key| &key.id));
         let lost = strike(&mut device.gathered, &repeats);
         device.on_repeats(env.now, bytes_in(&lost));
         naming.device_ids = ids_of(&device.gathered);
