@@ -1,6 +1,7 @@
 //! What a lone machine has acknowledged outlives its disk: keys between its own applications, and its masters' tokens.
 
 mod given_up;
+mod refused;
 mod unheard;
 
 use std::collections::BTreeMap;

@@ -72,7 +72,11 @@ impl Stocks {
             // The stock that new keys would come from serves nobody before its ledgers have been compared.
             return if ledger.awaits_memos_of(env, request) { Replay::Lost } else { Replay::New };
         };
-        if ids.len() < request.count as usize {
+        // These may be a refused attempt's, and the last attempt's still on their way.
+        ledger.on_servable(env, request);
+        if ledger.awaits_memos_of(env, request) {
+            Replay::Lost
+        } else if ids.len() < request.count as usize {
             Replay::Gone
         } else if self.awaits_word_of(env, request, stock, &ids) {
             Replay::Lost

@@ -42,11 +42,13 @@ impl Memos {
         }
     }
 
-    /// If any share is for this call.
+    /// If any share is for this call, unless the last key that they make up has been recalled.
     pub fn grade_of_shares(&self, call: Call) -> Option<Grade> {
         let (_, id) =
-            self.called.range((call, KeyId::default())..).next().filter(|(first, _)| *first == call)?;
-        Some(id.origin()?.1)
+            self.called.range((call, KeyId::default())..).take_while(|(it, _)| *it == call).last()?;
+        let (source, grade) = id.origin()?;
+        let recalled = self.recalled.get(&(StockId { source, destination: source, grade }, call));
+        recalled.is_none_or(|ids| !ids.contains(id)).then_some(grade)
     }
 
     /// Oldest first.
