@@ -231,3 +231,20 @@ fn a_dropped_key_is_not_reported_as_the_only_copy() {
     assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
     assert!(!is_raised(&net) && net.status(B).owed_nodes.is_empty());
 }
+
+#[test]
+fn a_key_that_a_retry_gets_after_a_long_outage_is_sent_again() {
+    let pair = Pair::a_to_b().with(|request| request.retry = Some([1; 16]));
+    let mut net = warm(&Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    restart_later(&mut net, &[B]);
+    let down = net.kill(A, DiskFate::Kept);
+    net.wait(40 * SECOND);
+    assert!(!holds(&net, B, &keys));
+    let cut = net.begin(Fault::Cut(B, Cut::Everyone));
+    net.end(down);
+    net.within(5 * SECOND, |net| net.ask(&pair).is_ok_and(|again| again.keys == keys.keys));
+    net.end(cut);
+    net.wait(10 * SECOND);
+    net.collect(&pair, &keys).expect("its slave was refused a key that the master got");
+}

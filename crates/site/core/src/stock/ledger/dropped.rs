@@ -1,7 +1,8 @@
 //! A destination may have missed a rise of the lifetime, so its own clock does not finish a key.
 //!
 //! It **drops** the key: the bytes go, and all that is known of them stays. The source then sends the key again if it
-//! has promised a longer lifetime, and otherwise ends it as expired. Until then its slave is told to try again.
+//! has promised a longer lifetime, or a new one to a retry, and otherwise ends it as expired. Until then its slave is
+//! told to try again.
 
 use super::key::Dropped;
 use super::{HeldKey, Ledger};
@@ -46,6 +47,10 @@ impl Ledger {
 
     /// At the source, for a key that it holds. Returns whether that is to be sent again.
     pub fn on_dropped(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, after_s: u64) -> bool {
+        // Only once, since the destination may have another reason to drop it.
+        if self.get_mut(stock, untagged).is_some_and(|held| std::mem::take(&mut held.is_promised_anew)) {
+            return true;
+        }
         let lasts = |held: &HeldKey| {
             held.may_be_issued() && self.accounts[&stock].terms.longest_since(held.since) > after_s
         };

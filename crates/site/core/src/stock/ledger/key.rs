@@ -172,11 +172,14 @@ pub(crate) struct HeldKey {
     pub(super) may_be_issued_later: bool,
     /// Otherwise it is stored in a [page](super::pages).
     pub(super) has_own_record: bool,
+    /// A retry has had it since a restart gave it a new lifetime, which the other node may not have given its own copy.
+    pub(super) is_promised_anew: bool,
 }
 
 impl HeldKey {
     pub(super) fn new(now: Micros, stored: StoredKey, state: State, has_own_record: bool) -> Self {
-        Self { may_be_issued_later: stored.issued.is_none(), stored, state, since: now, has_own_record }
+        let may_be_issued_later = stored.issued.is_none();
+        Self { may_be_issued_later, stored, state, since: now, has_own_record, is_promised_anew: false }
     }
 
     /// For the source. An earlier run may have issued any key that it stored.

@@ -181,6 +181,12 @@ impl Ledger {
         if served.keys.len() != count as usize {
             return Replay::Gone;
         }
+        let stock = reply.stock;
+        for (id, _) in &served.keys {
+            if let Some(held) = self.get_mut(stock, id.untagged()) {
+                held.is_promised_anew = held.state != State::Fresh;
+            }
+        }
         self.retries.unseen.remove(&call);
         Replay::Same(served)
     }
