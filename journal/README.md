@@ -447,6 +447,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P41](P41.md): a slow device's link stayed down long after its far end was back.
 - [P42](P42.md): a dropped key was sent again over and over.
 - [P43](P43.md): stopping every machine for an upgrade discarded reserves.
+- [P44](P44.md) (**open**): late keys and a small far store throttle their link.
 - [P45](P45.md) (**open**): disks within the limit refuse local calls with an `Idempotency-Key` at a node with a standby.
 - [P46](P46.md) (**open**): a split between first and second machines can leave sites on both sides.
 

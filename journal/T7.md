@@ -8,6 +8,6 @@
 In the second seed, witnesses had just come back, and the restarted original reached them before the copy asked them again.
 The simulated operator restarts a process only if it may rightly have lost, and took the older of two for the holder.
 
-**Fix.** A copy may also lose to a process that starts within 250 ms of its own start beside a silently dead original, or of the end of a fault that hid its peers from it. In every other case the holder must still keep its node, and one of the two must still stop.
+**Fix.** A copy may also lose to a process that starts within 250 ms of its own start beside a silently dead original, or of the end of a fault that could have hidden its peers from it. In every other case the holder must still keep its node, and one of the two must still stop.
 
 **Test.** `a_copy_that_starts_just_before_its_dead_original_may_lose_and_is_then_restarted` and the next in `crates/lab/sim/tests/scripted/found.rs`.

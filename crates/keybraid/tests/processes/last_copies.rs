@@ -379,13 +379,12 @@ async fn a_last_machine_does_not_leave_if_it_has_restarted_during_the_export() {
 /// Ends the order to stand alone, as a minute would. Returns a key that has no shares.
 async fn issue_after_a_lapse(fleet: &Fleet) -> Key {
     let (operator, stand_down) = (fleet.operator(), Request::post(STAND_ALONE_PATH, b"false".to_vec()));
-    loop {
+    eventually(async || {
         operator.call_machine(operator.map.machine_named("west").unwrap(), &stand_down).await.unwrap();
         let key = issue(fleet, "alice", "carol").await;
-        if unshared(fleet).await > 0 {
-            return key;
-        }
-    }
+        if unshared(fleet).await > 0 { Ok(key) } else { Err("each key has shares") }
+    })
+    .await
 }
 
 /// Whether `carol` gets the key once `west` has lost its disk.
@@ -393,7 +392,9 @@ async fn outlives_the_disk(fleet: &mut Fleet, key: &Key) -> bool {
     fleet.install(&fleet.dir.clone(), "west");
     let (carol, request) = (fleet.app_at("carol", "west"), Request::dec_keys("alice", &[key.id]));
     let answer = async || carol.send(&request).await.ok().filter(|it| it.status != 503).ok_or("no answer");
-    eventually(answer).await.status == 200
+    let status = eventually(answer).await.status;
+    assert!([200, 400].contains(&status.as_u16()), "the slave got {status}");
+    status == 200
 }
 
 /// Nothing reads the command's output, so it stops at its first line, which follows the last check.

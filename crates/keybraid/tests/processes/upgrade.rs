@@ -308,6 +308,7 @@ async fn a_key_within_one_node_from_before_the_upgrade_outlives_its_disk() {
     let (carol, request) = (released.app(&key["slave"]), Request::dec_keys("alice", &[&key["key_ID"]]));
     let answer = async || carol.send(&request).await.ok().filter(|it| it.status != 503).ok_or("no answer");
     let status = eventually(answer).await.status;
+    assert!([200, 400].contains(&status.as_u16()), "the slave got {status}");
     open_bug("L33", "is gone", || assert_eq!(status, 200, "the key is gone"));
 }
 

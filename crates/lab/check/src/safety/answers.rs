@@ -155,19 +155,32 @@ impl Safety {
 
     /// Whether both nodes may have lost theirs, so that the keys wait on a disk until they expire.
     pub fn may_be_forgotten(&self, exchange: &Exchange) -> bool {
-        let (&Exchange { ends, asked_s, .. }, outages) = (exchange, &self.outages);
+        let (ends, outages) = (exchange.ends, &self.outages);
         let Some(at_s) = exchange.collected_s else { return false };
-        let known_by_s =
-            outages.stored_by_s(ends.0, outages.reported_by_s(ends, outages.stored_by_s(ends.1, at_s)));
-        // Old disks can hold the keys under the IDs that they had before they were renumbered.
-        let was_rolled_back =
-            |node| outages.setbacks(node, asked_s, known_by_s).any(|crash| crash.loses_from_s <= known_by_s);
+        let known_by_s = self.known_to_both_by_s(exchange, at_s);
         // The master's node finishes a key only on the word of the slave's, which these keys are yet to get.
         let is_early = exchange.is_unconfirmed
             || exchange.has_token
             || outages.setbacks(ends.1, at_s, known_by_s).any(|crash| crash.at_s <= known_by_s)
             || outages.is_unsettled(ends.1, at_s..at_s + ANSWER_S);
-        self.may_be_undone(exchange) && is_early || was_rolled_back(ends.0) && was_rolled_back(ends.1)
+        self.may_be_undone(exchange) && is_early || self.did_both_go_back(exchange)
+    }
+
+    /// Whether both nodes went back to disks from before they had finished the keys.
+    pub fn did_both_go_back(&self, exchange: &Exchange) -> bool {
+        let Some(at_s) = exchange.collected_s else { return false };
+        let known_by_s = self.known_to_both_by_s(exchange, at_s);
+        // Old disks can hold the keys under the IDs that they had before they were renumbered.
+        <[_; 2]>::from(exchange.ends).into_iter().all(|node| {
+            let mut setbacks = self.outages.setbacks(node, exchange.asked_s, known_by_s);
+            setbacks.any(|crash| crash.loses_from_s <= known_by_s)
+        })
+    }
+
+    /// When both disks have it that the keys were collected.
+    fn known_to_both_by_s(&self, &Exchange { ends, .. }: &Exchange, collected_s: f64) -> f64 {
+        let outages = &self.outages;
+        outages.stored_by_s(ends.0, outages.reported_by_s(ends, outages.stored_by_s(ends.1, collected_s)))
     }
 
     /// The slave was told that the keys are not there for it. That needs an excuse.

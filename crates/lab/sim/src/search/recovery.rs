@@ -90,7 +90,8 @@ impl Clients {
     fn why_unerased(&self, order: &Order, holders: &BTreeSet<NodeId>, lab: &Lab) -> Option<Excuse> {
         let exchange = order.exchange();
         if self.has_expired(order) {
-            // A reserve from before the key was cut has no such lifetime, and stays frozen until an operator acts.
+            // A reserve from before the key was cut has no such lifetime. It stays frozen until an operator acts or
+            // `reserve_age_s` passes.
             let is_only_in_reserves = |node| {
                 let disks = lab.world.machines_of(node).map(|machine| lab.world.machine_disk(machine));
                 let has_bytes =
@@ -99,7 +100,7 @@ impl Clients {
                 with_bytes.peek().is_some() && with_bytes.all(|(name, _)| name[0] == RESERVE_RECORD)
             };
             let ends = <[_; 2]>::from(exchange.ends);
-            let is_forgotten = lab.safety.may_be_forgotten(&exchange)
+            let is_forgotten = lab.safety.did_both_go_back(&exchange)
                 && holders.iter().chain(&ends).all(|node| is_only_in_reserves(*node));
             return is_forgotten.then_some(Excuse::ForgottenByBoth);
         }
