@@ -104,6 +104,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [K22](K22.md): a retired link simulator's pad stayed in use.
 - [K23](K23.md): after an upgrade from 0.1.0, a device's repeats became pad.
 - [K24](K24.md): after a lost disk, a SKIP master's key went whole through one relay.
+- [K25](K25.md): a restart forgot which of a device's keys might be repeats from 0.1.0.
 
 ### Saved data is lost
 
@@ -402,6 +403,8 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W84](W84.md): a node that was restored to before a slave's move issued lower IDs.
 - [W85](W85.md): a dropped reply let a second fetch overtake the evidence that another was read.
 - [W86](W86.md): a slave that moved to its master's node got a key again at its old node, unmarked.
+- [W87](W87.md): after a long outage, a retry got a key that its slave's node had dropped.
+- [W88](W88.md): after a lost disk, a retry got the keys of an attempt that had been refused.
 
 ### Not served in 200 ms, or not refused at once
 
