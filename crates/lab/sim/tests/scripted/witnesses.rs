@@ -1,5 +1,6 @@
 //! A source that restarts while most of its witnesses are out of reach.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::{ChannelId, Message, Packet, StockId, StockMessage};
 use keybraid_core::{IssueRequest, KeyId, MILLISECOND, Micros, Priority, Refusal, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, FaultId, Noise, Partition};
@@ -159,6 +160,41 @@ fn a_loan_to_one_stock_does_not_take_another_below_its_highest_key() {
     });
     let bound: Vec<_> = firsts.filter(|id| id.origin() == Some((A, pair.request.grade))).collect();
     assert!(bound.iter().all(|id| *id >= bound[0]), "{bound:?}");
+}
+
+/// A issues a key on a loan, and then goes back to a disk that has a bind under a later lease.
+fn collect_a_borrowed_id_after_a_restore(is_bind_lost: bool) -> Reply {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey(&pair);
+    net.wait(5 * SECOND);
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(2 * SECOND);
+    net.begin_asking(&pair);
+    let is_lost = |message: &StockMessage| is_bind_lost && matches!(message, StockMessage::Bind(_));
+    lose_for(&mut net, 100 * MILLISECOND, &pair, is_lost);
+    let backup = net.back_up();
+
+    let cut_off = isolate(&mut net);
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(8 * SECOND);
+    let keys = net.ask(&pair).expect("B lends serials");
+
+    net.end(cut_off);
+    net.restart(&[A], backup);
+    net.wait(5 * SECOND);
+    net.collect(&pair, &keys)
+}
+
+#[test]
+fn a_key_with_a_borrowed_id_outlives_a_restore_of_its_source() {
+    collect_a_borrowed_id_after_a_restore(false).unwrap();
+}
+
+#[test]
+fn a_key_with_a_borrowed_id_outlives_a_restore_to_a_bind_that_never_arrived() {
+    open_bug("L86", "the key was erased: NotFound", || {
+        collect_a_borrowed_id_after_a_restore(true).expect("the key was erased");
+    });
 }
 
 /// R1's spares are all below B's, so no key bound with them could be issued to this pair.
