@@ -16,8 +16,8 @@ So the fence and the vote meet no order of events that they could not meet befor
 
 **What lost.** Voters could pass the copy's position on, but one voter's false word must not stop a node, and the partner hears it first-hand anyway. Stopping the copy sooner would only have had the search count the key as lost with a disk.
 
-**What no rule can cover.** A copy that is paused or cut off while the two machines pair up is never heard. They then have exactly the inputs of a restored site with no copy, which must serve. That copy counts as a lost disk.
+**Open.** No rule can cover this. A copy that is paused or cut off while the two machines pair up is never heard. They then have exactly the inputs of a restored site with no copy, which must serve. That copy counts as a lost disk.
 
 **Cost.** A machine whose partner is down dials it 20 times a second, where a lone one did so twice. While a copy with the latest disk speaks but cannot take a role, its site waits for it, and raises `no-active`.
 
-**Tests.** `a_restored_machine_pairs_with_the_copy_of_its_partner_that_has_the_latest_disk` and `it_does_not_wait_for_such_a_copy_once_that_has_gone` in `crates/lab/sim/tests/scripted/copies.rs`, and the seed in `crates/lab/sim/tests/search.rs`.
+**Tests.** `a_restored_machine_pairs_with_the_copy_of_its_partner_that_has_the_latest_disk` and `it_does_not_wait_for_such_a_copy_once_that_has_gone` in `crates/lab/sim/tests/scripted/copies.rs`, and the seed in `crates/lab/sim/tests/search.rs`. The open case is `the_key_outlasts_a_second_in_which_that_copy_is_cut_off` in `copies.rs`, which is expected to fail.

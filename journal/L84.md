@@ -11,8 +11,8 @@ Until the copy had given its own back, the old process seemed to hold the grants
 
 **Why it is safe.** It only withdraws and delays claims, which the vote allows at any moment. A process that has won already ignores it.
 
-**What stays.** An old process that reaches the voters but not its partner can still win in that moment. Having followers keep their grants until the voters know the new position would close it, but leaves a leader with a slow follower no way to go on alone. It was not tried.
+**Open.** An old process that reaches the voters but not its partner can still win in that moment. Having followers keep their grants until the voters know the new position would close it, but leaves a leader with a slow follower no way to go on alone. It was not tried.
 
 **Cost.** None with one process at each machine, but for a claim that is up to 600 ms later just after a restart with an older disk.
 
-**Test.** `a_process_that_its_copy_has_outdone_…` in `crates/lab/sim/tests/scripted/copies.rs`.
+**Test.** `a_process_that_its_copy_has_outdone_…` in `crates/lab/sim/tests/scripted/copies.rs`. The open case is `nor_does_one_that_reaches_the_voters_but_not_its_partner` in the same file, which is expected to fail.

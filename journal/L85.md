@@ -11,8 +11,8 @@ It served alone and overwrote its partner, whose disk was whole. The slave got 4
 
 **Why it is safe.** It delays one motion, as a network may. The voters' grants meanwhile stay as they were before the `take-over`.
 
-**What stays.** A standby that wins by vote has its grants before that commit. If it is killed within that one sync, and restored to a disk from the 3 s before, it can still overwrite its partner.
+**Open.** A standby that wins by vote has its grants before that commit. If it is killed within that one sync, and restored to a disk from the 3 s before, it can still overwrite its partner.
 
 **Cost.** One more question to the voters in each takeover. A machine that crashes before its first commit needs `take-over` again.
 
-**Test.** `a_machine_that_is_restored_just_after_it_took_over_…` in `crates/lab/sim/tests/scripted/copies.rs`.
+**Test.** `a_machine_that_is_restored_just_after_it_took_over_…` in `crates/lab/sim/tests/scripted/copies.rs`. The open case is `nor_does_one_that_is_killed_in_its_first_sync_…` in the same file, which is expected to fail.

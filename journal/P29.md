@@ -10,6 +10,8 @@ The active machine's claim, which takes a sync of its own, is no longer dropped 
 **What failed.** Leaving a disk behind from 70 ms, for 10 s at a time, took the cover from sites whose disks were within the limit ([S58](S58.md)).
 A machine that gave way at 95 ms still offered itself until 100 ms, so its partner went on following it. Both now use one limit.
 
-**Cost.** A site has no cover while one disk is over the limit. If both take about 40 ms or more, the slower can still cost calls without being left behind.
+**Cost.** A site has no cover while one disk is over the limit.
 
-**Test.** `one_disk_that_is_a_little_too_slow_…` in `crates/lab/sim/tests/scripted/readiness.rs`.
+**Open.** If both take about 40 ms or more, the slower can still cost calls without being left behind. At 55 and 110 ms, a third are refused.
+
+**Test.** `one_disk_that_is_a_little_too_slow_…` in `crates/lab/sim/tests/scripted/readiness.rs`. The open case is `nor_does_it_if_the_other_disk_takes_half_as_long` in the same file, which is expected to fail.

@@ -14,8 +14,8 @@ In the second, from reading, the earlier release exits without following its suc
 
 **Why it is safe.** Those witnesses' answers then change nothing, as if they had been lost. A grant needs a stamp that a quorum has first-hand, so no further reserve is spent. The disk is left as a crash just before would have left it.
 
-**What stays.** The second case is not fixed in code, since such a disk looks like one whose partner went on. The upgrade steps stop each standby first, which avoids it. A relay that is told to stop only after its witnesses have restarted still discards.
+**Open.** The second case is not fixed in code, since such a disk looks like one whose partner went on. The upgrade steps stop each standby first, which avoids it. A relay that is told to stop only after its witnesses have restarted still discards.
 
 **Cost.** None.
 
-**Test.** `reserves_survive_every_machine_being_asked_to_stop_at_once` in `crates/lab/sim/tests/scripted/frozen.rs`.
+**Test.** `reserves_survive_every_machine_being_asked_to_stop_at_once` in `crates/lab/sim/tests/scripted/frozen.rs`. The relay's open case is `they_survive_the_relays_being_asked_a_moment_later` in the same file, which is expected to fail.

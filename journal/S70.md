@@ -15,9 +15,9 @@ Those who can say it are the operator's choice, and would have the same power on
 
 **Why it waits.** Two copies that are both in mid-change may each be favoured by one list, and would both stop at the first word. With the wait, the one that the list in force refuses has stopped by then, and the wanted witnesses take the other.
 
-**What no rule can cover.** A copy whose settings never get the new list shares no witness with the emptied machine. Each has the inputs of a lone process that some other nodes lie to, and those may not stop a node.
+**Open.** No rule can cover this. A copy whose settings never get the new list shares no witness with the emptied machine. Each has the inputs of a lone process that some other nodes lie to, and those may not stop a node.
 Both then go on until an operator stops one. No key is used twice meanwhile, since none depends on which copy stops. But each has its own lease, so a pair within the node that called both could see its IDs go back.
 
 **Cost.** The copy that stops may have the better disk, which then counts as lost. During a change of list, a copy that only the wanted witnesses hear can stop the holder.
 
-**Tests.** `one_of_two_copies_stops_although_an_empty_disk_…` and `the_holder_outlasts_a_copy_that_only_the_wanted_…` in `crates/lab/sim/tests/scripted/copies.rs`, and the seed in `crates/lab/sim/tests/search.rs`.
+**Tests.** `one_of_two_copies_stops_although_an_empty_disk_…` and `the_holder_outlasts_a_copy_that_only_the_wanted_…` in `crates/lab/sim/tests/scripted/copies.rs`, and the seed in `crates/lab/sim/tests/search.rs`. The open case is `one_stops_although_the_copy_is_never_given_that_list` in `copies.rs`, which is expected to fail.

@@ -11,6 +11,6 @@ The source holds a loan against the moves only for a slave that it knows to have
 
 **Cost.** A node that starts out of reach of its witnesses, and lacks a move that the destination knows of, answers `catching_up` until it has that edition or a lease.
 
-**What is left.** If the former home has heard of the move neither from the operator nor through the source, it still lends. The two then have the inputs of a network in which the slave never moved, until either hears the edition or the source gets its lease.
+**Open.** If the former home has heard of the move neither from the operator nor through the source, it still lends. The two then have the inputs of a network in which the slave never moved, until either hears the edition or the source gets its lease.
 
-**Test.** `a_node_that_is_restored_to_before_a_move_borrows_nothing_until_it_hears_of_that` in `crates/lab/sim/tests/scripted/moves.rs`.
+**Test.** `a_node_that_is_restored_to_before_a_move_borrows_nothing_until_it_hears_of_that` in `crates/lab/sim/tests/scripted/moves.rs`. The open case is `nor_does_it_from_a_former_home_that_never_heard_of_the_move` in the same file, which is expected to fail.

@@ -93,6 +93,10 @@ pub enum Cut {
     Outbound,
     /// From every second machine if it is a first one, and the other way round.
     OtherSide,
+    /// Only the original, and only from its partner. A second copy is spared.
+    OriginalFromPartner,
+    /// Only a second copy, from everyone.
+    CopyFromEveryone,
     /// From everyone, but from each machine at a time of its own, within `over` after `from`.
     Spreading {
         from: Micros,

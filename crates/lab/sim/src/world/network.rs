@@ -97,6 +97,7 @@ impl Cut {
     pub fn parts_at(self, machine: MachineId, other: MachineId) -> Micros {
         match (self, machine.node == other.node) {
             (Self::Partner, false) | (Self::OtherNodes, true) => Micros::MAX,
+            (Self::OriginalFromPartner | Self::CopyFromEveryone, _) => Micros::MAX,
             (Self::OtherSide, _) if machine.side == other.side => Micros::MAX,
             (Self::Spreading { from, over }, _) => {
                 from + FixedState::with_seed(from).hash_one(other) % over.max(1)
@@ -232,6 +233,16 @@ impl World {
             .max_by_key(|connection| (Some(connection.serial) == wanted, connection.serial))
     }
 
+    /// Whether a cut that strikes just one of a machine's two processes parts these hosts.
+    fn are_parted(&self, a: HostId, b: HostId) -> bool {
+        [(a, b), (b, a)].into_iter().any(|(near, far)| {
+            let (near, far) = (&self.hosts[near], &self.hosts[far]);
+            let cut = if near.is_spare { Cut::CopyFromEveryone } else { Cut::OriginalFromPartner };
+            (near.is_spare || far.machine == near.machine.partner())
+                && self.network.cuts.contains(&(near.machine, cut))
+        })
+    }
+
     /// `None` loses the packet.
     fn connect(
         &mut self,
@@ -242,6 +253,9 @@ impl World {
     ) -> Option<Connection> {
         if let Some(connection) = self.connection(sender, to, line) {
             let far = connection.far_from(sender.host);
+            if self.are_parted(sender.host, far.host) {
+                return None;
+            }
             // A machine without power says nothing. Once it is back, it resets the connection.
             if self.is_alive(far) {
                 return Some(connection);
@@ -249,6 +263,9 @@ impl World {
                 self.network.connections.remove(&between(sender.host, far.host));
                 self.report_closed(2 * delay, sender, to);
             }
+            return None;
+        }
+        if self.are_parted(sender.host, self.host_of(to)) {
             return None;
         }
         let receiver = self.process(self.host_of(to));

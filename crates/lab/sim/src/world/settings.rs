@@ -67,6 +67,14 @@ impl World {
         self.configure(machine, &config);
     }
 
+    /// The same, but a second copy of that machine is not told.
+    pub fn reconfigure_original(&mut self, machine: MachineId, change: impl FnOnce(&mut Config)) {
+        let (host, now) = (self.host_of(machine), self.now);
+        let mut config = self.hosts[host].settings.latest().clone();
+        change(&mut config);
+        self.change_settings(host, |settings| settings.give(now, config));
+    }
+
     /// Replaces the configuration of one machine, and of any copy of it.
     pub fn configure(&mut self, machine: MachineId, config: &Config) {
         let now = self.now;

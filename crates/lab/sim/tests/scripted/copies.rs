@@ -1,10 +1,13 @@
 //! Two processes run as one node.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::{MachineMessage, Message, Motion, Packet, PoolMessage, Seat, WitnessMessage};
 use keybraid_core::{
     AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Served, Side,
 };
-use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
+use keybraid_sim::world::{
+    Crash, Cut, DEFAULT_SYNC, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which,
+};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -527,6 +530,37 @@ fn a_restored_machine_pairs_with_the_copy_of_its_partner_that_has_the_latest_dis
     }
 }
 
+/// Asks until the slave gets the keys, or a denial that is final.
+fn final_reply(net: &mut Net, pair: &Pair, keys: &Served) -> Reply {
+    let mut reply = net.collect(pair, keys);
+    net.within(10 * SECOND, |net| {
+        if refusal(&reply).is_some() {
+            reply = net.collect(pair, keys);
+        }
+        refusal(&reply).is_none()
+    });
+    reply
+}
+
+#[test]
+fn the_key_outlasts_a_second_in_which_that_copy_is_cut_off() {
+    let reply = |is_cut_off: bool| {
+        let (mut net, _) = covered_and_active_on(Side::First);
+        net.rekey_for(SECOND, &Pair::a_to_b());
+        let (keys, standby, rest) = restore_all_but_a_copy(&mut net, Side::First, false);
+        let cut = is_cut_off.then(|| net.begin(Fault::Cut(A, Cut::CopyFromEveryone)));
+        net.wait(100 * MILLISECOND);
+        rest.into_iter().chain([standby]).for_each(|restore| net.end(restore));
+        net.wait(SECOND);
+        cut.into_iter().for_each(|cut| net.end(cut));
+        net.wait(2 * SECOND);
+        final_reply(&mut net, &Pair::a_to_b(), &keys).err()
+    };
+    assert_eq!(reply(false), None);
+    let denial = reply(true);
+    open_bug("L78", "Some(NotFound)", || assert_eq!(denial, None, "the copy's disk has the key"));
+}
+
 #[test]
 fn it_does_not_wait_for_such_a_copy_once_that_has_gone() {
     let (mut net, _) = covered_and_active_on(Side::First);
@@ -564,6 +598,33 @@ fn one_of_two_copies_stops_although_an_empty_disk_has_taken_a_wholly_new_list_of
     net.end(copy);
     net.wait(2 * SECOND);
     net.rekey_for(SECOND, &pair);
+}
+
+/// The two then share no witness.
+#[test]
+fn one_stops_although_the_copy_is_never_given_that_list() {
+    let go_on = |is_told: bool| {
+        let mut net = Net::warm();
+        net.world().reconfigure(A, |config| config.witnesses = vec![R1, R2, R3]);
+        net.rekey_for(2 * SECOND, &Pair::a_to_b());
+        let down = net.kill(A, DiskFate::Empty);
+        let witness_is_down = net.kill(R4, DiskFate::Empty);
+        net.begin(copy_of(A, false));
+        net.wait(2 * SECOND);
+        match is_told {
+            true => net.world().reconfigure(A, |config| config.witnesses = vec![R4]),
+            false => net.world().reconfigure_original(A.into(), |config| config.witnesses = vec![R4]),
+        }
+        net.wait(10 * MILLISECOND);
+        net.end(witness_is_down);
+        net.end(down);
+        net.wait(20 * SECOND);
+        let roles = [net.status(A).machine.role, net.world().second_copy(A).unwrap().role()];
+        roles == [Role::Active; 2]
+    };
+    assert!(!go_on(true));
+    let both = go_on(false);
+    open_bug("S70", "both go on", || assert!(!both, "both go on"));
 }
 
 /// The list in force calls the copy replaced, and the wanted one the original.
@@ -631,11 +692,13 @@ fn nor_does_it_overwrite_what_its_partner_has_stored_for_the_original() {
 }
 
 /// Restarted voters count both machines as granted, so either process could win once the first machine gives way.
-#[test]
-fn a_process_that_its_copy_has_outdone_does_not_win_the_vote_as_their_partner_follows_that_copy() {
+/// Returns a key that only the copy had.
+fn wake_an_outdone_process(hears_its_partner: bool) -> (Net, Served) {
     let (mut net, _) = covered_and_active_on(Side::First);
     net.rekey_for(SECOND, &Pair::a_to_b());
     let (keys, standby, rest) = restore_all_but_a_copy(&mut net, Side::First, false);
+    let cut = Fault::Cut(A, Cut::OriginalFromPartner).at(Which::Side(Side::Second));
+    let cut = (!hears_its_partner).then(|| net.begin(cut));
     net.wait(SECOND);
     net.end(standby);
     net.wait(200 * MILLISECOND);
@@ -652,8 +715,22 @@ fn a_process_that_its_copy_has_outdone_does_not_win_the_vote_as_their_partner_fo
     }
     net.end(pause);
     net.wait(SECOND);
+    cut.into_iter().for_each(|cut| net.end(cut));
+    (net, keys)
+}
+
+#[test]
+fn a_process_that_its_copy_has_outdone_does_not_win_the_vote_as_their_partner_follows_that_copy() {
+    let (mut net, keys) = wake_an_outdone_process(true);
     assert_eq!(net.world().machine(machine_of_a(Side::Second)).unwrap().status().machine.takeovers, 0);
     net.collect_within(10 * SECOND, &Pair::a_to_b(), &keys);
+}
+
+#[test]
+fn nor_does_one_that_reaches_the_voters_but_not_its_partner() {
+    let (mut net, _) = wake_an_outdone_process(false);
+    let takeovers = net.world().machine(machine_of_a(Side::Second)).unwrap().status().machine.takeovers;
+    open_bug("L84", "has won", || assert_eq!(takeovers, 0, "the old process has won"));
 }
 
 /// Both disks stored the key, but the voters last heard of the node before that.
@@ -682,4 +759,34 @@ fn a_machine_that_is_restored_just_after_it_took_over_does_not_overwrite_its_par
         net.end(partner_is_down);
         net.collect_within(5 * SECOND, &pair, &keys);
     }
+}
+
+/// The standby has its grants before the commit that would tell the voters of its position.
+#[test]
+fn nor_does_one_that_is_killed_in_its_first_sync_after_winning_the_vote() {
+    let reply = |lasts| {
+        let (mut net, pair) = covered_and_active_on(Side::First);
+        let kill = |net: &mut Net, side, disk| {
+            net.begin(Fault::Kill(A, Crash { disk, ..Crash::default() }).at(Which::Side(side)))
+        };
+        net.rekey(&pair);
+        net.wait(100 * MILLISECOND);
+        let (old_disk, keys) = (net.back_up(), net.ask(&pair).unwrap());
+        let partner_is_down = kill(&mut net, Side::First, DiskFate::Kept);
+        let deadline = net.now() + SECOND;
+        while net.world().machine(machine_of_a(Side::Second)).unwrap().role() != Role::Active {
+            assert!(net.now() < deadline, "the standby did not win");
+            net.wait(DEFAULT_SYNC / 10);
+        }
+        net.wait(lasts);
+        let restore = kill(&mut net, Side::Second, old_disk);
+        net.end(restore);
+        net.wait(SECOND);
+        net.end(partner_is_down);
+        net.wait(2 * SECOND);
+        final_reply(&mut net, &pair, &keys).err()
+    };
+    assert_eq!(reply(4 * DEFAULT_SYNC), None);
+    let denial = reply(DEFAULT_SYNC / 2);
+    open_bug("L85", "Some(NotFound)", || assert_eq!(denial, None, "its partner's disk had the key"));
 }

@@ -1,5 +1,6 @@
 //! Stored key stays frozen until something that was not rolled back with it speaks for it.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{DiskFate, Fault, FaultId, Partition, Which};
@@ -229,4 +230,26 @@ fn reserves_survive_every_machine_being_asked_to_stop_at_once() {
             "{after:?} of {before:?}"
         );
     }
+}
+
+#[test]
+fn they_survive_the_relays_being_asked_a_moment_later() {
+    let discarded = |lag| {
+        let ((mut net, _), sites) = (on_reserves(), [A, B, R2, R4]);
+        sites.into_iter().for_each(|site| net.world().add_standby(site));
+        net.wait(3 * SECOND);
+        let before = reserves(&net);
+        let mut stops = Vec::from(sites.map(|site| net.begin(Fault::Terminate(site))));
+        net.wait(lag);
+        stops.extend([R1, R3].map(|relay| net.begin(Fault::Terminate(relay))));
+        net.wait(SECOND);
+        stops.into_iter().for_each(|stop| net.end(stop));
+        net.wait(3 * SECOND);
+        net.begin(Fault::Thaw { discard: false });
+        net.wait(SECOND);
+        pools(&net).iter().zip(&before).filter(|(after, before)| **after <= *before / 2).count()
+    };
+    assert_eq!(discarded(0), 0);
+    let links = discarded(100 * MILLISECOND);
+    open_bug("P43", "lost their reserves", || assert_eq!(links, 0, "links lost their reserves"));
 }

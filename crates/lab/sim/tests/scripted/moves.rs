@@ -1,5 +1,6 @@
 //! Applications that change node. The checker holds every pair's IDs to their order throughout.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::{Message, StockMessage};
 use keybraid_core::{Denied, MILLISECOND, MachineId, NodeId, Refusal, SECOND, Served, Topology, Unsettled};
 use keybraid_sim::mover::Mover;
@@ -366,6 +367,33 @@ fn a_node_that_is_restored_to_before_a_move_borrows_nothing_until_it_hears_of_th
         net.end(behind);
         net.within(SECOND, |net| net.try_rekey(&resident).is_ok());
     }
+}
+
+#[test]
+fn nor_does_it_from_a_former_home_that_never_heard_of_the_move() {
+    let ids_rise = |told: &[NodeId]| {
+        let (mut net, mut mover, unmoved) = (Net::warm(), Mover::default(), Pair::new(0, A, R1));
+        net.rekey(&unmoved);
+        let old_disk = net.back_up();
+        net.wait(MILLISECOND);
+        mover.relocate(&"slave-0".into(), R1, B);
+        tell(&mut net, &mover, told);
+        run_ahead(&mut net, A);
+        let last = net.rekey(&Pair::a_to_b()).keys[0].0;
+
+        net.begin(Fault::Partition(Partition::of(vec![A, R1])));
+        net.begin(Fault::OldSettings { node: A, has_old_map: false });
+        net.restart(&[A], old_disk);
+        (0..40).all(|_| {
+            net.wait(100 * MILLISECOND);
+            // The checker is not told of this call.
+            let reply = net.call(A, Request::Issue(unmoved.request.clone()), Delivery::Whole).unwrap();
+            reply.iter().all(|served| served.keys[0].0 > last)
+        })
+    };
+    assert!(ids_rise(&[A, R1, B]));
+    let rose = ids_rise(&[A, B]);
+    open_bug("W84", "went back", || assert!(rose, "the ID went back"));
 }
 
 #[cfg(debug_assertions)]

@@ -1,5 +1,6 @@
 //! What a machine says that it can do is what it can do.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{MILLISECOND, MachineId, NodeStatus, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request, Which};
 
@@ -46,36 +47,49 @@ fn nor_is_one_whose_every_sync_outlasts_a_call_and_it_spends_no_key() {
     net.rekey(&pair);
 }
 
+/// How many of 570 calls are refused, once the site has had time to leave a disk behind.
+fn refused_with(slow: Which, slow_ms: u64, quick_ms: u64) -> u32 {
+    println!("{slow:?} takes {slow_ms} ms, and the other {quick_ms}");
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.world().add_standby(A);
+    net.rekey_for(3 * SECOND, &pair);
+    let slow = net.world().resolve(A, slow);
+    let [fault, _] = [(slow, slow_ms), (slow.partner(), quick_ms)].map(|(machine, ms)| {
+        net.begin(Fault::SlowDisk { node: A, sync_time: ms * MILLISECOND }.at(Which::Side(machine.side)))
+    });
+    let mut refused = 0;
+    for round in 0..200 {
+        let calls = [(); 3].map(|()| {
+            net.wait(20 * MILLISECOND);
+            let request = Request::Issue(pair.request.clone());
+            net.world().call_machine(slow.partner(), request, Delivery::Whole)
+        });
+        for call in calls {
+            match net.finish_asking(&pair, call).unwrap() {
+                Ok(keys) => assert!(net.collect(&pair, &keys).is_ok()),
+                Err(_) => refused += u32::from(round >= 10),
+            }
+        }
+    }
+    net.end(fault);
+    net.within(2 * SECOND, |net| net.world().machine(slow.partner()).unwrap().status().machine.covered);
+    refused
+}
+
 #[test]
 fn one_disk_that_is_a_little_too_slow_costs_a_covered_site_no_calls() {
     let cases = [(105, 15), (97, 2), (110, 35)].map(|ms| [(Which::Standby, ms), (Which::Active, ms)]);
     for (slow, (slow_ms, quick_ms)) in cases.concat() {
-        println!("{slow:?} takes {slow_ms} ms, and the other {quick_ms}");
-        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
-        net.world().add_standby(A);
-        net.rekey_for(3 * SECOND, &pair);
-        let slow = net.world().resolve(A, slow);
-        let [fault, _] = [(slow, slow_ms), (slow.partner(), quick_ms)].map(|(machine, ms)| {
-            net.begin(Fault::SlowDisk { node: A, sync_time: ms * MILLISECOND }.at(Which::Side(machine.side)))
-        });
-        let mut refused = 0;
-        for round in 0..200 {
-            let calls = [(); 3].map(|()| {
-                net.wait(20 * MILLISECOND);
-                let request = Request::Issue(pair.request.clone());
-                net.world().call_machine(slow.partner(), request, Delivery::Whole)
-            });
-            for call in calls {
-                match net.finish_asking(&pair, call).unwrap() {
-                    Ok(keys) => assert!(net.collect(&pair, &keys).is_ok()),
-                    Err(_) => refused += u32::from(round >= 10),
-                }
-            }
-        }
-        net.end(fault);
+        let refused = refused_with(slow, slow_ms, quick_ms);
         assert!(refused <= 3, "{refused} were refused");
-        net.within(2 * SECOND, |net| net.world().machine(slow.partner()).unwrap().status().machine.covered);
     }
+}
+
+#[test]
+fn nor_does_it_if_the_other_disk_takes_half_as_long() {
+    assert!(refused_with(Which::Standby, 55, 55) <= 3);
+    let refused = refused_with(Which::Standby, 110, 55);
+    open_bug("P29", "were refused", || assert!(refused <= 3, "{refused} were refused"));
 }
 
 /// The voters answer from memory, but a new run gets no lease from them.
