@@ -3,7 +3,7 @@
 **Found by** a model running fresh seeds of the fault search, in seed 940000104. It is open, and has not been shown on real processes.
 
 **How it showed.** A site with one link, of 3.2 kB a second, had two critical pairs within itself that took 20 kB a second. Faults left it without its standby's cover, so their keys went to a keeper, which drained the link. It then lost a disk.
-Its two normal pairs got `shortage` for every call in the 30 s after the last fault. The network had recovered after 40 s. No key was lost.
+Its two normal pairs got `shortage` for all but one call in the 30 s after the last fault. The network had recovered after 40 s. No key was lost.
 
 **Cause.** The link's key went to giving the emptied disk its copies back.
 
