@@ -183,14 +183,15 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L74](L74.md): a rise of the lifetime was lost while the slave's node was silent.
 - [L76](L76.md) (**open**): a removal did not count keys again after its order had lapsed.
 - [L77](L77.md): a crash took back a rise of `key_lifetime_s`.
-- [L78](L78.md): after a restore of every node, a key that only a stray copy of a standby has is not found.
+- [L78](L78.md) (**open**): after a restore of every node, a key that only a stray copy of a standby has is not found.
 - [L79](L79.md): an old disk gave a retry keys that had been erased.
 - [L80](L80.md): after a lost disk, a waiting call got a single-path key for a SKIP slave.
 - [L81](L81.md): with a relay down, a master's node never heard that its slave uses SKIP.
 - [L82](L82.md): a copy that led nobody could overwrite its partner's later disk.
 - [L83](L83.md): a rollback that no witness sees still gave a retry keys that were erased.
-- [L84](L84.md): an old process of a machine won the vote as its partner paired with a later copy.
-- [L85](L85.md): just after a takeover, an old disk won the vote and overwrote a key that both disks had.
+- [L84](L84.md) (**open**): an old process of a machine won the vote as its partner paired with a later copy.
+- [L85](L85.md) (**open**): just after a takeover, an old disk won the vote and overwrote a key that both disks had.
+- [L86](L86.md) (**open**): a key with a borrowed ID is erased when its source goes back to a disk with a later lease.
 
 ### A revocation does not hold, or one caller stops a node
 
@@ -312,10 +313,11 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S67](S67.md): a node whose certificate was from a CA that lost a race was cut off.
 - [S68](S68.md): a machine gives way while its witnesses' disks hang, and pairs within the node stop.
 - [S69](S69.md): each refused `remove-standby` renewed the keys that it waited for.
-- [S70](S70.md): two copies of a machine both go on, under different lists of witnesses.
+- [S70](S70.md) (**open**): two copies of a machine both go on, under different lists of witnesses.
 - [S71](S71.md): with the standby active, a busy pair within its node made every `remove-standby` fail.
 - [S72](S72.md): a late memo to a silent node had a retry refused.
 - [S74](S74.md): a reserve of very many small pieces kept its link from opening again.
+- [S76](S76.md) (**open**): after a lost disk, second copies of keys keep live calls from a thin link for over 30 s.
 
 ### Wrong answers
 
@@ -400,7 +402,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W81](W81.md): `one-copy` stayed raised for keys that no disk had.
 - [W82](W82.md): after two racing moves, a slave's old node repeated a key unmarked, and denied a live one.
 - [W83](W83.md): in a conflict of editions, a slave got a final 400 or 401 for a live key.
-- [W84](W84.md): a node that was restored to before a slave's move issued lower IDs.
+- [W84](W84.md) (**open**): a node that was restored to before a slave's move issued lower IDs.
 - [W85](W85.md): a dropped reply let a second fetch overtake the evidence that another was read.
 - [W86](W86.md): a slave that moved to its master's node got a key again at its old node, unmarked.
 - [W87](W87.md): after a long outage, a retry got a key that its slave's node had dropped.
@@ -435,7 +437,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P25](P25.md): a cut of about 5 s and one witness's restart still discarded the reserves.
 - [P26](P26.md): one moved slave's dead backlog got another's live keys refused.
 - [P27](P27.md): restarting the arbiters one at a time discarded every site's reserves.
-- [P29](P29.md): one slowish disk at a covered site costs three rekeys in ten.
+- [P29](P29.md) (**open**): one slowish disk at a covered site costs three rekeys in ten.
 - [P30](P30.md): a last machine that was being removed refused `dec_keys` as `overloaded`.
 - [P31](P31.md): one neighbour's slow disk stopped every pair within a lone node.
 - [P32](P32.md): a spur on a node's fastest link marked all its local keys as single-path.
@@ -449,7 +451,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P40](P40.md): shares of keys that had been sent were restored at any price.
 - [P41](P41.md): a slow device's link stayed down long after its far end was back.
 - [P42](P42.md): a dropped key was sent again over and over.
-- [P43](P43.md): stopping every machine for an upgrade discarded reserves.
+- [P43](P43.md) (**open**): stopping every machine for an upgrade discarded reserves.
 - [P44](P44.md) (**open**): late keys and a small far store throttle their link.
 - [P45](P45.md) (**open**): disks within the limit refuse local calls with an `Idempotency-Key` at a node with a standby.
 - [P46](P46.md) (**open**): a split between first and second machines can leave sites on both sides.

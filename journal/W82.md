@@ -13,6 +13,6 @@ If the second change is no move, the first reply is marked and the second is `ca
 
 **What lost.** Marking while in `config-conflict` would miss the time before the node hears of the race. A digest of the moves would mark keys while any move spreads, as in [W79](W79.md).
 
-**Cost.** Once a moved slave has fetched a key, other pairs' keys in that stock are marked if they are older and still wait, even at a node that knows of the move. Later keys never are.
+**Cost.** Once a moved slave has fetched a key, other pairs' keys in that stock are marked if they were bound before it, even if they are issued later or at a node that knows of the move. Keys that are bound later never are.
 
 **Tests.** `so_does_a_home_that_has_heard_of_other_moves_…` in `crates/lab/sim/tests/scripted/delivery/moved.rs`, and W83's.
