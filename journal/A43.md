@@ -5,5 +5,6 @@
 - **Cause.** Keys of earlier formats are given the revocation counts in force when their node first runs. A machine of a pair takes changes before that, for as long as it waits.
 - **Fix.** They are given the counts with which the machine was upgraded. At first those were the counts at the process's start, and a restart during the wait brought the bug back, as the test showed.
   The start that migrates a data folder now notes them there, in `revocations-at-upgrade.json` (`crates/site/node/src/upgrade.rs`).
-- **What is left.** The same restart, if that file could not be written, which the log says, or the first start was killed just before it wrote it. The changelog's step for names that were enrolled again covers that.
+- **Open.** The same restart, if that file could not be written, which the log says, or the first start was killed just before it wrote it. The changelog's step for names that were enrolled again covers that.
 - **Test.** `upgrade::a_name_that_is_revoked_at_the_upgrade_leaves_no_key_to_its_next_holder` keeps the site waiting, and restarts it.
+  The open case is `upgrade::nor_does_it_if_the_first_start_could_not_note_the_revocations`, which is expected to fail. It deletes the file before the restart.

@@ -11,8 +11,8 @@ so `Shown::note` takes it for a new change, with `stops_service` false.
 
 **Fix.** A contact's word stands until it next speaks, within A45's minute. The 10 s now limit only how long it is passed on, which is all that a ring needs. An ID that has once stopped service does so again whenever it is named in that minute.
 
-**What stays.** A machine two or more steps from the nearest that is being sent the edition can lose the word in the same way, and serves until it is named again.
+**Open.** A machine two or more steps from the nearest that is being sent the edition can lose the word in the same way, and serves until it is named again.
 
 **Cost.** A contact that dies while it awaits an edition holds a start for its minute, as one that holds it does.
 
-**Test.** `a_contacts_word_stands_until_it_speaks_again` in `crates/site/node/src/shown.rs`.
+**Test.** `a_contacts_word_stands_until_it_speaks_again` in `crates/site/node/src/shown.rs`. The open case is `a_machine_two_steps_away_waits_…` in the same file, which is expected to fail.

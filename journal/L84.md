@@ -16,3 +16,4 @@ Until the copy had given its own back, the old process seemed to hold the grants
 **Cost.** None with one process at each machine, but for a claim that is up to 600 ms later just after a restart with an older disk.
 
 **Test.** `a_process_that_its_copy_has_outdone_…` in `crates/lab/sim/tests/scripted/copies.rs`. The open case is `nor_does_one_that_reaches_the_voters_but_not_its_partner` in the same file, which is expected to fail.
+It shows only the win. In its order of events the old process is then stopped, and the key survives.

@@ -21,3 +21,4 @@ Both then go on until an operator stops one. No key is used twice meanwhile, sin
 **Cost.** The copy that stops may have the better disk, which then counts as lost. During a change of list, a copy that only the wanted witnesses hear can stop the holder.
 
 **Tests.** `one_of_two_copies_stops_although_an_empty_disk_…` and `the_holder_outlasts_a_copy_that_only_the_wanted_…` in `crates/lab/sim/tests/scripted/copies.rs`, and the seed in `crates/lab/sim/tests/search.rs`. The open case is `one_stops_although_the_copy_is_never_given_that_list` in `copies.rs`, which is expected to fail.
+It shows that both go on, but no ID that goes back, since there the emptied machine refuses such a pair as `shortage`.

@@ -11,7 +11,7 @@
 
 **Cost.** A query that finds a `lost` reads the trails once more, for each slave that has one.
 
-**What is left.** The node still writes the entry, and the lines of an export have it. To check first, it would have to search its whole trail for any ID that a slave makes up.
+**Open.** The node still writes the entry, and the lines of an export have it. To check first, it would have to search its whole trail for any ID that a slave makes up.
 And no node can know what a retired one delivered, so that key is listed as lost unless the query is given that node's export.
 
-**Test.** `moves::a_key_that_is_gone_is_neither_another_pairs_nor_lost`.
+**Test.** `moves::a_key_that_is_gone_is_neither_another_pairs_nor_lost`. The open case is `moves::a_key_that_a_retired_node_delivered_is_not_listed_as_lost`, which is expected to fail.

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use keybraid_bugs::open_bug;
 use keybraid_cluster::Operator;
 use keybraid_etsi::{Key, Request};
 use keybraid_model::Network;
@@ -175,6 +176,29 @@ fn a_move_that_cannot_be_made_says_why() {
         net.run(&format!("admin --offline move {change}")).fails(2, explanation);
     }
     assert!(net.run("admin --offline move alice --node east").succeeds().stdout.contains("admin sync"));
+}
+
+#[tokio::test]
+async fn a_key_that_a_retired_node_delivered_is_not_listed_as_lost() {
+    let net = Net::start(&(ring(4, 80.0) + "[[link]]\nends = ['n1', 'n3']\nkbps = 80.0\n")).await;
+    let mut pair = net.pair();
+    let (key, _) = pair.issue().await;
+    pair.collect(&key).await;
+    pair.rekey().await;
+    net.run("admin move bob --node n1").succeeds();
+    net.run("admin move alice --node n3").succeeds();
+    follow(net.dir(), &mut pair);
+    for node in ["n0", "n2"] {
+        net.run(&format!("admin retire-node {node}")).succeeds();
+    }
+    let (dir, id) = (net.dir().to_str().unwrap(), key.id.to_string());
+    let is_lost = || keybraid(&["audit", "query", "--dir", dir, "--id", &id]).stdout.contains(" lost ");
+    assert!(!is_lost());
+    assert_eq!(final_status(&pair.slave, &Request::dec_keys("alice", &[key.id])).await, 400);
+    // The 400 does not wait for its entry to be stored, but this key's delivery does.
+    pair.rekey().await;
+    let listed = is_lost();
+    open_bug("W46", "listed as lost", || assert!(!listed, "a delivered key is listed as lost"));
 }
 
 #[tokio::test]

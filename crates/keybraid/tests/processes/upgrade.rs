@@ -338,8 +338,9 @@ async fn a_name_that_was_revoked_and_enrolled_again_keeps_its_keys_through_two_s
     released.assert_is_shut_out("frank").await;
 }
 
-#[tokio::test]
-async fn a_name_that_is_revoked_at_the_upgrade_leaves_no_key_to_its_next_holder() {
+/// `frank` is revoked at the upgrade, and enrolled again while its site waits. Its first machine then restarts.
+/// Returns the statuses with which the revoked holder's keys are answered.
+async fn enrol_again_during_the_upgrade(counts_were_noted: bool) -> Vec<u16> {
     let released = Released::format_4().await;
     released.run("admin --offline revoke frank").succeeds();
     for machine in &released.machines {
@@ -357,6 +358,9 @@ async fn a_name_that_is_revoked_at_the_upgrade_leaves_no_key_to_its_next_holder(
     assert!(enrolled.stdout.contains("In force on 4 of 6"), "nor the link simulator: {enrolled:?}");
     // It then starts with the name enrolled.
     drop(east);
+    if !counts_were_noted {
+        std::fs::remove_file(released.path("machines/east/data/revocations-at-upgrade.json")).unwrap();
+    }
     let _east = ["east", "east.standby"].map(|machine| released.start("node", machine));
     until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
 
@@ -367,11 +371,26 @@ async fn a_name_that_is_revoked_at_the_upgrade_leaves_no_key_to_its_next_holder(
     for key in others {
         released.assert_is_collected(key).await;
     }
+    let mut statuses = Vec::new();
     for key in franks {
         let request = Request::dec_keys(key["master"].as_str().unwrap(), &[&key["key_ID"]]);
-        let slave = released.app(&key["slave"]);
-        assert_eq!(final_status(&slave, &request).await, 400, "{key}");
+        statuses.push(final_status(&released.app(&key["slave"]), &request).await);
     }
+    statuses
+}
+
+#[tokio::test]
+async fn a_name_that_is_revoked_at_the_upgrade_leaves_no_key_to_its_next_holder() {
+    assert_eq!(enrol_again_during_the_upgrade(true).await, [400; 5]);
+}
+
+#[tokio::test]
+async fn nor_does_it_if_the_first_start_could_not_note_the_revocations() {
+    let statuses = enrol_again_during_the_upgrade(false).await;
+    assert!(statuses.iter().all(|status| [200, 400].contains(status)), "{statuses:?}");
+    open_bug("A43", "was delivered", || {
+        assert_eq!(statuses, [400; 5], "a revoked holder's key was delivered")
+    });
 }
 
 #[tokio::test]

@@ -177,6 +177,7 @@ impl Claim {
 
 #[cfg(test)]
 mod tests {
+    use keybraid_bugs::open_bug;
     use keybraid_core::NodeId;
 
     use super::*;
@@ -269,6 +270,27 @@ mod tests {
         assert!(!shown.is_waiting(later, &held));
         shown.note(later, &held, peer(1), &holding("second"));
         assert!(shown.is_waiting(later, &held));
+    }
+
+    /// The first machine is being sent the edition, and its line to the second may be busy with an earlier one.
+    #[test]
+    fn a_machine_two_steps_away_waits_although_the_line_between_the_others_is_busy() {
+        let waits = |is_busy: bool| {
+            let (started, held) = (Instant::now(), Editions::default());
+            let [mut first, mut second, mut third] = [(); 3].map(|()| serving_from(started));
+            first.note(started, &held, peer(9), &holding("later"));
+            (0..20).map(|seconds| started + seconds * SECOND).all(|now| {
+                if now == started || !is_busy {
+                    second.note(now, &held, peer(1), &first.opening(now, &held));
+                }
+                third.note(now, &held, peer(2), &second.opening(now, &held));
+                assert!(second.is_waiting(now, &held));
+                third.is_waiting(now, &held)
+            })
+        };
+        assert!(waits(false));
+        let waited = waits(true);
+        open_bug("A50", "serves without", || assert!(waited, "it serves without the edition"));
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, NodeId};
 use keybraid_store::audit::{Block, Entry, Event, Finding, GapCause, Signatures, Verifier};
 use keybraid_store::{AuditQuery, ExportQuery, Retention, Store};
@@ -128,6 +129,28 @@ fn a_copied_trail_does_not_push_out_later_entries() {
     }
     let found = search(&store, AuditQuery { id: Some(live.id), ..AuditQuery::default() });
     assert_eq!(found.len(), 1, "the latest entry was dropped");
+}
+
+/// The trail holds about 75,000 entries.
+#[test]
+fn nor_does_one_whose_copy_stood_still_for_a_while() {
+    let dropped = |live: u64| {
+        let (dir, start_ms, yesterday_ms) = (tempdir().unwrap(), now_ms(), now_ms() - 86_400_000);
+        let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
+        record(&store, 0..live, start_ms);
+        for page in 0..32 {
+            let copied = (0..2500).map(|index| entry((1 << 20) + page * 2500 + index, yesterday_ms));
+            store.audit().merge(copied.collect()).unwrap();
+        }
+        let (later, earlier): (Vec<_>, Vec<_>) =
+            search(&store, AuditQuery::default()).into_iter().partition(|it| it.unix_ms >= start_ms);
+        assert!(earlier.len() > 40_000, "most of the copy is kept");
+        assert!(earlier.len() + later.len() < 80_000, "the trail is full");
+        live - later.len() as u64
+    };
+    assert_eq!(dropped(2500), 0);
+    let count = dropped(20_000);
+    open_bug("L71", "went before", || assert_eq!(count, 0, "later entries went before yesterday's"));
 }
 
 /// Each round ends in a restart, so some entries are due to be stored again just after a stop.
