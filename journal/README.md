@@ -177,7 +177,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L68](L68.md): a slave is told that an acknowledged key is gone.
 - [L69](L69.md): a node that had lost its disk retired before its keepers' shares were back.
 - [L70](L70.md): a restore took back a rise of `key_lifetime_s`.
-- [L71](L71.md): a new machine that copies a full trail drops recent entries before old ones.
+- [L71](L71.md) (**open**): a new machine that copies a full trail drops recent entries before old ones.
 - [L72](L72.md): after the clocks were put back, a standby never got the audit entries that it had missed.
 - [L73](L73.md): a key that was asked for as the standby failed had one copy.
 - [L74](L74.md): a rise of the lifetime was lost while the slave's node was silent.
@@ -235,14 +235,14 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A40](A40.md): a `replace` that lost a race to `renew` left the old machine in service.
 - [A41](A41.md): after a revocation that went ahead and a `pull`, `install-cert` revived the revoked certificate.
 - [A42](A42.md): a lost `replace --host` that was held back blocked `revoke` and `sync --force`.
-- [A43](A43.md): a name that was enrolled again while its site waited after the upgrade kept the revoked holder's keys.
+- [A43](A43.md) (**open**): a name that was enrolled again while its site waited after the upgrade kept the revoked holder's keys.
 - [A44](A44.md): after a colleague's renewal and a `pull`, `revoke-cert` left an auditor her access.
 - [A45](A45.md) (**open**): a node that was down serves a revoked application while a later edition is arriving.
 - [A46](A46.md): a thief's key comes alive at the next revocation of its name.
 - [A47](A47.md): a starting node serves a revoked application if its neighbours are starting too.
 - [A48](A48.md) (**open**): a disk from before the upgrade gives a revoked holder's keys to the name's next holder.
 - [A49](A49.md): a starting node serves under its old files while its neighbours fetch the new ones.
-- [A50](A50.md): a starting node forgets an awaited edition while it fetches an earlier one.
+- [A50](A50.md) (**open**): a starting node forgets an awaited edition while it fetches an earlier one.
 - [A51](A51.md): every contact sends a starting node the whole edition, twice, so A45 needs no very slow line.
 
 ### Something stops or hangs
@@ -365,7 +365,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W42](W42.md): after its source restarted, a collected key was recorded as expired.
 - [W44](W44.md): a moved master's IDs went back after a quick restore of every disk.
 - [W45](W45.md): after a move, the old node listed a served pair as going without.
-- [W46](W46.md): two wrong answers about keys that are gone.
+- [W46](W46.md) (**open**): two wrong answers about keys that are gone.
 - [W47](W47.md): a standby listed a served pair as going without.
 - [W48](W48.md): `status` stayed at 0 for a pair at one node.
 - [W49](W49.md): two moves of one master at once gave it two homes, and its IDs went back.
