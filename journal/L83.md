@@ -12,6 +12,7 @@ The retry gets those keys with 200, even if an earlier retry had others, and the
 
 **Cost.** Such keys count in their master's quotas for as long as the node has no quorum of witnesses.
 
-**What stays.** A retry may get new keys before the witnesses have noted that. After such a rollback a further retry then gets the first keys, and the slave can collect either.
+**Open.** A retry may get new keys before the witnesses have noted that. After such a rollback a further retry then gets the first keys, and the slave can collect either.
+[The manual](../docs/api.md#lost-replies) promises the same keys. `such_a_disk_gives_a_further_retry_the_same_keys_as_the_first` shows it in the simulator, and is expected to fail.
 
 **Test.** `a_disk_from_just_before_…` in `scripted/keepers/given_up.rs`.

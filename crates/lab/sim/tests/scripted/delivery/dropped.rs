@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use keybraid_bugs::open_bug;
+use keybraid_core::wire::{Message, StockMessage};
 use keybraid_core::{
     AlarmKind, AuditEvent, Denied, KeyId, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served,
 };
 use keybraid_sim::mover::Mover;
-use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, FaultId};
 
 use crate::net::*;
 
@@ -247,4 +249,94 @@ fn a_key_that_a_retry_gets_after_a_long_outage_is_sent_again() {
     net.end(cut);
     net.wait(10 * SECOND);
     net.collect(&pair, &keys).expect("its slave was refused a key that the master got");
+}
+
+/// The source is back from an outage in which the slave's node has dropped the keys, and has yet to hear that.
+fn back_unaware(net: &mut Net, keys: &Served) -> FaultId {
+    restart_later(net, &[B]);
+    let down = net.kill(A, DiskFate::Kept);
+    net.wait(40 * SECOND);
+    assert!(!holds(net, B, keys));
+    let cut = net.begin(Fault::Cut(B, Cut::Everyone));
+    net.end(down);
+    cut
+}
+
+fn retry(net: &mut Net, pair: &Pair, keys: &Served) {
+    net.within(5 * SECOND, |net| net.ask(pair).is_ok_and(|again| again.keys == keys.keys));
+}
+
+fn collect_later(net: &mut Net, pair: &Pair, keys: &Served) {
+    net.wait(10 * SECOND);
+    let reply = net.collect(pair, keys);
+    assert!(!matches!(reply, Err(Denied::NotFound)), "the retry's key has ended");
+    reply.unwrap();
+}
+
+#[test]
+fn it_is_sent_again_although_the_source_restarts_once_more() {
+    let run = |restarted: &[NodeId]| {
+        let pair = Pair::a_to_b().with(|request| request.retry = Some([1; 16]));
+        let mut net = warm(&Pair::a_to_b());
+        let keys = net.ask(&pair).unwrap();
+        let cut = back_unaware(&mut net, &keys);
+        retry(&mut net, &pair, &keys);
+        net.restart(restarted, DiskFate::Kept);
+        net.end(cut);
+        collect_later(&mut net, &pair, &keys);
+    };
+    run(&[]);
+    open_bug("W87", "the retry's key has ended", || run(&[A]));
+}
+
+#[test]
+fn it_is_sent_again_although_the_session_breaks_as_the_source_hears_of_the_drop() {
+    let run = |restarted: &[NodeId]| {
+        let pair = Pair::a_to_b().with(|request| request.retry = Some([1; 16]));
+        let mut net = warm(&Pair::a_to_b());
+        let keys = net.ask(&pair).unwrap();
+        let cut = back_unaware(&mut net, &keys);
+        retry(&mut net, &pair, &keys);
+        net.end(cut);
+        let is_drop = |message: &Message| matches!(message, Message::Stock(StockMessage::Dropped(_)));
+        let until = net.now() + 5 * SECOND;
+        net.sent.clear();
+        while !net.sent.last().is_some_and(|sent| sent.packet.messages().iter().any(is_drop)) {
+            assert!(net.step(until), "no drop was reported");
+        }
+        net.restart(restarted, DiskFate::Kept);
+        collect_later(&mut net, &pair, &keys);
+    };
+    run(&[]);
+    open_bug("W87", "the retry's key has ended", || run(&[B]));
+}
+
+/// A backlog makes the sweep last for some steps. The retry may get new keys, if its slave can collect them.
+#[test]
+fn a_retry_gets_no_key_that_the_sweep_is_about_to_end() {
+    let run = |pause| {
+        let pair = Pair::a_to_b().with(|request| request.retry = Some([1; 16]));
+        let batch = Pair::a_to_b().with(|request| request.count = 64);
+        let mut net = warm(&batch);
+        (0..10).for_each(|_| net.within(5 * SECOND, |net| net.ask(&batch).is_ok()));
+        net.wait(SECOND);
+        let first = net.ask(&pair).unwrap();
+        let cut = back_unaware(&mut net, &first);
+        net.wait(2 * SECOND);
+        net.end(cut);
+        let until = net.now() + 5 * SECOND;
+        while net.status(A).counters.keys_expired == 0 {
+            assert!(net.now() < until, "no sweep began");
+            net.wait(MILLISECOND);
+        }
+        net.wait(pause);
+        let mut reply = Err(Denied::NotFound);
+        net.within(5 * SECOND, |net| {
+            reply = net.ask(&pair);
+            refusal(&reply).is_none()
+        });
+        collect_later(&mut net, &pair, &reply.unwrap());
+    };
+    run(SECOND);
+    open_bug("W87", "the retry's key has ended", || run(0));
 }

@@ -1,5 +1,6 @@
 //! An old disk ties a token to keys that no reply carried, and that have since been given up and erased.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{MILLISECOND, Refusal, SECOND};
 use keybraid_sim::world::{DiskFate, Fault};
 
@@ -78,5 +79,28 @@ fn a_disk_from_just_before_the_keys_were_given_up_gives_no_retry_erased_keys() {
             net.wait(5 * SECOND);
             net.collect(&pair, &keys).expect("the key was acknowledged");
         }
+    }
+}
+
+/// The first retry comes 0.3 s after the keys were given up, and before the witnesses have noted that.
+#[test]
+fn such_a_disk_gives_a_further_retry_the_same_keys_as_the_first() {
+    let run = |pair: &Pair, goes_back: bool| {
+        let mut net = Net::warm();
+        refuse(&mut net, pair);
+        net.wait(9500 * MILLISECOND);
+        let old_disk = net.back_up();
+        net.wait(800 * MILLISECOND);
+        let earlier = retry(&mut net, pair);
+        net.restart(&[A], if goes_back { old_disk } else { DiskFate::Kept });
+        net.wait(SECOND);
+        let keys = retry(&mut net, pair);
+        net.wait(5 * SECOND);
+        net.collect(pair, &earlier).expect("the key was acknowledged");
+        assert_eq!(keys.keys, earlier.keys, "two retries got different keys");
+    };
+    for pair in [Pair::a_to_b(), within_a()].map(with_token) {
+        run(&pair, false);
+        open_bug("L83", "two retries got different keys", || run(&pair, true));
     }
 }
