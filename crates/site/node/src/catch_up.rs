@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use arrayvec::ArrayVec;
 use keybraid_core::MachineId;
 use keybraid_tls::Identity;
@@ -226,13 +226,18 @@ impl CatchUp {
 
     async fn give(&self, theirs: &Opening, stream: &mut Stream) -> Result<()> {
         self.check_standing(stream)?;
+        let in_force = || self.current().editions.in_force.as_ref().map(|edition| edition.id().to_owned());
+        let offered = in_force();
         let mut editions: Vec<Edition> = self.current().editions.all().cloned().collect();
         editions.retain(|edition| theirs.holds.iter().all(|id| id != edition.id()));
         editions.truncate(MAX_EDITIONS);
         send(stream, &editions).await?;
-        let wanted = receive(stream, MAX_LIST_BYTES).await?;
+        let wanted: BTreeMap<SharedFile, String> = receive(stream, MAX_LIST_BYTES).await?;
+        let count = wanted.len();
         self.check_standing(stream)?;
         let files = within(STALL_LIMIT, async { Ok(self.reconfigurer.signed_files(wanted).await) }).await?;
+        // A reply would end a starting peer's wait, before it has heard of the edition that replaced them.
+        ensure!(files.len() == count || in_force() == offered, "the files were replaced meanwhile");
         send(stream, &files).await
     }
 

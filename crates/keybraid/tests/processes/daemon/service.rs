@@ -1,5 +1,6 @@
 //! A node goes on answering, whatever its log, its limit on files or its peers do.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
@@ -286,4 +287,31 @@ async fn no_peer_can_stop_a_running_node_by_naming_an_edition_nor_take_one_once_
     net.run(&format!("admin revoke-cert {}", file.display())).fails(1, "spur");
     send_json(&mut stream, &json!({})).await.unwrap();
     assert!(receive_json::<Value>(&mut stream, u32::MAX).await.is_err());
+}
+
+/// A reply would tell a starting peer that it has nothing more to wait for.
+#[tokio::test]
+async fn a_node_hangs_up_when_asked_for_files_that_it_has_replaced_since_it_offered_them() {
+    let mut net = Net::start(NETWORK).await;
+    net.kill("spur");
+    let spur = load(net.layout().node("spur").identity());
+    let offer = async || {
+        let mut stream = dial_west_for(Some(CATCH_UP_PROTOCOL), &net, &spur).await;
+        send_json(&mut stream, &json!({})).await.unwrap();
+        receive_json::<Value>(&mut stream, u32::MAX).await.unwrap();
+        let editions: Vec<Edition> = receive_json(&mut stream, u32::MAX).await.unwrap();
+        (stream, BTreeMap::from(SharedFile::ALL.map(|file| (file, editions[0].digest(file).to_owned()))))
+    };
+    let ask = async |mut stream, wanted: &BTreeMap<SharedFile, String>| {
+        send_json(&mut stream, wanted).await.unwrap();
+        receive_json::<BTreeMap<SharedFile, String>>(&mut stream, u32::MAX).await.map(|files| files.len())
+    };
+    let (stream, old) = offer().await;
+    net.run("admin enrol carol --node west").fails(1, "spur");
+    assert!(ask(stream, &old).await.is_err(), "it answered as if it had no more");
+
+    // Files that it did not offer hold nobody up.
+    assert!(ask(offer().await.0, &old).await.unwrap() < old.len());
+    let (stream, new) = offer().await;
+    assert_eq!(ask(stream, &new).await.unwrap(), new.len());
 }
