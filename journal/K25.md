@@ -2,7 +2,8 @@
 
 **Found by** a model testing the core, from reading.
 
-**How it showed.** Only in a unit test. A device had begun to repeat a block that release 0.1.0 cut short, and its node restarted. The rest of the block was then taken for fresh key, and would have been pad a second time.
+**How it showed.** First in a unit test. A device had begun to repeat a block that release 0.1.0 cut short, and its node restarted. The rest of the block was then taken for fresh key, and would have been pad a second time.
+A model testing the fixes then showed it on real processes, in one run each: 925 repeated device keys were taken in before the fix, and none after.
 
 **Cause.** [K23](K23.md)'s count of the keys still to drop was only in memory. The leader strikes them before it names a block, so the follower has no count of its own.
 

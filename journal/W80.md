@@ -18,5 +18,6 @@ until a run has lasted for a key lifetime and 10 minutes. Until then every run t
 **Option that lost.** Waiting in every run needs no record. But after any takeover, one dead neighbour would then refuse a second of calls.
 
 **Cost.** One new kind of record. For that long after a lost disk, each restart or takeover repeats the wait of up to 1 s for a silent holder.
+A lone machine also refuses the retry of a local key that has only its memo, until its partner is in step or the key expires. That took in keys made after the loss, until [S75](S75.md) was fixed.
 
 **Tests.** The last three in `scripted/keepers/unheard.rs`.

@@ -2,8 +2,9 @@
 
 **Found by** a model testing the core, from reading.
 
-**How it showed.** Only in the simulator. A call within a lone node was refused after one keeper had stored its memos, and that keeper was cut off. The next attempt was served, with other keepers. Then the node lost its disk.
+**How it showed.** First in the simulator. A call within a lone node was refused after one keeper had stored its memos, and that keeper was cut off. The next attempt was served, with other keepers. Then the node lost its disk.
 The first keeper answered first, and a retry got the refused attempt's keys instead of those that its token had been given.
+A model testing the fixes then showed it on real processes before the fix and not after, in one run each.
 
 **Cause.** A call waited for the nodes that might have its memos only while none of its keys was back. But only the last attempt's keys count, and any node that is yet to be heard may have those.
 

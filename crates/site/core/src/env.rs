@@ -46,6 +46,8 @@ pub(crate) struct Env {
     pub disk_may_be_old: bool,
     /// When this run found that, or that an earlier one had. `None` once the lost history's keys have had their lifetime.
     pub disk_lost_at: Option<Micros>,
+    /// The lost history's serials are below this. It is `u64::MAX` until a lease has shown where they end.
+    pub lost_ceiling: u64,
     /// No follower confirms its replies, so nothing else shows that no copy of it serves too.
     pub is_alone: bool,
     /// An operator has told it to be so, since its partner may be about to leave. Its voters may never agree.
@@ -77,6 +79,7 @@ impl Env {
             may_grant: false,
             disk_may_be_old: true,
             disk_lost_at: None,
+            lost_ceiling: 0,
             is_alone: true,
             stands_alone: false,
             unrivalled_as_of: None,
@@ -97,6 +100,11 @@ impl Env {
     /// Whether a call that the disk does not show may have had keys all the same.
     pub fn may_have_lost_calls(&self) -> bool {
         self.disk_may_be_old || self.disk_lost_at.is_some()
+    }
+
+    /// Whether a history that the disk does not show may have had the key with this serial.
+    pub fn may_have_lost_serial(&self, serial: u64) -> bool {
+        self.disk_may_be_old || self.disk_lost_at.is_some() && serial < self.lost_ceiling
     }
 
     /// Whether the witnesses have shown that no copy of this node had a later lease by then. If not, they are asked.

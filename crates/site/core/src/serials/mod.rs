@@ -140,6 +140,11 @@ impl Serials {
         self.leased == Some(ceiling)
     }
 
+    /// Above every serial that this run has used or heard of.
+    pub fn lowest_unused(&self) -> u64 {
+        self.next
+    }
+
     /// The lowest serial that it could use, and has no lease for.
     pub fn first_unleased(&self) -> u64 {
         self.next.max(self.leased.unwrap_or(0))

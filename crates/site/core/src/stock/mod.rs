@@ -261,6 +261,7 @@ impl Stocks {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
+        Ledger::bound_lost_serials(env, &self.common.serials);
         self.common.ledger.expire_unseen(env);
         self.common.ledger.tick(env);
         let Common { seeker, ledger, .. } = &mut self.common;

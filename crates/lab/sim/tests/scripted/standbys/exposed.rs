@@ -106,7 +106,7 @@ fn a_local_key_that_only_the_standby_stored_outlives_its_disk_once_a_retry_has_h
 /// The disk is from between the call's two commits, so it cannot tell whether a reply has carried the keys.
 #[test]
 fn a_lone_machine_with_an_old_disk_neither_replaces_nor_gives_keys_that_have_only_their_memo() {
-    for count in [1, 3] {
+    for (count, starts_again) in [(1, false), (3, false), (1, true), (3, true)] {
         let ((mut net, _), pair) = (covered(), with_token(Pair::new(1, A, A)).with(|it| it.count = count));
         net.rekey(&pair.clone().with(|request| request.retry = None));
         net.wait(SECOND);
@@ -125,11 +125,34 @@ fn a_lone_machine_with_an_old_disk_neither_replaces_nor_gives_keys_that_have_onl
         net.wait(SECOND);
         net.world().take_over(left);
         net.within(5 * SECOND, |net| net.try_rekey(&Pair::new(2, A, A)).is_ok());
+        if starts_again {
+            net.wait(10 * SECOND);
+            let down = net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
+            net.end(down);
+            net.within(10 * SECOND, |net| net.try_rekey(&Pair::new(2, A, A)).is_ok());
+        }
         for _ in 0..5 {
             assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
             net.wait(SECOND);
         }
         net.end(partner_down);
+        assert_kept(&mut net, &pair, &keys);
+    }
+}
+
+/// The keys were made after the loss, so no lost history can have issued them.
+#[test]
+fn a_takeover_some_time_after_a_lost_disk_holds_up_no_retry_of_a_later_call() {
+    for (count, after) in [(1, 0), (3, 0), (1, 8), (3, 8), (1, 24)] {
+        let ((mut net, _), pair) = (covered(), with_token(Pair::new(1, A, A)).with(|it| it.count = count));
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(SECOND);
+        let first = net.world().resolve(A, Which::Active);
+        net.world().take_over(first);
+        net.wait(20 * SECOND);
+        let down = cut_short(&mut net, &pair, after * MILLISECOND);
+        let keys = settled(&mut net, |net| net.ask(&pair)).unwrap();
+        lose_active_disk(&mut net, down);
         assert_kept(&mut net, &pair, &keys);
     }
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{Pending, Record};
+use crate::serials::Serials;
 use crate::stock::ledger::Ledger;
 use crate::stock::ledger::retries::call_stocks;
 use crate::wire::{Kept, Packet, StockId, WitnessMessage};
@@ -69,8 +70,16 @@ impl Poll {
 impl Ledger {
     /// The witnesses will vouch for this disk in the next run, which must still wait for the nodes that have memos.
     pub fn note_lost_disk(env: &mut Env) {
-        env.disk_lost_at = Some(env.now);
-        env.journal.put(Record::LostDisk, &true);
+        (env.disk_lost_at, env.lost_ceiling) = (Some(env.now), u64::MAX);
+        env.journal.put(Record::LostDisk, &env.lost_ceiling);
+    }
+
+    /// A lease is above every serial of an earlier run, so keys that are numbered from now on are in no lost history.
+    pub fn bound_lost_serials(env: &mut Env, serials: &Serials) {
+        if env.disk_lost_at.is_some() && env.lost_ceiling == u64::MAX && serials.is_leased() {
+            env.lost_ceiling = serials.lowest_unused();
+            env.journal.put(Record::LostDisk, &env.lost_ceiling);
+        }
     }
 
     pub fn forget_lost_disk(env: &mut Env) {

@@ -60,8 +60,8 @@ impl Ledger {
             if ids.last().copied() == last {
                 self.on_servable(env, request);
                 // An old disk may have missed the second commit and the reply.
-                if self.awaits_memos_of(env, request) || Self::needs_shares(env) && env.may_have_lost_calls()
-                {
+                let may_be_issued = ids.iter().any(|id| env.may_have_lost_serial(id.serial()));
+                if self.awaits_memos_of(env, request) || Self::needs_shares(env) && may_be_issued {
                     return true;
                 }
                 if !Self::needs_shares(env) {
