@@ -13,6 +13,8 @@ A model testing the fixes then showed it on real processes before the fix and no
 **Cost.** After a lost disk, a retry whose keys are back can get `catching_up` for up to 1 s more if another neighbour is down, and for as long as a node that has named its token has no session.
 Such a retry also starts that second for other calls to the same home.
 
-**What is left.** If every keeper of the served attempt stays silent beyond that second, the retry gets the earlier keys. It would otherwise have got new ones, for the reason in [the manual](../docs/keepers.md#finding-them-again).
+**Open.** If every keeper of the served attempt stays silent beyond that second, the retry gets the earlier keys. It would otherwise have got new ones, for the reason in [the manual](../docs/keepers.md#finding-them-again).
+That reason does not cover this case, since a node with a memo of the call is in reach and the call is known to be a retry. The slave can collect either set of keys.
+`it_gets_no_others_while_the_served_attempts_keepers_stay_silent`, beside the fix's test, shows it and is expected to fail.
 
 **Test.** `keepers::refused::a_retry_gets_the_keys_that_were_served_although_a_refused_attempts_are_back_first`.
