@@ -188,7 +188,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L80](L80.md): after a lost disk, a waiting call got a single-path key for a SKIP slave.
 - [L81](L81.md): with a relay down, a master's node never heard that its slave uses SKIP.
 - [L82](L82.md): a copy that led nobody could overwrite its partner's later disk.
-- [L83](L83.md): a rollback that no witness sees still gave a retry keys that were erased.
+- [L83](L83.md) (**open**): a rollback that no witness sees still gave a retry keys that were erased.
 - [L84](L84.md) (**open**): an old process of a machine won the vote as its partner paired with a later copy.
 - [L85](L85.md) (**open**): just after a takeover, an old disk won the vote and overwrote a key that both disks had.
 - [L86](L86.md) (**open**): a key with a borrowed ID is erased when its source goes back to a disk with a later lease.
@@ -244,6 +244,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A49](A49.md): a starting node serves under its old files while its neighbours fetch the new ones.
 - [A50](A50.md) (**open**): a starting node forgets an awaited edition while it fetches an earlier one.
 - [A51](A51.md): every contact sends a starting node the whole edition, twice, so A45 needs no very slow line.
+- [A52](A52.md): a change made while a node starts ends its wait for the one that it missed.
 
 ### Something stops or hangs
 
@@ -317,6 +318,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S71](S71.md): with the standby active, a busy pair within its node made every `remove-standby` fail.
 - [S72](S72.md): a late memo to a silent node had a retry refused.
 - [S74](S74.md): a reserve of very many small pieces kept its link from opening again.
+- [S75](S75.md): for an hour after a lost disk, a takeover left retries refused until the partner was back.
 - [S76](S76.md) (**open**): after a lost disk, second copies of keys keep live calls from a thin link for over 30 s.
 
 ### Wrong answers
@@ -405,8 +407,8 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W84](W84.md) (**open**): a node that was restored to before a slave's move issued lower IDs.
 - [W85](W85.md): a dropped reply let a second fetch overtake the evidence that another was read.
 - [W86](W86.md): a slave that moved to its master's node got a key again at its old node, unmarked.
-- [W87](W87.md): after a long outage, a retry got a key that its slave's node had dropped.
-- [W88](W88.md): after a lost disk, a retry got the keys of an attempt that had been refused.
+- [W87](W87.md) (**open**): after a long outage, a retry got a key that its slave's node had dropped.
+- [W88](W88.md) (**open**): after a lost disk, a retry got the keys of an attempt that had been refused.
 
 ### Not served in 200 ms, or not refused at once
 
