@@ -409,6 +409,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W86](W86.md): a slave that moved to its master's node got a key again at its old node, unmarked.
 - [W87](W87.md) (**open**): after a long outage, a retry got a key that its slave's node had dropped.
 - [W88](W88.md) (**open**): after a lost disk, a retry got the keys of an attempt that had been refused.
+- [W89](W89.md) (**open**): a retry gets new keys if the slave's node has erased the first for a revocation that the master's has not heard of.
 
 ### Not served in 200 ms, or not refused at once
 
