@@ -260,3 +260,32 @@ Every run with misses had about two of its eight cores taken, and those with sta
 | `0c7430d` | 2.0; 0.7 | 2.4; 1.0 | 10,611; 0 | 710; 61 | 4.09; 5.65 |
 | `9f647e8` | 0.0; 0.2 | 0.4; 0.5 | 0; 0 | 4.3; 4.9 | 1.56; 2.93 |
 | `0c7430d` | 0.0; 0.4 | 0.5; 0.6 | 0; 0 | 7.7; 17 | 3.74; 5.40 |
+
+### With nearly all the fixes
+
+The same method, for `b68aaba`, on another idle 32-core machine. These are all the runs that were made, in order, and none had a miss, a refusal or a violation. No drill had a takeover.
+One round of a commit's two drills and two benchmarks took about 130 s. In it the machine's CPUs waited for the host's for 0.27, 0.29 and 0.25 s in all at `9f647e8`, and 0.27, 0.35 and 0.32 s at `b68aaba`.
+
+| On 8 cores | Commit | Median (ms) | p99.9 | Longest | Nodes' cores | Sync (ms) |
+|---|---|---|---|---|---|---|
+| `drill steady --head-start 20 --duration 30` | `9f647e8` | 1.63, 1.65, 1.68 | 4.0, 4.5, 4.8 | 6, 7, 10 | 1.60, 1.73, 1.88 | 0.47, 0.52, 0.55 |
+| | `b68aaba` | 3.14, 3.60, 3.27 | 8.3, 9.4, 7.4 | 14, 18, 10 | 3.92, 4.45, 4.10 | 0.50, 0.56, 0.50 |
+| With `--standbys` | `9f647e8` | 1.88, 1.92, 1.96 | 5.1, 7.2, 5.5 | 9, 15, 9 | 3.00, 3.12, 3.24 | 0.50, 0.51, 0.52 |
+| | `b68aaba` | 8.34, 9.89, 6.95 | 39, 63, 39 | 72, 114, 62 | 6.03, 6.23, 5.87 | 0.60, 0.71, 0.64 |
+
+| `bench four-cores --duration 5` | Commit | Rekeys/s | Nodes' CPU for a rekey (µs) |
+|---|---|---|---|
+| Without standbys | `9f647e8` | 46,353, 40,695, 38,386 | 75, 87, 91 |
+| | `b68aaba` | 27,123, 26,024, 27,674 | 115, 123, 113 |
+| With them | `9f647e8` | 37,941, 36,255, 28,668 | 91, 97, 120 |
+| | `b68aaba` | 16,640, 14,577, 16,384 | 178, 204, 181 |
+
+`demo` ran afterwards on a fresh machine, on two cores and then on eight. Each such round took 170 s, in which the CPUs waited for 0.25, 0.72 and 0.28 s. Every run had just the one takeover that it asks for.
+In the third on two cores, one key went over a single path. `9f647e8` was not run there.
+
+| `demo` at `b68aaba` | Median (ms) | p99.9 | Longest | Nodes' cores | Sync (ms) |
+|---|---|---|---|---|---|
+| 2 cores, a fiftieth of the load | 3.11, 3.00, 3.19 | 24, 26, 52 | 54, 57, 111 | 0.45, 0.43, 0.46 | 0.39, 0.34, 0.39 |
+| 8 cores, all of it | 3.12, 3.50, 3.19 | 7.8, 34, 37 | 69, 104, 69 | 3.86, 4.37, 3.99 | 0.49, 0.54, 0.49 |
+
+On eight cores, two runs of three have three times the worst p99.9 of `bfda8bf`. That was not traced. The fixes after `b68aaba`, such as [A52](A52.md), were not measured.
