@@ -245,6 +245,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A50](A50.md) (**open**): a starting node forgets an awaited edition while it fetches an earlier one.
 - [A51](A51.md): every contact sends a starting node the whole edition, twice, so A45 needs no very slow line.
 - [A52](A52.md): a change made while a node starts ends its wait for the one that it missed.
+- [A53](A53.md) (**open**): a starting node's wait ends if it asks for files while its neighbours are replacing them.
 
 ### Something stops or hangs
 

@@ -14,3 +14,4 @@ Each has a test that is expected to fail, after the fix's own: `it_is_sent_again
 **Cost.** The link key for sending it again.
 
 **Test.** `a_key_that_a_retry_gets_after_a_long_outage_is_sent_again` in `scripted/delivery/dropped.rs`. The finder's script had stopped showing it before this fix, for a reason that was not looked into.
+A model testing the fix showed it on real processes with another: 5 of 5 keys got 400 before, and none after. The case of a second restart shows there too.
