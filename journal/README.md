@@ -471,6 +471,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [T7](T7.md): the search left a copy stopped that had rightly lost.
 - [T8](T8.md): the search took a frozen reserve for a key that had outlived its lifetime.
 - [T9](T9.md) (**open**): the search expects a lifetime that a node with a full disk could never store.
+- [T10](T10.md) (**open**): the search takes a long pause's backlog for a storm of packets.
 
 ### Limits of earlier releases
 

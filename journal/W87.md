@@ -9,7 +9,7 @@
 **Fix.** The source notes when a retry gets a key that this run did not issue, and `on_dropped` sends such a key again, once. Making the retry wait for the destination would bring back [S72](S72.md).
 
 **Open.** The note is in memory, so the key still ends if the source restarts again before it has sent it, or their session breaks just then. So does one whose retry comes between the word of the drop and the sweep that follows at once.
-Each has a test that is expected to fail, after the fix's own: `it_is_sent_again_although_the_source_restarts_once_more`, `it_is_sent_again_although_the_session_breaks_…` and `a_retry_gets_no_key_that_the_sweep_is_about_to_end`. They were shown only in the simulator.
+Each has a test that is expected to fail, after the fix's own: `it_is_sent_again_although_the_source_restarts_once_more`, `it_is_sent_again_although_the_session_breaks_…` and `a_retry_gets_no_key_that_the_sweep_is_about_to_end`.
 
 **Cost.** The link key for sending it again.
 

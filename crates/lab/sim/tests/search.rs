@@ -28,7 +28,15 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 #[test]
 fn the_seeds_of_open_bugs_fail_for_those_alone() {
     let mut failures = BTreeMap::new();
-    for seed in [450_191_820, 770_001_729, 770_010_878, 940_000_104, 4_398_986_523_112, 2_199_993_257_707] {
+    for seed in [
+        450_191_820,
+        770_001_729,
+        770_010_878,
+        940_000_104,
+        4_398_986_523_112,
+        2_199_993_257_707,
+        970_006_620,
+    ] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
     open_bug_seed("P8", "missed a rekey", 770_001_729, &mut failures);
@@ -36,6 +44,7 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
     open_bug_seed("S76", "pair 0 gets no keys", 940_000_104, &mut failures);
     open_bug_seed("T9", "pair 3 got NotFound", 4_398_986_523_112, &mut failures);
     open_bug_seed("W89", "pair 3's retry did not get", 2_199_993_257_707, &mut failures);
+    open_bug_seed("T10", "a storm of packets", 970_006_620, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }
 
