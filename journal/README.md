@@ -246,6 +246,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A51](A51.md): every contact sends a starting node the whole edition, twice, so A45 needs no very slow line.
 - [A52](A52.md): a change made while a node starts ends its wait for the one that it missed.
 - [A53](A53.md) (**open**): a starting node's wait ends if it asks for files while its neighbours are replacing them.
+- [A54](A54.md) (**open**): a node in its first minute stops serving while a change arrives.
 
 ### Something stops or hangs
 

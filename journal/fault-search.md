@@ -316,7 +316,11 @@ unconfirmed keys the newest, or that a crash can undo an erasure.
 | 2 | IDs out of order at a node with a standby, while a second copy of one machine ran and that machine was cut off. Not traced further. | 450121406, 450170030 |
 | 2 | A key is crowded out of a quota of 128, as the API allows. The checker does not count a call that is still waiting. | 450162287, 450263447 |
 
-The earlier batches left these:
+**For 0.2.0, 10 of 100,000 fresh seeds failed.** Half were ordinary seeds, and an eighth from each other range. 41,500 ran at `b68aaba`, and 58,500 at `efbfd52`, which has one more change to the core.
+Six missed a rekey while every site lost a machine, and were put down to [P8](P8.md) without being traced: 950007374, 960005994, 960015557, 1100451627928, 2199983267703 and 3299494888498. The others are [S76](S76.md), [W89](W89.md), [T9](T9.md) and [T10](T10.md).
+About as many seeds on the commits just before found [L82](L82.md), [L86](L86.md), [W84](W84.md), [W85](W85.md), [T7](T7.md) and [T8](T8.md).
+
+The batches before `2a9f5a3` left these:
 
 | Kind | Seeds | Cause |
 |---|---|---|
