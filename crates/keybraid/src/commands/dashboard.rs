@@ -9,11 +9,11 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use keybraid_cluster::{Layout, Operator};
+use keybraid_config::admin_api::StatusReport;
+use keybraid_config::{Application, NetworkMap};
 use keybraid_core::MachineId;
 use keybraid_dashboard::{Dashboard, Source};
 use keybraid_model::LinkFault;
-use keybraid_node::admin_api::StatusReport;
-use keybraid_node::config::{Application, NetworkMap};
 
 const ANY_LOOPBACK_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 

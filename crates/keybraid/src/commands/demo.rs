@@ -1,11 +1,11 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use keybraid_config::admin_api::AUDIT_PATH;
 use keybraid_core::{AlarmSubject, AuditEvent, LinkEnds, NodeId};
 use keybraid_drill::{Drill, DrillReport, Settings};
 use keybraid_etsi::Request;
 use keybraid_model::{LinkFault, Network, Scenario};
-use keybraid_node::admin_api::AUDIT_PATH;
 use keybraid_store::{AuditPage, AuditQuery};
 
 use super::interrupt::until_interrupted;

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use keybraid_cluster::{Deployment, OpenStay, Operator};
+use keybraid_config::Application;
 use keybraid_core::{NodeId, Unsettled};
-use keybraid_node::config::Application;
 
 /// Saves the ceilings that can be found, and returns whether all were. `stopped` names an application
 /// whose old node, on the operator's word, has stopped.

@@ -4,9 +4,9 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use keybraid_cluster::{Deployment, Operator, Survey, Verdict, changes_beyond, pull};
+use keybraid_config::{Change, Editions};
 use keybraid_dashboard::printable;
 use keybraid_model::first_lines;
-use keybraid_node::config::{Change, Editions};
 
 pub async fn check_is_current(deployment: &Deployment, offline: bool) -> Result<Survey> {
     // With an outside CA, nothing is signed and nothing runs until the operator has a certificate.

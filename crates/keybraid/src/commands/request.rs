@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::Begun;
-use keybraid_node::config::{NetworkMap, NodeSettings};
+use keybraid_config::{NetworkMap, NodeSettings};
 use keybraid_tls::{Credentials, KeyKind, Role, SigningRequest, next_key_path, read_pem, replace_file};
 
 use super::certificates::parse_role;

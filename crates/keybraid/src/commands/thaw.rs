@@ -4,9 +4,9 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow, bail};
+use keybraid_config::admin_api::{THAW_PATH, Thaw};
 use keybraid_core::{AlarmKind, Role};
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::{THAW_PATH, Thaw};
 
 pub async fn run(dir: &Path, discard: bool) -> Result<ExitCode> {
     let operator = super::pull::current_operator(dir).await?;

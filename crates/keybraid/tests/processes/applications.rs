@@ -1,8 +1,8 @@
 //! An operator enrols, revokes and restricts applications while the network runs.
 
 use keybraid_cluster::ClusterFile;
+use keybraid_config::admin_api::CONFIGURATION_PATH;
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::CONFIGURATION_PATH;
 
 use crate::harness::*;
 

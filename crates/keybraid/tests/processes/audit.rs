@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::Path;
 
+use keybraid_config::admin_api::STATUS_PATH;
 use keybraid_core::{AuditEntry, AuditEvent, KeyId, MachineId};
 use keybraid_etsi::{Key, Request};
-use keybraid_node::admin_api::STATUS_PATH;
 use keybraid_store::{Retention, Store};
 use keybraid_tls::{Authority, Role};
 use rustix::process::Signal;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use keybraid_config::admin_api::{HOLDINGS_PATH, Holdings};
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::{HOLDINGS_PATH, Holdings};
 
 use crate::harness::*;
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use keybraid_cluster::Operator;
-use keybraid_node::config::{NetworkMap, parse_directory};
+use keybraid_config::{NetworkMap, parse_directory};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::*;
@@ -92,7 +92,7 @@ fn a_hand_edit_cannot_bring_back_a_revoked_certificate() {
     let dropped = |text: String| {
         let mut all = Vec::from_iter(parse_directory(&text).map(|line| line.unwrap().1));
         all.iter_mut().for_each(|app| app.only_certs = None);
-        keybraid_node::config::directory_text(&all)
+        keybraid_config::directory_text(&all)
     };
     is_refused(&net, file, dropped, sync, cause);
     is_refused(&net, file, |text| text.replace("\"only_certs\":[", "\"only_certs\":[\"00\","), sync, cause);

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use keybraid_client::Want;
+use keybraid_config::NetworkMap;
+use keybraid_config::admin_api::{HOLDINGS_PATH, Holdings};
 use keybraid_core::Role;
 use keybraid_etsi::Request;
 use keybraid_model::Network;
-use keybraid_node::admin_api::{HOLDINGS_PATH, Holdings};
-use keybraid_node::config::NetworkMap;
 use rustix::process::Signal;
 
 use crate::harness::*;

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use keybraid_cluster::{Layout, Operator};
+use keybraid_config::admin_api::{CONFIGURATION_PATH, StatusReport, Update};
+use keybraid_config::{Edition, Editions, Revocations, SharedFile};
 use keybraid_core::AlarmKind;
 use keybraid_etsi::{Reply, Request};
-use keybraid_node::admin_api::{CONFIGURATION_PATH, StatusReport, Update};
-use keybraid_node::config::{Edition, Editions, Revocations, SharedFile};
 use rustix::process::Signal;
 use serde_json::Value;
 

@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
+use keybraid_config::Editions;
+use keybraid_config::admin_api::{CONFIGURATION_PATH, Update};
 use keybraid_core::Role;
 use keybraid_etsi::{Key, Request};
 use keybraid_model::Network;
-use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
-use keybraid_node::config::Editions;
 
 use crate::certificates::access::{expiring, is_alice};
 use crate::certificates::bank::Bank;
@@ -55,7 +55,7 @@ async fn send_too_late(fleet: &Fleet, copy: &Path, to: &str) -> anyhow::Result<(
     Ok(())
 }
 
-fn edit_map(dir: &Path, edit: impl FnOnce(&mut keybraid_node::config::NetworkMap)) {
+fn edit_map(dir: &Path, edit: impl FnOnce(&mut keybraid_config::NetworkMap)) {
     let mut map = keybraid_cluster::Operator::open(dir).unwrap().map;
     edit(&mut map);
     std::fs::remove_file(dir.join("map.json")).unwrap();

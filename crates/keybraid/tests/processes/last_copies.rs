@@ -9,12 +9,12 @@ use std::time::Duration;
 use keybraid_bugs::open_bug;
 use keybraid_client::Want;
 use keybraid_cluster::{Departures, Deployment};
-use keybraid_core::Refusal;
-use keybraid_etsi::{ClientError, Key, Request};
-use keybraid_node::admin_api::{
+use keybraid_config::NodeSettings;
+use keybraid_config::admin_api::{
     HOLDINGS_PATH, Holdings, LEAVE_PATH, READY_PATH, SERVING_PATH, STAND_ALONE_PATH,
 };
-use keybraid_node::config::NodeSettings;
+use keybraid_core::Refusal;
+use keybraid_etsi::{ClientError, Key, Request};
 use rustix::process::Signal;
 
 use crate::harness::*;

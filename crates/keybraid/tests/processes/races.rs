@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use keybraid_cluster::{Deployment, Operator, pull};
+use keybraid_config::MapLink;
 use keybraid_core::Unsettled;
-use keybraid_node::config::MapLink;
 use keybraid_tls::Identity;
 
 use crate::harness::*;

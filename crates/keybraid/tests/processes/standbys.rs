@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use keybraid_client::Client;
 use keybraid_cluster::{ClusterFile, Operator};
+use keybraid_config::admin_api::AUDIT_PATH;
 use keybraid_core::{MachineId, Role};
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::AUDIT_PATH;
 use keybraid_store::{AuditPage, AuditQuery};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::sleep;

@@ -10,10 +10,10 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use keybraid_bugs::open_bug;
 use keybraid_cluster::{IdentityFiles, Layout, Operator};
+use keybraid_config::admin_api::TAKE_OVER_PATH;
 use keybraid_core::{NodeId, Role};
 use keybraid_etsi::Request;
 use keybraid_model::{Link, Network};
-use keybraid_node::admin_api::TAKE_OVER_PATH;
 use keybraid_store::{Retention, Store};
 use serde_json::Value;
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::process::Command;
 use std::time::Duration;
 
+use keybraid_config::admin_api::METRICS_PATH;
 use keybraid_core::{MachineId, Side};
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::METRICS_PATH;
 use serde_json::json;
 
 use crate::harness::*;

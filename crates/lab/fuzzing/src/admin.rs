@@ -3,9 +3,9 @@
 use std::path::{Component, PathBuf};
 
 use keybraid_cluster::Deployment;
+use keybraid_config::admin_api::{Thaw, Update};
+use keybraid_config::{Edition, Editions, Loaded, NodeSettings, change};
 use keybraid_core::{Action, AppName, Event, Input, Machine, MachineId, NodeId, Now, Output, Role};
-use keybraid_node::admin_api::{Thaw, Update};
-use keybraid_node::config::{Edition, Editions, Loaded, NodeSettings, change};
 
 use crate::cluster::{copy_of, file};
 use crate::{Target, machines, texts};

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Component, Path, PathBuf};
 
 use keybraid_cluster::{Deployment, adopt_edition};
-use keybraid_node::config::{Edition, SharedFile};
+use keybraid_config::{Edition, SharedFile};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use keybraid_node::config::{
+use keybraid_config::{
     Application, Edition, Loaded, NetworkMap, Revocations, SharedFile, Update, change, directory_text,
 };
 use keybraid_tls::{Credentials, Pem};
@@ -124,7 +124,7 @@ fn race(input: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use keybraid_node::config::Refused;
+    use keybraid_config::Refused;
     use keybraid_tls::{Authority, Role};
 
     use super::*;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::LazyLock;
 
+use keybraid_config::{Application, Edition, Loaded, SharedFile, Update};
 use keybraid_core::AuditEntry;
-use keybraid_node::config::{Application, Edition, Loaded, SharedFile, Update};
 use keybraid_node::{receive_json, send_json};
 use keybraid_store::audit::{Finding, Verifier};
 use keybraid_store::{AuditQuery, ExportQuery};

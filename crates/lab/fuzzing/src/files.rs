@@ -1,9 +1,9 @@
 //! Files that people write or keep. What is accepted must come back the same once written again.
 
 use keybraid_check::{Checker, Options};
+use keybraid_config::{DirectoryIndex, NetworkMap, NodeSettings, directory_text, parse_directory};
 use keybraid_core::NodeId;
 use keybraid_model::{Network, Scenario};
-use keybraid_node::config::{DirectoryIndex, NetworkMap, NodeSettings, directory_text, parse_directory};
 
 use crate::{Target, in_file, texts};
 

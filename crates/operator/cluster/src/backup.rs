@@ -8,7 +8,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_node::config::{ASIDE_FILE, EDITION_FILE, SharedFile};
+use keybraid_config::{ASIDE_FILE, EDITION_FILE, SharedFile};
 use zeroize::Zeroizing;
 
 use crate::files;

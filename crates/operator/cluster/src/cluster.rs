@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use keybraid_config::NodeSettings;
 use keybraid_core::{MachineId, NodeId, NodeStatus, Role, Side};
 use keybraid_model::Network;
-use keybraid_node::config::NodeSettings;
 use rustix::process::Signal;
 
 use crate::cluster_file::app_entries;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use keybraid_node::config::Application;
+use keybraid_config::Application;
 use serde::{Deserialize, Serialize};
 
 use crate::Layout;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keybraid_node::config::{Application, MapLink, MapNode, NetworkMap};
+use keybraid_config::{Application, MapLink, MapNode, NetworkMap};
 use keybraid_tls::is_from_a_crl;
 use serde::Serialize;
 use serde_json::Value;

@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
+use keybraid_config::{Edition, Editions, Revision, SharedFile, parse_directory, sha256_hex};
 use keybraid_core::MachineId;
 use keybraid_model::{Network, first_few};
-use keybraid_node::config::{Edition, Editions, Revision, SharedFile, parse_directory, sha256_hex};
 use keybraid_tls::Identity;
 
 use crate::{Deployment, Layout, Operator, files};

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use anyhow::{Context, Result, ensure};
+use keybraid_config::{Fingerprint, MapNode, NetworkMap};
 use keybraid_core::{MachineId, Side};
 use keybraid_model::Hosts;
-use keybraid_node::config::{Fingerprint, MapNode, NetworkMap};
 use keybraid_tls::{Identity, Roles, ServerName};
 use serde::{Deserialize, Serialize};
 

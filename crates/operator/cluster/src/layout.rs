@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_node::config::{Edition, SharedFile, sha256_hex};
+use keybraid_config::{Edition, SharedFile, sha256_hex};
 use keybraid_tls::Pem;
 
 pub(crate) const CA: &str = "ca.pem";

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use keybraid_node::config::NetworkMap;
+use keybraid_config::NetworkMap;
 use keybraid_tls::{Pem, Trust};
 use serde::{Deserialize, Serialize};
 

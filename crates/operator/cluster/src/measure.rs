@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
+use keybraid_config::admin_api::StatusReport;
+use keybraid_config::{MapNode, NetworkMap};
 use keybraid_core::{AlarmKind, AlarmSubject, LinkEnds, LinkSpec, LinkStatus, NodeId, Role};
 use keybraid_model::{Link, Network, Node, Scenario, Traffic};
-use keybraid_node::admin_api::StatusReport;
-use keybraid_node::config::{MapNode, NetworkMap};
 
 use crate::Operator;
 

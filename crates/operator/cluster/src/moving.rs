@@ -5,9 +5,9 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
+use keybraid_config::admin_api::TESTIMONY_PATH;
 use keybraid_core::{Debt, Inquiry, MachineId, NodeId, Testimony, Unsettled};
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::TESTIMONY_PATH;
 
 use crate::{OpenStay, Operator};
 

@@ -7,12 +7,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
+use keybraid_config::admin_api::{CERTIFICATES_PATH, CertificatesReport, STATUS_PATH, StatusReport};
+use keybraid_config::{Application, NetworkMap, NodeSettings, parse_directory};
 use keybraid_core::{MachineId, NodeId};
 use keybraid_etsi::{Endpoint, KeepAlive, Reply, Request};
 use keybraid_links::Control;
 use keybraid_model::{LinkFault, normal_name};
-use keybraid_node::admin_api::{CERTIFICATES_PATH, CertificatesReport, STATUS_PATH, StatusReport};
-use keybraid_node::config::{Application, NetworkMap, NodeSettings, parse_directory};
 use keybraid_tls::{Credentials, Identity, Role, Trust, api_client};
 use tokio::sync::Mutex;
 

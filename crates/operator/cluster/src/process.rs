@@ -85,7 +85,7 @@ impl Process {
         command
             .args(&bundle.start_command(program)[1..])
             .env(PARENT_VARIABLE, std::process::id().to_string());
-        command.envs(is_crowded.then_some((keybraid_node::command::CROWDED_VARIABLE, "true")));
+        command.envs(is_crowded.then_some((keybraid_config::CROWDED_VARIABLE, "true")));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let (reply, spawned) = channel();
         SPAWNER.send((command, cores, reply))?;

@@ -4,11 +4,11 @@ use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use keybraid_core::NodeId;
-use keybraid_model::{first_few, first_lines};
-use keybraid_node::config::{
+use keybraid_config::{
     ASIDE_FILE, Change, EDITION_FILE, Edition, Editions, NetworkMap, Revocations, SharedFile,
 };
+use keybraid_core::NodeId;
+use keybraid_model::{first_few, first_lines};
 use keybraid_tls::{Pem, is_from_a_crl};
 use zeroize::Zeroizing;
 

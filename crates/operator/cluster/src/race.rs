@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use keybraid_config::Edition;
 use keybraid_core::NodeId;
-use keybraid_node::config::Edition;
 
 use crate::Survey;
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use keybraid_config::admin_api::{HAND_OVER_PATH, STAND_ALONE_PATH, STOP_PATH, StatusReport, TAKE_OVER_PATH};
 use keybraid_core::{MachineId, NodeId, Role, Side, Voters};
 use keybraid_etsi::{ApiError, Request};
 use keybraid_model::Exposure;
-use keybraid_node::admin_api::{HAND_OVER_PATH, STAND_ALONE_PATH, STOP_PATH, StatusReport, TAKE_OVER_PATH};
 use tokio::time::{Instant, sleep};
 
 use crate::inventory::hosts_of;

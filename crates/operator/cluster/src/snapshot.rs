@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use keybraid_config::admin_api::{CONFIGURATION_PATH, Update};
+use keybraid_config::{Application, FORMAT, NetworkMap, SharedFile, parse_directory};
 use keybraid_core::MachineId;
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
-use keybraid_node::config::{Application, FORMAT, NetworkMap, SharedFile, parse_directory};
 use keybraid_tls::Identity;
 use serde::{Deserialize, Serialize};
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
+use keybraid_config::admin_api::EDITIONS_PATH;
+use keybraid_config::{EDITION_FILE, Edition, Editions, Revocations};
 use keybraid_core::MachineId;
 use keybraid_etsi::{Endpoint, Request};
-use keybraid_node::admin_api::EDITIONS_PATH;
-use keybraid_node::config::{EDITION_FILE, Edition, Editions, Revocations};
 use keybraid_tls::{Trust, api_client_of_strangers};
 
 use crate::Operator;

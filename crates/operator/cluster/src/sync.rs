@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::maybe_done;
 use futures_util::{StreamExt, stream};
+use keybraid_config::admin_api::{CONFIGURATION_PATH, Revision, STATUS_PATH, StatusReport, Update};
+use keybraid_config::{Edition, Editions, NetworkMap, NodeSettings, SharedFile, sha256_hex};
 use keybraid_core::MachineId;
 use keybraid_etsi::{ApiError, ClientError, Request, StatusCode};
-use keybraid_node::admin_api::{CONFIGURATION_PATH, Revision, STATUS_PATH, StatusReport, Update};
-use keybraid_node::config::{Edition, Editions, NetworkMap, NodeSettings, SharedFile, sha256_hex};
 use keybraid_tls::{Identity, Role};
 
 use crate::inventory::{Inventory, MachineRecord};

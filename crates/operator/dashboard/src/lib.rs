@@ -16,10 +16,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
+use keybraid_config::admin_api::StatusReport;
+use keybraid_config::{Application, NetworkMap};
 use keybraid_core::MachineId;
 use keybraid_model::LinkFault;
-use keybraid_node::admin_api::StatusReport;
-use keybraid_node::config::{Application, NetworkMap};
 
 pub use advice::Trouble;
 pub use overview::{AlarmView, LinkView, MachineView, NodeState, NodeView, Overview, Totals, Waits};

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
+use keybraid_config::admin_api::{RefusedPairs, StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
+use keybraid_config::{MapLink, MapNode, NetworkMap};
 use keybraid_core::{AlarmKind, AlarmSubject, FullQuota, NodeId, Refusal, Role};
-use keybraid_node::admin_api::{RefusedPairs, StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
-use keybraid_node::config::{MapLink, MapNode, NetworkMap};
 use serde::Serialize;
 
 use crate::advice::{self, Trouble};

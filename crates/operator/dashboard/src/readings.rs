@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
+use keybraid_config::admin_api::StatusReport;
 use keybraid_core::{LinkStatus, NodeId};
-use keybraid_node::admin_api::StatusReport;
 
 /// Link key moves in blocks, so a shorter window would make the pools' trends flicker.
 const WINDOW_S: f64 = 8.0;

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
+use keybraid_config::admin_api::{RefusedPairs, StatusReport};
 use keybraid_core::{Grade, NodeId, Path, Refusal};
-use keybraid_node::admin_api::{RefusedPairs, StatusReport};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeView;
@@ -150,7 +150,7 @@ mod tests {
 
     #[test]
     fn a_pair_that_two_machines_refuse_is_one_pair() {
-        let group = |masters: &[&str]| keybraid_node::admin_api::RefusedGroup {
+        let group = |masters: &[&str]| keybraid_config::admin_api::RefusedGroup {
             priority: Default::default(),
             nodes: [NodeId(0), NodeId(1)],
             reason: Refusal::PeerUnreachable,

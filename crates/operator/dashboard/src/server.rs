@@ -9,8 +9,8 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use keybraid_config::Application;
 use keybraid_model::LinkFault;
-use keybraid_node::config::Application;
 use serde::{Deserialize, Serialize};
 
 use crate::routes::{RouteFilter, Routes};

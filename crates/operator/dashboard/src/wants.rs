@@ -1,7 +1,7 @@
 //! Who is going without key, and why. `status` and the page both show this, and work out nothing themselves.
 
+use keybraid_config::admin_api::{RefusedGroup, RefusedPairs, ShutOut};
 use keybraid_core::{NodeId, Priority, Refusal};
-use keybraid_node::admin_api::{RefusedGroup, RefusedPairs, ShutOut};
 use serde::Serialize;
 
 use crate::{NodeState, NodeView};

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use futures_util::future::join_all;
+use keybraid_config::{MapNode, NetworkMap};
 use keybraid_core::{MachineId, NodeId, Side};
 use keybraid_model::LinkFault;
-use keybraid_node::config::{MapNode, NetworkMap};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 

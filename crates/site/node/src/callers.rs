@@ -3,12 +3,11 @@
 use std::collections::HashMap;
 use std::sync::Mutex;
 
+use keybraid_config::Loaded;
+use keybraid_config::admin_api::CallerRecord;
 use keybraid_core::AppName;
 use keybraid_https::Server;
 use keybraid_tls::{Identity, Role};
-
-use crate::admin_api::CallerRecord;
-use crate::config::Loaded;
 
 /// Since the node started. It holds only those that were let in, so the directory bounds it.
 #[derive(Default)]

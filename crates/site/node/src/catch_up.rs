@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use arrayvec::ArrayVec;
+use keybraid_config::{Edition, Loaded, Refused, SharedFile, Update};
 use keybraid_core::MachineId;
 use keybraid_tls::Identity;
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use crate::config::{Current, Edition, Loaded, Refused, SharedFile, Update};
+use crate::current::Current;
 use crate::framing::CATCH_UP_PROTOCOL;
 use crate::logging::explain;
 use crate::peers::{STALL_LIMIT, Stream, dial_for, receive, send, within};

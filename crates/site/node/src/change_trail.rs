@@ -4,10 +4,9 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
+use keybraid_config::{Change, Loaded, Revision};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Event;
-
-use crate::config::{Change, Loaded, Revision};
 
 /// In the data folder, so that it is as old as the trail is. If it lags, a change is entered twice.
 const ENTERED_FILE: &str = "editions.txt";

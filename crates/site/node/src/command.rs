@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anstream::{eprintln, println};
 use anyhow::Context;
+use keybraid_config::CROWDED_VARIABLE;
 /// The system's allocator is slow to free on one thread what another allocated, as a busy node does.
 /// This one also returns memory to the kernel on a thread of its own, where no request waits for it.
 pub use tikv_jemallocator::Jemalloc as Allocator;
@@ -15,9 +16,6 @@ use crate::{DiskFailure, logging};
 
 /// The exit code of a command that could not run. A run that found a violation or a miss returns 1.
 pub const COULD_NOT_RUN: u8 = 2;
-
-/// `true` stands for `--crowded`.
-pub const CROWDED_VARIABLE: &str = "KEYBRAID_CROWDED";
 
 // The options of every command. A doc comment here would become the program's help.
 #[derive(clap::Args)]

@@ -6,17 +6,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use keybraid_config::admin_api::Update;
+use keybraid_config::{Loaded, Refused, Revision, finish_replacing};
 use keybraid_https::{Port, Strangers};
 use keybraid_store::{Records, Store};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use zeroize::Zeroizing;
 
-use crate::admin_api::Update;
 use crate::api::{Api, Disk};
 use crate::catch_up::CatchUp;
 use crate::change_trail::ChangeTrail;
-use crate::config::{Loaded, Refused, Revision, finish_replacing};
 use crate::crowding;
 use crate::descriptors::Allowance;
 use crate::engine::Engine;

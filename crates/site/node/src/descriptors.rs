@@ -1,9 +1,8 @@
 //! Shares out the files that the process may open, so that callers cannot take those that the store needs.
 
 use anyhow::{Result, ensure};
+use keybraid_config::Loaded;
 use keybraid_https::ServeLimits;
-
-use crate::config::Loaded;
 
 /// For the store, the configuration, the log and the runtimes.
 const OWN: usize = 64;

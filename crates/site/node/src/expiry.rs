@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use keybraid_config::Loaded;
 use keybraid_https::Server;
 use keybraid_tls::{Identity, Role, now_unix_s};
 
-use crate::config::{Current, Loaded};
+use crate::current::Current;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// Longer than a handshake may take, during which a connection is in no list.

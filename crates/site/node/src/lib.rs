@@ -3,14 +3,13 @@
 //! The `engine` owns the core. The `key_service` brings it requests, which reach the node through
 //! `api`. `peers` brings it messages, it draws link key itself, and [`run`] joins them up.
 
-pub mod admin_api;
 mod api;
 mod callers;
 mod catch_up;
 mod change_trail;
 pub mod command;
-pub mod config;
 mod crowding;
+mod current;
 mod daemon;
 mod descriptors;
 mod engine;

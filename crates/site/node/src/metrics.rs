@@ -1,12 +1,11 @@
 //! A status report in Prometheus's text format.
 
+use keybraid_config::admin_api::{StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
 use keybraid_core::{AlarmSubject, LinkEnds, LinkStatus, Refusal, Role, StockStatus};
 use num_traits::AsPrimitive;
 use prometheus::TextEncoder;
 use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
 use serde::Serialize;
-
-use crate::admin_api::{StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
 
 const REFUSALS: [Refusal; 6] = [
     Refusal::Shortage,

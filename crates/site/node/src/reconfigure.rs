@@ -6,14 +6,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keybraid_config::{Loaded, Refused, Revision, SharedFile, Update, change, revoked_by, save_editions};
 use keybraid_https::Server;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, oneshot};
 use tokio::task::{JoinError, spawn_blocking};
 
 use crate::change_trail::ChangeTrail;
-use crate::config::{
-    Current, Loaded, Refused, Revision, SharedFile, Update, change, revoked_by, save_editions,
-};
+use crate::current::Current;
 use crate::engine::EngineHandle;
 use crate::logging::Throttle;
 
@@ -194,10 +193,4 @@ async fn enter(mut trail: ChangeTrail, mut entries: mpsc::UnboundedReceiver<Entr
         trail = spawn_blocking(record).await?;
     }
     Ok(())
-}
-
-impl From<JoinError> for Refused {
-    fn from(stopping: JoinError) -> Self {
-        Self::Disk(stopping.into())
-    }
 }

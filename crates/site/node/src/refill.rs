@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::config::Current;
+use crate::current::Current;
 use crate::engine::EngineHandle;
 use crate::framing::TRAIL_PROTOCOL;
 use crate::logging::explain;

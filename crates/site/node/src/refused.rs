@@ -5,9 +5,8 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use keybraid_config::admin_api::{RefusedGroup, RefusedPairs};
 use keybraid_core::{AppName, AuditEntry, AuditEvent, NodeId, Priority, Refusal};
-
-use crate::admin_api::{RefusedGroup, RefusedPairs};
 
 /// A pair that is refused only now and then must not come and go.
 const AFTER_SERVICE: Duration = Duration::from_secs(15);

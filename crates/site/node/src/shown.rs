@@ -9,11 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use arrayvec::{ArrayString, ArrayVec};
+use keybraid_config::Editions;
 use keybraid_core::MachineId;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-
-use crate::config::Editions;
 
 /// A starting machine gives its contacts this long to answer, or to start.
 pub const START_LIMIT: Duration = Duration::from_secs(1);

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use keybraid_cluster::{Begun, Departures, Deployment, Operator, Staged, Survey, Unfinished};
-use keybraid_node::config::Edition;
+use keybraid_config::Edition;
 
 use super::Manner;
 use super::trails::Trails;

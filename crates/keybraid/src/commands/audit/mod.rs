@@ -10,9 +10,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use keybraid_cluster::{Operator, check_folder};
+use keybraid_config::admin_api::AUDIT_EXPORT_PATH;
 use keybraid_core::MachineId;
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::AUDIT_EXPORT_PATH;
 use keybraid_store::audit::Block;
 use keybraid_store::{ExportPage, ExportQuery};
 

@@ -7,10 +7,10 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::builder::PossibleValuesParser;
 use keybraid_cluster::Operator;
+use keybraid_config::admin_api::{AUDIT_PATH, AuditAnswer};
 use keybraid_core::{KeyId, MachineId};
 use keybraid_dashboard::printable;
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::{AUDIT_PATH, AuditAnswer};
 use keybraid_store::audit::{Block, Entry, Event, Finding, GapCause, Verifier};
 use keybraid_store::{AuditPage, AuditQuery};
 

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use keybraid_cluster::Operator;
+use keybraid_config::STANDBY_SUFFIX;
 use keybraid_core::{KeyId, MachineId, NodeId};
 use keybraid_dashboard::printable;
-use keybraid_node::config::STANDBY_SUFFIX;
 use keybraid_store::ExportQuery;
 use keybraid_store::audit::{
     Attestation, Block, Census, Doubt, Entry, Finding, Signatures, Signed, Verifier,

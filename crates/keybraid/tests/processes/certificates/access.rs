@@ -3,8 +3,8 @@
 use std::fs::{read_to_string, write};
 use std::path::Path;
 
+use keybraid_config::admin_api::{METRICS_PATH, STATUS_PATH};
 use keybraid_etsi::{Endpoint, Request};
-use keybraid_node::admin_api::{METRICS_PATH, STATUS_PATH};
 use keybraid_tls::{Credentials, Pem, Role, ServerName, Trust, api_client, peer_client};
 use rustix::process::Signal;
 use tokio::io::AsyncReadExt;

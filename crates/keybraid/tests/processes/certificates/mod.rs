@@ -10,8 +10,8 @@ mod standing;
 mod trusted;
 
 use keybraid_cluster::{IdentityFiles, Issuer, Options};
+use keybraid_config::admin_api::STATUS_PATH;
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::STATUS_PATH;
 use keybraid_tls::{Authority, Role};
 
 use crate::harness::*;

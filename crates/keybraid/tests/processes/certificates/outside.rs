@@ -4,8 +4,8 @@ use std::fs::{read_to_string, write};
 use std::path::Path;
 
 use keybraid_cluster::{Layout, Operator};
+use keybraid_config::admin_api::{CONFIGURATION_PATH, EDITIONS_PATH, STATUS_PATH};
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::{CONFIGURATION_PATH, EDITIONS_PATH, STATUS_PATH};
 
 use super::access::{at_west, is_alice, is_served};
 use super::bank::*;

@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 
 use keybraid_bugs::open_bug;
 use keybraid_cluster::{Layout, Operator};
+use keybraid_config::admin_api::{CONFIGURATION_PATH, STATUS_PATH, Update};
+use keybraid_config::{ASIDE_FILE, Edition, Editions, NetworkMap, SharedFile, directory_text};
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::{CONFIGURATION_PATH, STATUS_PATH, Update};
-use keybraid_node::config::{ASIDE_FILE, Edition, Editions, NetworkMap, SharedFile, directory_text};
 use keybraid_tls::{Credentials, is_from_a_crl, replace_file};
 use serde_json::{Value, json};
 

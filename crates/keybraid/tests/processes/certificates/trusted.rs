@@ -2,8 +2,8 @@
 
 use std::fs::{read_to_string, write};
 
+use keybraid_config::admin_api::STATUS_PATH;
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::STATUS_PATH;
 
 use super::access::{at_west, greeted, is_alice, is_served};
 use super::bank::*;

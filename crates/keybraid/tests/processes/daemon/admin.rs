@@ -1,7 +1,7 @@
+use keybraid_config::admin_api::*;
+use keybraid_config::{Edition, Editions, NodeSettings, SharedFile};
 use keybraid_core::{AuditEvent, KeyId};
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::*;
-use keybraid_node::config::{Edition, Editions, NodeSettings, SharedFile};
 use keybraid_store::AuditPage;
 use keybraid_tls::{Authority, Pem, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

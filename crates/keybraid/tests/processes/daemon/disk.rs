@@ -1,7 +1,7 @@
 use std::process::{Output, Stdio};
 
+use keybraid_config::admin_api::AUDIT_PATH;
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::AUDIT_PATH;
 use keybraid_store::AuditPage;
 use tokio::process::{Child, Command};
 

@@ -13,10 +13,10 @@ mod settings;
 use std::time::{Duration, Instant};
 
 use keybraid_cluster::IdentityFiles;
+use keybraid_config::admin_api::{CONFIGURATION_PATH, Update};
+use keybraid_config::{Application, NetworkMap, NodeSettings, directory_text, parse_directory};
 use keybraid_core::Refusal::{CatchingUp, PeerUnreachable};
 use keybraid_etsi::{ApiError, ClientError, KeyContainer, Reply, Request};
-use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
-use keybraid_node::config::{Application, NetworkMap, NodeSettings, directory_text, parse_directory};
 use keybraid_tls::{Authority, Credentials, Trust};
 
 pub use crate::harness::amend_settings;

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use keybraid_node::config::{Editions, SharedFile};
+use keybraid_config::{Editions, SharedFile};
 
 use super::*;
 use crate::harness::{Daemon, Deployed, run_in, until};
@@ -110,5 +110,5 @@ async fn a_move_closes_none_of_the_applications_connections() {
 async fn a_machine_that_an_edition_revokes_stores_that() {
     let west = West::start().await;
     assert_eq!(west.post(&west.update_for("replace west")).await.unwrap(), 200);
-    assert!(keybraid_node::config::Loaded::read(&west.file("node.toml")).unwrap().is_dismissed());
+    assert!(keybraid_config::Loaded::read(&west.file("node.toml")).unwrap().is_dismissed());
 }

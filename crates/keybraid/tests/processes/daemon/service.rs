@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keybraid_bugs::open_bug;
-use keybraid_node::config::{Edition, Editions, SharedFile};
+use keybraid_config::{Edition, Editions, SharedFile};
 use keybraid_node::framing::CATCH_UP_PROTOCOL;
 use keybraid_node::{receive_json, send_json};
 use keybraid_tls::Role;

@@ -25,7 +25,7 @@ const MISTAKES: [(Edit, &str); 13] = [
 ];
 
 fn add_device(settings: &mut NodeSettings, peer: &str) {
-    let device = keybraid_node::config::DeviceSettings { peer: peer.into(), ..settings.devices[0].clone() };
+    let device = keybraid_config::DeviceSettings { peer: peer.into(), ..settings.devices[0].clone() };
     settings.devices.push(device);
 }
 

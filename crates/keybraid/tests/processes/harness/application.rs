@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use keybraid_cluster::{Layout, Operator};
+use keybraid_config::parse_directory;
 use keybraid_etsi::{ClientError, ContainerExtension, Endpoint, Key, KeyContainer, Reply, Request};
-use keybraid_node::config::parse_directory;
 use keybraid_tls::{Credentials, Role, Trust, api_client};
 
 use super::{PATIENCE, once_recovered};

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use keybraid_client::Client;
 use keybraid_cluster::{Layout, Operator};
+use keybraid_config::admin_api::StatusReport;
 use keybraid_model::Network;
-use keybraid_node::admin_api::StatusReport;
 
 use super::*;
 

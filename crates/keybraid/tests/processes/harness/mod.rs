@@ -11,11 +11,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use keybraid_cluster::{Cluster, Layout, Operator, Options};
+use keybraid_config::NodeSettings;
+use keybraid_config::admin_api::{CONFIGURATION_PATH, Update};
 use keybraid_core::{MachineId, NodeId, NodeStatus, Side};
 use keybraid_etsi::Request;
 use keybraid_model::Network;
-use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
-use keybraid_node::config::NodeSettings;
 use tempfile::TempDir;
 
 pub use application::{App, Pair};

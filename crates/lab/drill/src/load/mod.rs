@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::LoadKit;
+use keybraid_config::MapNode;
 use keybraid_core::NodeId;
 use keybraid_etsi::Site;
 use keybraid_model::{Network, Pair};
-use keybraid_node::config::MapNode;
 use keybraid_tls::Role;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;

@@ -6,10 +6,10 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use keybraid_config::admin_api::EDITIONS_PATH;
+use keybraid_config::{Edition, NetworkMap};
 use keybraid_core::MachineId;
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::EDITIONS_PATH;
-use keybraid_node::config::{Edition, NetworkMap};
 
 use super::{Departure, Departures, Kind};
 use crate::snapshot::Snapshot;

@@ -16,10 +16,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
+use keybraid_config::Edition;
+use keybraid_config::admin_api::{LEAVING_LASTS, StatusReport};
 use keybraid_core::quorum::majority;
 use keybraid_core::{MachineId, NodeId, Role};
-use keybraid_node::admin_api::{LEAVING_LASTS, StatusReport};
-use keybraid_node::config::Edition;
 use keybraid_tls::Identity;
 use tokio::time::{Instant, sleep, timeout};
 

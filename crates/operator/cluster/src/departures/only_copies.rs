@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
+use keybraid_config::NetworkMap;
+use keybraid_config::admin_api::{HOLDINGS_PATH, Holdings, LEAVE_PATH};
 use keybraid_core::{Holding, MachineId, NodeId, Role};
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::{HOLDINGS_PATH, Holdings, LEAVE_PATH};
-use keybraid_node::config::NetworkMap;
 use tokio::time::{Instant, sleep};
 
 use super::{Departure, Departures, Kind};

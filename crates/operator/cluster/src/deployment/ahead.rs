@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use keybraid_node::config::{ASIDE_FILE, Edition, Fingerprint, Revocations};
+use keybraid_config::{ASIDE_FILE, Edition, Fingerprint, Revocations};
 use keybraid_tls::{Identity, Role, Trust, is_from_a_crl};
 
 use super::Deployment;

@@ -4,9 +4,9 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, bail, ensure};
+use keybraid_config::Application;
 use keybraid_core::NodeId;
 use keybraid_model::{App, check_name, normal_name};
-use keybraid_node::config::Application;
 
 use super::Deployment;
 use super::apply::{cap_of, home_of, peers_of};

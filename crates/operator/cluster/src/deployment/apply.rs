@@ -4,9 +4,9 @@ use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use keybraid_config::sha256_hex;
 use keybraid_core::{MachineId, NodeId};
 use keybraid_model::{Device, DeviceEnd, Link, Network, first_lines};
-use keybraid_node::config::sha256_hex;
 
 use super::Deployment;
 use super::links::{keep_series, keeps_a_ca};

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use keybraid_node::config::NodeSettings;
+use keybraid_config::NodeSettings;
 use keybraid_tls::{Authority, Certificate, Identity, Pem, Role, Roles, Trust, key_id, read_pem};
 
 use super::Deployment;

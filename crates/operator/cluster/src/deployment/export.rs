@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result};
+use keybraid_config::{DeviceSettings, MapLink, NodeSettings};
 use keybraid_core::{MachineId, NodeId};
 use keybraid_links::{Config, LinkConfig};
 use keybraid_model::{Device, DeviceEnd, Link, Network, Node};
-use keybraid_node::config::{DeviceSettings, MapLink, NodeSettings};
 
 use super::Deployment;
 use crate::{Placement, files, load_kit};

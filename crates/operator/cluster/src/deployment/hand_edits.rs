@@ -2,8 +2,8 @@
 //! any other, and must not lock anyone out or let anyone back in.
 
 use anyhow::{Context, Result, anyhow, ensure};
+use keybraid_config::{Application, Revocations, SharedFile};
 use keybraid_core::NodeId;
-use keybraid_node::config::{Application, Revocations, SharedFile};
 
 use super::Deployment;
 use super::moves::relocate;

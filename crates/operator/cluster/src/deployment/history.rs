@@ -1,7 +1,7 @@
 //! What the directory's last edition holds.
 
 use anyhow::Result;
-use keybraid_node::config::{Application, Edition, NetworkMap, SharedFile, parse_directory};
+use keybraid_config::{Application, Edition, NetworkMap, SharedFile, parse_directory};
 
 use super::{Deployment, Records};
 use crate::snapshot::{Files, Snapshot};

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
+use keybraid_config::admin_api::{CallerRecord, CertificatesReport};
 use keybraid_core::{MachineId, NodeId};
 use keybraid_model::first_lines;
-use keybraid_node::admin_api::{CallerRecord, CertificatesReport};
 use keybraid_tls::{Identity, Role, Trust, key_id, read_pem};
 
 use super::Deployment;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
-use keybraid_node::config::Fingerprint;
+use keybraid_config::Fingerprint;
 use keybraid_tls::{Identity, Role, key_id, now_unix_s, read_pem};
 
 use super::Deployment;

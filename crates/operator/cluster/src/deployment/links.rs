@@ -5,10 +5,10 @@ use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Error, Result, ensure};
+use keybraid_config::{DeviceSettings, MapLink, NodeSettings};
 use keybraid_core::{LinkEnds, MachineId, NodeId};
 use keybraid_links::LinkConfig;
 use keybraid_model::{Device, Link};
-use keybraid_node::config::{DeviceSettings, MapLink, NodeSettings};
 
 use super::Deployment;
 use crate::layout::{CA, stem};

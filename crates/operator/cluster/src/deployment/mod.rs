@@ -35,12 +35,12 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use keybraid_core::{MachineId, NodeId};
-use keybraid_model::{App, Network, Scenario, normal_name};
-use keybraid_node::admin_api::CertificatesReport;
-use keybraid_node::config::{
+use keybraid_config::admin_api::CertificatesReport;
+use keybraid_config::{
     Application, Editions, MAP_FORMAT, NetworkMap, NodeSettings, parse_directory, sha256_hex,
 };
+use keybraid_core::{MachineId, NodeId};
+use keybraid_model::{App, Network, Scenario, normal_name};
 use keybraid_tls::{Authority, DEFAULT_VALID_DAYS, Identity, Trust};
 use zeroize::Zeroizing;
 

@@ -1,8 +1,8 @@
 //! Moving an application, and recording when its old node has stopped issuing keys to it.
 
 use anyhow::{Result, ensure};
+use keybraid_config::{Application, FormerHome, NodeSettings};
 use keybraid_core::{Debt, NodeId};
-use keybraid_node::config::{Application, FormerHome, NodeSettings};
 
 use super::Deployment;
 use super::apply::home_of;

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, bail, ensure};
+use keybraid_config::{MapNode, NodeSettings};
 use keybraid_core::{MachineId, NodeId, Side};
 use keybraid_model::{Link, Node, check_name, normal_name};
-use keybraid_node::config::{MapNode, NodeSettings};
 
 use super::Deployment;
 use super::holder::Holder;

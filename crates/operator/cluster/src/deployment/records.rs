@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use keybraid_config::NodeSettings;
 use keybraid_core::MachineId;
-use keybraid_node::config::NodeSettings;
 use keybraid_tls::is_from_a_crl;
 
 use super::Deployment;

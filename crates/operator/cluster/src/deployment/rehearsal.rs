@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_core::MachineId;
-use keybraid_node::config::{
+use keybraid_config::{
     Loaded, MapLink, MapNode, NetworkMap, NodeSettings, STANDBY_SUFFIX, Update, sha256_hex,
 };
+use keybraid_core::MachineId;
 use keybraid_tls::{Authority, Pem, Role};
 use rayon::prelude::*;
 

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use keybraid_core::{MachineId, NodeId};
-use keybraid_model::first_lines;
-use keybraid_node::config::{
+use keybraid_config::{
     ASIDE_FILE, DirectoryIndex, EDITION_FILE, Edition, Revocations, SharedFile, directory_text,
     parse_directory,
 };
+use keybraid_core::{MachineId, NodeId};
+use keybraid_model::first_lines;
 use keybraid_tls::{Credentials, Pem};
 
 use super::Deployment;

@@ -1,7 +1,7 @@
 //! A change travels as one request, so none is saved that nodes could not be sent.
 
 use anyhow::{Result, ensure};
-use keybraid_node::config::{Edition, SharedFile, Update};
+use keybraid_config::{Edition, SharedFile, Update};
 use keybraid_tls::is_from_a_crl;
 
 use super::Deployment;

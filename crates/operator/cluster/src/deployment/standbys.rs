@@ -1,8 +1,8 @@
 //! Giving a node a second machine, and taking it away.
 
 use anyhow::{Context, Result, ensure};
+use keybraid_config::NodeSettings;
 use keybraid_core::{MachineId, NodeId, Side};
-use keybraid_node::config::NodeSettings;
 
 use super::Deployment;
 use super::holder::Holder;

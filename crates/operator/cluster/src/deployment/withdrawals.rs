@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use keybraid_node::config::{MapLink, Marks, Revocations, SharedFile, Withdrawn, grant_name};
+use keybraid_config::{MapLink, Marks, Revocations, SharedFile, Withdrawn, grant_name};
 use keybraid_tls::{Grants, Trust};
 
 use super::Deployment;

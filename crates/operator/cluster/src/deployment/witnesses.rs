@@ -1,9 +1,9 @@
 //! Giving nodes their witnesses, and better ones as the network changes.
 
 use anyhow::{Result, ensure};
+use keybraid_config::{MapNode, NetworkMap};
 use keybraid_core::NodeId;
 use keybraid_model::{Candidate, Candidates};
-use keybraid_node::config::{MapNode, NetworkMap};
 
 use super::Deployment;
 use crate::inventory::hosts_of;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, bail};
+use keybraid_config::admin_api::{StatusReport, WaitHistogram};
+use keybraid_config::{Application, MapLink, MapNode, NetworkMap};
 use keybraid_core::*;
 use keybraid_dashboard::Source;
 use keybraid_model::LinkFault;
-use keybraid_node::admin_api::{StatusReport, WaitHistogram};
-use keybraid_node::config::{Application, MapLink, MapNode, NetworkMap};
 use tokio::time::Instant;
 
 #[derive(Clone)]

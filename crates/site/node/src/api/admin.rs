@@ -1,8 +1,15 @@
-//! What only an operator may do, and an auditor may read. The paths and JSON are in [`crate::admin_api`].
+//! What only an operator may do, and an auditor may read. The paths and JSON are in [`keybraid_config::admin_api`].
 
 use std::fmt::Display;
 use std::sync::Arc;
 
+use keybraid_config::admin_api::{
+    AUDIT_EXPORT_PATH, AUDIT_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH, CertificatesReport,
+    EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HOLDINGS_PATH, LEAVE_PATH, METRICS_PATH, READY_PATH,
+    SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw,
+    Update,
+};
+use keybraid_config::{Refused, SharedFile};
 use keybraid_core::MachineId;
 use keybraid_core::{Event, Input, Side};
 use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
@@ -14,13 +21,6 @@ use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
 
 use super::Api;
-use crate::admin_api::{
-    AUDIT_EXPORT_PATH, AUDIT_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH, CertificatesReport,
-    EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HOLDINGS_PATH, LEAVE_PATH, METRICS_PATH, READY_PATH,
-    SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw,
-    Update,
-};
-use crate::config::{Refused, SharedFile};
 
 impl Api {
     pub(super) async fn serve_operator(

@@ -9,6 +9,7 @@ mod skip;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use keybraid_config::Loaded;
 use keybraid_core::Refusal;
 use keybraid_https::{HttpError, HttpRequest, Response, ServeLimits, Server, StatusCode};
 use keybraid_store::AuditReader;
@@ -20,7 +21,7 @@ use tokio::time::Instant;
 
 use crate::callers::Callers;
 use crate::change_trail::ChangeTrail;
-use crate::config::{Current, Loaded};
+use crate::current::Current;
 use crate::descriptors::Allowance;
 use crate::engine::EngineHandle;
 use crate::expiry::DueCallers;

@@ -9,12 +9,12 @@ use hyper::body::{Bytes, Incoming};
 use hyper::header::CONTENT_TYPE;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use keybraid_config::admin_api::{HEALTH_PATH, METRICS_PATH, READY_PATH, SERVING_PATH, StatusReport};
 use keybraid_core::{Alarm, AlarmKind, AlarmSubject, Refusal};
 use keybraid_https::{HttpError, StatusCode, Strangers};
 use tokio::net::TcpStream;
 
 use super::Api;
-use crate::admin_api::{HEALTH_PATH, METRICS_PATH, READY_PATH, SERVING_PATH, StatusReport};
 use crate::{expiry, metrics};
 
 pub const TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";

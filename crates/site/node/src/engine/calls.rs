@@ -1,12 +1,12 @@
 //! The requests for keys that the core has yet to answer. It answers each by its deadline, whatever the disk does.
 
 use hashbrown::HashMap;
+use keybraid_config::admin_api::WaitHistogram;
 use keybraid_core::{Denied, Input, Micros, Refusal, RequestId, RetryToken, Served};
 use tokio::sync::oneshot;
 
 use super::handle::{Answer, EngineHandle, Event, KeyRequest};
 use super::receipt::Receipt;
-use crate::admin_api::WaitHistogram;
 
 const OVERLOADED: Denied = Denied::Refused(Refusal::Overloaded);
 

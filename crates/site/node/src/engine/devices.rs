@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use keybraid_config::{DeviceSettings, Loaded};
 use keybraid_core::wire::BlockId;
 use keybraid_core::{DeviceKeyId, DrawSizes, LinkSpec, NodeId};
 use keybraid_device::{Device, DeviceName, Feed};
 
 use super::handle::EngineHandle;
-use crate::config::{DeviceSettings, Loaded};
 
 /// What a running client was made from.
 struct Client {

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use keybraid_config::{Editions, Loaded};
 use keybraid_core::wire::{EditionsMessage, Packet};
 use keybraid_core::{Line, MILLISECOND, MachineId, Micros, SECOND};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::config::{Editions, Loaded};
 use crate::peers::Peers;
 use crate::shown::{MAX_EDITIONS, WAIT_LIMIT};
 

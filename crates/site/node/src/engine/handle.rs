@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use keybraid_config::Loaded;
+use keybraid_config::admin_api::{Holdings, StatusReport};
 use keybraid_core::{
     AppName, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, Refusal, Served, Testimony,
 };
@@ -13,8 +15,6 @@ use tokio::sync::{mpsc, oneshot};
 use super::busy::BusyNodes;
 use super::editions::Doubt;
 use super::receipt::Receipt;
-use crate::admin_api::{Holdings, StatusReport};
-use crate::config::Loaded;
 
 const ASK_DISK_EVERY: Duration = Duration::from_millis(50);
 

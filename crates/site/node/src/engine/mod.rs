@@ -19,6 +19,8 @@ use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use keybraid_config::Loaded;
+use keybraid_config::admin_api::{Holdings, LEAVING_LASTS};
 use keybraid_core::Event as MachineEvent;
 use keybraid_core::wire::{Incarnation, Packet};
 use keybraid_core::{
@@ -39,8 +41,7 @@ pub use handle::{DiskFailure, EngineHandle, KeyRequest};
 pub use receipt::Receipt;
 use stock::StockQueries;
 
-use crate::admin_api::{Holdings, LEAVING_LASTS};
-use crate::config::{Current, Loaded};
+use crate::current::Current;
 use crate::entropy::SystemEntropy;
 use crate::peers::{PeerEvent, PeerEvents, Peers};
 use crate::refused::Refused;

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use keybraid_config::admin_api::StatusReport;
 use keybraid_core::wire::PROTOCOL_VERSION;
 use keybraid_core::{Alarm, AlarmSubject, NodeId, Refusal, Role};
 use keybraid_store::audit::Event;
 
 use super::{Engine, Job};
-use crate::admin_api::StatusReport;
 use crate::metrics::word;
 
 const RECENT: std::time::Duration = std::time::Duration::from_secs(120);

@@ -15,10 +15,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use keybraid_config::Loaded;
 use keybraid_core::{NodeId, Refusal};
 
 use super::{KeyService, Rejection};
-use crate::config::Loaded;
 use crate::engine::Doubt;
 
 const UNSURE: Rejection = Rejection::Refused(Refusal::CatchingUp);

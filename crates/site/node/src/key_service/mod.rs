@@ -12,6 +12,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use keybraid_config::Loaded;
+use keybraid_config::admin_api::RefusedPairs;
 use keybraid_core::{
     AppName, CollectRequest, Denied, Grade, IssueRequest, KeyId, MIN_KEY_BYTES, Refusal, Stay,
 };
@@ -21,8 +23,7 @@ use keybraid_store::audit::Caller;
 use keybraid_tls::{Identity, Role};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::admin_api::RefusedPairs;
-use crate::config::{Current, Loaded};
+use crate::current::Current;
 pub use crate::engine::Receipt;
 use crate::engine::{EngineHandle, KeyRequest};
 use crate::refused::{Asker, Cause, Refused};

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use keybraid_config::admin_api::ShutOut;
 use keybraid_core::{AppName, NodeId};
-
-use crate::admin_api::ShutOut;
 
 /// A caller that finds the right node or certificate sooner than this is not worth an operator's time.
 const KEEPS_ON_AFTER: Duration = Duration::from_secs(1);

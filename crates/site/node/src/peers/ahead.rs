@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use keybraid_config::Loaded;
 use keybraid_core::{MachineId, NodeId, Role};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::{PeerEvent, PeerEvents};
-use crate::config::{Current, Loaded};
+use crate::current::Current;
 
 /// In a larger network a node talks to few of the others, and a connection to each costs megabytes.
 const MAX_NODES: usize = 100;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use keybraid_config::Loaded;
 use keybraid_core::MachineId;
 use keybraid_https::{Door, Host, Socket};
 use keybraid_store::AuditReader;
@@ -19,7 +20,7 @@ use tokio_rustls::{TlsConnector, TlsStream};
 use super::connection::{self, Drain};
 use super::names::Names;
 use super::{PeerEvent, PeerEvents};
-use crate::config::{Current, Loaded};
+use crate::current::Current;
 use crate::framing::agree_version;
 use crate::logging::{Throttle, explain};
 

@@ -10,6 +10,7 @@ mod names;
 use std::collections::HashMap;
 use std::time::Duration;
 
+use keybraid_config::Loaded;
 use keybraid_core::{Event, Line, MachineId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -21,7 +22,7 @@ pub use establish::{Stream, accept_peers, dial_for, within};
 pub use json::{STALL_LIMIT, receive, send};
 use names::Names;
 
-use crate::config::{Current, Loaded};
+use crate::current::Current;
 use crate::expiry::{self, HAND_OVER_AHEAD_S, Sweeps};
 use crate::logging::Throttle;
 

@@ -1,6 +1,7 @@
 //! A node's configuration. `node.toml` and its identity are its own. The map, the directory of
 //! applications and the trusted CAs are the same everywhere, and change by signed [`Edition`]s.
 
+pub mod admin_api;
 mod change;
 mod directory;
 mod edition;
@@ -23,12 +24,14 @@ pub use edition::{Change, Edition, FORMAT, SharedFile};
 pub use editions::{ASIDE_FILE, EDITION_FILE, Editions};
 pub use index::{DirectoryIndex, Enrolment};
 pub use introduction::Introduction;
-pub(crate) use loaded::Current;
 pub use loaded::Loaded;
 pub use map::{MAP_FORMAT, MapLink, MapNode, MapStandby, NetworkMap, STANDBY_SUFFIX};
-pub(crate) use replace::finish_replacing;
+pub use replace::finish_replacing;
 pub use revocations::Revocations;
 pub use settings::{DeviceSettings, NodeSettings, ServerLimits};
 pub use text::{Fingerprint, sha256_hex};
 pub use update::{Revision, Update};
 pub use withdrawn::{Marks, Withdrawn, grant_name};
+
+/// In a node's environment, `true` stands for `--crowded`.
+pub const CROWDED_VARIABLE: &str = "KEYBRAID_CROWDED";

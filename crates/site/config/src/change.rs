@@ -204,3 +204,9 @@ fn check_follows(new: &Loaded, old: &Loaded) -> Result<()> {
     );
     Ok(())
 }
+
+impl From<tokio::task::JoinError> for Refused {
+    fn from(stopping: tokio::task::JoinError) -> Self {
+        Self::Disk(stopping.into())
+    }
+}

@@ -1,6 +1,6 @@
 //! An edition's place in history, at the edges: a long history, and one that a revoked operator made up.
 
-use keybraid_node::config::{Edition, Revocations};
+use keybraid_config::{Edition, Revocations};
 use keybraid_tls::{Authority, Credentials, Role};
 
 fn operator(name: &str) -> Credentials {

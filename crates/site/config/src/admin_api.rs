@@ -7,7 +7,7 @@ use std::time::Duration;
 use keybraid_core::{AppName, Holding, NodeId, NodeStatus, Priority, Refusal};
 use serde::{Deserialize, Serialize};
 
-pub use crate::config::{Revision, Update};
+pub use crate::{Revision, Update};
 
 /// `GET`: a [`StatusReport`].
 pub const STATUS_PATH: &str = "/admin/v1/status";
@@ -15,7 +15,7 @@ pub const STATUS_PATH: &str = "/admin/v1/status";
 /// if the writer has missed a change, or 412 if the node needs all the shared files.
 /// `GET`: an [`Update`] with the node's editions, and the shared files of the one in force.
 pub const CONFIGURATION_PATH: &str = "/admin/v1/configuration";
-/// `GET`: the node's [`Edition`](crate::config::Edition)s, the one in force first.
+/// `GET`: the node's [`Edition`](crate::Edition)s, the one in force first.
 pub const EDITIONS_PATH: &str = "/admin/v1/editions";
 /// `GET`: a [`CertificatesReport`].
 pub const CERTIFICATES_PATH: &str = "/admin/v1/certificates";

@@ -220,7 +220,7 @@ mod tests {
     fn mistakes_name_their_place_and_cause() {
         let error = |text| format!("{:#}", build(text).unwrap_err());
         assert!(error("\n{\"name\":\"x\",\"node\":\"c\"}").starts_with("line 2: no node is called \"c\""));
-        let slip = crate::config::parse_directory(r#"{"name":"x","node":"a","revokd":true}"#).next().unwrap();
+        let slip = crate::parse_directory(r#"{"name":"x","node":"a","revokd":true}"#).next().unwrap();
         assert_eq!(format!("{:#}", slip.unwrap_err()), "line 1: unknown field `revokd`");
         // A revocation appended to the file must not be silently outvoted by the earlier line.
         let twice = "{\"name\":\"x\",\"node\":\"a\"}\n{\"name\":\"x\",\"node\":\"a\",\"revoked\":true}";

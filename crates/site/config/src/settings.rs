@@ -121,12 +121,12 @@ pub struct DeviceSettings {
 
 impl DeviceSettings {
     /// 0 if it has no `id_series`.
-    pub(crate) fn series(&self) -> u64 {
+    pub fn series(&self) -> u64 {
         let digest = self.id_series.as_ref().map(Sha256::digest);
         digest.map_or(0, |digest| u64::from_le_bytes(std::array::from_fn(|index| digest[index])))
     }
 
-    pub(crate) fn limits(&self) -> DeviceLimits {
+    pub fn limits(&self) -> DeviceLimits {
         let Self { key_bits, max_keys_per_request, store_keys, .. } = *self;
         DeviceLimits { key_bits, max_keys_per_request, store_keys }
     }

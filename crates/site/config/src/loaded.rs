@@ -8,7 +8,6 @@ use anyhow::{Context, Result, ensure};
 use keybraid_core::{AlarmKind, AppName, LinkEnds, LinkSpec, MachineId, Machines, NodeId, Side, Topology};
 use keybraid_https::Standing;
 use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
-use tokio::sync::watch;
 
 use super::directory::parse_directory;
 use super::edition::{Edition, SharedFile};
@@ -21,9 +20,6 @@ use super::revocations::Revocations;
 use super::settings::{DeviceSettings, NodeSettings};
 use super::text::{Fingerprint, sha256_hex};
 use super::update::{Revision, Update};
-
-/// The configuration in force, which an operator may replace at any time.
-pub type Current = watch::Receiver<Arc<Loaded>>;
 
 #[derive(Clone)]
 pub struct Loaded {
@@ -247,7 +243,7 @@ impl Loaded {
     }
 
     /// The same files, with the revocations of `other`'s editions in force too.
-    pub(crate) fn with_editions_of(self, other: &Self) -> Result<Self> {
+    pub fn with_editions_of(self, other: &Self) -> Result<Self> {
         let mut editions = self.editions.clone();
         other.editions.all().for_each(|edition| editions.set_aside(edition.clone()));
         self.under(editions)
@@ -358,12 +354,12 @@ impl Loaded {
 
     /// Checks that the devices and the links match. They need not when a map has come from another node
     /// ahead of the operator's settings, so such a map is still put in force, and the node still starts.
-    pub(crate) fn check_devices(&self) -> Result<()> {
+    pub fn check_devices(&self) -> Result<()> {
         self.check_devices_but(|_| false)
     }
 
     /// The same, but passes a device whose link an operator has retired. It lies unused until the settings come.
-    pub(crate) fn check_devices_after_retirements(&self) -> Result<()> {
+    pub fn check_devices_after_retirements(&self) -> Result<()> {
         self.check_devices_but(|DeviceSettings { peer, generation, .. }| {
             let ends = [self.name(self.core.id).to_owned(), peer.clone()];
             self.revoked.nodes.contains(peer)
