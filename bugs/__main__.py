@@ -18,7 +18,8 @@ def parser() -> argparse.ArgumentParser:
     run.add_argument("--logs", type=Path, default=ROOT / "target/bugs", help="the folder for the scripts' output")
     run.add_argument("words", nargs="*", help="IDs, kinds, expectations, or names of files or functions")
     commands.add_parser("list", help="list the open bugs and their tests, in Rust too")
-    commands.add_parser("known-issues", help="check the README's known issues against that list")
+    known = commands.add_parser("known-issues", help="check the known issues and the journal's index against that list")
+    known.add_argument("--write", action="store_true", help="bring those two pages up to date")
     return top
 
 
@@ -30,6 +31,18 @@ def select(words: list[str]) -> list[Case]:
     return [case for case in cases if not words or any(map(case.is_named_by, words))]
 
 
+def check_lists(write: bool) -> int:
+    pages, marked = known_issues.journal_pages(), known_issues.marks(all_cases())
+    problems = known_issues.differences(pages, marked)
+    for file, text in known_issues.lists(pages, marked).items():
+        if write:
+            file.write_text(text)
+        elif file.read_text() != text:
+            problems.append(f"{file.relative_to(ROOT)} is out of date: run `python3 -m bugs known-issues --write`")
+    print("\n".join(problems) or "The known issues are exactly the open bugs.")
+    return bool(problems)
+
+
 def main() -> int:
     args = parser().parse_args()
     if args.command == "list":
@@ -37,9 +50,7 @@ def main() -> int:
             print(id, file.relative_to(ROOT))
         return 0
     if args.command == "known-issues":
-        problems = known_issues.differences((ROOT / "README.md").read_text(), known_issues.marks(all_cases()))
-        print("\n".join(problems) or "The README lists exactly the open bugs.")
-        return bool(problems)
+        return check_lists(args.write)
     cases = select(args.words)
     if not args.keybraid.is_file():
         sys.exit(f"{args.keybraid} is missing: run `cargo build --workspace --bins`.")

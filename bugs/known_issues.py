@@ -1,14 +1,28 @@
-"""Checks that the README's known issues are exactly the bugs whose tests are expected to fail."""
+"""Makes the lists of bugs from the journal's pages, and from the tests that are expected to fail."""
 
 import re
 import subprocess
-from collections import Counter
 from collections.abc import Iterable
+from itertools import groupby
 from pathlib import Path
 
 from bugs.case import ROOT, Case
 
 Mark = tuple[str, Path]
+
+JOURNAL = ROOT / "journal/bugs"
+GENERATED = "<!-- Made by `python3 -m bugs known-issues --write`. -->"
+# What an ID's letter means, the worst first.
+KINDS = {
+    "K": "Key is used twice, or is weaker than it seems",
+    "L": "Saved data is lost",
+    "A": "A revocation does not hold, or one caller stops a node",
+    "W": "Wrong answers",
+    "C": "Limits of the design",
+    "S": "Something stops or hangs",
+    "P": "Not served in 200 ms, or not refused at once",
+    "T": "Checks that judge wrongly",
+}
 
 
 def marked_in_rust(text: str) -> list[str]:
@@ -23,18 +37,52 @@ def marks(cases: Iterable[Case]) -> set[Mark]:
     return in_rust | {(case.id, case.file) for case in cases if case.expectation != "fixed"}
 
 
-def differences(readme: str, marked: set[Mark]) -> list[str]:
-    section = re.search(r"(?ms)^## Known issues\n(.*?)(?=^## |\Z)", readme)
-    items = re.findall(r"(?m)^- \*\*([A-Z]\d+)\*\*(.*(?:\n  .*)*)", section[1] if section else "")
-    listed = Counter(id for id, _ in items)
-    problems = [f"{id} is listed {times} times" for id, times in listed.items() if times > 1]
-    problems += [
+def journal_pages() -> dict[str, str]:
+    """Each bug's page, by its ID."""
+    return {file.stem: file.read_text() for file in JOURNAL.glob("[A-Z][0-9]*.md")}
+
+
+def summaries(pages: dict[str, str]) -> dict[str, str]:
+    """What each page that calls its bug a known issue says of it."""
+    return {id: found[1] for id, page in pages.items() if (found := re.search(r"(?m)^\*\*Known issue\.\*\* (.*)", page))}
+
+
+def differences(pages: dict[str, str], marked: set[Mark]) -> list[str]:
+    listed = summaries(pages)
+    unlisted = [
         f"{id} is not listed, but {file.relative_to(ROOT)} expects it" for id, file in marked if id not in listed
     ]
-    for id, text in items:
-        tests = {file for marked_id, file in marked if marked_id == id}
-        if not tests:
-            problems.append(f"{id} is listed, but no test expects it")
-        elif not tests & {ROOT / link for link in re.findall(r"\]\(([^)#]+)", text)}:
-            problems.append(f"{id} does not link to its test, such as {min(tests).relative_to(ROOT)}")
-    return sorted(problems)
+    untested = [f"{id} is listed, but no test expects it" for id in listed.keys() - dict(marked).keys()]
+    return sorted(unlisted + untested)
+
+
+def by_kind(head: str, lines: dict[str, str]) -> str:
+    ids = sorted(lines, key=lambda id: (list(KINDS).index(id[0]), int(id[1:])))
+    sections = [
+        f"## {KINDS[kind]}\n\n" + "\n".join(f"- {lines[id]}" for id in group)
+        for kind, group in groupby(ids, key=lambda id: id[0])
+    ]
+    return "\n\n".join([GENERATED, head, *sections]) + "\n"
+
+
+def lists(pages: dict[str, str], marked: set[Mark]) -> dict[Path, str]:
+    """The text of each page that is made from the others."""
+
+    def tests(id: str) -> str:
+        return ", ".join(f"[test](../{file.relative_to(ROOT)})" for other, file in sorted(marked) if other == id)
+
+    def title(page: str) -> str:
+        return re.sub(r"^# \w+[:.,] ", "", page.partition("\n")[0])
+
+    known = {id: f"[{id}](../journal/bugs/{id}.md): {text} ({tests(id)})" for id, text in summaries(pages).items()}
+    every = {id: f"[{id}]({id}.md){' (**open**)' if id in known else ''}: {title(page)}" for id, page in pages.items()}
+    return {
+        ROOT / "docs/known-issues.md": by_kind(
+            "# Known issues\n\nThese break a promise, or a check of one. "
+            "Each links to its cause, and to a test that is [expected to fail](../bugs/README.md).",
+            known,
+        ),
+        JOURNAL / "README.md": by_kind(
+            "# Bugs\n\nEach page says who found the bug, how it showed, its cause, the fix and its test.", every
+        ),
+    }

@@ -97,15 +97,18 @@ class Harness(unittest.TestCase):
 
     def test_known_issues(self) -> None:
         marked = {("K1", ROOT / "a.rs"), ("L2", ROOT / "b.py")}
-        right = "## Known issues\n\n- **K1** A\n  [test](a.rs)\n- **L2** [B](b.py)\n\n## More\n- **W3**\n"
+        right = {id: f"# {id}: title\n\n**Known issue.** It breaks.\n" for id in ("K1", "L2")} | {"W3": "# W3: mended"}
         self.assertEqual(known_issues.differences(right, marked), [])
-        for old, new, problem in [
-            ("- **L2** [B](b.py)", "", "L2 is not listed, but b.py expects it"),
-            ("## More", "", "W3 is listed, but no test expects it"),
-            ("(b.py)", "(a.rs)", "L2 does not link to its test, such as b.py"),
-            ("## More", "- **K1** [A](a.rs)\n## More", "K1 is listed 2 times"),
+        for change, problem in [
+            ({"L2": "# L2: mended"}, "L2 is not listed, but b.py expects it"),
+            ({"W3": right["K1"]}, "W3 is listed, but no test expects it"),
         ]:
-            self.assertEqual(known_issues.differences(right.replace(old, new), marked), [problem])
+            self.assertEqual(known_issues.differences(right | change, marked), [problem])
+        known, every = known_issues.lists(right, marked).values()
+        self.assertIn("- [L2](../journal/bugs/L2.md): It breaks. ([test](../b.py))\n", known)
+        self.assertNotIn("W3", known)
+        self.assertIn("- [K1](K1.md) (**open**): title\n", every)
+        self.assertIn("- [W3](W3.md): mended\n", every)
 
     def test_marks_in_rust(self) -> None:
         text = 'open_bug("K1", ..); open_bug_seed(\n    "P8", ..); timing_bug_async("S11", ..); other("L2")'

@@ -1,480 +1,75 @@
 # The journal
 
-Each file records one [bug](#bugs), design decision or review: the problem, the options tried with their numbers, and what went wrong. Its figures are
+Each file records one [bug](bugs/README.md), design decision or review: the problem, the options tried with their numbers, and what went wrong. Its figures are
 those of its day. [Performance](../docs/performance.md) has the current ones.
 
 ## Keeping key single-use
 
-- [binding-keys](binding-keys.md): why keys are stored at both nodes before anyone asks.
-- [mixed-sizes](mixed-sizes.md): keeping that speed with mixed key sizes and an `Idempotency-Key`.
-- [witnesses](witnesses.md): telling an old disk from a current one.
-- [frozen-key](frozen-key.md): what to do with stored key when every disk may be a copy.
-- [takeover](takeover.md): one process at a time, and the vote between two machines.
-- [voters](voters.md): who votes, changing the list, and losing a machine at every site.
-- [quicker-takeover](quicker-takeover.md): where the time and the link key go in a change of role.
-- [lost-replies](lost-replies.md): when a reply counts as read, and whom a quota stops.
-- [moving-applications](moving-applications.md): keeping keys and the order of IDs through a move.
-- [link-devices](link-devices.md): drawing from devices that disagree.
+- [binding-keys](decisions/binding-keys.md): why keys are stored at both nodes before anyone asks.
+- [mixed-sizes](decisions/mixed-sizes.md): keeping that speed with mixed key sizes and an `Idempotency-Key`.
+- [witnesses](decisions/witnesses.md): telling an old disk from a current one.
+- [frozen-key](decisions/frozen-key.md): what to do with stored key when every disk may be a copy.
+- [takeover](decisions/takeover.md): one process at a time, and the vote between two machines.
+- [voters](decisions/voters.md): who votes, changing the list, and losing a machine at every site.
+- [quicker-takeover](decisions/quicker-takeover.md): where the time and the link key go in a change of role.
+- [lost-replies](decisions/lost-replies.md): when a reply counts as read, and whom a quota stops.
+- [moving-applications](decisions/moving-applications.md): keeping keys and the order of IDs through a move.
+- [link-devices](decisions/link-devices.md): drawing from devices that disagree.
 
 ## Routing and shortage
 
-- [routing](routing.md): the first rules for paths, admission and lot sizes.
-- [rationing](rationing.md): prices with a memory, and floors that widen.
-- [classes-and-rations](classes-and-rations.md): key kept for critical pairs, bulk and the reserves, and why bystanders are refused.
-- [explicit-ration](explicit-ration.md): a ration in place of a steep floor, and critical pairs between bursts.
-- [long-runs](long-runs.md): why bursts and shielded keys collapsed, and how large a reserve is.
-- [hard-paths](hard-paths.md): refusals on paths that are hard to find or to cross.
-- [sharing-a-stock](sharing-a-stock.md): fairness between pairs of applications at the same two nodes.
-- [solving-the-bound](solving-the-bound.md): computing the most that any routing could carry.
+- [routing](decisions/routing.md): the first rules for paths, admission and lot sizes.
+- [rationing](decisions/rationing.md): prices with a memory, and floors that widen.
+- [classes-and-rations](decisions/classes-and-rations.md): key kept for critical pairs, bulk and the reserves, and why bystanders are refused.
+- [explicit-ration](decisions/explicit-ration.md): a ration in place of a steep floor, and critical pairs between bursts.
+- [long-runs](decisions/long-runs.md): why bursts and shielded keys collapsed, and how large a reserve is.
+- [hard-paths](decisions/hard-paths.md): refusals on paths that are hard to find or to cross.
+- [sharing-a-stock](decisions/sharing-a-stock.md): fairness between pairs of applications at the same two nodes.
+- [solving-the-bound](decisions/solving-the-bound.md): computing the most that any routing could carry.
 
 ## The node
 
-- [core-layers](core-layers.md): splitting the core into layers.
-- [design-pass](design-pass.md): an earlier reordering of the core's files.
-- [growing-formats](growing-formats.md): messages and records that can gain fields.
-- [daemon](daemon.md): driving the core, and connecting ahead.
-- [http-and-certificates](http-and-certificates.md): the HTTP server, the client, and roles in certificates.
-- [overload](overload.md): refusing the excess, cheaper standbys, and 1,000 nodes with them.
-- [handshake-storms](handshake-storms.md): callers who hang up and dial again.
-- [store](store.md): a journal in front of SQLite.
-- [audit-trail](audit-trail.md): a trail that outlives a node, and signed exports.
+- [core-layers](decisions/core-layers.md): splitting the core into layers.
+- [design-pass](decisions/design-pass.md): an earlier reordering of the core's files.
+- [growing-formats](decisions/growing-formats.md): messages and records that can gain fields.
+- [daemon](decisions/daemon.md): driving the core, and connecting ahead.
+- [http-and-certificates](decisions/http-and-certificates.md): the HTTP server, the client, and roles in certificates.
+- [overload](decisions/overload.md): refusing the excess, cheaper standbys, and 1,000 nodes with them.
+- [handshake-storms](decisions/handshake-storms.md): callers who hang up and dial again.
+- [store](decisions/store.md): a journal in front of SQLite.
+- [audit-trail](decisions/audit-trail.md): a trail that outlives a node, and signed exports.
 
 ## Running a network
 
-- [cluster-directory](cluster-directory.md): one directory, from which every change starts.
-- [signed-editions](signed-editions.md): ordering changes without a controller.
-- [revocation-and-trust](revocation-and-trust.md): what a revocation names, and what a CA file trusts.
-- [standby-machines](standby-machines.md): a standby's identity, clients and costs on real machines.
-- [telling-the-operator](telling-the-operator.md): one answer for `status`, the page and the alerts, and one page for one cause.
-- [dashboard](dashboard.md): showing who is going without.
+- [cluster-directory](decisions/cluster-directory.md): one directory, from which every change starts.
+- [signed-editions](decisions/signed-editions.md): ordering changes without a controller.
+- [revocation-and-trust](decisions/revocation-and-trust.md): what a revocation names, and what a CA file trusts.
+- [standby-machines](decisions/standby-machines.md): a standby's identity, clients and costs on real machines.
+- [telling-the-operator](decisions/telling-the-operator.md): one answer for `status`, the page and the alerts, and one page for one cause.
+- [dashboard](decisions/dashboard.md): showing who is going without.
 
 ## Testing and review
 
-- [checker](checker.md): checking pad from the wire in bounded memory.
-- [judging-shortages](judging-shortages.md): deciding whether a refusal was justified.
-- [fault-search](fault-search.md): the simulator, and the bugs that its search found.
-- [load-generator](load-generator.md): playing 6,000 applications on two cores.
-- [cryptographic-review](cryptographic-review.md): a model's review of the cryptography.
-- [second-review](second-review.md): a model's review of the later code, and of the checker's excuses.
-- [third-review](third-review.md): a model's review of every changed check, the certificate code and the change of voters.
-- [fourth-review](fourth-review.md): the same for later checks, the shortage judge, and quicker takeovers.
-- [independent-audit](independent-audit.md): a model's audit of the promises, from outside the code.
-- [refusals-and-retries](refusals-and-retries.md): what that audit changed.
+- [checker](decisions/checker.md): checking pad from the wire in bounded memory.
+- [judging-shortages](decisions/judging-shortages.md): deciding whether a refusal was justified.
+- [fault-search](decisions/fault-search.md): the simulator, and the bugs that its search found.
+- [load-generator](decisions/load-generator.md): playing 6,000 applications on two cores.
+- [cryptographic-review](reviews/cryptographic-review.md): a model's review of the cryptography.
+- [second-review](reviews/second-review.md): a model's review of the later code, and of the checker's excuses.
+- [third-review](reviews/third-review.md): a model's review of every changed check, the certificate code and the change of voters.
+- [fourth-review](reviews/fourth-review.md): the same for later checks, the shortage judge, and quicker takeovers.
+- [independent-audit](reviews/independent-audit.md): a model's audit of the promises, from outside the code.
+- [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
 
 ## Measurements
 
-- [baseline](baseline.md): the first commit that passed a full drill.
-- [far-news](far-news.md): what a takeover costs the far nodes, and why 1,000 nodes still miss rekeys.
-- [flat-out](flat-out.md): pages of keys, a leaner server, and a runtime for each thread.
-- [figures-at-7c3bf81](figures-at-7c3bf81.md): that release's figures, with their methods.
-- [figures-at-98dc2bc](figures-at-98dc2bc.md): the figures before savings, the ration and quicker takeovers.
-- [beside-old-commits](beside-old-commits.md): the scenarios and the benchmark beside `f181e46` and `57f07a3`.
-- [node-cost](node-cost.md): what a rekey costs, and what made it cheaper.
-- [stalls-and-ceiling](stalls-and-ceiling.md): aligned pairs, large batches, and how close a node comes to a server that does nothing.
-- [peers](peers.md): side by side with `pqkd-relay`.
-- [separate-machines](separate-machines.md): up to 1,000 nodes on real machines.
-
-## Bugs
-
-Each file says who found the bug, how it showed, its cause, the fix and its test. Those marked open are the README's [known issues](../README.md#known-issues).
-
-### Key is used twice, or is weaker than it seems
-
-- [K1](K1.md): witnesses that had been left vouched for a backup.
-- [K2](K2.md): a machine that had been taken over from vouched for spent key.
-- [K3](K3.md): a device that got another number had its pad used twice.
-- [K4](K4.md): devices that went to another relay had their pad used twice.
-- [K5](K5.md): key outlived the devices that it came from.
-- [K6](K6.md): an emptied leader hid a digest under spent pad.
-- [K7](K7.md): a key that was sent again took one path.
-- [K8](K8.md): the settlement example accepts a replayed or spliced stream.
-- [K9](K9.md): a store of unknown size was taken for an empty one.
-- [K10](K10.md): the Rust client drops a key's marks.
-- [K11](K11.md): a process that slept through its copy trusted its memory.
-- [K12](K12.md): a standby that was behind became active, and its key was thawed.
-- [K13](K13.md): a renewed client certificate reset a device's number.
-- [K14](K14.md): an `id_series` cut a device off from its own past.
-- [K15](K15.md) (**open**): a moved slave's key took one path, and was not marked.
-- [K16](K16.md): a status that understated the store shrank the window of spent IDs.
-- [K17](K17.md): a device whose CAs were changed by hand kept its pad.
-- [K18](K18.md): a SKIP master's key went whole through one relay after its slave moved.
-- [K19](K19.md): a device whose series was renamed lost its past.
-- [K20](K20.md): a device kept its pad when its `ca` line was removed or added.
-- [K21](K21.md): keys that a relay in hostile hands had seen were issued after its revocation.
-- [K22](K22.md): a retired link simulator's pad stayed in use.
-- [K23](K23.md): after an upgrade from 0.1.0, a device's repeats became pad.
-- [K24](K24.md): after a lost disk, a SKIP master's key went whole through one relay.
-- [K25](K25.md): a restart forgot which of a device's keys might be repeats from 0.1.0.
-
-### Saved data is lost
-
-- [L1](L1.md): a slave that cancels with the reply unread loses its key.
-- [L2](L2.md): a slave that is killed in mid-reply loses its key.
-- [L3](L3.md): a collection that cannot print, or is cancelled, loses its key.
-- [L4](L4.md): keys that were read crowded out one that was not.
-- [L5](L5.md): one pair's rekeys finished another pair's key.
-- [L6](L6.md): a slave that was down was taken to have moved on.
-- [L7](L7.md): a retry under its token got 400.
-- [L8](L8.md): a takeover erased the keys of a new name.
-- [L9](L9.md): an old disk won the vote.
-- [L10](L10.md): a replaced process took the node back.
-- [L11](L11.md): `replace` of a running machine left the revoked one active.
-- [L12](L12.md): one `apply` moved applications and retired their node.
-- [L13](L13.md): `status` was clean while keys had one copy.
-- [L14](L14.md): a journal that was cut to no bytes went unnoticed.
-- [L15](L15.md) (**open**): two copies of one machine put IDs out of order.
-- [L16](L16.md): a key that a copy had loaded expired early.
-- [L17](L17.md): `admin` signed edits that nodes refuse.
-- [L18](L18.md): `remove-standby` after `replace` dropped audit entries.
-- [L19](L19.md): a jump of the clock emptied a quiet audit trail.
-- [L20](L20.md): a power cut left empty certificate and key files.
-- [L21](L21.md) (**open**): a SKIP slave was refused its master's single-path key.
-- [L22](L22.md): a raised lifetime was ignored.
-- [L23](L23.md): a stale disk outranked the current one by a clock.
-- [L24](L24.md): the key that a slave asked for waited behind a backlog.
-- [L25](L25.md): a huge ledger lost its newest keys.
-- [L26](L26.md): `pull` settled a race for the minority.
-- [L27](L27.md): `pull` revoked an application that nobody had revoked.
-- [L28](L28.md): an edition that dropped a running standby left both machines serving.
-- [L29](L29.md): a `move` after a hand edit forgot the application's real home.
-- [L30](L30.md): a moved slave's deliveries left no trace in a crash.
-- [L31](L31.md): a crash of all a node's machines lost half a second of audit entries.
-- [L32](L32.md): `up --dir` overwrote a user's own CA and keys.
-- [L33](L33.md) (**open**): one empty disk lost a key between two applications of one node.
-- [L34](L34.md): `add-ca` deleted the only copy of the CA's key.
-- [L35](L35.md): a slave that pipelines loses its keys when replies are dropped.
-- [L36](L36.md): one large key blocked the restoring of all others.
-- [L37](L37.md): a lone machine that restarted empty overwrote its standby's disk.
-- [L38](L38.md): an old disk held back keys for a node that was retired.
-- [L39](L39.md): a moved slave never got its keys while its class was refused.
-- [L40](L40.md): one flipped bit in a reply loses the key.
-- [L41](L41.md): behind HAProxy, a slave that times out can lose its key.
-- [L42](L42.md): a move forgot that a slave uses SKIP.
-- [L43](L43.md): a running node left while the other copy of its keys was gone.
-- [L44](L44.md): `retire-node` checked nothing if the machine that answered was not active.
-- [L45](L45.md): the kept trail of a replaced machine lacked its last keys.
-- [L46](L46.md): a backup with an unsigned retirement could not be restored.
-- [L47](L47.md): after a race, `pull` carried out an unsent removal with no check.
-- [L48](L48.md): a restarted standby paired with a refused copy and overwrote the lone machine.
-- [L49](L49.md): a machine with files from before `add-standby` overwrote its standby.
-- [L50](L50.md): a node forgot, or never noted, that a slave uses SKIP.
-- [L51](L51.md): a rolling `replace` that waited for `/readyz` lost acknowledged keys.
-- [L52](L52.md): `replace` took away the only copy of a key whose reply the slave never read.
-- [L53](L53.md): `replace` overwrote the old machine's kept trail with the new machine's.
-- [L54](L54.md): a delivery at the master's node vanished in a crash, and was not listed as in doubt.
-- [L55](L55.md): a machine with a partner left with all of its trail's events.
-- [L56](L56.md): two operators who each replaced a node at once took both copies of its keys.
-- [L58](L58.md): a node that had lost its disk retired as having left no keys.
-- [L59](L59.md): keys that waited for a second path kept another pair's key from its slave.
-- [L60](L60.md): the kept trail lacked a machine's last keys if its syncs took a few milliseconds.
-- [L61](L61.md): a fall of `key_lifetime_s` and a restart shortened a waiting key's life.
-- [L62](L62.md): with an expired operator certificate, a running machine left with no check.
-- [L63](L63.md): one `apply` retired a dead node and the running one that had the only copy of its keys.
-- [L64](L64.md): `replace` took away every copy of a key that was read under an `Idempotency-Key`.
-- [L65](L65.md): the `--force` that `install-cert` asks for also carried out a held-back removal.
-- [L66](L66.md) (**open**): removing a keeper or a standby left waiting keys with one copy.
-- [L67](L67.md): a fall of `key_lifetime_s` and one empty disk shortened a waiting key's life.
-- [L68](L68.md): a slave is told that an acknowledged key is gone.
-- [L69](L69.md): a node that had lost its disk retired before its keepers' shares were back.
-- [L70](L70.md): a restore took back a rise of `key_lifetime_s`.
-- [L71](L71.md) (**open**): a new machine that copies a full trail drops recent entries before old ones.
-- [L72](L72.md): after the clocks were put back, a standby never got the audit entries that it had missed.
-- [L73](L73.md): a key that was asked for as the standby failed had one copy.
-- [L74](L74.md): a rise of the lifetime was lost while the slave's node was silent.
-- [L76](L76.md) (**open**): a removal did not count keys again after its order had lapsed.
-- [L77](L77.md): a crash took back a rise of `key_lifetime_s`.
-- [L78](L78.md) (**open**): after a restore of every node, a key that only a stray copy of a standby has is not found.
-- [L79](L79.md): an old disk gave a retry keys that had been erased.
-- [L80](L80.md): after a lost disk, a waiting call got a single-path key for a SKIP slave.
-- [L81](L81.md): with a relay down, a master's node never heard that its slave uses SKIP.
-- [L82](L82.md): a copy that led nobody could overwrite its partner's later disk.
-- [L83](L83.md) (**open**): a rollback that no witness sees still gave a retry keys that were erased.
-- [L84](L84.md) (**open**): an old process of a machine won the vote as its partner paired with a later copy.
-- [L85](L85.md) (**open**): just after a takeover, an old disk won the vote and overwrote a key that both disks had.
-- [L86](L86.md) (**open**): a key with a borrowed ID is erased when its source goes back to a disk with a later lease.
-
-### A revocation does not hold, or one caller stops a node
-
-- [A1](A1.md): a revoked name's keys came back when it was enrolled again.
-- [A2](A2.md): a handshake that straddles a revocation is served for good.
-- [A3](A3.md): `pull` undid a CRL's revocations.
-- [A4](A4.md): forged editions keep a revocation from coming into force.
-- [A5](A5.md): a revocation is ignored after a failed write, while a disk hangs, or beside invalid settings.
-- [A6](A6.md): a renewed auditor's earlier certificate outlived `revoke-cert`.
-- [A7](A7.md): an earlier release's `admin` widened a CA and lifted a restriction.
-- [A8](A8.md): after an upgrade, `apply` undid `restrict`, `cap`, `move` and `retire-link`.
-- [A9](A9.md): `audit` accepted an export that a revoked machine signed.
-- [A10](A10.md): one stranger's certificate chain stalls a node.
-- [A11](A11.md): strangers' hellos keep all new callers out.
-- [A12](A12.md): a peer or a revoked operator fills a node's memory.
-- [A13](A13.md): one caller's large bodies or pipelining delay a critical pair.
-- [A14](A14.md): keys that had been sent outlived a revocation.
-- [A15](A15.md): keys taken from a standby during `revoke` survived it.
-- [A16](A16.md): a leaked key was certified again.
-- [A17](A17.md): a node that missed the operator's move to another CA served a revoked application for good.
-- [A18](A18.md): a restored backup that rotated the operator's certificate undid later revocations.
-- [A19](A19.md): a hand-over wiped out a master's debt under its cap.
-- [A20](A20.md): a hand edit revived a revoked certificate.
-- [A21](A21.md): `remove-standby` left a `[dial]` line.
-- [A22](A22.md): `replace` missed a certificate from a renewal that lost a race.
-- [A23](A23.md): `revoke` turns a leaked certificate into another application's.
-- [A24](A24.md): earlier nodes ignored a CRL and a CA's limits in silence.
-- [A25](A25.md): a race voided a `revoke` and a `retire-link`.
-- [A26](A26.md): a site that was down during `revoke` serves the revoked application as it starts.
-- [A27](A27.md): the slave's node delivered a revoked master's keys.
-- [A28](A28.md): `apply` withheld a restriction from a name that was enrolled again.
-- [A29](A29.md) (**open**): a large CRL stopped every later change.
-- [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA.
-- [A31](A31.md): a move wiped out a master's debt under its cap.
-- [A33](A33.md): a saved removal that could not go ahead held up `revoke`.
-- [A34](A34.md) (**open**): `revoke` did not erase keys whose owner the master's node had forgotten.
-- [A35](A35.md): a name that was revoked at the upgrade left its keys to its next holder.
-- [A36](A36.md): `install-cert` revived a certificate that was revoked by a hand edit.
-- [A38](A38.md): a `retire-node` that lost a race to `renew` held up every later change.
-- [A39](A39.md): the upgrade left a revoked auditor's earlier certificate working.
-- [A40](A40.md): a `replace` that lost a race to `renew` left the old machine in service.
-- [A41](A41.md): after a revocation that went ahead and a `pull`, `install-cert` revived the revoked certificate.
-- [A42](A42.md): a lost `replace --host` that was held back blocked `revoke` and `sync --force`.
-- [A43](A43.md) (**open**): a name that was enrolled again while its site waited after the upgrade kept the revoked holder's keys.
-- [A44](A44.md): after a colleague's renewal and a `pull`, `revoke-cert` left an auditor her access.
-- [A45](A45.md) (**open**): a node that was down serves a revoked application while a later edition is arriving.
-- [A46](A46.md): a thief's key comes alive at the next revocation of its name.
-- [A47](A47.md): a starting node serves a revoked application if its neighbours are starting too.
-- [A48](A48.md) (**open**): a disk from before the upgrade gives a revoked holder's keys to the name's next holder.
-- [A49](A49.md): a starting node serves under its old files while its neighbours fetch the new ones.
-- [A50](A50.md) (**open**): a starting node forgets an awaited edition while it fetches an earlier one.
-- [A51](A51.md): every contact sends a starting node the whole edition, twice, so A45 needs no very slow line.
-- [A52](A52.md): a change made while a node starts ends its wait for the one that it missed.
-- [A53](A53.md) (**open**): a starting node's wait ends if it asks for files while its neighbours are replacing them.
-- [A54](A54.md) (**open**): a node in its first minute stops serving while a change arrives.
-
-### Something stops or hangs
-
-- [S1](S1.md): `remove-standby`, or a refused `apply`, stopped a site.
-- [S2](S2.md): sites moved to arbiters that were not installed.
-- [S3](S3.md): only the first of three arbiters voted, and retired voters were kept.
-- [S4](S4.md): a blocked standard error hangs every call.
-- [S5](S5.md): a rush of callers, with few open files, stops the node.
-- [S6](S6.md): a full disk could not start with a lower `[audit] megabytes`.
-- [S8](S8.md): a hung far device stalled the link's other devices.
-- [S9](S9.md): a host name defeats the client's deadline.
-- [S10](S10.md): the stunnel recipe does not start again after a kill.
-- [S11](S11.md) (**open**): standbys on too few cores take over needlessly.
-- [S12](S12.md): one empty `Shelve` kept a node from starting.
-- [S13](S13.md): a false report or an altered secret did lasting harm.
-- [S14](S14.md): a voter remembered an incarnation from a wrong clock.
-- [S15](S15.md): a stopping machine won the vote, and exited with it.
-- [S16](S16.md): a machine whose disk had just hung took the node.
-- [S17](S17.md): a deaf machine took the vote.
-- [S18](S18.md): one host stopped a site that was said to need three.
-- [S19](S19.md): a second operator stopped or rolled back the link simulators.
-- [S20](S20.md): small stores at both ends stopped a link for good.
-- [S21](S21.md): the Rust client fails for 40 s once its connections go silent.
-- [S22](S22.md): a crash of the slave's node left a pair refused.
-- [S23](S23.md): keys that expired together stalled a site.
-- [S24](S24.md): with two sites, a restarted node hands over no key while the other is down.
-- [S25](S25.md): health checks crowd each other out.
-- [S26](S26.md): no other copy of the directory could follow a change of CA.
-- [S27](S27.md): SIGTERM never stopped a node with a slow disk.
-- [S28](S28.md): an offline change of CA locked the operator out.
-- [S29](S29.md): the Rust client sticks to an overloaded machine.
-- [S30](S30.md): a node that was down during `pull` refused every later edition.
-- [S31](S31.md): `revoke-cert` of one operator's key locked out another operator.
-- [S32](S32.md): with few open files, idle connections bury others' health checks.
-- [S33](S33.md): the settlement stream dies if the receiver's node is down at the first key.
-- [S34](S34.md): an edition shut out the operator who brought it.
-- [S35](S35.md): a master with many slaves had a pair refused for an hour.
-- [S36](S36.md): one SKIP call stopped the keys of a name's next holder.
-- [S37](S37.md): a file system that reports no size was taken for a full one.
-- [S38](S38.md): keys that a retired node had never issued kept its slaves' nodes from leaving.
-- [S39](S39.md): a small store at only the far end stopped its link.
-- [S40](S40.md): a hand-over failed after the two machines' dials had crossed.
-- [S41](S41.md): `pull` kept a lost `replace` but spoilt its bundle.
-- [S42](S42.md): a refused copy of the standby turned SIGTERM into a site that stayed stopped.
-- [S43](S43.md): a stopping machine with a slow disk hung calls.
-- [S44](S44.md): `quota` for a pair that had collected every key.
-- [S45](S45.md): after a device's client certificate was renewed, no other copy of the directory could reach a standby.
-- [S46](S46.md): a shared Rust client stopped its own pair with `quota`.
-- [S47](S47.md): `pull` did not keep a `remove-standby` that had lost a race.
-- [S48](S48.md): voters could be retired from under a lone machine.
-- [S49](S49.md): a short cut left a site without cover for a minute.
-- [S50](S50.md): a forced removal that lost a race retired its node's links.
-- [S51](S51.md): while a removal was held back, `apply` made only the retiring half of a rewiring.
-- [S52](S52.md): a revoked application's signing request failed a whole batch.
-- [S53](S53.md): under a disk quota, a lower `[audit] megabytes` did not let a node start.
-- [S54](S54.md) (**open**): calls that a slow disk refused filled the master's quota for an hour.
-- [S56](S56.md): after an empty disk, a spur blocked every local call with a token.
-- [S57](S57.md): a busy site was never covered again by a machine with a slowish disk.
-- [S58](S58.md): with a slowish standby, SIGTERM stopped the site.
-- [S59](S59.md): SIGTERM within a second of one slow sync at the standby stopped the site.
-- [S60](S60.md) (**open**): a pair gets no keys long after the last fault.
-- [S61](S61.md): a pair with no uncollected keys is refused for `quota`.
-- [S63](S63.md): a removal dismissed a site's only machine, if the partner had stopped during the export.
-- [S64](S64.md): after two calls overlap, a connection finishes no key.
-- [S65](S65.md): the Rust client's `close` waited 2 s for each connection.
-- [S66](S66.md): two devices at one address with different series locked the directory.
-- [S67](S67.md): a node whose certificate was from a CA that lost a race was cut off.
-- [S68](S68.md): a machine gives way while its witnesses' disks hang, and pairs within the node stop.
-- [S69](S69.md): each refused `remove-standby` renewed the keys that it waited for.
-- [S70](S70.md) (**open**): two copies of a machine both go on, under different lists of witnesses.
-- [S71](S71.md): with the standby active, a busy pair within its node made every `remove-standby` fail.
-- [S72](S72.md): a late memo to a silent node had a retry refused.
-- [S74](S74.md): a reserve of very many small pieces kept its link from opening again.
-- [S75](S75.md): for an hour after a lost disk, a takeover left retries refused until the partner was back.
-- [S76](S76.md) (**open**): after a lost disk, second copies of keys keep live calls from a thin link for over 30 s.
-
-### Wrong answers
-
-- [W1](W1.md): a final 400 or 401 from an old directory.
-- [W2](W2.md): in a move both nodes gave 401.
-- [W3](W3.md): a machine with no role gave final answers.
-- [W4](W4.md): a key that was read came back.
-- [W5](W5.md): after a lost disk, a master's retry got new keys.
-- [W6](W6.md): `audit query` believed a damaged block.
-- [W7](W7.md): `/readyz` was wrong both ways.
-- [W8](W8.md): the follower's device reported an eavesdropper unheard.
-- [W9](W9.md): commands gave wrong verdicts.
-- [W10](W10.md): five slips in `admin`.
-- [W11](W11.md): two runs shared serial numbers, and IDs went back after a crash loop.
-- [W12](W12.md): a node that was linked later had no witnesses.
-- [W13](W13.md): `status` stopped starting relay, and counted keys that could not be had.
-- [W14](W14.md): `Connection: close` cuts off a large batch.
-- [W15](W15.md): three slips at the interfaces.
-- [W16](W16.md): the alert rules give false, missing and double pages.
-- [W17](W17.md): `quota` for a pair that had collected every key.
-- [W18](W18.md): a collected key was recorded as expired.
-- [W19](W19.md) (**open**): full reserves hid a cut link and a shortage.
-- [W20](W20.md): settings that cannot work were taken.
-- [W21](W21.md): slips with certificates, advice and `audit verify`.
-- [W22](W22.md): slips in files, `drill`, `plan` and `up`.
-- [W23](W23.md): the dashboard says things that are untrue.
-- [W24](W24.md): the Rust client gives up early, and reports a refusal as a timeout.
-- [W25](W25.md): a node with no links counted as retired.
-- [W26](W26.md): applications that share a common name count as one caller.
-- [W27](W27.md): an old disk delivered finished keys after a second restart.
-- [W28](W28.md): three kinds of trouble give no page.
-- [W29](W29.md): a machine with no role answered `status` with 0 keys.
-- [W30](W30.md): three slips of the operator's tools.
-- [W31](W31.md): evidence was dropped while a second copy of the call was answered.
-- [W32](W32.md): `certificate-expiring` clears as a busy application is shut out.
-- [W33](W33.md): two slips at the clients.
-- [W34](W34.md): a retry got IDs below those of a takeover.
-- [W35](W35.md): behind the HAProxy recipe, a slave that closes after each call never finishes a key.
-- [W36](W36.md): a moved slave's read key came back after a hand-over.
-- [W37](W37.md): `status` stayed at 0 beside keys of another size.
-- [W38](W38.md): a moved slave's collected key was recorded as expired.
-- [W39](W39.md): `/readyz` gave 200 while the standby's hung disk stopped every `enc_keys`.
-- [W40](W40.md): a key that was read came back after a move.
-- [W41](W41.md): a key that a moved slave asked for in vain was never recorded as expired.
-- [W42](W42.md): after its source restarted, a collected key was recorded as expired.
-- [W44](W44.md): a moved master's IDs went back after a quick restore of every disk.
-- [W45](W45.md): after a move, the old node listed a served pair as going without.
-- [W46](W46.md) (**open**): two wrong answers about keys that are gone.
-- [W47](W47.md): a standby listed a served pair as going without.
-- [W48](W48.md): `status` stayed at 0 for a pair at one node.
-- [W49](W49.md): two moves of one master at once gave it two homes, and its IDs went back.
-- [W50](W50.md) (**open**): a node whose every sync outlasted a call said that it was ready.
-- [W51](W51.md): a revocation that went ahead was reported as missing from every node.
-- [W52](W52.md): a count that was seldom refreshed hid a cut link.
-- [W53](W53.md): `node --check` refused a node that had missed a retirement.
-- [W54](W54.md): an order that was put back was charged twice against its cap.
-- [W55](W55.md): an old disk brought back a finished key between two applications of one node.
-- [W56](W56.md): a master's retry gets other keys.
-- [W57](W57.md): `thaw` from a directory that had missed a node skipped its guard.
-- [W58](W58.md): `close` left read keys collectable after a switch of machines.
-- [W59](W59.md): one stall of a covered machine listed a pair that was served.
-- [W61](W61.md): a machine that was leaving said that it was ready.
-- [W62](W62.md): after a lost disk, a master's retry got other keys if its slave had moved.
-- [W63](W63.md): the trail did not name the relays that saw a local key's shares again.
-- [W64](W64.md): a crash of the slave's node had a collected key recorded as expired.
-- [W65](W65.md): after a lost disk, a master's retry got other keys if its class had changed.
-- [W66](W66.md): a key that ended first at the slave's node was never recorded as expired.
-- [W67](W67.md): a moved slave's old node gave a final 400 for a live key.
-- [W68](W68.md): a machine with a map from before its standby served on borrowed serial numbers.
-- [W69](W69.md): after `remove-standby` and a lost disk, a master's retry got other keys.
-- [W70](W70.md): a node that started cut off stopped waiting for its slave's former home.
-- [W71](W71.md): a moved slave's old node repeated a key with no mark.
-- [W72](W72.md): one large call left the `quota` alarm raised.
-- [W73](W73.md): a refused share raises `shortage`, although no call was refused.
-- [W74](W74.md): a replaced machine recorded delivered keys as expired.
-- [W75](W75.md): a retry got the keys that its call had given up.
-- [W76](W76.md): an old disk recorded a key that was read as expired.
-- [W77](W77.md): a key that its slave had been sent got no late memo.
-- [W78](W78.md): the wait for a former home was spent on calls that could get no key.
-- [W79](W79.md): another application's move marked first replies as possible repeats.
-- [W80](W80.md): a retry got new keys before its slave's former home had time to answer.
-- [W81](W81.md): `one-copy` stayed raised for keys that no disk had.
-- [W82](W82.md): after two racing moves, a slave's old node repeated a key unmarked, and denied a live one.
-- [W83](W83.md): in a conflict of editions, a slave got a final 400 or 401 for a live key.
-- [W84](W84.md) (**open**): a node that was restored to before a slave's move issued lower IDs.
-- [W85](W85.md): a dropped reply let a second fetch overtake the evidence that another was read.
-- [W86](W86.md): a slave that moved to its master's node got a key again at its old node, unmarked.
-- [W87](W87.md) (**open**): after a long outage, a retry got a key that its slave's node had dropped.
-- [W88](W88.md) (**open**): after a lost disk, a retry got the keys of an attempt that had been refused.
-- [W89](W89.md) (**open**): a retry gets new keys if the slave's node has erased the first for a revocation that the master's has not heard of.
-
-### Not served in 200 ms, or not refused at once
-
-- [P1](P1.md): new connections are closed with no answer.
-- [P2](P2.md): a call is held for a second as a node starts.
-- [P3](P3.md) (**open**): `dec_keys` was refused as `overloaded`.
-- [P4](P4.md) (**open**): large bulk calls made critical ones miss.
-- [P5](P5.md): a refused critical batch starved other pairs for 14 s.
-- [P6](P6.md) (**open**): `shortage` with ample supply, just after a fault.
-- [P7](P7.md) (**open**): second lanes starved other pairs, and bulk is refused with ample supply.
-- [P8](P8.md) (**open**): rekeys were missed in takeovers although a path had key.
-- [P9](P9.md) (**open**): an overload refuses flows that need no scarce link.
-- [P10](P10.md): one relay's hung disk had calls refused while another path was full.
-- [P11](P11.md) (**open**): many uncollected keys slow a takeover.
-- [P12](P12.md): devices with allowed habits starved their link.
-- [P13](P13.md): a machine that had handed over went on emptying a small device.
-- [P14](P14.md): a hung link simulator held up every change.
-- [P15](P15.md): a slow link refused everything until it held 2.5 kB.
-- [P16](P16.md): young links that burst refused more than they did.
-- [P17](P17.md): `demo` fails on two cores.
-- [P18](P18.md): a moved slave's `dec_keys` was refused as `overloaded`.
-- [P19](P19.md): a batch that was refused for lack of a second path starved other pairs.
-- [P20](P20.md): one witness's restart during a cut made a node discard its reserves.
-- [P21](P21.md): a node waited again for a witness that had died long before.
-- [P22](P22.md): a moved bulk slave's backlog took the link key of critical pairs.
-- [P23](P23.md): one greedy pair had another site's two-path pair refused.
-- [P24](P24.md): a stopping machine said `overloaded`, so its callers stayed.
-- [P25](P25.md): a cut of about 5 s and one witness's restart still discarded the reserves.
-- [P26](P26.md): one moved slave's dead backlog got another's live keys refused.
-- [P27](P27.md): restarting the arbiters one at a time discarded every site's reserves.
-- [P29](P29.md) (**open**): one slowish disk at a covered site costs three rekeys in ten.
-- [P30](P30.md): a last machine that was being removed refused `dec_keys` as `overloaded`.
-- [P31](P31.md): one neighbour's slow disk stopped every pair within a lone node.
-- [P32](P32.md): a spur on a node's fastest link marked all its local keys as single-path.
-- [P33](P33.md): `hand-over` gave up when a stall sent the role back.
-- [P34](P34.md) (**open**): disks within the limit refuse a third of the calls within a lone node.
-- [P35](P35.md): a count that stayed at 0 gave one key a request.
-- [P36](P36.md): keys that reached the far end late were fetched one at a time.
-- [P37](P37.md): one device's small far store throttled the link's other devices.
-- [P38](P38.md): a far device that lost its store stopped the link for minutes.
-- [P39](P39.md) (**open**): disks within the limit refuse calls with an `Idempotency-Key` at a lone node.
-- [P40](P40.md): shares of keys that had been sent were restored at any price.
-- [P41](P41.md): a slow device's link stayed down long after its far end was back.
-- [P42](P42.md): a dropped key was sent again over and over.
-- [P43](P43.md) (**open**): stopping every machine for an upgrade discarded reserves.
-- [P44](P44.md) (**open**): late keys and a small far store throttle their link.
-- [P45](P45.md) (**open**): disks within the limit refuse local calls with an `Idempotency-Key` at a node with a standby.
-- [P46](P46.md) (**open**): a split between first and second machines can leave sites on both sides.
-
-### Checks that cannot see a bug
-
-- [T1](T1.md): the judge excused too much.
-- [T2](T2.md): the fault search stopped drawing faults after they failed.
-- [T3](T3.md): `check` passed damaged histories, and `load` passed on an earlier run's keys.
-- [T4](T4.md): excuses were widened after failing runs.
-- [T5](T5.md): some tests passed by trying again.
-- [T6](T6.md): the search read the settings of a machine that had been thrown away.
-- [T7](T7.md): the search left a copy stopped that had rightly lost.
-- [T8](T8.md): the search took a frozen reserve for a key that had outlived its lifetime.
-- [T9](T9.md) (**open**): the search expects a lifetime that a node with a full disk could never store.
-- [T10](T10.md) (**open**): the search takes a long pause's backlog for a storm of packets.
-
-### Limits of earlier releases
-
-- [C13](C13.md): # C13, a part of W11: both of a node's machines won the vote.
-- [C17](C17.md) (**open**): a slave that takes a whole reply and drops it loses the key.
+- [baseline](measurements/baseline.md): the first commit that passed a full drill.
+- [far-news](measurements/far-news.md): what a takeover costs the far nodes, and why 1,000 nodes still miss rekeys.
+- [flat-out](measurements/flat-out.md): pages of keys, a leaner server, and a runtime for each thread.
+- [figures-at-7c3bf81](measurements/figures-at-7c3bf81.md): that release's figures, with their methods.
+- [figures-at-98dc2bc](measurements/figures-at-98dc2bc.md): the figures before savings, the ration and quicker takeovers.
+- [beside-old-commits](measurements/beside-old-commits.md): the scenarios and the benchmark beside `f181e46` and `57f07a3`.
+- [node-cost](measurements/node-cost.md): what a rekey costs, and what made it cheaper.
+- [stalls-and-ceiling](measurements/stalls-and-ceiling.md): aligned pairs, large batches, and how close a node comes to a server that does nothing.
+- [peers](measurements/peers.md): side by side with `pqkd-relay`.
+- [separate-machines](measurements/separate-machines.md): up to 1,000 nodes on real machines.

@@ -2,7 +2,7 @@
 //!
 //! The test asserts the right behaviour, as it will once the bug is fixed. `reason` is a part of the message
 //! of the one assertion that the bug breaks, so that a failure anywhere else still fails the test.
-//! Give `id` as a literal, since the check of the README's known issues searches the source for it.
+//! Give `id` as a literal, since the list of known issues is made by searching the source for it.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;

@@ -31,18 +31,18 @@ pub struct Config {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub devices: Option<DeviceSizes>,
     /// Behave like the least helpful real devices. It gains only a test of the nodes' client, and is off since it
-    /// stalls and refuses on purpose. Turn it on before trying real devices. See `journal/link-devices.md`.
+    /// stalls and refuses on purpose. Turn it on before trying real devices. See `journal/decisions/link-devices.md`.
     pub awkward: bool,
     /// How long every answer to a node takes.
     #[serde(deserialize_with = "not_negative", skip_serializing_if = "is_default")]
     pub delay_s: f64,
     /// Yield nothing until [`Control::start`](crate::Control::start), so that a drill knows when its links began.
-    /// That has no gain to measure. It is off since nothing else sends that word. See `journal/load-generator.md`.
+    /// That has no gain to measure. It is off since nothing else sends that word. See `journal/decisions/load-generator.md`.
     pub wait_for_start: bool,
     /// Append how much key each link makes to this file.
     pub record: Option<PathBuf>,
     /// Put the keys themselves in the record too. The checker can then see pad used twice, which has no gain to
-    /// measure. It is off since it writes secrets to disk, so turn it on only in tests. See `journal/checker.md`.
+    /// measure. It is off since it writes secrets to disk, so turn it on only in tests. See `journal/decisions/checker.md`.
     pub record_keys: bool,
     #[serde(rename = "link")]
     pub links: Vec<LinkConfig>,

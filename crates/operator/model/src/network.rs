@@ -37,7 +37,7 @@ pub struct Node {
     /// It has a second machine. In a file, `standby_host` implies this. Its pairs then keep rekeying when a machine
     /// fails: none of 492,000 rekeys was missed as 48 sites each lost one. It is off since it takes a second machine,
     /// and 3.4 cores for Tidewater in place of 1.8. Turn it on where a site must not stop. See
-    /// `journal/standby-machines.md`.
+    /// `journal/decisions/standby-machines.md`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub standby: bool,
     pub standby_host: Option<String>,

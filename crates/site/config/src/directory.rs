@@ -18,17 +18,17 @@ pub struct Application {
     pub priority: Priority,
     /// Every key that it is the master or the slave of is shielded, so that no one relay learns any of it.
     /// That is off since each key crosses two whole paths, which takes about twice the link key, and is refused
-    /// without them. Turn it on where a relay is not trusted. See `journal/long-runs.md`.
+    /// without them. Turn it on where a relay is not trusted. See `journal/decisions/long-runs.md`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub shielded: bool,
     /// It is refused rather than given, as master or slave, a key that took one path. That is off since the pair
     /// then stops while only one path has key, and how often was not measured. Turn it on where no key is better than
-    /// one that every relay on its path has seen whole. See `journal/routing.md`.
+    /// one that every relay on its path has seen whole. See `journal/decisions/routing.md`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub refuse_single_path: bool,
     /// It may be given a key that took one path even by SKIP, whose replies cannot say so. That keeps it served while
     /// only one path has key, and the gain was not measured. It is off since weaker key must not come in silence. Turn
-    /// it on for a router at a site with one link. See `journal/L21.md`.
+    /// it on for a router at a site with one link. See `journal/bugs/L21.md`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub accept_single_path: bool,
     /// It may ask for keys of under 128 bits, which saves link key in proportion; that was not measured. It is off

@@ -88,7 +88,7 @@ pub struct Args {
     /// trade a few milliseconds of each wait for less CPU
     // It saves the CPU of waking for each message, by an amount that was not measured alone. It is off since the naps
     // multiply the waits of a machine that is merely shared with other programs: the median was 25 ms with 1,000
-    // nodes. Turn it on only where several nodes share each core. See journal/overload.md.
+    // nodes. Turn it on only where several nodes share each core. See journal/decisions/overload.md.
     #[arg(long, env = CROWDED_VARIABLE)]
     crowded: bool,
 

@@ -1,13 +1,0 @@
-# C17: a slave that takes a whole reply and drops it loses the key
-
-**Found by** a model testing the delivery of keys. **Open, and no node can fix it.**
-
-A slave's library or proxy takes the whole reply, and then sends another request or closes promptly and in order. The program never sees the key, and
-asks again without an `Idempotency-Key`. It gets 400.
-
-The node sees exactly the bytes that it sees when a slave reads a key and someone later replays the request. One of the two must be refused, so both
-are: a lost key costs one rekey, and a repeated one lets a recorded session be replayed. A grace period would only allow replays during it.
-
-[L1](L1.md), [L3](L3.md), [L35](L35.md), [L40](L40.md) and [L41](L41.md) removed the cases that can be told apart, and those in Keybraid's own clients and recipes.
-
-**Test.** `a_slave_that_drops_a_whole_reply_and_reuses_its_connection_gets_the_key_again` in `crates/keybraid/tests/processes/open_bugs.rs`.

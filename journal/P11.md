@@ -1,19 +1,0 @@
-# P11: many uncollected keys slow a takeover
-
-**Found by** a model testing the core. **Open,** with two of its three causes mended.
-
-**How it shows.** With 358,000 uncollected keys at a site, another pair's slowest rekey in a takeover took 0.5 to 1.1 s, against the 200 ms that is promised. With those keys collected it took 74 ms.
-
-**Cause.** A profile of that takeover has 550 ms of CPU at the new active machine, and about 200 ms at the other node, which answers nobody meanwhile.
-
-| Part | Now |
-|---|---|
-| Each end looked every listed ID up in one tree, entered it in a second and looked it up there | The two lists are walked once, side by side |
-| The new active machine decodes every page, enters each key in the ledger and in its pair's quota, and faults that memory in | Open |
-| If the other node had finished the whole backlog meanwhile, `reconcile` ended every key in the same turn | A source ends 2,048 every 2 ms. A destination still ends them at once, or it would deliver them. |
-
-During those steps nothing expires, and no pair is refused for its quota, since both would count keys that were collected.
-
-**Fix to try.** No cheaper load is enough, since a stock may hold 5 million keys. The standby must keep the ledger built, and a session must bind new keys before old ones are compared.
-
-**Test.** `bugs/cases/p11_backlog_slows_takeover.py`, which shows it by timing. The steps have `a_backlog_that_was_collected_during_a_partition_…` in `scripted/supply/recovery.rs`.

@@ -1,24 +1,0 @@
-# P16: young links that burst refused more than they did
-
-**Found by** a model testing supply.
-
-**How it showed.** Links made 7% more than was asked for, in bursts 20 s apart, after a head start of one burst. `9f647e8` refused two to three times as many rekeys as `7c3bf81`.
-
-**Cause.** Not floors: with none, the grid's 2,002 refusals became 1,960. A stock whose cheapest path was empty until its next burst would not go around. A detour is allowed by what its links hold beyond their own next burst, which on young links is nothing. `7c3bf81` counted 60% of that bridge as spare.
-
-**Fix.** A stock has credit for dear detours: 6 s of its demand, less what it has been refused. A dry spell fits in that, and a lasting overload does not. There is none near a link that is plainly overdrawn.
-
-| Refused | `7c3bf81` | Before | After |
-|---|---|---|---|
-| Hub | 566 | 1,124 | 290 |
-| Grid | 559 | 2,002 | 462 |
-| Cities | 345 | 1,005 | 218 |
-
-**What failed.** Credit of 20 s with no other condition left 4 refusals on the grid, but an overload at 0.85 refused 45,053 in place of 25,019, and its worst pair fell from 75% of its share to 45%.
-Stopping only at links that ration still took bulk's worst share in a rush from 64% to 48%.
-
-**Cost.** An overload on links that burst refuses 4% more, since those set no ration. Shares are unchanged.
-
-**What is left.** Young links that burst still refuse under 0.1% here, and more on a dozen nodes, where there are few ways around. [Routing](../docs/routing.md#limits) asks for a longer head start.
-
-**Test.** `a_link_that_waits_for_its_next_burst_is_gone_around` in `scenarios/thin_supply.rs`.

@@ -1,24 +1,0 @@
-# P4: large bulk calls made critical ones miss
-
-**Found by** a model testing the node under stress.
-
-**How it showed.** 600 bulk calls for 128 keys of 8,192 bits were all let in, and a critical pair beside them was late.
-
-**Cause.** The line counted calls, so seconds of work passed before any wait showed.
-
-**Fix.** A large call waits in the line of [A13](A13.md) for its size, with a weight of 1, 4 or 16 by class, and is then shed by its own wait. A slave's goes ahead after 100 ms.
-
-**A second cause.** A few critical rekeys were still late, and those of one burst all ended at one instant. A burst let in up to 14 MB, and every reply waits for a commit. The line is paced by the engine, and not by the disk.
-So large bulk calls may now have only 2 MiB of key unanswered, and one master's half of that.
-
-| Six bursts each, on a busy machine with links of 100 Mbit/s | Bursts with a critical miss | Slowest critical rekey |
-|---|---|---|
-| No bound | 4 | 256 ms |
-| The bound | 0 | 91 ms |
-
-The links must be that fast, since keys within one node now cost link key ([L33](L33.md)), and slower ones refuse the burst.
-
-**Still open.** Large normal calls have no such bound, and a burst of them made 15 of 300 critical rekeys late. And two bulk masters whose slaves' node has just hung can hold all of the bound,
-so that a third's large call is refused. The same bound for normal calls would mend the first and give them the second. [Both scripts](../bugs/cases/p4_large_calls.py) show it by timing.
-
-**Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `only_a_few_large_calls_are_unanswered_…` in `crates/site/node/src/key_service/bulk.rs`.

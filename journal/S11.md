@@ -1,26 +1,0 @@
-# S11: standbys on too few cores take over needlessly
-
-**Found by** a model that ran Tidewater with standbys on two cores. **Open.**
-
-**How it shows.** Three drills missed 2,805, 6,147 and 48,794 of 60,000 rekeys, with 2, 0 and 3 needless takeovers. In the worst, 1,775 calls hung, and the load generator was starved too.
-
-**Cause.** A machine with no CPU must refuse, but need not be taken for dead. The timers of about 50 ms assume a spare core, and patience grows only after several stalls.
-
-**Tried, and not kept.** A scratch build added to that patience 40 times the thread's mean wait for a core beyond 0.6 ms, as `crowding.rs` measures it.
-Each row is `drill steady --standbys --head-start 10 --duration 20` with the dev profile, the two builds side by side on two cores each of a busy host:
-
-| Load | Median sync | Takeovers, without and with | Calls that hung, without and with |
-|---|---|---|---|
-| 1 | 0.6 ms | 1, 0 | 1,096, 23 |
-| 0.3 | 0.6 ms | 1, 0 | 0, 0 |
-| 1 | 130 ms | 1, 0 | 1, 0 |
-
-Three runs are few, and two of those takeovers were seen just after the load ended. Calls still hung with no takeover, and neither build served a fifth of the rekeys in time. So takeovers are not the main cause of the hangs.
-A wait of 2 ms would also add 56 ms to every real takeover ([P8](P8.md)), which was not measured.
-
-Another refused every call 900 ms after it had joined the machine's line, and not after the engine took it. In three such pairs of runs 0, 11,642 and 90 calls hung, against 36, 1,558 and 1,015 without.
-Even refusals, nearly all of which never reach the engine, took up to 1 s as their callers saw it. A process cannot count the time that a call spends in its socket while it has no core, nor its caller's own wait for one.
-
-**Fix to try.** For the takeovers, the first with a higher threshold, passed to the core as an event.
-
-**Test.** `bugs/cases/s11_too_few_cores.py`, which shows it by timing. It looks for violations, such as calls that hang, and does not count takeovers.

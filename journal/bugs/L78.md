@@ -1,0 +1,25 @@
+# L78: after a restore of every node, a key that only a stray copy of a standby had was not found
+
+**Known issue.** A key that only a stray copy of a standby has is lost if that copy is cut off while the restored machines pair up. No node can tell.
+
+**Found by** the fault search, in seed 3299424886232. It has been shown only in virtual time.
+
+**How it showed.** A standby's disk was full, so a second copy of it followed the active machine instead. A key was acknowledged. Then every machine but that copy, voters too, went back to a disk from before the key.
+The two restored machines paired up and served, and the slave got 400.
+
+**Cause.** The restored machine heard the offers of both processes, and dealt with whichever had spoken last. Two machines that reach each other need no vote, and the restored witnesses called neither disk old.
+
+**Fix.** A process that could take a role, and has no session with its partner, tells it its position every 50 ms: also while it is new, unfit, or active with no follower. A new process listens for 150 ms before it makes or takes an offer.
+A waiting machine that has heard of a later disk than its own offers only to that process, and ignores offers from earlier disks, until that one has been silent for 300 ms ([`latest.rs`](../../crates/site/core/src/machine/latest.rs)).
+The other process of that machine is then stopped, as any second copy is.
+
+**Why it is safe.** The new message gives no role, confirms nothing and moves no disk. It only chooses the connection for an offer, which could be either before, and drops offers, as a network may.
+So the fence and the vote meet no order of events that they could not meet before. With one process at each machine nothing is dropped, except for up to 300 ms after a partner that was ahead has come back with an older disk.
+
+**What lost.** Voters could pass the copy's position on, but one voter's false word must not stop a node, and the partner hears it first-hand anyway. Stopping the copy sooner would only have had the search count the key as lost with a disk.
+
+**Open.** No rule can cover this. A copy that is paused or cut off while the two machines pair up is never heard. They then have exactly the inputs of a restored site with no copy, which must serve. That copy counts as a lost disk.
+
+**Cost.** A machine whose partner is down dials it 20 times a second, where a lone one did so twice. While a copy with the latest disk speaks but cannot take a role, its site waits for it, and raises `no-active`.
+
+**Tests.** `a_restored_machine_pairs_with_the_copy_of_its_partner_that_has_the_latest_disk` and `it_does_not_wait_for_such_a_copy_once_that_has_gone` in `crates/lab/sim/tests/scripted/copies.rs`, and the seed in `crates/lab/sim/tests/search.rs`. The open case is `the_key_outlasts_a_second_in_which_that_copy_is_cut_off` in `copies.rs`, which is expected to fail.

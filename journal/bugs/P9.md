@@ -1,0 +1,16 @@
+# P9: an overload refuses flows that need no scarce link
+
+**Known issue.** In an overload, flows that need no scarce link are refused too.
+
+**Found by** the checker, in the simulator's long overloads. **Open.**
+
+**How it shows.** With supply at 0.85 of demand, some refusals are explained by no shortage, and some flows get under half of their fair share.
+
+**Cause.** Much of it is forced: exact fair shares put up to 19% of refusals on such flows ([classes and rations](../decisions/classes-and-rations.md)). The script's grid has 10,650 of 56,218, which is 19% too. Its own forced part was not worked out.
+
+**What was tried.** Links that are only low no longer ration ([P6](P6.md)), and a refused stock may go around on credit ([P16](P16.md)). That left 10,653 of 55,925.
+Free credit took a smaller grid from 3,557 such refusals to 13,300, since detours spread the overload. So neither passing dips nor a want of detours is the cause.
+
+**Fix to try.** None is known that keeps fair shares.
+
+**Test.** `bugs/cases/p9_bystanders_are_refused.py`, which is expected to fail.
