@@ -139,7 +139,7 @@ impl Script {
         let spans = ranges.iter().map(|&(offset, len)| Span { block: 7, offset, len }).collect();
         let keys = vec![KeySpans { id: id(number), spans, single_path: false, paths: None }];
         let binding = Binding { secret: 0, hidden_tag_key: [0; 16], keys };
-        self.send(0, 3, ChannelId::Stock(self.stock), Message::Stock(StockMessage::Bind(binding)));
+        self.send(0, 3, ChannelId::Stock(self.stock), Message::Binding(BindingMessage::Bind(binding)));
     }
 
     fn rekey(&mut self, number: u128, key: &[u8], single_path: bool) {
@@ -215,7 +215,7 @@ fn a_key_bound_ahead_is_stock_until_it_is_issued_or_dropped() {
     script.ship(UPPER, LOWER);
     script.bind(1, BOTH_LANES);
     script.bind(2, &[(20, 16), (52, 20)]);
-    script.send(0, 3, ChannelId::Stock(script.stock), Message::Stock(StockMessage::Finished(vec![id(2)])));
+    script.send(0, 3, ChannelId::Stock(script.stock), Message::Ledger(LedgerMessage::Finished(vec![id(2)])));
     let bits = script.report().link_bits;
     let parts = [bits.payload_in_keys, bits.payload_in_stock, bits.payload_lost];
     assert_eq!(parts, [0, 32, 36].map(|bytes| Some(8 * 2 * bytes)));

@@ -38,10 +38,14 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, Vec::with_capacity(192)).expect("writing to a Vec cannot fail")
 }
 
+pub(crate) fn size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("counting cannot fail")
+}
+
 /// Sizes the buffer first, since one that grew would leave copies of key behind.
 pub(crate) fn encode_secret(value: &impl Serialize) -> Secret {
-    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-    let mut bytes = Secret::zeroed(size.expect("counting cannot fail"));
+    let mut bytes = Secret::zeroed(size(value));
     postcard::to_slice(value, bytes.expose_mut()).expect("the buffer was sized to fit");
     bytes
 }

@@ -1,18 +1,29 @@
 //! Pins what passes between machines, so that neighbouring releases go on reading each other.
 //!
-//! Each line of `golden.txt` has a type, real bytes of it, and what they mean. Never change the bytes.
-//! A new field changes only the meaning, where it shows as zero. A new kind needs a new line.
+//! Beside each file of messages is a `.golden` file. Each of its lines has a type, real bytes of it, and what they
+//! mean. Never change released bytes. A new field changes only the meaning, where it shows as zero.
+//! A new kind needs a new line.
 
 use std::fmt::Debug;
+use std::fs;
+use std::path::Path;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::encoding::{decode, encode};
 use crate::machine::messages::{Call, Order, ToPartner};
-use crate::wire::{Confirmation, Packet};
+use crate::wire::{Confirmation, Message, Packet};
 
-const GOLDEN: &str = include_str!("golden.txt");
+/// Every protocol's file with this extension, joined.
+fn text_of(extension: &str) -> String {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let wire = fs::read_dir(source.join("wire")).unwrap().map(|entry| entry.unwrap().path());
+    wire.filter(|path| path.extension().is_some_and(|it| it == extension))
+        .chain([source.join("machine/messages").with_extension(extension)])
+        .map(|path| fs::read_to_string(path).unwrap())
+        .collect()
+}
 
 fn meaning<T: Serialize + DeserializeOwned + Debug>(bytes: &[u8]) -> String {
     let value: T = decode(bytes).expect("released bytes can be read");
@@ -23,10 +34,11 @@ fn meaning<T: Serialize + DeserializeOwned + Debug>(bytes: &[u8]) -> String {
 
 #[test]
 fn released_bytes_keep_their_meaning() {
-    for line in GOLDEN.lines() {
+    for line in text_of("golden").lines() {
         let [kind, bytes, expected] = line.splitn(3, ' ').collect::<Vec<_>>()[..] else { panic!("{line}") };
         let read = match kind {
             "Packet" => meaning::<Packet>,
+            "Message" => meaning::<Message>,
             "Confirmation" => meaning::<Confirmation>,
             "ToPartner" => meaning::<ToPartner>,
             "Order" => meaning::<Order>,
@@ -39,7 +51,7 @@ fn released_bytes_keep_their_meaning() {
 
 #[test]
 fn a_packets_head_shows_whether_it_vouches() {
-    for line in GOLDEN.lines().filter_map(|line| line.strip_prefix("Packet ")) {
+    for line in text_of("golden").lines().filter_map(|line| line.strip_prefix("Packet ")) {
         let (bytes, meaning) = line.split_once(' ').unwrap();
         let vouches = meaning.starts_with("Witness(") || meaning.contains("body: Proof");
         assert_eq!(Packet::vouches(&hex::decode(bytes).unwrap()), vouches, "{meaning}");
@@ -48,15 +60,14 @@ fn a_packets_head_shows_whether_it_vouches() {
 
 #[test]
 fn every_kind_has_golden_bytes() {
-    let words = |text: &'static str| text.split(|c: char| !c.is_alphanumeric());
-    let pinned: Vec<_> = words(GOLDEN).collect();
-    for source in
-        [include_str!("wire.rs"), include_str!("wire/machine.rs"), include_str!("machine/messages.rs")]
-    {
-        let enums = source.split(" enum ").skip(1).filter_map(|rest| Some(rest.split_once("\n}")?.0));
-        let kinds = enums.flat_map(str::lines).filter_map(|line| words(line.strip_prefix("    ")?).next());
-        for kind in kinds.filter(|kind| kind.starts_with(char::is_uppercase)) {
-            assert!(pinned.contains(&kind), "golden.txt has no {kind}");
-        }
+    fn words(text: &str) -> impl Iterator<Item = &str> {
+        text.split(|c: char| !c.is_alphanumeric())
+    }
+    let (golden, source) = (text_of("golden"), text_of("rs"));
+    let pinned: Vec<_> = words(&golden).collect();
+    let enums = source.split(" enum ").skip(1).filter_map(|rest| Some(rest.split_once("\n}")?.0));
+    let kinds = enums.flat_map(str::lines).filter_map(|line| words(line.strip_prefix("    ")?).next());
+    for kind in kinds.filter(|kind| kind.starts_with(char::is_uppercase)) {
+        assert!(pinned.contains(&kind), "no golden file has {kind}");
     }
 }

@@ -83,7 +83,7 @@ pub mod wire;
 mod witness;
 
 pub use api::*;
-pub use ids::{Grade, KeyId, LinkEnds, NodeId, Path, Priority};
+pub use ids::{Grade, KeyId, LinkEnds, NodeId, Path, Priority, StockId};
 pub use inquiry::{Inquiry, Testimony, Unsettled};
 pub use machine::{Action, Event, Line, Machine, MachineId, Machines, vote};
 pub use moves::{Debt, History, Moves, Stay};

@@ -7,8 +7,8 @@ mod shipment;
 mod stock;
 
 use keybraid_core::wire::{
-    Body, ChannelId, Confirmation, LinkMessage, Message, Packet, PoolMessage, RelayMessage, RunId,
-    StockMessage,
+    BindingMessage, Body, ChannelId, Confirmation, LedgerMessage, LinkMessage, MemoMessage, Message, Packet,
+    PoolMessage, RelayMessage, RestoringMessage, RunId, ShippingMessage,
 };
 use keybraid_core::{LinkEnds, NodeId};
 use rustc_hash::FxHashMap;
@@ -87,21 +87,24 @@ impl Wire {
                 Confirmation::Matches => self.link(ends).intake.note(at_s),
                 _ => self.link(ends).release_block(*block),
             },
-            (ChannelId::Stock(stock), Message::Stock(message)) => match message {
-                StockMessage::Arrived(span, _) => self.stocks.arrived(stock, span.block),
-                StockMessage::Finished(slots) => self.stocks.finished(slots),
-                StockMessage::Memos(memos) => self.stocks.note_shares(stock.destination, memos),
-                StockMessage::Bind(binding) => {
-                    binding.keys.iter().for_each(|cut| report(self.stocks.bind(stock, cut)));
-                }
-                StockMessage::Renumber(moves) => {
-                    moves.iter().for_each(|&ids| report(self.stocks.renumber(stock, ids)))
-                }
-                StockMessage::Restore(binding, _) => {
-                    binding.keys.iter().for_each(|cut| report(self.stocks.cut(stock, cut).map(drop)));
-                }
-                _ => {}
-            },
+            (ChannelId::Stock(stock), Message::Shipping(ShippingMessage::Arrived(span, _))) => {
+                self.stocks.arrived(stock, span.block)
+            }
+            (ChannelId::Stock(_), Message::Ledger(LedgerMessage::Finished(slots))) => {
+                self.stocks.finished(slots)
+            }
+            (ChannelId::Stock(stock), Message::Memo(MemoMessage::Memos(memos))) => {
+                self.stocks.note_shares(stock.destination, memos)
+            }
+            (ChannelId::Stock(stock), Message::Binding(BindingMessage::Bind(binding))) => {
+                binding.keys.iter().for_each(|cut| report(self.stocks.bind(stock, cut)));
+            }
+            (ChannelId::Stock(stock), Message::Binding(BindingMessage::Renumber(moves))) => {
+                moves.iter().for_each(|&ids| report(self.stocks.renumber(stock, ids)))
+            }
+            (ChannelId::Stock(stock), Message::Restoring(RestoringMessage::Restore(binding, _))) => {
+                binding.keys.iter().for_each(|cut| report(self.stocks.cut(stock, cut).map(drop)));
+            }
             (_, Message::Pool(PoolMessage::Discard(spans))) => match channel {
                 ChannelId::Link(_) => self.link(ends).discard(spans),
                 ChannelId::Stock(stock) => self.stocks.discard(stock, spans),

@@ -119,7 +119,7 @@ fn message_kind(message: &Message) -> Kind {
         Message::Link(_) => Kind::Intake,
         Message::Relay(RelayMessage::Frame(_)) => Kind::Frame,
         Message::Relay(_) => Kind::Reservation,
-        Message::Stock(_) => Kind::Binding,
         Message::Unknown => Kind::Envelope,
+        _ => Kind::Binding,
     }
 }

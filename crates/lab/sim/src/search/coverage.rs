@@ -1,8 +1,8 @@
 //! Which faults and recovery cases a seed reached, as seen from outside the nodes.
 
 use keybraid_core::wire::{
-    Body, ChannelId, Confirmation, Envelope, LinkMessage, Message, Packet, PoolMessage, RelayMessage,
-    StockMessage,
+    Body, ChannelId, Confirmation, Envelope, LedgerMessage, LinkMessage, Message, Packet, PoolMessage,
+    RelayMessage, RestoringMessage,
 };
 use keybraid_core::{AlarmKind, Denied, MILLISECOND, Micros, NodeId, Refusal, Role};
 use keybraid_model::LinkFault;
@@ -245,11 +245,11 @@ impl Coverage {
             }
             Message::Relay(RelayMessage::Declined { .. }) => self.add(Reached::ReservationDeclined),
             Message::Relay(RelayMessage::Release(_)) => self.add(Reached::ReservationReleased),
-            Message::Stock(StockMessage::Ledger { held, missing, .. }) => {
+            Message::Ledger(LedgerMessage::Ledger { held, missing, .. }) => {
                 self.add_if(!held.is_empty(), Reached::LedgerListedHeldKeys);
                 self.add_if(!missing.is_empty(), Reached::LedgerListedMissingKeys);
             }
-            Message::Stock(StockMessage::Restore(..)) => {
+            Message::Restoring(RestoringMessage::Restore(..)) => {
                 self.add(Reached::KeyRestored);
             }
             _ => {}

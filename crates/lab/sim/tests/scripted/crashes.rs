@@ -1,6 +1,6 @@
 //! Restarts with kept, old and empty disks, pauses, partitions and clocks.
 
-use keybraid_core::wire::{Message, StockMessage};
+use keybraid_core::wire::{BindingMessage, Message};
 use keybraid_core::{AlarmKind, AlarmSubject, Denied, Limits, MILLISECOND, NodeId, Refusal, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{Crash, DiskFate, Fault, Partition};
@@ -178,7 +178,7 @@ fn keys_bound_ahead_are_issued_for_only_three_seconds_of_silence_and_only_with_a
         }
         net.rekey_for(3 * SECOND, &pair);
         // The silence starts just after B has confirmed a new lot.
-        let is_bound = |message: &Message| matches!(message, Message::Stock(StockMessage::Bound(_)));
+        let is_bound = |message: &Message| matches!(message, Message::Binding(BindingMessage::Bound(_)));
         let seen = net.sent.len();
         net.within(30 * SECOND, |net| {
             net.rekey(&pair);
@@ -273,7 +273,7 @@ fn clock_jumps_neither_expire_keys_nor_stop_service() {
 fn a_key_whose_bind_was_confirmed_late_gets_its_whole_lifetime() {
     let limits = Limits { key_lifetime_s: 300, ..Limits::default() };
     let (mut net, pair) = (Net::warm_with(THREE_PATHS, limits), Pair::a_to_b());
-    let is_bind = |message: &Message| matches!(message, Message::Stock(StockMessage::Bind(_)));
+    let is_bind = |message: &Message| matches!(message, Message::Binding(BindingMessage::Bind(_)));
     net.begin_asking(&pair);
     while !net.sent.last().is_some_and(|sent| sent.packet.messages().iter().any(is_bind)) {
         assert!(net.step(net.now() + SECOND));

@@ -12,7 +12,7 @@ use crate::net::*;
 /// Every key that has been bound so far.
 fn bound_slots(net: &Net) -> Vec<KeyId> {
     let bound = net.sent.iter().flat_map(|sent| sent.packet.messages()).flat_map(|message| match message {
-        Message::Stock(StockMessage::Bind(binding)) => &binding.keys[..],
+        Message::Binding(BindingMessage::Bind(binding)) => &binding.keys[..],
         _ => &[],
     });
     bound.map(|cut| cut.id).collect()
@@ -28,8 +28,8 @@ fn claim_in_ledger(net: &mut Net, stock: &Pair, (liar, victim): (NodeId, NodeId)
         envelope(sent).filter(|_| (sent.from, sent.to) == (liar, victim)).filter(is_proof).cloned()
     });
     let complete_to = ids.iter().copied().max();
-    let ledger = StockMessage::Ledger { held: ids, missing: Vec::new(), complete_to };
-    lie(net, (liar, victim), proof, vec![Message::Stock(ledger)]);
+    let ledger = LedgerMessage::Ledger { held: ids, missing: Vec::new(), complete_to };
+    lie(net, (liar, victim), proof, vec![ledger.into()]);
     net.wait(SECOND);
 }
 
@@ -227,8 +227,8 @@ fn keys_that_the_destination_could_not_bind_cost_no_request() {
         envelope(sent).filter(|_| (sent.from, sent.to) == (B, A)).filter(in_stock).cloned()
     });
     net.wait(MILLISECOND);
-    let finished = StockMessage::Finished(bound_slots(&net));
-    lie(&mut net, (B, A), report, vec![Message::Stock(finished)]);
+    let finished = LedgerMessage::Finished(bound_slots(&net));
+    lie(&mut net, (B, A), report, vec![finished.into()]);
     net.wait(MILLISECOND);
     net.rekey(&pair);
 }
@@ -247,7 +247,7 @@ fn a_destination_cannot_crash_the_source_by_discarding_its_stock() {
     net.wait(MILLISECOND);
     let arrived =
         net.sent.iter().flat_map(|sent| sent.packet.messages()).filter_map(|message| match message {
-            Message::Stock(StockMessage::Arrived(span, _)) => Some(*span),
+            Message::Shipping(ShippingMessage::Arrived(span, _)) => Some(*span),
             _ => None,
         });
     let byte_by_byte =

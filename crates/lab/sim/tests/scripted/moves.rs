@@ -1,7 +1,7 @@
 //! Applications that change node. The checker holds every pair's IDs to their order throughout.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::wire::{Message, StockMessage};
+use keybraid_core::wire::{Message, RestoringMessage};
 use keybraid_core::{Denied, MILLISECOND, MachineId, NodeId, Refusal, SECOND, Served, Topology, Unsettled};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
@@ -311,7 +311,7 @@ fn only_the_slaves_own_signed_home_is_sent_its_key() {
     assert_eq!(net.collect(&Pair::new(0, A, R3), &waiting).unwrap_err(), Denied::NotFound);
 
     let mut messages = net.sent[start..].iter().flat_map(|sent| sent.packet.messages());
-    assert!(!messages.any(|message| matches!(message, Message::Stock(StockMessage::Restore(..)))));
+    assert!(!messages.any(|message| matches!(message, Message::Restoring(RestoringMessage::Restore(..)))));
 }
 
 /// R1 saw no bind under A's last lease, so its spares are below the pair's last ID.

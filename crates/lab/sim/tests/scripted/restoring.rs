@@ -15,7 +15,7 @@ fn a_restore_that_cannot_be_read_is_asked_for_again() {
     net.restart(&[B], DiskFate::Empty);
     let arrived = overhear(&mut net, |sent| {
         sent.packet.messages().iter().find_map(|message| match message {
-            Message::Stock(StockMessage::Arrived(span, _)) if span.len == 32 => Some(*span),
+            Message::Shipping(ShippingMessage::Arrived(span, _)) if span.len == 32 => Some(*span),
             _ => None,
         })
     });
@@ -26,7 +26,7 @@ fn a_restore_that_cannot_be_read_is_asked_for_again() {
     let key =
         KeySpans { id: keys.keys[0].0.untagged(), spans: vec![arrived], single_path: false, paths: None };
     let unreadable = Binding { secret: !last.secret, hidden_tag_key: [0; 16], keys: vec![key] };
-    lie(&mut net, (A, B), last, vec![Message::Stock(StockMessage::Restore(unreadable, Vec::new()))]);
+    lie(&mut net, (A, B), last, vec![Message::Restoring(RestoringMessage::Restore(unreadable, Vec::new()))]);
     net.collect_within(2 * SECOND, &pair, &keys);
 }
 

@@ -1,6 +1,6 @@
 //! Tampered links, and forged, replayed, lost and repeated packets.
 
-use keybraid_core::wire::{Message, Packet, RelayMessage, Span, StockMessage};
+use keybraid_core::wire::{Message, Packet, RelayMessage, ShippingMessage, Span};
 use keybraid_core::{AlarmKind, LinkEnds, MILLISECOND, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{DiskFate, Fault, Noise};
@@ -124,7 +124,7 @@ fn is_frame(message: &Message) -> bool {
 
 fn arrival(message: &Message) -> Option<Span> {
     match message {
-        Message::Stock(StockMessage::Arrived(span, _)) => Some(*span),
+        Message::Shipping(ShippingMessage::Arrived(span, _)) => Some(*span),
         _ => None,
     }
 }

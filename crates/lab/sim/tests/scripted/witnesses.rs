@@ -1,7 +1,7 @@
 //! A source that restarts while most of its witnesses are out of reach.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::wire::{ChannelId, Message, Packet, StockId, StockMessage};
+use keybraid_core::wire::{BindingMessage, ChannelId, LoanMessage, Message, Packet, StockId};
 use keybraid_core::{IssueRequest, KeyId, MILLISECOND, Micros, Priority, Refusal, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, FaultId, Noise, Partition};
 use rand::seq::IndexedRandom;
@@ -97,7 +97,7 @@ fn two_nodes_that_restart_together_wait_for_the_witnesses() {
 }
 
 /// For this long, loses each message that A sends in the pair's stock and that `is_lost`.
-fn lose_for(net: &mut Net, time: Micros, pair: &Pair, is_lost: impl Fn(&StockMessage) -> bool) {
+fn lose_for(net: &mut Net, time: Micros, pair: &Pair, is_lost: impl Fn(&Message) -> bool) {
     let stock = ChannelId::Stock(StockId { source: A, destination: B, grade: pair.request.grade });
     let unheard = net.begin(Fault::Partition(Partition { one_way: true, ..Partition::of(vec![A]) }));
     let (until, mut seen) = (net.now() + time, net.sent.len());
@@ -105,19 +105,12 @@ fn lose_for(net: &mut Net, time: Micros, pair: &Pair, is_lost: impl Fn(&StockMes
         let Some(Sent { from, to, packet, bytes }) = net.sent.get(seen) else { continue };
         seen += 1;
         let is_in_stock = matches!(packet, Packet::Sealed(envelope) if envelope.channel == stock);
-        if *from == A && !(is_in_stock && stock_messages(packet).any(&is_lost)) {
+        if *from == A && !(is_in_stock && packet.messages().iter().any(&is_lost)) {
             let (to, bytes) = (*to, bytes.clone());
             net.world().inject(A, to, bytes);
         }
     }
     net.end(unheard);
-}
-
-fn stock_messages(packet: &Packet) -> impl Iterator<Item = &StockMessage> {
-    packet.messages().iter().filter_map(|message| match message {
-        Message::Stock(message) => Some(message),
-        _ => None,
-    })
 }
 
 /// An unlisted key below a stock's highest counts as finished, so one bound there could not be restored.
@@ -133,12 +126,14 @@ fn a_loan_to_one_stock_does_not_take_another_below_its_highest_key() {
     // Only A's disk learns of a bind under its new lease.
     let start = net.sent.len();
     net.begin_asking(&pair);
-    lose_for(&mut net, 100 * MILLISECOND, &pair, |message| matches!(message, StockMessage::Bind(_)));
+    lose_for(&mut net, 100 * MILLISECOND, &pair, |message| {
+        matches!(message, Message::Binding(BindingMessage::Bind(_)))
+    });
     isolate(&mut net);
     net.restart(&[A], DiskFate::Kept);
 
     // So until that stock borrows, B lends the old lease's spares.
-    let is_borrow = |message: &StockMessage| matches!(message, StockMessage::Borrow);
+    let is_borrow = |message: &Message| matches!(message, Message::Loan(LoanMessage::Borrow));
     lose_for(&mut net, 2 * SECOND, &pair, is_borrow);
     for asker in [&critical, &pair] {
         net.begin_asking(asker);
@@ -153,9 +148,9 @@ fn a_loan_to_one_stock_does_not_take_another_below_its_highest_key() {
         net.wait(200 * MILLISECOND);
     }
 
-    let messages = net.sent[start..].iter().flat_map(|sent| stock_messages(&sent.packet));
+    let messages = net.sent[start..].iter().flat_map(|sent| sent.packet.messages());
     let firsts = messages.filter_map(|message| match message {
-        StockMessage::Bind(binding) => Some(binding.keys[0].id),
+        Message::Binding(BindingMessage::Bind(binding)) => Some(binding.keys[0].id),
         _ => None,
     });
     let bound: Vec<_> = firsts.filter(|id| id.origin() == Some((A, pair.request.grade))).collect();
@@ -170,7 +165,8 @@ fn collect_a_borrowed_id_after_a_restore(is_bind_lost: bool) -> Reply {
     net.restart(&[A], DiskFate::Kept);
     net.wait(2 * SECOND);
     net.begin_asking(&pair);
-    let is_lost = |message: &StockMessage| is_bind_lost && matches!(message, StockMessage::Bind(_));
+    let is_lost =
+        |message: &Message| is_bind_lost && matches!(message, Message::Binding(BindingMessage::Bind(_)));
     lose_for(&mut net, 100 * MILLISECOND, &pair, is_lost);
     let backup = net.back_up();
 
@@ -245,7 +241,7 @@ fn storm_in_a_minority(seed: u64) -> usize {
         net.finish_asking(&pair, asking);
         net.wait(rng.random_range(0..SECOND));
     }
-    let is_loan = |message: &&Message| matches!(message, Message::Stock(StockMessage::Lent(Some(_), _)));
+    let is_loan = |message: &&Message| matches!(message, Message::Loan(LoanMessage::Lent(Some(_), _)));
     net.sent.iter().flat_map(|sent| sent.packet.messages()).filter(is_loan).count()
 }
 

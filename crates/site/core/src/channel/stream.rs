@@ -2,9 +2,8 @@
 
 use std::collections::VecDeque;
 
-use crate::wire::{
-    Beat, LinkMessage, Message, Naming, Offer, PoolMessage, RelayMessage, Segment, StockMessage,
-};
+use crate::encoding;
+use crate::wire::{Beat, Message, Segment};
 use crate::{MAX_MESSAGE_BYTES, MILLISECOND, Micros, SECOND};
 
 /// Acknowledgements mostly ride on packets that are going anyway. Whoever is waiting for a message
@@ -125,45 +124,15 @@ impl Stream {
     }
 }
 
-/// Roughly the most that a message can encode to.
+/// What a message counts for in a segment. The fixed part bounds their number.
 fn size_bound(message: &Message) -> usize {
-    const PER_ITEM: usize = 24;
-    1024 + match message {
-        Message::Relay(RelayMessage::Frame(frame)) => frame.ciphertext.len() + PER_ITEM * frame.pad.len(),
-        Message::Link(
-            LinkMessage::Offer(Offer { device_ids, .. }) | LinkMessage::Name(Naming { device_ids, .. }),
-        ) => device_ids.iter().map(|id| 2 + id.len()).sum(),
-        Message::Link(LinkMessage::Recorded(recorded)) => PER_ITEM * recorded.repeats.len(),
-        Message::Link(LinkMessage::Gossip(reports, ..)) => 2 * PER_ITEM * reports.len(),
-        Message::Link(LinkMessage::Give(spans))
-        | Message::Pool(
-            PoolMessage::Holdings(spans)
-            | PoolMessage::Unspent(spans)
-            | PoolMessage::Grant(spans)
-            | PoolMessage::Discard(spans),
-        ) => PER_ITEM * spans.len(),
-        Message::Stock(StockMessage::Ledger { held, missing, .. }) => PER_ITEM * (held.len() + missing.len()),
-        Message::Stock(
-            StockMessage::Finished(ids) | StockMessage::Collected(ids) | StockMessage::MemosStored(ids),
-        ) => PER_ITEM * ids.len(),
-        Message::Stock(StockMessage::ReadUnder(keys)) => 2 * PER_ITEM * keys.len(),
-        Message::Stock(StockMessage::Dropped(keys)) => 2 * PER_ITEM * keys.len(),
-        Message::Stock(StockMessage::Owners(keys) | StockMessage::Strays(keys)) => {
-            keys.iter().map(|key| 2 * PER_ITEM + key.master.len() + key.slave.len()).sum()
-        }
-        Message::Stock(StockMessage::Memos(memos)) => 3 * PER_ITEM * memos.len(),
-        Message::Stock(StockMessage::Renumber(moves)) => 2 * PER_ITEM * moves.len(),
-        Message::Stock(StockMessage::Bind(binding) | StockMessage::Restore(binding, _)) => {
-            binding.keys.iter().map(|cut| PER_ITEM * (1 + cut.spans.len())).sum()
-        }
-        _ => 0,
-    }
+    1024 + encoding::size(message)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::Ticket;
+    use crate::wire::{RelayMessage, Ticket};
     use proptest::prelude::*;
 
     proptest! {

@@ -5,7 +5,7 @@
 
 use super::shared::Shared;
 use crate::env::Env;
-use crate::wire::StockMessage;
+use crate::wire::CheckMessage;
 use crate::{MILLISECOND, Micros};
 
 /// A rekey can wait for one answer at each end, and must bear several losses in all.
@@ -42,7 +42,7 @@ impl Check {
             if self.asked_at.replace(env.now) >= Some(arrived) {
                 shared.channel.probe(env);
             }
-            shared.send(StockMessage::Check(env.now));
+            shared.send(CheckMessage::Check(env.now));
             env.wake_at(env.now + ASK_AGAIN_AFTER);
         }
     }

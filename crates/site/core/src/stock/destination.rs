@@ -5,7 +5,7 @@ use super::ledger::StoredKey;
 use super::shared::Shared;
 use crate::KeyId;
 use crate::env::Env;
-use crate::wire::{Binding, StockMessage};
+use crate::wire::{Binding, BindingMessage, LedgerMessage, LoanMessage};
 
 pub(super) fn on_bind(env: &mut Env, common: &mut Common, shared: &mut Shared, binding: Binding) {
     let tag_key = shared.tag_key(&binding);
@@ -35,10 +35,10 @@ fn enter(env: &mut Env, common: &mut Common, shared: &mut Shared, offered: Vec<(
     for (id, stored) in offered {
         match stored.filter(|_| common.ledger.is_vacant(shared.id, id)) {
             Some(stored) => keys.push((id, stored)),
-            None => shared.send(StockMessage::Finished(vec![id])),
+            None => shared.send(LedgerMessage::Finished(vec![id])),
         }
     }
-    shared.unsent.push_back(common.ledger.bind(env, shared.id, keys, StockMessage::Bound(last)));
+    shared.unsent.push_back(common.ledger.bind(env, shared.id, keys, BindingMessage::Bound(last).into()));
 }
 
 /// A source that lacks a move may have been restored, and have issued higher IDs for a slave that it takes to be here
@@ -51,5 +51,5 @@ pub(super) fn lend(env: &Env, common: &mut Common, shared: &mut Shared) {
     }
     let highest = common.ledger.account(shared.id).complete_to;
     let first = common.lender.lend(shared.id, highest);
-    shared.send(StockMessage::Lent(first, known_before));
+    shared.send(LoanMessage::Lent(first, known_before));
 }

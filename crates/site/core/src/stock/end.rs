@@ -1,24 +1,33 @@
 //! One end of a stock: passes each message and timer to the part that handles it.
+//!
+//! Each protocol's messages are handled in a file of its own, in `end/`.
+
+mod binding;
+mod check;
+mod forwarding;
+mod ledger;
+mod loans;
+mod memos;
+mod restoring;
+mod shipping;
+mod terms;
 
 use super::context::{Common, Context};
 use super::landing::Landing;
 use super::ledger::Ledger;
 use super::ledger_sync::{CLAIMS_PER_MESSAGE, LedgerSync};
 use super::order::Order;
-use super::restoring;
 use super::rivals::Rivals;
 use super::shared::Shared;
-use super::shipping::Purpose;
 use super::source::Source;
-use super::visits;
-use super::{destination, forwarding};
 use crate::carrier::Carrier;
 use crate::channel::Received;
 use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::{
-    Envelope, KeyClaim, Manifest, Message, PoolMessage, Receipt, Span, StockId, StockMessage, Ticket,
+    Envelope, ForwardingMessage, KeyClaim, LoanMessage, Manifest, Message, PoolMessage, ShippingMessage,
+    StockId, TermsMessage, Ticket,
 };
 use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND, Secret, StockStatus};
 
@@ -110,7 +119,7 @@ impl End {
     }
 
     /// Returns false if a session must open first.
-    pub fn tell(&mut self, env: &mut Env, message: StockMessage) -> bool {
+    pub fn tell(&mut self, env: &mut Env, message: ForwardingMessage) -> bool {
         self.connect(env);
         self.shared.send(message);
         self.shared.channel.is_open()
@@ -123,7 +132,7 @@ impl End {
         }
         claims
             .chunks(CLAIMS_PER_MESSAGE)
-            .for_each(|part| _ = self.tell(env, StockMessage::Strays(part.to_vec())));
+            .for_each(|part| _ = self.tell(env, ForwardingMessage::Strays(part.to_vec())));
     }
 
     /// Returns whether there is anything to send.
@@ -173,7 +182,15 @@ impl End {
                 for message in messages {
                     match message {
                         Message::Pool(message) => self.on_pool_message(cx.env, message),
-                        Message::Stock(message) => self.on_stock_message(cx, message),
+                        Message::Shipping(message) => self.on_shipping_message(cx, message),
+                        Message::Binding(message) => self.on_binding_message(cx, message),
+                        Message::Ledger(message) => self.on_ledger_message(cx, message),
+                        Message::Restoring(message) => self.on_restoring_message(cx, message),
+                        Message::Forwarding(message) => self.on_forwarding_message(cx, message),
+                        Message::Terms(message) => self.on_terms_message(cx, message),
+                        Message::Check(message) => self.on_check_message(cx, message),
+                        Message::Memo(message) => self.on_memo_message(cx, message),
+                        Message::Loan(message) => self.on_loan_message(cx, message),
                         Message::Link(_) | Message::Relay(_) | Message::Unknown => {}
                     }
                 }
@@ -185,128 +202,6 @@ impl End {
         let granted = self.shared.pool.on_message(env, message);
         if let Some(source) = &mut self.source {
             granted.into_iter().for_each(|(_, lot)| source.on_granted(lot));
-        }
-    }
-
-    fn on_stock_message(&mut self, cx: &mut Context, message: StockMessage) {
-        use StockMessage::*;
-        let (env, common, shared) = (&mut *cx.env, &mut *cx.common, &mut self.shared);
-        match (message, &mut self.source) {
-            (Arrived(span, receipt), _) => self.on_arrived(cx, span, receipt),
-            (Finished(ids), _) => LedgerSync::on_finished(env, &mut common.ledger, shared, ids),
-            (Restore(keys, read_under), _) => {
-                self.ledger_sync.restoring.on_restore(env, common, shared, keys, read_under)
-            }
-            (Ledger { held, missing, complete_to }, source) => {
-                self.ledger_sync.on_ledger(env, common, shared, (held, missing), complete_to);
-                // Shipping an unissued key again would cost as much as a new one, and hold up issued ones.
-                if let Some(source) = source.as_mut().filter(|_| complete_to.is_some()) {
-                    let is_lost = |id| self.ledger_sync.restoring.owes(id);
-                    source.ready.discard_where(env, &mut common.ledger, is_lost);
-                }
-            }
-            (Wanted(id, takes_one_path), _) => {
-                if common.ledger.get(shared.id, id).is_some() {
-                    self.ledger_sync.restoring.forward(id, takes_one_path)
-                }
-            }
-            (ReadUnder(keys), _) => {
-                keys.into_iter().for_each(|(id, token)| _ = common.ledger.on_read_under(shared.id, id, token))
-            }
-            (Upgraded(last_key, counts), _) => common.ledger.on_upgraded(shared.id, last_key, counts),
-            (Lifetime(lifetime_s), None) => common.ledger.on_lifetime(env, shared.id, lifetime_s),
-            (LongestLifetime(lifetime_s), _) => common.ledger.on_longest_lifetime(shared.id, lifetime_s),
-            (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
-            (Collected(ids), _) => {
-                ids.into_iter().for_each(|id| common.ledger.on_sent_elsewhere(shared.id, id))
-            }
-            (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
-            (Owners(keys), None) => {
-                keys.into_iter().for_each(|key| common.ledger.on_owner(env, shared.id, key))
-            }
-            (Bind(keys), None) => destination::on_bind(env, common, shared, keys),
-            (Renumber(moves), None) => destination::on_renumber(env, common, shared, moves),
-            (Borrow, None) => {
-                shared.is_loan_wanted = true;
-                destination::lend(env, common, shared)
-            }
-            (KnownMoves(count), None) => {
-                shared.known_moves = count;
-                destination::lend(env, common, shared)
-            }
-            (Sighted(claim, seen), None) => common.seeker.on_sighting(env, shared.id.source, claim, seen),
-            (Check(asked_at), None) => {
-                shared.send(Checked(asked_at, common.ledger.highest_serial(shared.id.source).unwrap_or(0)))
-            }
-            (Check(asked_at), Some(_)) => {
-                shared.send(Checked(asked_at, common.ledger.account(shared.id).forwarded_below))
-            }
-            (Checked(asked_at, forwarded_below), None) => self.rivals.on_answer(asked_at, forwarded_below),
-            (Checked(asked_at, highest), Some(source)) => {
-                source.check.on_answer(asked_at);
-                common.serials.on_bound_at_peer(highest);
-            }
-            (Bound(id), Some(source)) => source.ready.on_bound(id),
-            (Lent(first, moves), Some(source)) => {
-                source.loan.on_lent(&mut common.serials, shared.id.destination, first, moves)
-            }
-            (Seek(claim, stays, allows_one_path), Some(_)) => {
-                let has_one_path = |env: &Env| restoring::has_one_path(env, cx.carrier, shared);
-                match forwarding::sight(
-                    env,
-                    (&mut common.ledger, &common.serials),
-                    shared.id,
-                    &claim,
-                    stays,
-                    has_one_path,
-                ) {
-                    Some(sighting) if sighting.is_coming() => {
-                        self.ledger_sync.restoring.forward(claim.id.untagged(), allows_one_path);
-                        let untagged = claim.id.untagged();
-                        shared.send(Sighted(claim, sighting));
-                        forwarding::tell_time_left(env, &common.ledger, shared, untagged);
-                    }
-                    Some(sighting) => shared.deny(env, Sighted(claim, sighting)),
-                    None => {}
-                }
-            }
-            (Visited(claim, stays, visit), Some(_)) => {
-                forwarding::tell_time_left(env, &common.ledger, shared, claim.id.untagged());
-                visits::on_visited(env, &mut common.ledger, shared, (claim, stays, visit))
-            }
-            (Lasts(id, left), None) => common.seeker.on_time_left(env, shared.id.source, id, left),
-            (Strays(claims), None) => common.ledger.on_strays(env, shared.id, claims),
-            (Noted(id, visit), None) => common.seeker.visits.on_noted(shared.id, id, &visit),
-            (Memos(memos), _) => self.ledger_sync.on_memos(env, &mut common.ledger, shared, memos),
-            (MemosStored(ids), _) => {
-                self.ledger_sync.on_memos_stored(env.now, &mut common.ledger, shared, ids)
-            }
-            (Dropped(keys), Some(_)) => self.ledger_sync.on_dropped(env, &mut common.ledger, shared, keys),
-            (Blind(name, revoked), Some(_)) => env.blind.hear(&mut env.journal, (name, revoked)),
-            // These are for the other end.
-            (
-                Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Noted(..) | Lifetime(_)
-                | Owners(_) | Lasts(..) | Strays(_),
-                Some(_),
-            )
-            | (Bound(_) | Lent(..) | Seek(..) | Visited(..) | Dropped(_) | Blind(..), None) => {}
-        }
-    }
-
-    fn on_arrived(&mut self, cx: &mut Context, span: Span, receipt: Receipt) {
-        let shared = &mut self.shared;
-        let Some(shipment) = shared.shipping.on_arrived(cx.carrier, span, receipt) else {
-            shared.channel.send(Message::Pool(PoolMessage::Discard(vec![span])));
-            if shared.shipping.has(span.block) {
-                self.on_bad_frame(cx.env);
-            }
-            return;
-        };
-        shared.channel.adopt_secret(shipment.block);
-        if let Purpose::Restore(keys) = &shipment.contents.purpose {
-            self.ledger_sync.restoring.on_arrived(&cx.common.ledger, shared, &shipment, keys);
-        } else if let Some(source) = &mut self.source {
-            source.on_arrived(cx.env, shared, shipment);
         }
     }
 
@@ -400,16 +295,16 @@ impl End {
             // end shipped that.
             if !shared.pool.holds(span.block) && !shared.shipping.has(span.block) {
                 shared.pool.working.insert(span, key);
-                shared.send(StockMessage::Arrived(span, payload.receipt()));
+                shared.send(ShippingMessage::Arrived(span, payload.receipt()));
             }
         }
         let moves = cx.env.config.moves.count();
         if shared.channel.leads && std::mem::replace(&mut shared.known_moves, moves) != moves {
-            shared.send(StockMessage::KnownMoves(moves));
+            shared.send(LoanMessage::KnownMoves(moves));
         }
         if !shared.channel.leads && shared.channel.is_open() {
             for (name, revoked) in cx.env.blind.own_news(&mut self.blind_told) {
-                shared.send(StockMessage::Blind(name.clone(), *revoked));
+                shared.send(TermsMessage::Blind(name.clone(), *revoked));
             }
         }
         match &mut self.source {

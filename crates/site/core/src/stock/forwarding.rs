@@ -14,7 +14,7 @@ use super::shared::Shared;
 use super::visits::{Visits, holders};
 use crate::env::{Env, MAX_WAITING};
 use crate::serials::Serials;
-use crate::wire::{KeyClaim, Sighting, StockId, StockMessage};
+use crate::wire::{ForwardingMessage, KeyClaim, Sighting, StockId};
 use crate::{
     AppName, AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, Moves, NodeId, Progress, Refusal,
     SECOND,
@@ -113,7 +113,7 @@ impl Seeker {
     pub fn seek(
         &mut self,
         env: &mut Env,
-        mut tell: impl FnMut(&mut Env, StockId, StockMessage) -> bool,
+        mut tell: impl FnMut(&mut Env, StockId, ForwardingMessage) -> bool,
         (ledger, serials): (&mut Ledger, &Serials),
         claim: KeyClaim,
     ) -> Denied {
@@ -156,7 +156,7 @@ impl Seeker {
                 let is_due = env.now >= holder.next_ask || allows_one_path && !holder.is_allowed;
                 let stock = StockId { source: node, destination: env.me(), grade };
                 let message =
-                    StockMessage::Seek(claim.clone(), history.earlier.len() as u32, allows_one_path);
+                    ForwardingMessage::Seek(claim.clone(), history.earlier.len() as u32, allows_one_path);
                 if is_due && tell(env, stock, message) {
                     (holder.next_ask, holder.is_allowed) = (env.now + ASK_EVERY, allows_one_path);
                 }
@@ -326,7 +326,7 @@ pub(super) fn sight(
 /// So that a guest ends with its key, whatever the new home's setting.
 pub(super) fn tell_time_left(env: &Env, ledger: &Ledger, shared: &mut Shared, untagged: KeyId) {
     if let Some(left) = ledger.time_left(env, untagged) {
-        shared.send(StockMessage::Lasts(untagged, left));
+        shared.send(ForwardingMessage::Lasts(untagged, left));
     }
 }
 

@@ -7,7 +7,7 @@ use super::ledger::{Ending, HeldKey, Ledger, Listing};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
-use crate::wire::{Memo, StockMessage};
+use crate::wire::{LedgerMessage, Memo, MemoMessage, TermsMessage};
 use crate::{KeyId, MILLISECOND, Micros, SECOND};
 
 /// Collected keys are reported together this often. The source erases its copies within a further
@@ -109,8 +109,8 @@ impl LedgerSync {
             // The source takes this node for a slow keeper, and does without it.
             memos.retain(|(_, memo)| memo.shares == 0 || env.now >= env.leaves_until);
             memos.iter().for_each(|(id, memo)| ledger.store_memo(env, shared.id, *id, *memo));
-            let stored = StockMessage::MemosStored(memos.into_iter().map(|(id, _)| id).collect());
-            shared.unsent.push_back(env.journal.once_durable(stored));
+            let stored = MemoMessage::MemosStored(memos.into_iter().map(|(id, _)| id).collect());
+            shared.unsent.push_back(env.journal.once_durable(stored.into()));
         }
     }
 
@@ -122,7 +122,7 @@ impl LedgerSync {
         let account = ledger.account(shared.id);
         let unsent = take(&mut account.unsent_memos).into_iter();
         let memos = Vec::from_iter(unsent.filter_map(|id| Some((id, *account.new_memos.get(&id)?))));
-        memos.chunks(IDS_PER_REPORT).for_each(|part| shared.send(StockMessage::Memos(part.to_vec())));
+        memos.chunks(IDS_PER_REPORT).for_each(|part| shared.send(MemoMessage::Memos(part.to_vec())));
         if account.new_memos.is_empty() {
             self.memos_sent_at = None;
         } else if env.reached(*self.memos_sent_at.get_or_insert(env.now) + NUDGE) {
@@ -133,12 +133,12 @@ impl LedgerSync {
 
     pub fn send_owners(now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
         let owners = ledger.take_owners_due(now, shared.id);
-        owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(StockMessage::Owners(part.to_vec())));
+        owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(MemoMessage::Owners(part.to_vec())));
     }
 
     pub fn send_drops(ledger: &mut Ledger, shared: &mut Shared) {
         let drops = ledger.take_drops(shared.id);
-        drops.chunks(IDS_PER_REPORT).for_each(|part| shared.send(StockMessage::Dropped(part.to_vec())));
+        drops.chunks(IDS_PER_REPORT).for_each(|part| shared.send(LedgerMessage::Dropped(part.to_vec())));
     }
 
     pub fn on_dropped(
@@ -149,7 +149,7 @@ impl LedgerSync {
         keys: Vec<(KeyId, u64, bool)>,
     ) {
         let stock = shared.id;
-        shared.send(StockMessage::LongestLifetime(ledger.longest_lifetime_s(stock)));
+        shared.send(TermsMessage::LongestLifetime(ledger.longest_lifetime_s(stock)));
         for (id, after_s, may_be_delivered) in keys {
             if may_be_delivered {
                 ledger.on_sent_elsewhere(stock, id);
@@ -176,7 +176,7 @@ impl LedgerSync {
         }
         if self.is_in_step() && self.recounting_since.is_none() {
             self.recounting_since = Some(env.now);
-            shared.send(StockMessage::Recount);
+            shared.send(LedgerMessage::Recount);
         }
         shared.channel.probe_every(env, ASK_SPACING);
         false
@@ -193,7 +193,7 @@ impl LedgerSync {
             |id: &KeyId| ledger.get(shared.id, *id).is_some_and(|held| held.stored.may_be_delivered());
         let sent = Vec::from_iter(ids.iter().copied().filter(was_sent));
         if !shared.channel.leads && !sent.is_empty() {
-            shared.send(StockMessage::Collected(sent));
+            shared.send(LedgerMessage::Collected(sent));
         }
         ids.into_iter().for_each(|id| ledger.finish(env, shared.id, id, Ending::Reported));
     }
@@ -215,8 +215,8 @@ impl LedgerSync {
         self.report(env.now, ledger, shared);
         // A destination's later answers are only for a quota, which must not cost a sync for each refusal.
         match shared.channel.leads || !replace(&mut self.has_recounted, true) {
-            true => shared.deny(env, StockMessage::Recounted),
-            false => shared.send(StockMessage::Recounted),
+            true => shared.deny(env, LedgerMessage::Recounted),
+            false => shared.send(LedgerMessage::Recounted),
         }
     }
 
@@ -244,9 +244,11 @@ impl LedgerSync {
             collected.retain(|id| ledger.get(shared.id, *id).is_some_and(is_news));
             collected
                 .chunks(IDS_PER_REPORT)
-                .for_each(|ids| shared.send(StockMessage::Collected(ids.to_vec())));
-            read.chunks(IDS_PER_REPORT).for_each(|keys| shared.send(StockMessage::ReadUnder(keys.to_vec())));
-            finished.chunks(IDS_PER_REPORT).for_each(|ids| shared.send(StockMessage::Finished(ids.to_vec())));
+                .for_each(|ids| shared.send(LedgerMessage::Collected(ids.to_vec())));
+            read.chunks(IDS_PER_REPORT).for_each(|keys| shared.send(LedgerMessage::ReadUnder(keys.to_vec())));
+            finished
+                .chunks(IDS_PER_REPORT)
+                .for_each(|ids| shared.send(LedgerMessage::Finished(ids.to_vec())));
             self.report_at = None;
         }
     }

@@ -19,7 +19,7 @@ use super::shipping::{Contents, Purpose, Resent, Shipment, is_settling};
 use crate::carrier::Carrier;
 use crate::env::Env;
 use crate::policy::{self, Query, Route, Size, THIN_LANE};
-use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, Span, StockId, StockMessage};
+use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, RestoringMessage, Span, StockId};
 use crate::{
     AuditEntry, AuditEvent, KeyId, MILLISECOND, MIN_KEY_BYTES, Micros, Priority, RetryToken, SECOND, Secret,
 };
@@ -117,7 +117,7 @@ impl Restoring {
     /// A slave is waiting here for a key that this node has lost.
     pub fn ask_for(&mut self, shared: &mut Shared, untagged: KeyId, takes_one_path: bool) {
         if self.asked.insert(untagged, takes_one_path) != Some(takes_one_path) {
-            shared.send(StockMessage::Wanted(untagged, takes_one_path));
+            shared.send(RestoringMessage::Wanted(untagged, takes_one_path));
         }
     }
 
@@ -187,7 +187,7 @@ impl Restoring {
                 let single_path = stored.single_path || took_one_path;
                 let cut = KeySpans { id: key.id, spans, single_path, paths: Some(stored.paths.clone()) };
                 if let Some(binding) = shared.binding(vec![cut], tag_key) {
-                    shared.send(StockMessage::Restore(binding, stored.read_under.clone()));
+                    shared.send(RestoringMessage::Restore(binding, stored.read_under.clone()));
                 }
             }
         }

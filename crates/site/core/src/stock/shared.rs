@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::policy::Route;
 use crate::pool::Pool;
-use crate::wire::{Binding, ChannelId, KeySpans, Message, StockId, StockMessage};
+use crate::wire::{Binding, ChannelId, KeySpans, Message, StockId, TermsMessage};
 use crate::{MILLISECOND, MIN_KEY_BYTES, Micros, SECOND};
 
 /// How long the source bears silence while issued keys are uncollected.
@@ -27,7 +27,7 @@ pub(super) struct Shared {
     pub pool: Pool<Lot>,
     pub shipping: Shipping,
     /// This session's messages that wait for a commit.
-    pub unsent: VecDeque<Pending<StockMessage>>,
+    pub unsent: VecDeque<Pending<Message>>,
     /// Its last `KnownMoves`.
     pub known_moves: u64,
     /// Its last `Borrow` has yet to be answered.
@@ -49,21 +49,21 @@ impl Shared {
         }
     }
 
-    pub fn send(&mut self, message: StockMessage) {
-        self.channel.send(Message::Stock(message));
+    pub fn send(&mut self, message: impl Into<Message>) {
+        self.channel.send(message.into());
     }
 
     /// Returns whether this is the source, whose setting the destination must know.
     pub fn tell_lifetime(&mut self, env: &Env) -> bool {
         if self.channel.leads {
-            self.send(StockMessage::Lifetime(env.config.limits.key_lifetime_s));
+            self.send(TermsMessage::Lifetime(env.config.limits.key_lifetime_s));
         }
         self.channel.leads
     }
 
     /// Sends word that this node lacks a key, after a commit. A machine that has been replaced can finish none.
-    pub fn deny(&mut self, env: &mut Env, message: StockMessage) {
-        self.unsent.push_back(env.journal.once_durable(message));
+    pub fn deny(&mut self, env: &mut Env, message: impl Into<Message>) {
+        self.unsent.push_back(env.journal.once_durable(message.into()));
     }
 
     pub fn ship(&mut self, env: &mut Env, carrier: &mut Carrier, route: Route, contents: Contents) {

@@ -9,7 +9,7 @@ use super::ledger::{Ending, Ledger};
 use super::shared::Shared;
 use crate::env::Env;
 use crate::journal::{self, Pending, Record};
-use crate::wire::{KeyClaim, StockId, StockMessage, Visit};
+use crate::wire::{ForwardingMessage, KeyClaim, StockId, Visit};
 use crate::{History, KeyId, Micros, NodeId, Progress, SECOND};
 
 const PROBE_EVERY: Micros = SECOND / 2;
@@ -111,7 +111,7 @@ impl Visits {
         }
         for entry in std::mem::take(&mut owed.unsent).iter().filter_map(|id| self.entries.get(id)) {
             let stays = env.config.moves.of(&entry.claim.slave).map_or(0, |it| it.earlier.len() as u32);
-            shared.send(StockMessage::Visited(entry.claim.clone(), stays, entry.visit.clone()));
+            shared.send(ForwardingMessage::Visited(entry.claim.clone(), stays, entry.visit.clone()));
         }
     }
 
@@ -187,5 +187,5 @@ pub(super) fn on_visited(
             ledger.store_changes(env);
         }
     }
-    shared.unsent.push_back(env.journal.once_durable(StockMessage::Noted(untagged, visit)));
+    shared.unsent.push_back(env.journal.once_durable(ForwardingMessage::Noted(untagged, visit).into()));
 }

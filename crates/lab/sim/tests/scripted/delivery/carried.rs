@@ -1,6 +1,6 @@
 //! Which bound keys outlast a restart or a change of role, so that their link key is not spent again.
 
-use keybraid_core::wire::{Message, StockMessage};
+use keybraid_core::wire::{BindingMessage, Message, RestoringMessage};
 use keybraid_core::{MILLISECOND, SECOND, Side};
 use keybraid_sim::world::{Crash, DiskFate, Fault, Which};
 
@@ -21,8 +21,8 @@ fn after(fault: Fault) -> (u64, usize, usize) {
     let (mut renumbered, mut restored) = (0, 0);
     for message in net.sent[since..].iter().flat_map(|sent| sent.packet.messages()) {
         match message {
-            Message::Stock(StockMessage::Renumber(moves)) => renumbered += moves.len(),
-            Message::Stock(StockMessage::Restore(binding, _)) => restored += binding.keys.len(),
+            Message::Binding(BindingMessage::Renumber(moves)) => renumbered += moves.len(),
+            Message::Restoring(RestoringMessage::Restore(binding, _)) => restored += binding.keys.len(),
             _ => {}
         }
     }

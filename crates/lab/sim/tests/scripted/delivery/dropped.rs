@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keybraid_bugs::open_bug;
-use keybraid_core::wire::{Message, StockMessage};
+use keybraid_core::wire::{LedgerMessage, Message};
 use keybraid_core::{
     AlarmKind, AuditEvent, Denied, KeyId, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served,
 };
@@ -298,7 +298,7 @@ fn it_is_sent_again_although_the_session_breaks_as_the_source_hears_of_the_drop(
         let cut = back_unaware(&mut net, &keys);
         retry(&mut net, &pair, &keys);
         net.end(cut);
-        let is_drop = |message: &Message| matches!(message, Message::Stock(StockMessage::Dropped(_)));
+        let is_drop = |message: &Message| matches!(message, Message::Ledger(LedgerMessage::Dropped(_)));
         let until = net.now() + 5 * SECOND;
         net.sent.clear();
         while !net.sent.last().is_some_and(|sent| sent.packet.messages().iter().any(is_drop)) {

@@ -1,7 +1,7 @@
 //! A refused attempt has left its memos with one keeper, and the attempt that was served has its own with others.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::wire::{Message, StockMessage};
+use keybraid_core::wire::{MemoMessage, Message};
 use keybraid_core::{MILLISECOND, Micros, SECOND};
 use keybraid_sim::world::{Cut, DiskFate, Fault};
 
@@ -14,7 +14,7 @@ fn retry_after_a_lost_disk(pause: Micros) {
     net.rekey_for(SECOND, &within_a());
     let others = [R2, R3].map(|node| net.begin(Fault::Pause(node)));
     let (id, until) = (net.begin_asking(&pair), net.now() + DEADLINE);
-    let is_memo = |message: &Message| matches!(message, Message::Stock(StockMessage::Memos(_)));
+    let is_memo = |message: &Message| matches!(message, Message::Memo(MemoMessage::Memos(_)));
     net.sent.clear();
     while !net.sent.last().is_some_and(|sent| sent.packet.messages().iter().any(is_memo)) {
         assert!(net.step(until), "no memo was sent");

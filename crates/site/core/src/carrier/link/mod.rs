@@ -292,9 +292,9 @@ impl Link {
                     self.outbound.add(span);
                 }
             }
-            Message::Link(LinkMessage::Offer(_) | LinkMessage::Name(_))
-            | Message::Stock(_)
-            | Message::Unknown => {}
+            Message::Link(LinkMessage::Offer(_) | LinkMessage::Name(_)) => {}
+            // The other protocols are a stock's.
+            _ => {}
         }
         None
     }

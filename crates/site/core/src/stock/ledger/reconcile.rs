@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Account, HeldKey, Ledger, StoredKey};
 use crate::KeyId;
 use crate::env::Env;
-use crate::wire::{Memo, StockId, StockMessage};
+use crate::wire::{LedgerMessage, Memo, MemoMessage, Message, StockId};
 
 const IDS_PER_MESSAGE: usize = 16_384;
 /// A source issues no more keys from a stock that holds this many, so that a lost disk can have them all back.
@@ -61,7 +61,7 @@ impl Ledger {
     }
 
     /// The messages that open a session. They replace any reports that were still to be made.
-    pub fn listing(&mut self, env: &mut Env, stock: StockId) -> Vec<StockMessage> {
+    pub fn listing(&mut self, env: &mut Env, stock: StockId) -> Vec<Message> {
         self.finish_reported_now(env, stock);
         let mut messages = self.upgrade_messages(env, stock);
         let account = self.account(stock);
@@ -77,19 +77,20 @@ impl Ledger {
             for (untagged, entry) in entries {
                 if entry.stored.key.is_some() { &mut held } else { &mut missing }.push(**untagged);
             }
-            StockMessage::Ledger { held, missing, complete_to: None }
+            LedgerMessage::Ledger { held, missing, complete_to: None }.into()
         };
         let complete_to = Some(account.complete_to);
-        let last = StockMessage::Ledger { held: Vec::new(), missing: Vec::new(), complete_to };
+        let last = LedgerMessage::Ledger { held: Vec::new(), missing: Vec::new(), complete_to };
         // An old disk must hear what was read before it delivers anything.
         let read =
             entries.iter().flat_map(|(id, held)| held.stored.read_under.iter().map(|token| (**id, *token)));
         let read = Vec::from_iter(read);
-        messages.extend(read.chunks(IDS_PER_MESSAGE).map(|part| StockMessage::ReadUnder(part.to_vec())));
+        messages
+            .extend(read.chunks(IDS_PER_MESSAGE).map(|part| LedgerMessage::ReadUnder(part.to_vec()).into()));
         messages.extend(entries.chunks(IDS_PER_MESSAGE).map(part));
         let memos = Vec::from_iter(entries.iter().filter_map(|(id, held)| Some((**id, held.stored.memo?))));
-        messages.extend(memos.chunks(IDS_PER_MESSAGE).map(|part| StockMessage::Memos(part.to_vec())));
-        messages.push(last);
+        messages.extend(memos.chunks(IDS_PER_MESSAGE).map(|part| MemoMessage::Memos(part.to_vec()).into()));
+        messages.push(last.into());
         messages
     }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{HeldKey, Ledger};
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{self, Record};
-use crate::wire::{StockId, StockMessage};
+use crate::wire::{Message, StockId, TermsMessage};
 use crate::{AppName, KeyId, Micros, Revocations, Revoked, SECOND};
 
 /// Keeps a message within its limit, whatever the names.
@@ -196,9 +196,9 @@ impl Ledger {
     }
 
     /// The terms, for the other node, which may have lost its own.
-    pub(super) fn upgrade_messages(&mut self, env: &Env, stock: StockId) -> Vec<StockMessage> {
+    pub(super) fn upgrade_messages(&mut self, env: &Env, stock: StockId) -> Vec<Message> {
         let account = self.account(stock);
-        let longest = StockMessage::LongestLifetime(account.terms.longest_since(0));
+        let longest = TermsMessage::LongestLifetime(account.terms.longest_since(0)).into();
         let Some(Upgrade { last_key, counts }) = &account.terms.upgrade else { return vec![longest] };
         let mut counts = counts.counts.clone();
         // A name that was first revoked later must be listed, since no part says that another lacks it.
@@ -207,7 +207,7 @@ impl Ledger {
         }
         Vec::from_iter(counts)
             .chunks(NAMES_PER_MESSAGE)
-            .map(|part| StockMessage::Upgraded(*last_key, part.to_vec()))
+            .map(|part| TermsMessage::Upgraded(*last_key, part.to_vec()).into())
             .chain([longest])
             .collect()
     }

@@ -25,7 +25,7 @@ use crate::channel::Channel;
 use crate::env::{Env, MAX_WAITING, STARVED_SLACK, UNISSUED_LIFETIME};
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::serials::Loan;
-use crate::wire::{StockId, StockMessage};
+use crate::wire::{LoanMessage, StockId};
 use crate::{
     AlarmKind, AlarmSubject, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, NodeId, Refusal,
     SECOND, StockStatus,
@@ -209,7 +209,7 @@ impl Source {
         }
         shared.shipping.check_progress(cx.env, cx.carrier, !self.waiting.is_empty() || self.is_rescuing);
         if is_in_step && self.loan.should_ask(&cx.common.serials, shared.id.destination) {
-            shared.send(StockMessage::Borrow);
+            shared.send(LoanMessage::Borrow);
         }
         if self.loan == Loan::Refused
             && cx.common.serials.is_lease_overdue(now)

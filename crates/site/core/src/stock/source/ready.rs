@@ -18,7 +18,7 @@ use crate::stock::context::{Common, Context};
 use crate::stock::ledger::{Ending, Ledger, ReadyKey, StoredKey, TagKey};
 use crate::stock::lots::CutKey;
 use crate::stock::shared::Shared;
-use crate::wire::{KeySpans, Shares, StockId, StockMessage};
+use crate::wire::{BindingMessage, KeySpans, Shares, StockId};
 use crate::{KeyId, Micros, NodeId};
 
 /// Keys that are not yet durable at both nodes.
@@ -111,7 +111,7 @@ impl ReadyKeys {
             ready.push(ReadyKey { id, single_path, bound_at: env.now });
         }
         if let Some(binding) = shared.binding(sent, &tag_key) {
-            shared.send(StockMessage::Bind(binding));
+            shared.send(BindingMessage::Bind(binding));
             let ids = ready.iter().map(|key| key.id).collect();
             self.binding.push_back(Bind {
                 key_bytes,
@@ -259,7 +259,7 @@ impl ReadyKeys {
         let ids: Vec<_> = keys.iter().map(|key| key.id).collect();
         let count = ids.len() as u32;
         if count > 0 {
-            shared.send(StockMessage::Renumber(moves));
+            shared.send(BindingMessage::Renumber(moves));
             self.binding.push_back(Bind { key_bytes, ids, keys: ledger.bind(cx.env, stock, stored, keys) });
         }
         count

@@ -1,0 +1,25 @@
+//! Handles questions about a copy of either node, and their answers.
+
+use super::End;
+use crate::stock::context::Context;
+use crate::wire::CheckMessage;
+
+impl End {
+    pub(super) fn on_check_message(&mut self, cx: &mut Context, message: CheckMessage) {
+        use CheckMessage::*;
+        let (common, shared) = (&mut *cx.common, &mut self.shared);
+        match (message, &mut self.source) {
+            (Check(asked_at), None) => {
+                shared.send(Checked(asked_at, common.ledger.highest_serial(shared.id.source).unwrap_or(0)))
+            }
+            (Check(asked_at), Some(_)) => {
+                shared.send(Checked(asked_at, common.ledger.account(shared.id).forwarded_below))
+            }
+            (Checked(asked_at, forwarded_below), None) => self.rivals.on_answer(asked_at, forwarded_below),
+            (Checked(asked_at, highest), Some(source)) => {
+                source.check.on_answer(asked_at);
+                common.serials.on_bound_at_peer(highest);
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Handles the search for keys whose slave has moved.
+
+use super::End;
+use crate::env::Env;
+use crate::stock::context::Context;
+use crate::stock::forwarding;
+use crate::stock::restoring;
+use crate::stock::visits;
+use crate::wire::ForwardingMessage;
+
+impl End {
+    pub(super) fn on_forwarding_message(&mut self, cx: &mut Context, message: ForwardingMessage) {
+        use ForwardingMessage::*;
+        let (env, common, shared) = (&mut *cx.env, &mut *cx.common, &mut self.shared);
+        match (message, &mut self.source) {
+            (Sighted(claim, seen), None) => common.seeker.on_sighting(env, shared.id.source, claim, seen),
+            (Seek(claim, stays, allows_one_path), Some(_)) => {
+                let has_one_path = |env: &Env| restoring::has_one_path(env, cx.carrier, shared);
+                match forwarding::sight(
+                    env,
+                    (&mut common.ledger, &common.serials),
+                    shared.id,
+                    &claim,
+                    stays,
+                    has_one_path,
+                ) {
+                    Some(sighting) if sighting.is_coming() => {
+                        self.ledger_sync.restoring.forward(claim.id.untagged(), allows_one_path);
+                        let untagged = claim.id.untagged();
+                        shared.send(Sighted(claim, sighting));
+                        forwarding::tell_time_left(env, &common.ledger, shared, untagged);
+                    }
+                    Some(sighting) => shared.deny(env, Sighted(claim, sighting)),
+                    None => {}
+                }
+            }
+            (Visited(claim, stays, visit), Some(_)) => {
+                forwarding::tell_time_left(env, &common.ledger, shared, claim.id.untagged());
+                visits::on_visited(env, &mut common.ledger, shared, (claim, stays, visit))
+            }
+            (Lasts(id, left), None) => common.seeker.on_time_left(env, shared.id.source, id, left),
+            (Strays(claims), None) => common.ledger.on_strays(env, shared.id, claims),
+            (Noted(id, visit), None) => common.seeker.visits.on_noted(shared.id, id, &visit),
+            // These are for the other end.
+            (Sighted(..) | Noted(..) | Lasts(..) | Strays(_), Some(_)) | (Seek(..) | Visited(..), None) => {}
+        }
+    }
+}

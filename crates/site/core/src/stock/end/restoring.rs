@@ -1,0 +1,22 @@
+//! Handles keys that are sent again, and requests for them.
+
+use super::End;
+use crate::stock::context::Context;
+use crate::wire::RestoringMessage;
+
+impl End {
+    pub(super) fn on_restoring_message(&mut self, cx: &mut Context, message: RestoringMessage) {
+        use RestoringMessage::*;
+        let (env, common, shared) = (&mut *cx.env, &mut *cx.common, &mut self.shared);
+        match message {
+            Restore(keys, read_under) => {
+                self.ledger_sync.restoring.on_restore(env, common, shared, keys, read_under)
+            }
+            Wanted(id, takes_one_path) => {
+                if common.ledger.get(shared.id, id).is_some() {
+                    self.ledger_sync.restoring.forward(id, takes_one_path)
+                }
+            }
+        }
+    }
+}

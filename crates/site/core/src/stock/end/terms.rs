@@ -1,0 +1,20 @@
+//! Handles the other end's lifetimes and callers.
+
+use super::End;
+use crate::stock::context::Context;
+use crate::wire::TermsMessage;
+
+impl End {
+    pub(super) fn on_terms_message(&mut self, cx: &mut Context, message: TermsMessage) {
+        use TermsMessage::*;
+        let (env, common, shared) = (&mut *cx.env, &mut *cx.common, &mut self.shared);
+        match (message, &mut self.source) {
+            (Upgraded(last_key, counts), _) => common.ledger.on_upgraded(shared.id, last_key, counts),
+            (Lifetime(lifetime_s), None) => common.ledger.on_lifetime(env, shared.id, lifetime_s),
+            (LongestLifetime(lifetime_s), _) => common.ledger.on_longest_lifetime(shared.id, lifetime_s),
+            (Blind(name, revoked), Some(_)) => env.blind.hear(&mut env.journal, (name, revoked)),
+            // These are for the other end.
+            (Lifetime(_), Some(_)) | (Blind(..), None) => {}
+        }
+    }
+}

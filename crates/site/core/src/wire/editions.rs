@@ -1,0 +1,12 @@
+//! Asking which editions of the directory another node holds.
+
+use serde::{Deserialize, Serialize};
+
+/// Between daemons, before one gives a final answer that rests on its directory. Only TLS protects it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum EditionsMessage {
+    /// With the sender's time.
+    Which(u64),
+    /// Repeats that time, with the IDs of the editions that the sender holds.
+    These(u64, Vec<String>),
+}

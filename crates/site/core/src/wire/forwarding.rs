@@ -1,0 +1,58 @@
+//! Getting keys to a slave that has moved.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AppName, KeyId, RetryToken, Revoked};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ForwardingMessage {
+    /// A slave's new home, which knows of this many earlier stays, asks for a key from one of them.
+    /// Only if it is true may a key that took two paths come over one.
+    Seek(KeyClaim, u32, bool),
+    /// Answers a `Seek`. A node that cannot say yet keeps silent.
+    Sighted(KeyClaim, Sighting),
+    /// What has become of a key that was sought for its slave, by a node that knows of this many earlier stays.
+    Visited(KeyClaim, u32, Visit),
+    /// Answers `Visited` once that is durable.
+    Noted(KeyId, Visit),
+    /// The sender's copy of a key that was sought for its slave ends in this many microseconds.
+    Lasts(KeyId, u64),
+    /// These keys of the sender's were read under a token, and their slaves have since moved to the receiver.
+    Strays(Vec<KeyClaim>),
+}
+
+/// What has become of a key at a home that fetched it for a slave that had moved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Visit {
+    /// Some copy has taken one path, or has been allowed to.
+    pub single_path: bool,
+    pub is_sent: bool,
+    pub read_under: Vec<RetryToken>,
+    pub is_finished: bool,
+}
+
+/// An ID as a slave has named it, with its tag.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyClaim {
+    pub id: KeyId,
+    pub master: AppName,
+    pub slave: AppName,
+    pub revoked: Revoked,
+    pub retry: Option<RetryToken>,
+    pub refuse_single_path: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sighting {
+    /// A `Restore` follows, whose tag key is blank.
+    Coming,
+    WrongPair,
+    /// No node has it.
+    Finished,
+    /// Another node may.
+    Lacking,
+    /// Like `Coming`, but there is only one path, which the key takes if a `Seek` allows that.
+    Narrow,
+    /// Like `Coming`, and the key has taken one path before.
+    Marked,
+}

@@ -1,0 +1,50 @@
+//! The messages between nodes. Public so that a checker can read recorded traffic.
+//!
+//! Each protocol has a file here, and beside it a `.golden` file with samples of its bytes.
+//! Add fields and kinds only at the end: `encoding.rs` says why.
+
+mod binding;
+mod channel;
+mod check;
+mod editions;
+mod forwarding;
+mod ledger;
+mod link;
+mod loans;
+mod machine;
+mod memos;
+mod message;
+mod packet;
+mod pool;
+mod relay;
+mod restoring;
+mod shipping;
+mod spans;
+mod terms;
+mod witness;
+
+pub use self::binding::*;
+pub use self::channel::*;
+pub use self::check::*;
+pub use self::editions::*;
+pub use self::forwarding::*;
+pub use self::ledger::*;
+pub use self::link::*;
+pub use self::loans::*;
+pub use self::machine::*;
+pub use self::memos::*;
+pub use self::message::*;
+pub use self::packet::*;
+pub use self::pool::*;
+pub use self::relay::*;
+pub use self::restoring::*;
+pub use self::shipping::*;
+pub use self::spans::*;
+pub use self::terms::*;
+pub use self::witness::*;
+pub use crate::StockId;
+pub use crate::encoding::Unreadable;
+
+/// Nodes connect only if this is the same at both. Raise it when safety rests on a new field or kind,
+/// which an older node would skip in silence.
+pub const PROTOCOL_VERSION: u32 = 4;

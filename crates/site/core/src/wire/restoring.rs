@@ -1,0 +1,14 @@
+//! Sending keys again to an end that has lost them.
+
+use serde::{Deserialize, Serialize};
+
+use super::binding::Binding;
+use crate::{KeyId, RetryToken};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RestoringMessage {
+    /// Keys that the receiver had lost, whose bytes have been shipped again, and the tokens that they were read under.
+    Restore(Binding, Vec<RetryToken>),
+    /// Asks for a lost key ahead of the rest, and says whether a slave that waits for it would take it over one path.
+    Wanted(KeyId, bool),
+}
