@@ -79,6 +79,7 @@ mod status;
 mod stock;
 mod topology;
 mod tuning;
+pub mod view;
 pub mod wire;
 mod witness;
 

@@ -1,0 +1,3 @@
+//! Views say who holds a node.
+
+pub mod register;

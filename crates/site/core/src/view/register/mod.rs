@@ -1,0 +1,78 @@
+//! The register that chooses each [`View`] from the last, by one round of Paxos. It has no clock and does no I/O.
+//!
+//! A *run* is one life of a process, with a random name. A view's *voters* are its witnesses and the node's own
+//! machines. Each keeps a [`Note`], and each run that would lead keeps one [`Proposer`].
+//!
+//! | Invariant | Holds |
+//! |---|---|
+//! | A lineage never forks | However many voters have an old disk or a second copy |
+//! | Each view has one successor | With one such voter at a time, if the node has one machine or three witnesses |
+//!
+//! The model in `crates/lab/sim/tests/models/register` checks both against this code.
+
+mod note;
+mod proposer;
+mod quorum;
+
+use std::hash::{Hash, Hasher};
+use std::ops::Range;
+
+pub use note::{Answer, Ballot, Note, Request, Verb};
+pub use proposer::Proposer;
+pub use quorum::Quorum;
+use serde::{Deserialize, Serialize};
+
+use crate::MachineId;
+use crate::wire::{Incarnation, Position, RunId};
+
+/// A run that stores each of a view's commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub machine: MachineId,
+    pub run: RunId,
+}
+
+/// A machine of another node. Its partner cannot stand in for it, since that has another note.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Witness {
+    pub machine: MachineId,
+    /// The *named* run. It began before the view was proposed, so it has forgotten nothing about its successor.
+    pub run: Option<RunId>,
+}
+
+/// Who holds a node, and who chooses the next holder. Before its first view, a node has one with only voters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// Its number is above its predecessor's.
+    pub name: Incarnation,
+    /// A view that a wide quorum chooses again keeps its name, and differs only in this.
+    pub lineage: u64,
+    pub leader: Option<Member>,
+    /// The members besides the leader.
+    pub followers: Vec<Member>,
+    /// The node's own machines, members or not. Every quorum has one of them, unless there are none.
+    pub machines: Vec<MachineId>,
+    /// Each of a different node. The first breaks a tie.
+    pub witnesses: Vec<Witness>,
+    /// The leader's position when it proposed.
+    pub base: Position,
+    pub serials: Range<u64>,
+}
+
+impl View {
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        self.leader.iter().chain(&self.followers).copied()
+    }
+
+    /// Those to whom each [`Request`] goes.
+    pub fn voters(&self) -> impl Iterator<Item = MachineId> {
+        self.machines.iter().copied().chain(self.witnesses.iter().map(|witness| witness.machine))
+    }
+}
+
+/// The name settles every other field but the lineage.
+impl Hash for View {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.name.number, self.name.nonce, self.lineage).hash(state);
+    }
+}
