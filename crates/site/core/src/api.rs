@@ -8,7 +8,7 @@ pub use keybraid_types::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES, Ref
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::ids::StockId;
+use crate::StockId;
 use crate::{Grade, KeyId, LinkEnds, Moves, NodeId, Path, Revocations, Topology, Tuning};
 
 /// No message between nodes is longer.

@@ -7,6 +7,7 @@ use rand::{CryptoRng, RngCore};
 
 use crate::blind::Blind;
 use crate::journal::Journal;
+use crate::tenure::Tenure;
 use crate::wire::Packet;
 use crate::{
     Alarm, AlarmKind, AlarmSubject, Config, Counters, Denied, MILLISECOND, Micros, NodeId, Now, Output,
@@ -40,23 +41,7 @@ pub(crate) struct Env {
     pub probed: BTreeSet<NodeId>,
     /// The earliest time at which some part has asked to run again.
     pub wake: Micros,
-    /// The witnesses have vouched for the disk and still answer, so reserves can be spent.
-    pub may_grant: bool,
-    /// No witness has spoken for the disk yet, or one has shown it to be old.
-    pub disk_may_be_old: bool,
-    /// When this run found that, or that an earlier one had. `None` once the lost history's keys have had their lifetime.
-    pub disk_lost_at: Option<Micros>,
-    /// The lost history's serials are below this. It is `u64::MAX` until a lease has shown where they end.
-    pub lost_ceiling: u64,
-    /// No follower confirms its replies, so nothing else shows that no copy of it serves too.
-    pub is_alone: bool,
-    /// An operator has told it to be so, since its partner may be about to leave. Its voters may never agree.
-    pub stands_alone: bool,
-    /// No copy of this node had a later lease at this time, and whether a call waits to hear so of a later one.
-    pub unrivalled_as_of: Option<Micros>,
-    pub awaits_roll_call: bool,
-    /// See [`Input::Leaving`](crate::Input::Leaving).
-    pub leaves_until: Micros,
+    pub tenure: Tenure,
     rng: Box<dyn CryptoRng + Send>,
 }
 
@@ -76,15 +61,7 @@ impl Env {
             counters: Counters::default(),
             probed: BTreeSet::new(),
             wake: Micros::MAX,
-            may_grant: false,
-            disk_may_be_old: true,
-            disk_lost_at: None,
-            lost_ceiling: 0,
-            is_alone: true,
-            stands_alone: false,
-            unrivalled_as_of: None,
-            awaits_roll_call: false,
-            leaves_until: 0,
+            tenure: Tenure::at_start(),
             rng,
         }
     }
@@ -95,23 +72,6 @@ impl Env {
 
     pub fn is_retired(&self, node: NodeId) -> bool {
         self.config.topology.retired.contains(&node)
-    }
-
-    /// Whether a call that the disk does not show may have had keys all the same.
-    pub fn may_have_lost_calls(&self) -> bool {
-        self.disk_may_be_old || self.disk_lost_at.is_some()
-    }
-
-    /// Whether a history that the disk does not show may have had the key with this serial.
-    pub fn may_have_lost_serial(&self, serial: u64) -> bool {
-        self.disk_may_be_old || self.disk_lost_at.is_some() && serial < self.lost_ceiling
-    }
-
-    /// Whether the witnesses have shown that no copy of this node had a later lease by then. If not, they are asked.
-    pub fn is_unrivalled(&mut self, since: Micros) -> bool {
-        let is_shown = !self.is_alone || self.unrivalled_as_of >= Some(since);
-        self.awaits_roll_call |= !is_shown;
-        is_shown
     }
 
     pub fn random(&mut self) -> u64 {

@@ -43,7 +43,7 @@ pub(crate) enum Record {
     Generations,
     /// They are numbered from 0, with no gap.
     Blind(u32),
-    /// It is there for as long as [`Env::disk_lost_at`](crate::env::Env::disk_lost_at) is set, and holds `lost_ceiling`.
+    /// It is there while the [tenure](crate::tenure) lacks a history, and holds the ceiling of its serials.
     LostDisk,
     Suspects,
 }

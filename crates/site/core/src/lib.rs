@@ -60,7 +60,6 @@ mod env;
 mod generations;
 #[cfg(test)]
 mod golden;
-mod ids;
 mod inquiry;
 mod journal;
 mod levels;
@@ -77,6 +76,7 @@ mod serials;
 mod service;
 mod status;
 mod stock;
+mod tenure;
 mod topology;
 mod tuning;
 pub mod view;
@@ -84,8 +84,8 @@ pub mod wire;
 mod witness;
 
 pub use api::*;
-pub use ids::{Grade, KeyId, LinkEnds, NodeId, Path, Priority, StockId};
 pub use inquiry::{Inquiry, Testimony, Unsettled};
+pub use keybraid_types::{Grade, KeyId, LinkEnds, NodeId, Path, Priority, StockId};
 pub use machine::{Action, Event, Line, Machine, MachineId, Machines, vote};
 pub use moves::{Debt, History, Moves, Stay};
 pub use node::Node;

@@ -1,9 +1,11 @@
 //! What a node and its clients share. It stands apart so that a client need not build the protocol.
 
+mod ids;
 mod secret;
 
 use serde::{Deserialize, Serialize};
 
+pub use ids::{Grade, KeyId, LinkEnds, NodeId, Path, Priority, StockId};
 pub use secret::{Secret, wipe};
 
 pub const MIN_KEY_BYTES: u32 = 2;

@@ -33,9 +33,7 @@ impl Node {
             | Record::Terms(_)
             | Record::Visit(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
-            Record::LostDisk => {
-                (env.disk_lost_at, env.lost_ceiling) = (Some(env.now), journal::decode(value)?)
-            }
+            Record::LostDisk => env.tenure.load_lost_history(env.now, value)?,
             Record::Blind(number) => env.blind.load(number, value)?,
             Record::Debts => self.masters.caps.load(env.now, value)?,
             Record::Position => {}

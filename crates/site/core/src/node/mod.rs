@@ -126,7 +126,7 @@ impl Node {
                 self.apply(if discard { Ruling::DiscardFrozen } else { Ruling::Thaw })
             }
             Input::Thaw { .. } => {}
-            Input::Leaving(lasts) => env.leaves_until = env.now + lasts,
+            Input::Leaving(lasts) => env.tenure.leave_until(env.now + lasts),
             Input::Reconfigure(config) => {
                 assert_eq!(config.id, env.me(), "a node keeps its number");
                 let before = std::mem::replace(&mut env.config, config);
@@ -276,8 +276,7 @@ impl Node {
     }
 
     pub(crate) fn set_alone(&mut self, is_alone: bool, stands_alone: bool) {
-        self.env.stands_alone = stands_alone;
-        self.progress |= std::mem::replace(&mut self.env.is_alone, is_alone) != is_alone;
+        self.progress |= self.env.tenure.set_alone(is_alone, stands_alone);
     }
 
     pub(crate) fn set_gone(&mut self, gone: &Arc<BTreeSet<NodeId>>) {

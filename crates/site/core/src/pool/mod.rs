@@ -189,7 +189,7 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
 
     /// Leader only: starts to grant at least `bytes` of the oldest key, or all that there is.
     pub fn grant(&mut self, env: &mut Env, bytes: u64) {
-        if self.has_compared && env.may_grant && self.reserve_bytes() > 0 {
+        if self.has_compared && env.tenure.may_grant() && self.reserve_bytes() > 0 {
             let spans = self.reserve.usable.oldest(bytes);
             self.grants.moved_at = self.granting_since().unwrap_or(env.now);
             self.grants.spans.extend(&spans);

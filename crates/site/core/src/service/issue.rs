@@ -52,7 +52,7 @@ impl Masters {
             match event {
                 StockEvent::Filled(order, ids, served) => {
                     let (due, request) = ((order.id, order.deadline), &order.request);
-                    if !env.is_alone && (request.retry.is_some() || request.slave_node == env.me()) {
+                    if !env.tenure.is_alone() && (request.retry.is_some() || request.slave_node == env.me()) {
                         self.covered.push_back((served.hold(()), order, ids.clone()));
                     }
                     self.replies.hold(env, due, ids, served)
@@ -66,9 +66,9 @@ impl Masters {
     /// A commit that was under way as this machine became alone ends with only its own disk.
     fn review_cover(&mut self, env: &mut Env, stocks: &mut Stocks) {
         while let Some((_, order, ids)) =
-            self.covered.pop_front_if(|(commit, ..)| env.is_alone || env.journal.is_done(commit))
+            self.covered.pop_front_if(|(commit, ..)| env.tenure.is_alone() || env.journal.is_done(commit))
         {
-            if env.is_alone
+            if env.tenure.is_alone()
                 && stocks.on_cover_lost(env, &order.request, &ids)
                 && self.replies.cancel(order.id)
             {
@@ -119,9 +119,9 @@ impl Masters {
         }
         if request.slave_node == env.me()
             && self.caps.has_room(env.now, request)
-            && !env.is_unrivalled(order.arrived)
+            && !env.tenure.confirm_since(order.arrived)
         {
-            return match env.may_grant {
+            return match env.tenure.may_grant() {
                 true => self.defer(env, order, Refusal::CatchingUp),
                 false => env.refuse(order.id, Refusal::CatchingUp),
             };

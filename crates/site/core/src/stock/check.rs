@@ -27,7 +27,7 @@ impl Check {
 
     /// Whether a call that came then may be served.
     pub fn covers(&self, env: &Env, arrived: Micros) -> bool {
-        !env.is_alone && !self.is_needed_with_follower || self.answered_as_of >= Some(arrived)
+        !env.tenure.is_alone() && !self.is_needed_with_follower || self.answered_as_of >= Some(arrived)
     }
 
     /// Whether [`ask`](Self::ask) would. If not, the node will be polled when it would.

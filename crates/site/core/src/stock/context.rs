@@ -80,7 +80,7 @@ impl Common {
             let single_path = ids.iter().any(is_marked);
             return self.keepers.on_filled(env.now, number, (stock, ids), single_path);
         }
-        let needs_memos = call.is_some() && env.is_alone && stock.destination != stock.source;
+        let needs_memos = call.is_some() && env.tenure.is_alone() && stock.destination != stock.source;
         if needs_memos {
             ids.iter().for_each(|&id| self.ledger.send_memo(stock, id, Memo { id, call, shares: 0 }));
         }

@@ -121,7 +121,7 @@ impl Stocks {
                 || StoredKey::new(env.random_secret(order.request.key_bytes as usize), &tag_key, false);
             let keys = ids.iter().map(|id| (*id, make())).collect();
             _ = self.common.ledger.bind(env, stock, keys, ());
-            match order.request.call().filter(|_| !env.is_alone) {
+            match order.request.call().filter(|_| !env.tenure.is_alone()) {
                 Some(call) => {
                     let stored = self.common.ledger.store_own_memos(env, stock, &ids, call);
                     self.common.queues.push_after(stored, order, ids.clone(), vec![(stock, ids)]);

@@ -119,7 +119,7 @@ impl Stocks {
             let (may_be_a_rivals, may_be_anothers) =
                 (serials.may_be_a_rivals(serial), serials.may_be_anothers(serial));
             let may_be_kept = may_be_anothers && self.may_be_kept(env, inbound.grade, since);
-            return may_be_a_rivals && !env.is_unrivalled(since) || may_be_kept;
+            return may_be_a_rivals && !env.tenure.confirm_since(since) || may_be_kept;
         }
         let stocks = [inbound].into_iter().chain(StockId::of_guest(untagged));
         let mut accounts = stocks.filter_map(|stock| self.common.ledger.find_account(stock));

@@ -107,7 +107,7 @@ impl LedgerSync {
             theirs.add_memos(memos);
         } else if !shared.channel.leads {
             // The source takes this node for a slow keeper, and does without it.
-            memos.retain(|(_, memo)| memo.shares == 0 || env.now >= env.leaves_until);
+            memos.retain(|(_, memo)| memo.shares == 0 || !env.tenure.is_leaving(env.now));
             memos.iter().for_each(|(id, memo)| ledger.store_memo(env, shared.id, *id, *memo));
             let stored = MemoMessage::MemosStored(memos.into_iter().map(|(id, _)| id).collect());
             shared.unsent.push_back(env.journal.once_durable(stored.into()));

@@ -252,7 +252,7 @@ impl Stocks {
     pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
         if matches!(ruling, Ruling::RolledBack) {
             self.common.ledger.on_old_disk(env);
-            Ledger::note_lost_disk(env);
+            env.tenure.note_lost_history(&mut env.journal, env.now);
         }
         self.table.each(|end| {
             end.shared.pool.apply(env, &mut end.shared.channel, ruling);
@@ -261,7 +261,9 @@ impl Stocks {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
-        Ledger::bound_lost_serials(env, &self.common.serials);
+        if self.common.serials.is_leased() {
+            env.tenure.on_leased(&mut env.journal, self.common.serials.lowest_unused());
+        }
         self.common.ledger.expire_unseen(env);
         self.common.ledger.tick(env);
         let Common { seeker, ledger, .. } = &mut self.common;

@@ -71,9 +71,9 @@ impl Stocks {
     fn copy_may_have_had(&mut self, env: &mut Env, id: KeyId, since: Micros) -> Option<bool> {
         let Some(stock) = StockId::holding(id, env.me()) else { return Some(true) };
         if stock.source == env.me() {
-            return match env.is_unrivalled(since) {
+            return match env.tenure.confirm_since(since) {
                 true => Some(self.common.serials.may_be_anothers(id.serial())),
-                false => (!env.may_grant).then_some(true),
+                false => (!env.tenure.may_grant()).then_some(true),
             };
         }
         let Some(end) = self.table.get(stock) else { return Some(true) };

@@ -231,7 +231,7 @@ impl Witnesses {
     /// The witnesses that have not noted the last two stamps.
     pub fn silent(&self, env: &Env) -> Vec<NodeId> {
         let is_behind = |kept: &KeptNote| kept.note.stamp.count.saturating_add(1) < self.note.stamp.count;
-        let is_overdue = |kept: &KeptNote| !env.may_grant && kept.note.stamp != self.note.stamp;
+        let is_overdue = |kept: &KeptNote| !env.tenure.may_grant() && kept.note.stamp != self.note.stamp;
         let is_silent = |witness: &NodeId| {
             self.answers.latest.get(witness).is_none_or(|kept| is_behind(kept) || is_overdue(kept))
         };
@@ -243,7 +243,8 @@ impl Witnesses {
     #[must_use]
     pub fn judge(&mut self, env: &mut Env) -> Option<Ruling> {
         if let Some(count) = self.conflict.take() {
-            (env.disk_may_be_old, self.judges, self.may_be_behind) = (true, None, false);
+            env.tenure.set_disk_may_be_old(true);
+            (self.judges, self.may_be_behind) = (None, false);
             self.alarm_until = env.now + ROLLBACK_ALARM;
             self.note.stamp.count = self.note.stamp.count.max(count);
             self.begin_lineage(env);
@@ -268,7 +269,8 @@ impl Witnesses {
         if judges.lists().any(|list| count(list) < majority(list.len())) {
             return None;
         }
-        (env.disk_may_be_old, self.may_be_behind) = (false, false);
+        env.tenure.set_disk_may_be_old(false);
+        self.may_be_behind = false;
         // One witness alone could be a process that slept while its copy noted a later disk.
         let is_sure = self.is_heir || judges.lists().all(|list| list.len() > 1);
         if !std::mem::replace(&mut self.has_begun, true) && is_sure {
@@ -283,7 +285,7 @@ impl Witnesses {
         let is_late = !self.answers.first.is_empty() && env.reached(self.started + GRACE);
         let begins = have_answered || is_late && self.is_quorum(|witness| self.answers.has_answered(witness));
         if self.judges.is_some() && (begins || is_late && self.answers.any_stamp()) {
-            env.disk_may_be_old = false;
+            env.tenure.set_disk_may_be_old(false);
         }
         begins.then(|| {
             self.has_begun = true;
@@ -338,13 +340,13 @@ impl Witnesses {
                 self.restamp(env);
             }
         }
-        env.may_grant = self.is_confirmed || env.now < self.stamped_at + SILENT_AFTER;
+        env.tenure.set_may_grant(self.is_confirmed || env.now < self.stamped_at + SILENT_AFTER);
     }
 
     pub fn tick(&self, env: &mut Env) {
         let me = AlarmSubject::Node(env.me());
         env.set_alarm(AlarmKind::RolledBack, me, env.now < self.alarm_until);
-        let are_silent = !env.may_grant && env.now >= self.stamped_at + SILENCE_ALARM_AFTER;
+        let are_silent = !env.tenure.may_grant() && env.now >= self.stamped_at + SILENCE_ALARM_AFTER;
         env.set_alarm(AlarmKind::NoWitnesses, me, are_silent);
     }
 
@@ -400,7 +402,7 @@ impl Witnesses {
             } else {
                 continue;
             };
-            if self.answers.take_turn(env.now, witness, !env.may_grant) {
+            if self.answers.take_turn(env.now, witness, !env.tenure.may_grant()) {
                 env.send(witness, &Packet::Witness(message));
             }
         }

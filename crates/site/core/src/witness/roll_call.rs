@@ -23,9 +23,9 @@ pub(super) struct RollCall {
 }
 
 impl Witnesses {
-    /// Asks, if a call [waits](Env::is_unrivalled) for it. One question serves all the calls that came before it.
+    /// Asks, if a call [waits](crate::tenure::Tenure::confirm_since) for it. One question serves all the calls that came before it.
     pub fn call_roll(&mut self, env: &mut Env) {
-        if !std::mem::take(&mut env.awaits_roll_call) || !self.has_begun {
+        if !env.tenure.take_wish_to_confirm() || !self.has_begun {
             return;
         }
         let mut call = self.roll_call.take().unwrap_or_else(|| RollCall {
@@ -74,7 +74,7 @@ impl Witnesses {
         if let Some(call) =
             self.roll_call.as_ref().filter(|call| self.is_quorum(|it| call.answered.contains(&it)))
         {
-            env.unrivalled_as_of = Some(call.began);
+            env.tenure.on_confirmed(call.began);
             env.wake_at(env.now);
             self.roll_call = None;
         }

@@ -30,7 +30,10 @@ impl Link {
     /// Whether a booking could get nothing from the reserve, since the witnesses or either end's disk hold it up.
     pub(super) fn is_reserve_locked(&self, env: &Env) -> bool {
         match self.leads() {
-            true => !env.may_grant || self.pool.granting_since().is_some_and(|since| env.now >= since + PARK),
+            true => {
+                !env.tenure.may_grant()
+                    || self.pool.granting_since().is_some_and(|since| env.now >= since + PARK)
+            }
             false => self.peer_beat.reserve_locked,
         }
     }

@@ -293,7 +293,8 @@ impl Ledger {
     }
 
     fn may_be_old(&self, env: &Env, stock: StockId) -> bool {
-        env.disk_may_be_old || self.find_account(stock).is_some_and(|account| account.terms.is_from_old_disk)
+        env.tenure.disk_may_be_old()
+            || self.find_account(stock).is_some_and(|account| account.terms.is_from_old_disk)
     }
 
     /// Its bytes are about to take one path.

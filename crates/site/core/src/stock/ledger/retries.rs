@@ -37,7 +37,7 @@ pub(super) fn call_stocks(env: &Env, request: &IssueRequest) -> Vec<StockId> {
     // A token can be guessed, and no third node may choose a shielded pair's key. A former home has to be believed after a lost disk.
     let is_believed = |stock: &StockId| match stock.destination {
         home if home == source => stock.grade.shielded,
-        home => home == request.slave_node || stock.grade.shielded && env.may_have_lost_calls(),
+        home => home == request.slave_node || stock.grade.shielded && env.tenure.may_have_lost_calls(),
     };
     stocks.filter(|stock| !request.grade.shielded || is_believed(stock)).collect()
 }
@@ -166,7 +166,7 @@ impl Ledger {
             return Replay::Unsettled;
         }
         // Keys that their master may have had already gain nothing by waiting.
-        let is_unseen = env.is_alone && self.retries.unseen.contains_key(&call);
+        let is_unseen = env.tenure.is_alone() && self.retries.unseen.contains_key(&call);
         if is_unseen && reply.ids.iter().any(|id| self.awaits_memos(reply.stock, &[id.untagged()])) {
             return Replay::Unsettled;
         }
@@ -198,7 +198,7 @@ impl Ledger {
         can_tell: impl Fn(StockId) -> bool,
     ) -> Vec<(StockId, Memo)> {
         let (mut review, mut found) = (std::mem::take(&mut self.retries.review), Vec::new());
-        if !env.is_alone || review.next_step == 0 {
+        if !env.tenure.is_alone() || review.next_step == 0 {
             review = Review { next_step: env.now + REVIEW_AFTER, ..Review::default() };
         } else if !review.is_done && env.now >= review.next_step {
             let (mut calls, mut seen) = (self.retries.replies.range(review.from..), 0);

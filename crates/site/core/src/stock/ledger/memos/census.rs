@@ -6,8 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::env::{Env, UNISSUED_LIFETIME};
-use crate::journal::{Pending, Record};
-use crate::serials::Serials;
+use crate::journal::Pending;
 use crate::stock::ledger::Ledger;
 use crate::stock::ledger::retries::call_stocks;
 use crate::wire::{Kept, Packet, StockId, WitnessMessage};
@@ -68,25 +67,9 @@ impl Poll {
 }
 
 impl Ledger {
-    /// The witnesses will vouch for this disk in the next run, which must still wait for the nodes that have memos.
-    pub fn note_lost_disk(env: &mut Env) {
-        (env.disk_lost_at, env.lost_ceiling) = (Some(env.now), u64::MAX);
-        env.journal.put(Record::LostDisk, &env.lost_ceiling);
-    }
-
-    /// A lease is above every serial of an earlier run, so keys that are numbered from now on are in no lost history.
-    pub fn bound_lost_serials(env: &mut Env, serials: &Serials) {
-        if env.disk_lost_at.is_some() && env.lost_ceiling == u64::MAX && serials.is_leased() {
-            env.lost_ceiling = serials.lowest_unused();
-            env.journal.put(Record::LostDisk, &env.lost_ceiling);
-        }
-    }
-
     pub fn forget_lost_disk(env: &mut Env) {
         let lasts = env.config.limits.key_lifetime_s.saturating_mul(SECOND).saturating_add(UNISSUED_LIFETIME);
-        if env.disk_lost_at.take_if(|at| env.now - *at >= lasts).is_some() {
-            env.journal.delete(Record::LostDisk);
-        }
+        env.tenure.forget_lost_history(&mut env.journal, env.now, lasts);
     }
 
     /// The stocks in which any run of this node may have left shares of that grade.
@@ -123,7 +106,7 @@ impl Ledger {
                 poll.ask(env, stock.destination, ASK_SILENT_EVERY);
             }
         }
-        is_cut_off && env.may_have_lost_calls() || self.is_held_up(env, request)
+        is_cut_off && env.tenure.may_have_lost_calls() || self.is_held_up(env, request)
     }
 
     /// The call could have keys now. Silence says nothing before that, so the wait for other nodes begins here.
@@ -145,7 +128,8 @@ impl Ledger {
         };
         let is_early = || self.unheard_holders(env, request).into_iter().any(is_awaited);
         request.retry.is_some()
-            && (!self.may_keep_call(env, request).is_empty() || env.may_have_lost_calls() && is_early())
+            && (!self.may_keep_call(env, request).is_empty()
+                || env.tenure.may_have_lost_calls() && is_early())
     }
 
     /// Whether the call is within this node, and this run has heard from no neighbour that could keep its shares.
@@ -156,7 +140,7 @@ impl Ledger {
         };
         let neighbours = env.config.topology.neighbours(env.me());
         request.slave_node == env.me()
-            && env.is_alone
+            && env.tenure.is_alone()
             && !neighbours.is_empty()
             && neighbours.iter().all(|(node, _)| is_silent(*node))
     }
@@ -209,7 +193,10 @@ impl Ledger {
         for (node, poll) in polls.iter_mut().filter(|(_, poll)| poll.answered.is_none()) {
             if poll.awaited_until.values().any(|until| env.now < *until) {
                 poll.ask(env, *node, ASK_AGAIN_AFTER);
-            } else if !poll.awaited_until.is_empty() && env.may_have_lost_calls() && !env.is_retired(*node) {
+            } else if !poll.awaited_until.is_empty()
+                && env.tenure.may_have_lost_calls()
+                && !env.is_retired(*node)
+            {
                 poll.ask(env, *node, ASK_SILENT_EVERY);
             }
         }

@@ -21,7 +21,7 @@ use crate::{IssueRequest, KeyId};
 impl Ledger {
     /// Whether a new key within the node would need them.
     pub fn needs_shares(env: &Env) -> bool {
-        (env.is_alone || env.stands_alone) && !env.config.topology.neighbours(env.me()).is_empty()
+        env.tenure.may_be_left_alone() && !env.config.topology.neighbours(env.me()).is_empty()
     }
 
     /// The first commit, for keys that have just been bound.
@@ -60,7 +60,7 @@ impl Ledger {
             if ids.last().copied() == last {
                 self.on_servable(env, request);
                 // An old disk may have missed the second commit and the reply.
-                let may_be_issued = ids.iter().any(|id| env.may_have_lost_serial(id.serial()));
+                let may_be_issued = ids.iter().any(|id| env.tenure.may_have_lost_serial(id.serial()));
                 if self.awaits_memos_of(env, request) || Self::needs_shares(env) && may_be_issued {
                     return true;
                 }

@@ -53,15 +53,15 @@ pub struct Grade {
 }
 
 impl Grade {
-    pub(crate) fn code(self) -> u8 {
+    pub fn code(self) -> u8 {
         (self.priority as u8) << 1 | u8::from(self.shielded)
     }
 
-    pub(crate) fn all() -> impl Iterator<Item = Self> {
+    pub fn all() -> impl Iterator<Item = Self> {
         (0..).map_while(Self::from_code)
     }
 
-    pub(crate) fn from_code(code: u8) -> Option<Self> {
+    pub fn from_code(code: u8) -> Option<Self> {
         let priorities = [Priority::Critical, Priority::Normal, Priority::Bulk];
         let priority = *priorities.get(usize::from(code >> 1))?;
         Some(Self { priority, shielded: code & 1 == 1 })
@@ -78,21 +78,21 @@ pub struct StockId {
 
 impl StockId {
     /// The stock from which a slave's node would hold this key, if any node could have issued its ID.
-    pub(crate) fn holding(id: KeyId, destination: NodeId) -> Option<Self> {
+    pub fn holding(id: KeyId, destination: NodeId) -> Option<Self> {
         id.origin().map(|(source, grade)| Self { source, destination, grade })
     }
 
     /// The account in which a node keeps this key while it is a guest there. No node shares it.
-    pub(crate) fn of_guest(id: KeyId) -> Option<Self> {
+    pub fn of_guest(id: KeyId) -> Option<Self> {
         Self::holding(id, NOBODY)
     }
 
-    pub(crate) fn is_for_guests(self) -> bool {
+    pub fn is_for_guests(self) -> bool {
         self.destination == NOBODY
     }
 
     /// The other end, if `node` shares this stock with another.
-    pub(crate) fn peer_of(self, node: NodeId) -> Option<NodeId> {
+    pub fn peer_of(self, node: NodeId) -> Option<NodeId> {
         match (self.source == node && !self.is_for_guests(), self.destination == node) {
             (true, false) => Some(self.destination),
             (false, true) => Some(self.source),
@@ -113,7 +113,7 @@ pub struct KeyId(pub Uuid);
 
 impl KeyId {
     /// An [untagged](Self::untagged) ID.
-    pub(crate) fn new(serial: u64, node: NodeId, grade: Grade) -> Self {
+    pub fn new(serial: u64, node: NodeId, grade: Grade) -> Self {
         let mut bits = u128::from(serial);
         bits = bits << NODE_BITS | u128::from(node.0);
         bits = bits << GRADE_BITS | u128::from(grade.code());
@@ -124,7 +124,7 @@ impl KeyId {
     }
 
     /// An ID that only those with at least this serial number come after.
-    pub(crate) fn before(serial: u64) -> Self {
+    pub fn before(serial: u64) -> Self {
         let last_grade = Grade { priority: Priority::Bulk, shielded: true };
         serial
             .checked_sub(1)
@@ -136,11 +136,11 @@ impl KeyId {
         self.with_tag(0)
     }
 
-    pub(crate) fn tag(self) -> u64 {
+    pub fn tag(self) -> u64 {
         low(self.0.as_u128(), TAG_BITS) as u64
     }
 
-    pub(crate) fn with_tag(self, tag: u64) -> Self {
+    pub fn with_tag(self, tag: u64) -> Self {
         Self(Uuid::from_u128(self.0.as_u128() >> TAG_BITS << TAG_BITS | low(tag.into(), TAG_BITS)))
     }
 
@@ -149,7 +149,7 @@ impl KeyId {
         (all >> 80) << 74 | low(all >> 64, 12) << 62 | low(all, 62)
     }
 
-    pub(crate) fn serial(self) -> u64 {
+    pub fn serial(self) -> u64 {
         (self.free_bits() >> (NODE_BITS + GRADE_BITS + TAG_BITS)) as u64
     }
 
