@@ -9,7 +9,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use x509_parser::prelude::{X509Certificate, X509Version, parse_x509_certificate};
 
-use crate::{Error, der, formats, path};
+use crate::{Error, constraints, der, formats, path};
 
 /// Finding which signed which compares each with all the rest. A system's whole store has about 150.
 const MAX_IN_FILE: usize = 1000;
@@ -34,7 +34,9 @@ pub struct Certificate {
     twin: OnceLock<Option<String>>,
     /// In DER.
     pub(crate) subject: Vec<u8>,
-    issuer: Vec<u8>,
+    pub(crate) issuer: Vec<u8>,
+    /// Few have, so most calls need no certificate parsed again.
+    has_name_constraints: bool,
     pub not_before_unix_s: i64,
     pub not_after_unix_s: i64,
 }
@@ -51,6 +53,7 @@ impl Certificate {
             not_after_unix_s: parsed.validity().not_after.timestamp(),
             subject: parsed.subject().as_raw().into(),
             issuer: parsed.issuer().as_raw().into(),
+            has_name_constraints: matches!(parsed.name_constraints(), Ok(Some(_))),
             der: der.to_vec().into(),
         })
     }
@@ -104,6 +107,12 @@ impl Certificate {
 
     pub fn is_ca(&self) -> bool {
         self.parsed().is_ca()
+    }
+
+    /// Whether its name constraints let a holder beneath it have this SAE ID.
+    pub(crate) fn allows_id(&self, id: &str) -> bool {
+        !self.has_name_constraints
+            || matches!(self.parsed().name_constraints(), Ok(Some(own)) if constraints::allow_id(own.value, id))
     }
 
     /// Of a chain in any order, the one that is not above another.

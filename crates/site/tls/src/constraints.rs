@@ -42,6 +42,33 @@ pub(crate) fn name_outside(
     names.iter().find(is_outside).map(ToString::to_string)
 }
 
+/// Whether a holder may go by this name. An SAE ID is plain text, and may come from any field of a certificate. So its text
+/// says what kind of name it is, and a CA that is permitted some names is permitted none of another kind.
+///
+/// A bare word, such as `alice`, is a host's name to a CA that is kept to some hosts. To one that is kept to some subjects,
+/// it is part of the subject.
+pub(crate) fn allow_id(constraints: &NameConstraints, id: &str) -> bool {
+    use GeneralName::{DNSName, DirectoryName, RFC822Name, URI};
+    let name = match id {
+        _ if id.contains("://") => URI(id),
+        _ if id.contains('@') => RFC822Name(id),
+        _ => DNSName(id),
+    };
+    let [permitted, excluded] = [&constraints.permitted_subtrees, &constraints.excluded_subtrees]
+        .map(|subtrees| Vec::from_iter(subtrees.iter().flatten().map(|subtree| &subtree.base)));
+    let is_its_kind = |base: &GeneralName| std::mem::discriminant(base) == std::mem::discriminant(&name);
+    let is_in_subject = is_bare(id) && permitted.iter().any(|base| matches!(base, DirectoryName(_)));
+    let limits = |base: &&GeneralName| {
+        is_its_kind(base) || !is_in_subject && matches!(base, DNSName(_) | RFC822Name(_) | URI(_))
+    };
+    (!permitted.iter().any(limits) || permitted.iter().any(|base| is_within(&name, base) == Some(true)))
+        && excluded.iter().all(|base| !is_its_kind(base) || is_within(&name, base) == Some(false))
+}
+
+pub(crate) fn is_bare(id: &str) -> bool {
+    !id.contains(['.', '@', ':'])
+}
+
 /// Whether webpki can apply them all.
 pub(crate) fn are_of_hosts(constraints: &NameConstraints) -> bool {
     let mut all =

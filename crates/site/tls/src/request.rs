@@ -77,7 +77,9 @@ pub(crate) fn profile(role: Role, name: &str, hosts: &[&str]) -> Result<Certific
     if name.is_empty() {
         return Err(Error::invalid("a certificate needs a name"));
     }
-    let mut params = CertificateParams::new(hosts.iter().map(ToString::to_string).collect::<Vec<_>>())?;
+    // A client may dial a name in any case, and with a final dot. A certificate must have it without.
+    let plain = |host: &&str| host.strip_suffix('.').unwrap_or(host).to_ascii_lowercase();
+    let mut params = CertificateParams::new(Vec::from_iter(hosts.iter().map(plain)))?;
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::OrganizationalUnitName, role.mark());
     params.distinguished_name.push(DnType::CommonName, name);

@@ -8,6 +8,7 @@ use rustls::pki_types::UnixTime;
 use webpki::{EndEntityCert, KeyUsage, VerifiedPath};
 
 use crate::config::CERTIFICATE_SIGNATURES;
+use crate::constraints::is_bare;
 use crate::path::{self, Fault, Purpose};
 use crate::{Certificate, Error, Identity, Role, Trust, now_unix_s};
 
@@ -32,6 +33,25 @@ impl Trust {
             let valid = self.validate(&holder.chain, holder.role, *purpose, unix_s);
             valid.map(drop).map_err(|fault| refused(&format!("is refused: {}", fault.words)))
         })
+    }
+
+    /// Whether the CAs above an application let it go by `id`, which is one of its certificate's names. A handshake
+    /// cannot tell which of those will be used.
+    ///
+    /// A CA that may certify operators controls the network, so it may certify any bare word too.
+    pub fn check_id(&self, caller: &Identity, id: &str) -> Result<(), Error> {
+        let leads_to = |ca: &Certificate| caller.chain.iter().any(|link| link.issuer == ca.subject);
+        for line in self.lines().iter().filter(|line| leads_to(&line[0])) {
+            if is_bare(id) && self.roles_of(&line[0]).is_none_or(|roles| roles.contains(&Role::Operator)) {
+                continue;
+            }
+            if let Some(ca) = caller.chain[1..].iter().chain(line).find(|ca| !ca.allows_id(id))
+                && self.authority_of(caller).is_none_or(|own| *own == line[0])
+            {
+                return Err(Error::invalid(format!("{ca} has name constraints that do not allow {id:?}")));
+            }
+        }
+        Ok(())
     }
 
     /// The trusted CA by which a caller is let in.

@@ -305,3 +305,13 @@ fn a_wildcard_does_not_reach_a_host_that_its_ca_excludes() {
         assert!(!call("vault.example.com", "*.example.com"), "{:?}", ca.name_constraints);
     }
 }
+
+#[test]
+fn a_certificate_matches_every_spelling_of_the_host_that_it_was_issued_for() {
+    let (ca, _) = network();
+    for host in ["west.example", "west.example.", "West.EXAMPLE.", "west_1.example", "west.", "2001:DB8:0::1"]
+    {
+        let own = Identity::from_pem(&ca.issue(Role::Node, "west", &[host]).unwrap().cert).unwrap();
+        assert!(own.names_host(host), "{host}");
+    }
+}
