@@ -100,8 +100,8 @@ impl Database {
 
         let row = connection.query_row("SELECT identity, sealed FROM summary", [], |row| row.try_into());
         let (identity, sealed): (Vec<u8>, Vec<u8>) = row.map_err(&failed)?;
-        // An earlier format lacks the trail's last two numbers, which its migration sets.
-        let lacking: &[u8] = if format < SEALED_FORMAT { &[0, 0] } else { &[] };
+        // An earlier format lacks up to three of the trail's last numbers, which its migration sets.
+        let lacking: &[u8] = &[0; 3];
         let summary = sealer.open(Context::Summary, &sealed);
         let summary = summary.and_then(|text| postcard::from_bytes(&[&text, lacking].concat()).ok());
         let summary: Summary = summary.ok_or_else(|| match identity == sealer.fingerprint().as_ref() {
@@ -170,6 +170,12 @@ impl Database {
     /// drops audit entries that are past their retention. With nothing to do, it writes nothing.
     pub fn apply(&mut self, commits: Vec<Commit<Encoded>>) -> Result<(), StoreError> {
         self.transact(commits, 0).map(drop).map_err(|failure| failure.at(&self.path))
+    }
+
+    /// Stores that about the next `count` entries are copies.
+    pub fn expect_copies(&mut self, count: u64) -> Result<(), StoreError> {
+        self.summary.trail.copied_until = self.summary.trail.end + count;
+        self.summary.write(&self.connection, &self.sealer).map_err(StoreError::sqlite(&self.path))
     }
 
     /// Drops all that is past its retention, in transactions that a nearly full disk has room for.

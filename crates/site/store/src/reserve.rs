@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::StoreError;
@@ -26,13 +27,13 @@ impl Reserve {
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
         let (path, mut reserve) =
             (dir.join(RESERVE), Self { dir: dir.into(), is_held: false, quota_bytes: None });
-        let size = fs::metadata(&path).map_or(0, |file| file.len());
+        let size = fs::metadata(&path).map_or(0, |file| file.blocks() * 512);
         if free_bytes(dir)?.saturating_add(size) >= 2 * RESERVE_BYTES {
             let fill = |mut file: File| {
-                file.write_all(&vec![0; (2 * RESERVE_BYTES).saturating_sub(size) as usize])?;
+                file.write_all(&noise(2 * RESERVE_BYTES))?;
                 file.set_len(RESERVE_BYTES)
             };
-            match File::options().append(true).create(true).open(&path).and_then(fill) {
+            match File::create(&path).and_then(fill) {
                 Ok(()) => return Ok(Self { is_held: true, ..reserve }),
                 Err(full) if matches!(full.kind(), ErrorKind::QuotaExceeded | ErrorKind::StorageFull) => {
                     reserve.quota_bytes = Some(used_bytes(dir)?)
@@ -60,12 +61,19 @@ impl Reserve {
             if free < 2 * RESERVE_BYTES {
                 return Ok(free.saturating_sub(keep_free));
             }
-            let fill = |mut file: File| file.write_all(&vec![0; RESERVE_BYTES as usize]);
+            let fill = |mut file: File| file.write_all(&noise(RESERVE_BYTES));
             File::create(&path).and_then(fill).map_err(StoreError::io("write", &path))?;
             self.is_held = true;
         }
         Ok(u64::MAX)
     }
+}
+
+/// A file system that compresses, deduplicates or leaves holes must still store all of it.
+fn noise(bytes: u64) -> Vec<u8> {
+    let mut noise = vec![0; bytes as usize];
+    rand::fill(&mut noise[..]);
+    noise
 }
 
 fn used_bytes(dir: &Path) -> Result<u64, StoreError> {
@@ -77,4 +85,19 @@ fn used_bytes(dir: &Path) -> Result<u64, StoreError> {
 fn free_bytes(dir: &Path) -> Result<u64, StoreError> {
     let disk = rustix::fs::statvfs(dir).map_err(|error| StoreError::io("measure", dir)(error.into()))?;
     Ok(if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail.saturating_mul(disk.f_frsize) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reserve_cannot_be_compressed_even_if_it_was_all_zeros() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join(RESERVE);
+        File::create(&path).unwrap().set_len(RESERVE_BYTES).unwrap();
+        assert!(Reserve::open(dir.path()).unwrap().is_held());
+        let packed = zstd::bulk::compress(&fs::read(path).unwrap(), 1).unwrap();
+        assert!(packed.len() as u64 >= RESERVE_BYTES, "it packs into {} bytes", packed.len());
+    }
 }

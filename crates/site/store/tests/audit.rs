@@ -4,7 +4,6 @@ use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, NodeId};
 use keybraid_store::audit::{Block, Entry, Event, Finding, GapCause, Signatures, Verifier};
 use keybraid_store::{AuditQuery, ExportQuery, Retention, Store};
@@ -148,9 +147,7 @@ fn nor_does_one_whose_copy_stood_still_for_a_while() {
         assert!(earlier.len() + later.len() < 80_000, "the trail is full");
         live - later.len() as u64
     };
-    assert_eq!(dropped(2500), 0);
-    let count = dropped(20_000);
-    open_bug("L71", "went before", || assert_eq!(count, 0, "later entries went before yesterday's"));
+    assert_eq!([2500, 20_000, 30_000].map(dropped), [0; 3], "later entries went before yesterday's");
 }
 
 /// Each round ends in a restart, so some entries are due to be stored again just after a stop.

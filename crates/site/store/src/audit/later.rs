@@ -7,16 +7,18 @@ use super::rows::{Row, Rows};
 use super::table::{DAY_MS, decode};
 use super::{Entry, Event};
 
-/// Older entries are looked for at this many places, this many to the trail. So a short copy causes no repeats. And
-/// entries that a wrong clock has made to look old lose at most an eighth of their time.
-const PROBES: u64 = 16;
+/// Older entries are looked for at places this many to the trail, so a short copy causes no repeats.
 const PLACES: u64 = 128;
+/// The search goes as far as the last copy, and to at least this many places, since a store from before format 6 does not
+/// say where its copies are. It goes no further, where only a wrong clock can have made entries look old.
+const LEAST_PROBES: u64 = 16;
 
 impl Rows<'_> {
     /// Those of the `leaving` rows' entries that are later than a whole block among those from number `start` on.
     pub fn later_entries(&self, leaving: &[Row], start: u64, now_ms: u64) -> rusqlite::Result<Vec<Entry>> {
         let (stride, mut older_ms, mut later) = ((self.head.end - start) / PLACES, u64::MAX, Vec::new());
-        for probe in (1..=PROBES).filter(|_| stride > 0 && !leaving.is_empty()) {
+        let probes = (self.head.copied_until.saturating_sub(start) / stride.max(1)).max(LEAST_PROBES);
+        for probe in (1..=probes).filter(|_| stride > 0 && !leaving.is_empty()) {
             older_ms = self.holding(start + probe * stride)?.map_or(older_ms, |row| row.max_ms.min(older_ms));
         }
         // A date that is further ahead would keep its entry for ever.

@@ -118,6 +118,7 @@ impl AuditReader {
         }
         keys.retain(|key| lacking.remove(&name(key)));
         if !keys.is_empty() {
+            self.0.fold()?.database.expect_copies(keys.len() as u64)?;
             self.0.commit(&[], keys.iter().map(Into::into).collect())?;
         }
         Ok(keys.len())

@@ -39,12 +39,14 @@ pub struct Head {
     pub start: u64,
     /// Advances with the monotonic clock, while the store is open.
     pub running_ms: u64,
+    /// Where the last entries that were copied from a partner end. Until then, the trail is not in the order of its dates.
+    pub copied_until: u64,
 }
 
 impl Head {
     pub fn new() -> Self {
         let id = uuid::Builder::from_random_bytes(rand::random()).into_uuid();
-        Self { id, end: 0, hash: Hash::default(), bytes: 0, start: 0, running_ms: 0 }
+        Self { id, end: 0, hash: Hash::default(), bytes: 0, start: 0, running_ms: 0, copied_until: 0 }
     }
 
     /// Returns the new rows, which have yet to be sealed. The `max_ms` of each is at least `least_ms`.
