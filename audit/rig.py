@@ -146,7 +146,7 @@ class Rig:
     async def verifies(self, export: str) -> bool:
         file = self.cluster.folder / "export.jsonl"
         file.write_text(export)
-        status, output = await self.run("audit", "verify", "--allow-partial", str(file))
+        status, output = await self.run("audit", "verify", "--allow-partial", "--allow-unsigned", str(file))
         if status not in (0, 1):
             raise RuntimeError(f"keybraid audit verify: {output}")
         return status == 0

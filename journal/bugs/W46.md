@@ -1,7 +1,5 @@
 # W46: two wrong answers about keys that are gone
 
-**Known issue.** A key that a retired node delivered is listed as lost once its slave asks again, unless the query is given that node's export.
-
 **Found by** a model testing the clients.
 
 | What happened | Cause | Fix |
@@ -13,7 +11,6 @@
 
 **Cost.** A query that finds a `lost` reads the trails once more, for each slave that has one.
 
-**Open.** The node still writes the entry, and the lines of an export have it. To check first, it would have to search its whole trail for any ID that a slave makes up.
-And no node can know what a retired one delivered, so that key is listed as lost unless the query is given that node's export.
+**What no node can know** is whether a retired one delivered the key. So a query says `lost` only if it has read every machine's trail from its start, and otherwise `unknown`. The lines of an export still have the node's own word, `lost`.
 
-**Test.** `moves::a_key_that_is_gone_is_neither_another_pairs_nor_lost`. The open case is `moves::a_key_that_a_retired_node_delivered_is_not_listed_as_lost`, which is expected to fail.
+**Tests.** `moves::a_key_that_is_gone_is_neither_another_pairs_nor_lost` and `moves::a_key_that_a_retired_node_delivered_is_not_listed_as_lost`.

@@ -53,7 +53,7 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: Option<
             ),
             None => println!(
                 "Its keys that only {old:?} and other lost nodes held cannot be collected unless one comes back. \
-                 Once those are retired, each that it asks for is recorded as `lost` in the audit trail of {new:?}."
+                 Once those are retired, each that it asks for is recorded in the audit trail of {new:?}."
             ),
         }
     }

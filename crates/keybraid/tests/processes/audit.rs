@@ -61,7 +61,10 @@ async fn a_key_is_traced_from_signed_exports_alone_and_a_changed_one_fails() {
             .stdout
             .contains("signed by node \"west\"")
     );
-    assert!(audit(&format!("verify --allow-partial {west}")).succeeds().stderr.contains("give --ca"));
+    for command in ["verify --allow-partial", "query --export"] {
+        audit(&format!("{command} {west}")).fails(1, "not verified");
+        assert!(audit(&format!("{command} {west} --allow-unsigned")).succeeds().stderr.contains("give --ca"));
+    }
     let partial = audit(&format!("verify --ca {ca} {west} {east}"));
     assert!(partial.code == Some(1) && partial.stdout.contains("This leaves out"), "{partial:?}");
 
@@ -74,9 +77,9 @@ async fn a_key_is_traced_from_signed_exports_alone_and_a_changed_one_fails() {
         answer.fails(2, finding);
     };
     let (text, with_ca) = (fs::read_to_string(&west).unwrap(), format!(" --ca {ca}"));
-    is_refused(text.trim_end().rsplit_once('\n').unwrap().0, "", "cut short");
-    is_refused(text.split_once('\n').unwrap().1, "", "lines were removed");
-    is_refused(&text.replace("north", "other"), "", "signature is not good");
+    is_refused(text.trim_end().rsplit_once('\n').unwrap().0, " --allow-unsigned", "cut short");
+    is_refused(text.split_once('\n').unwrap().1, " --allow-unsigned", "lines were removed");
+    is_refused(&text.replace("north", "other"), " --allow-unsigned", "signature is not good");
     let other_ca = save(saved.path(), "other.pem", &Authority::create("other").unwrap().pem().cert);
     is_refused(&text, &format!(" --ca {other_ca}"), "signature is not good");
     let mut stripped = lines(&text).pop().unwrap();
@@ -139,8 +142,12 @@ async fn a_key_issued_while_a_machine_was_away_is_found_once_on_the_other() {
     assert_eq!(issued(&net), 2);
 
     let [west, standby] = ["west", "west.standby"].map(|machine| export(&net, machine, saved.path()));
-    assert_eq!(lines(&audit(&format!("query --json --export {standby} {west}")).succeeds().stdout).len(), 2);
-    let alone = audit(&format!("query --json --export {standby}")).succeeds();
+    assert_eq!(
+        lines(&audit(&format!("query --json --allow-unsigned --export {standby} {west}")).succeeds().stdout)
+            .len(),
+        2
+    );
+    let alone = audit(&format!("query --json --allow-unsigned --export {standby}")).succeeds();
     assert!(alone.stderr.contains("no export from the machine \"west\""), "{alone:?}");
 }
 
@@ -277,7 +284,8 @@ async fn after_a_blackout_each_id_is_recorded() {
     // The exports of several nodes are no sign of a lost disk.
     let files =
         machines.iter().map(|machine| export(&net, &operator.map.machine_name(*machine), saved.path()));
-    let offline = audit(&format!("verify {}", Vec::from_iter(files).join(" "))).succeeds().stdout;
+    let offline =
+        audit(&format!("verify --allow-unsigned {}", Vec::from_iter(files).join(" "))).succeeds().stdout;
     assert!(offline.ends_with("No ID is in doubt.\n") && !offline.contains("leaves out"), "{offline}");
 }
 

@@ -63,9 +63,10 @@ async fn the_trail_says_who_got_a_key_and_shows_a_lost_disk() {
     assert_eq!(entries(&net, "--master bob").len() + entries(&net, "--until 2020-01-01T00:00:00Z").len(), 0);
     audit(&net, "query --since yesterday").fails(2, "neither a UTC time");
 
-    let saved = Scratch::new();
+    let (saved, ca) = (Scratch::new(), net.layout().ca());
     let verify = |exports: &[&str]| {
-        let mut args = vec!["audit".into(), "verify".into(), "--allow-partial".into()];
+        let mut args =
+            vec!["audit".into(), "verify".into(), "--allow-partial".into(), "--ca".into(), ca.clone()];
         for (index, text) in exports.iter().enumerate() {
             args.push(saved.path().join(format!("{index}.jsonl")));
             fs::write(args.last().unwrap(), text).unwrap();

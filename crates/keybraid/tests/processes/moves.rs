@@ -2,7 +2,6 @@
 
 use std::path::Path;
 
-use keybraid_bugs::open_bug;
 use keybraid_cluster::Operator;
 use keybraid_etsi::{Key, Request};
 use keybraid_model::Network;
@@ -83,7 +82,7 @@ async fn a_dead_nodes_applications_move_on_an_operators_word_and_lost_keys_are_r
     assert_eq!(local.slave.send(&collect).await.unwrap().status, 400);
     let id = lost.id.to_string();
     let query = ["audit", "query", "--dir", net.dir().to_str().unwrap(), "--id", &id];
-    until("the loss is in the trail", async || keybraid(&query).stdout.contains("lost")).await;
+    until("the loss is in the trail", async || keybraid(&query).stdout.contains(" unknown ")).await;
 }
 
 #[tokio::test]
@@ -192,13 +191,28 @@ async fn a_key_that_a_retired_node_delivered_is_not_listed_as_lost() {
         net.run(&format!("admin retire-node {node}")).succeeds();
     }
     let (dir, id) = (net.dir().to_str().unwrap(), key.id.to_string());
-    let is_lost = || keybraid(&["audit", "query", "--dir", dir, "--id", &id]).stdout.contains(" lost ");
-    assert!(!is_lost());
+    let listed = || keybraid(&["audit", "query", "--dir", dir, "--id", &id]).stdout;
+    assert_eq!(listed(), "");
     assert_eq!(final_status(&pair.slave, &Request::dec_keys("alice", &[key.id])).await, 400);
     // The 400 does not wait for its entry to be stored, but this key's delivery does.
     pair.rekey().await;
-    let listed = is_lost();
-    open_bug("W46", "listed as lost", || assert!(!listed, "a delivered key is listed as lost"));
+    assert!(listed().contains(" unknown ") && !listed().contains(" lost "), "{}", listed());
+
+    // Every machine's trail settles it.
+    let mut exports = files_under(net.dir());
+    exports.retain(|path| path.file_name().unwrap().to_string_lossy().starts_with("trail-"));
+    for node in ["n1", "n3"] {
+        exports.push(net.dir().join(format!("{node}.jsonl")));
+        std::fs::write(
+            exports.last().unwrap(),
+            keybraid(&["audit", "export", "--dir", dir, "--node", node]).stdout,
+        )
+        .unwrap();
+    }
+    let ca = net.layout().ca();
+    let query = ["audit", "query", "--id", &id, "--ca", ca.to_str().unwrap(), "--export"].map(Into::into);
+    let all = keybraid(&[&query[..], &exports].concat()).succeeds().stdout;
+    assert!(all.contains(" delivered ") && !all.contains(" unknown ") && !all.contains(" lost "), "{all}");
 }
 
 #[tokio::test]
@@ -233,12 +247,17 @@ async fn a_key_that_is_gone_is_neither_another_pairs_nor_lost() {
 
     let (dir, id) = (net.dir().to_str().unwrap(), delivered.id.to_string());
     let trail = keybraid(&["audit", "query", "--dir", dir, "--id", &id]).stdout;
-    assert!(trail.contains(" delivered ") && !trail.contains(" lost "), "{trail}");
+    assert!(
+        trail.contains(" delivered ") && !trail.contains(" lost ") && !trail.contains(" unknown "),
+        "{trail}"
+    );
 
     let lost = |words: &[&str]| {
         let trail = keybraid(&[&["audit", "query", "--dir", dir], words].concat()).succeeds().stdout;
         let lines = trail.lines().map(|line| Vec::from_iter(line.split_whitespace()));
-        Vec::from_iter(lines.filter(|words| words[2] == "lost").map(|words| words[3].to_owned()))
+        Vec::from_iter(
+            lines.filter(|words| ["lost", "unknown"].contains(&words[2])).map(|words| words[3].to_owned()),
+        )
     };
     let export = net.dir().join("n1.jsonl");
     std::fs::write(&export, keybraid(&["audit", "export", "--dir", dir, "--node", "n1"]).stdout).unwrap();

@@ -230,8 +230,15 @@ async fn start_the_network(released: Released) {
         (released.path("operator"), released.path("west.jsonl"), released.path("new.jsonl"));
     let export = keybraid(&["audit", "export", "--node", "west", "--dir", dir.to_str().unwrap()]);
     std::fs::write(&new, export.succeeds().stdout).unwrap();
-    keybraid(&["audit", "verify", "--allow-partial", old.to_str().unwrap(), new.to_str().unwrap()])
-        .succeeds();
+    keybraid(&[
+        "audit",
+        "verify",
+        "--allow-partial",
+        "--allow-unsigned",
+        old.to_str().unwrap(),
+        new.to_str().unwrap(),
+    ])
+    .succeeds();
 
     // The directory still governs the network, and what it had revoked stays so.
     let _links = released.start("links", "links");
@@ -247,7 +254,9 @@ async fn start_the_network(released: Released) {
 #[test]
 fn the_export_verifies_and_can_be_searched() {
     let released = Released::format_2();
-    let verdict = keybraid(&["audit", "verify", released.path("west.jsonl").to_str().unwrap()]).succeeds();
+    let verdict =
+        keybraid(&["audit", "verify", "--allow-unsigned", released.path("west.jsonl").to_str().unwrap()])
+            .succeeds();
     let last = released.json("west.jsonl").pop().unwrap();
     assert!(verdict.stdout.contains(last["hash"].as_str().unwrap()), "{verdict:?}");
 
@@ -271,7 +280,8 @@ async fn two_exports_that_name_no_machine_are_not_taken_for_one_machines() {
     });
     let [west, east] = ["west.jsonl", "east.jsonl"].map(|name| released.path(name));
     std::fs::write(&east, String::from_iter(as_released)).unwrap();
-    keybraid(&["audit", "verify", west.to_str().unwrap(), east.to_str().unwrap()]).succeeds();
+    keybraid(&["audit", "verify", "--allow-unsigned", west.to_str().unwrap(), east.to_str().unwrap()])
+        .succeeds();
 }
 
 #[test]

@@ -15,6 +15,8 @@ use super::time_of;
 pub struct Answer<Out> {
     out: Out,
     json: bool,
+    /// Otherwise a key that seems lost may have been delivered, by a machine whose trail was not searched.
+    pub has_every_trail: bool,
     /// How many there were of each cause at each node, and the time of the last.
     gaps: BTreeMap<(GapCause, String), (usize, u64)>,
     /// The entries printed so far, if one may come from both of a node's machines, or from two exports.
@@ -30,7 +32,7 @@ pub struct Answer<Out> {
 impl<Out: Write> Answer<Out> {
     pub fn new(out: Out, json: bool) -> Self {
         let (gaps, printed, printed_events, lost, settled) = Default::default();
-        Self { out, json, gaps, printed, printed_events, lost, settled }
+        Self { out, json, has_every_trail: false, gaps, printed, printed_events, lost, settled }
     }
 
     /// Whether the entries that follow may repeat one another. Each is printed once.
@@ -84,6 +86,13 @@ impl<Out: Write> Answer<Out> {
     }
 
     pub fn finish(mut self) -> Result<()> {
+        self.has_every_trail &= self.gaps.keys().all(|(cause, _)| *cause == GapCause::Beginning);
+        if !self.has_every_trail && !self.lost.is_empty() {
+            eprintln!(
+                "note: a key that is listed as unknown was either lost, or delivered by a machine whose whole trail was \
+                 not searched. To tell, give --export every machine's, the retired ones' too"
+            );
+        }
         for (node, number, entry) in std::mem::take(&mut self.lost).into_values().flatten() {
             self.print_key(&node, &[], number, entry)?;
         }
@@ -124,6 +133,8 @@ impl<Out: Write> Answer<Out> {
         let name = |id: &NodeId| names.get(id.index()).cloned().unwrap_or_else(|| format!("#{}", id.0));
         let paths: Vec<Vec<_>> = paths.iter().map(|path| path.iter().map(name).collect()).collect();
         let time = time_of(unix_ms);
+        let event =
+            if event == AuditEvent::Lost && !self.has_every_trail { "unknown".into() } else { word(event) };
         let line = if self.json {
             let entry = json!({ "time": time, "node": node, "number": number, "event": event, "id": id,
                 "master": master, "slave": slave, "key_bits": key_bits, "paths": paths, "path_bits": path_bits });
@@ -134,7 +145,7 @@ impl<Out: Write> Answer<Out> {
                 |index| path_bits.get(index).map(|bits: &u32| format!(" ({bits})")).unwrap_or_default();
             let via = |(index, path): (usize, &Vec<_>)| format!("  via {}{}", path.join(" > "), share(index));
             let via: String = paths.iter().enumerate().map(via).collect();
-            printable(&format!("{time}  {node}  {:9}  {id}  {pair}{key_bits} bits{via}", word(event)))
+            printable(&format!("{time}  {node}  {event:9}  {id}  {pair}{key_bits} bits{via}"))
         };
         Ok(writeln!(self.out, "{line}")?)
     }
@@ -150,5 +161,32 @@ impl<Out: Write> Answer<Out> {
             printable(&format!("{time}  {node}  {kind:9}  by {by}{details}"))
         };
         Ok(writeln!(self.out, "{line}")?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_called_lost_only_if_every_trail_was_searched() {
+        for (has_every_trail, verdict) in [(true, " lost "), (false, " unknown ")] {
+            let (id, master, slave, paths, path_bits) = Default::default();
+            let entry = AuditEntry {
+                unix_ms: 0,
+                event: AuditEvent::Lost,
+                id,
+                master,
+                slave,
+                key_bits: 0,
+                paths,
+                path_bits,
+            };
+            let mut text = Vec::new();
+            let mut answer = Answer { has_every_trail, ..Answer::new(&mut text, false) };
+            answer.add("east", &[], AuditPage { entries: vec![(0, entry)], ..AuditPage::default() }).unwrap();
+            answer.finish().unwrap();
+            assert!(String::from_utf8(text).unwrap().contains(verdict));
+        }
     }
 }

@@ -19,7 +19,7 @@ pub struct Signers {
     /// Unlike --dir, it takes a machine that has since been revoked. Use it for an export that you kept safe from then.
     #[arg(long, value_name = "FILE")]
     pub ca: Option<PathBuf>,
-    /// With a CA, also take exports from release 0.1.0, which signed nothing
+    /// Pass exports whose author is not proved: any, if no CA is given, and those from release 0.1.0, which signed nothing
     #[arg(long)]
     pub allow_unsigned: bool,
 }
@@ -38,13 +38,28 @@ impl Signers {
             (None, Some(own)) => Some(Trust::load([own.layout.ca()])?.refusing(&own.map.revoked_certs)?),
             (None, None) => None,
         };
-        Ok(Policy { allow_unsigned: self.allow_unsigned || trust.is_none(), trust })
+        Ok(Policy { allow_unsigned: self.allow_unsigned, trust })
     }
 }
 
 impl Policy {
     pub fn signatures(&self) -> Signatures<'_> {
-        Signatures::new(self.trust.as_ref(), self.allow_unsigned)
+        Signatures::new(self.trust.as_ref(), self.allow_unsigned || self.trust.is_none())
+    }
+
+    pub fn has_ca(&self) -> bool {
+        self.trust.is_some()
+    }
+
+    /// Whether any export can pass. With no CA, anyone could have written it.
+    pub fn can_pass(&self) -> bool {
+        let can_pass = self.has_ca() || self.allow_unsigned;
+        if !can_pass {
+            eprintln!(
+                "not verified: nothing shows who wrote these exports. Give --ca or --dir, or else --allow-unsigned"
+            );
+        }
+        can_pass
     }
 
     /// Once `signatures` has had every line of the export `name`.

@@ -101,7 +101,7 @@ impl Query {
         }
         for machine in searched {
             if let Err(error) = self.find_deliveries(operator, machine, answer).await {
-                eprintln!("warning: a key that is listed as lost may have been delivered: {error:#}");
+                eprintln!("warning: entries may be missing: {error:#}");
                 all_answered = false;
             }
         }
@@ -136,7 +136,7 @@ impl Query {
     fn read_exports(&self, operator: Option<&Operator>, answer: &mut Answer<impl Write>) -> Result<bool> {
         let policy = self.signers.policy(operator)?;
         let mut exports = self.export.iter().map(|path| Export::open(path)).collect::<Result<Vec<_>>>()?;
-        let (mut trails, mut is_whole) = (BTreeMap::<_, Verifier>::new(), true);
+        let (mut trails, mut is_whole) = (BTreeMap::<_, Verifier>::new(), policy.can_pass());
         let mut signed = Vec::new();
         for export in &mut exports {
             let check_chain = |block: &Block| trails.entry(block.trail).or_default().check(block);
@@ -162,8 +162,13 @@ impl Query {
         }
         answer.expect_copies(!partners.is_empty() || signed.len() > trails.len());
         // A node keeps its number and name for good, so the longest list is the latest.
-        let lists = signed.into_iter().map(|each| each.attestation.names).chain(operator.map(names_in));
+        let lists = signed.iter().map(|each| each.attestation.names.clone()).chain(operator.map(names_in));
         let names = lists.max_by_key(Vec::len).unwrap_or_default();
+        let is_read = |machine: &str| signed.iter().any(|each| *each.by.name == *machine);
+        answer.has_every_trail = is_whole
+            && !names.is_empty()
+            && names.iter().map(String::as_str).chain(partners).all(is_read)
+            && trails.values().filter_map(Verifier::span).all(|(span, _)| span.start == 0);
 
         let (filters, mut seen) = (self.filters(0), BTreeSet::new());
         for export in &exports {

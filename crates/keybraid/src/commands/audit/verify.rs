@@ -85,7 +85,8 @@ impl Verify {
             }
         }
         // With a folder, every machine that is still there has been asked.
-        Ok(audit.conclude(self.allow_partial || operator.is_some())? && all_answered)
+        let is_sound = audit.conclude(self.allow_partial || operator.is_some())?;
+        Ok(policy.can_pass() && is_sound && all_answered)
     }
 
     /// Returns why the machine's answer does not suffice.
@@ -157,7 +158,8 @@ impl<Out: Write> Audit<Out> {
         signatures.finish().map(|finding| self.report(finding, name)).transpose()?;
         let Vouched { signed, doubt } = policy.vouch(name, signatures);
         for Signed { by, attestation } in signed {
-            self.say(format!("{name}: signed by {by} at {}", time_of(attestation.unix_ms)))?;
+            let claim = if policy.has_ca() { "signed" } else { "claims to be signed" };
+            self.say(format!("{name}: {claim} by {by} at {}", time_of(attestation.unix_ms)))?;
             let trails = self.machines.iter_mut().find(|trails| trails.name.as_deref() == Some(&*by.name));
             trails.into_iter().for_each(|trails| trails.latest = Some(attestation.clone()));
         }
