@@ -1,12 +1,14 @@
 //! `keybraid admin thaw`: an operator's word on key that the nodes cannot vouch for themselves.
 
+use std::io::{IsTerminal, stderr, stdin};
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use keybraid_config::admin_api::{THAW_PATH, Thaw};
 use keybraid_core::{AlarmKind, Role};
 use keybraid_etsi::Request;
+use keybraid_model::listed;
 
 pub async fn run(dir: &Path, discard: bool) -> Result<ExitCode> {
     let operator = super::pull::current_operator(dir).await?;
@@ -37,6 +39,9 @@ pub async fn run(dir: &Path, discard: bool) -> Result<ExitCode> {
             Ok(_) => {}
         }
     }
+    if !discard && !frozen.is_empty() && stdin().is_terminal() && stderr().is_terminal() {
+        ask_to_vouch(&Vec::from_iter(frozen.iter().map(|(machine, _)| operator.map.machine_name(*machine))))?;
+    }
     let (mut bytes, mut nodes) = (0, 0);
     for (machine, run) in frozen {
         let request = Request::post(THAW_PATH, serde_json::to_vec(&Thaw { run, discard })?);
@@ -49,4 +54,18 @@ pub async fn run(dir: &Path, discard: bool) -> Result<ExitCode> {
     let done = if discard { "Discarded" } else { "Thawed" };
     println!("{done} {:.1} kB of frozen key at {nodes} nodes.", bytes as f64 / 1000.0);
     Ok(ExitCode::from(u8::from(!failures.is_empty())))
+}
+
+fn ask_to_vouch(machines: &[String]) -> Result<()> {
+    eprint!(
+        "Key is frozen at {}. To thaw it is to vouch that no node's disk was restored from a backup, a snapshot or a \
+         clone, and that no earlier process still runs. Otherwise key is used twice, which can give keys away. \
+         `thaw --discard` is always safe.\n\
+         Type yes to vouch for that: ",
+        listed(machines)
+    );
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    ensure!(matches!(&*answer.trim().to_lowercase(), "y" | "yes"), "nothing was thawed");
+    Ok(())
 }

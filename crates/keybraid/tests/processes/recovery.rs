@@ -61,6 +61,15 @@ async fn restarting_every_node_at_once_keeps_the_reserves_for_an_operator_to_tha
     })
     .await;
     assert!(pair.try_issue().await.is_err(), "there is no key but the frozen");
+    // `script` gives it a terminal.
+    let thaw =
+        format!("echo no | script -qec '{KEYBRAID} admin --dir {} thaw' /dev/null", net.dir().display());
+    let asked = std::process::Command::new("sh").args(["-c", &thaw]).output().unwrap();
+    assert!(
+        asked.status.code() == Some(2) && String::from_utf8_lossy(&asked.stdout).contains("vouch"),
+        "{asked:?}"
+    );
+    assert!(pair.try_issue().await.is_err(), "it was thawed against the operator's word");
     net.run("admin thaw").succeeds();
     rekey_until_all_have_relayed(&net, &mut pair, &["n0", "n1", "n3"]).await;
 }
