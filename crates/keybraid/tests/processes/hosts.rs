@@ -36,6 +36,31 @@ async fn a_dead_machine_is_replaced_by_one_at_another_address() {
 }
 
 #[tokio::test]
+async fn a_machine_that_only_the_operator_cannot_reach_is_not_taken_for_dead() {
+    let mut fleet = Fleet::start(&SMALL.replacen("apps =", "standby = true, apps =", 1)).await;
+    for machine in ["west.standby", "east"] {
+        let file = fleet.folder(machine).join("node.toml");
+        let mut settings =
+            keybraid_config::NodeSettings::parse(&std::fs::read_to_string(&file).unwrap()).unwrap();
+        settings.api_listen.set_ip(fleet.new_host().parse().unwrap());
+        fleet.kill(&[machine]);
+        std::fs::write(file, settings.to_text().unwrap()).unwrap();
+        fleet.revive(&[machine]);
+    }
+    until("the others hear both", async || {
+        fleet.report("west").await.status.machine.covered
+            && fleet.report("north").await.status.links.iter().all(|link| link.usable)
+    })
+    .await;
+    for removal in ["replace east", "replace west.standby", "remove-standby west"] {
+        fleet.admin(removal).fails(2, "hears it");
+    }
+    fleet.kill(&["east"]);
+    let replaced = fleet.admin("replace east");
+    assert!(replaced.stdout.contains("No audit trail was exported from \"east\""), "{replaced:?}");
+}
+
+#[tokio::test]
 async fn a_node_joins_on_a_new_machine_and_later_gets_a_link_simulator_there() {
     let deployed = Deployed::bundle();
     let (dir, _running) = (&deployed.dir, deployed.start_all());

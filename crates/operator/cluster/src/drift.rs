@@ -32,15 +32,22 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
     let directory = layout.saved_file(edition.as_ref(), SharedFile::Directory).unwrap_or_default();
     let expected = Expected { layout, digests: SharedFile::ALL.map(digest), edition };
     let mut causes: BTreeMap<&str, Vec<String>> = BTreeMap::new();
+    let mut silent = Vec::new();
     for (machine, report) in operator.map.machines().zip(reports) {
+        silent.extend(report.is_err().then(|| operator.map.nodes[machine.node.index()].name.clone()));
         let name = &operator.map.machine_name(machine);
         if let Some(cause) = report.ok().and_then(|report| expected.unlike(name, &report.revision)) {
             causes.entry(cause).or_default().push(format!("{name:?}"));
         }
     }
     for (_, app) in parse_directory(&directory).flatten() {
-        if !app.revoked && app.moved_from.iter().any(|stay| stay.ceiling.is_none()) {
-            let cause = "its move is unfinished, so it gets no key as a master; run `keybraid admin sync`";
+        if let Some(stay) = app.moved_from.iter().find(|stay| !app.revoked && stay.ceiling.is_none()) {
+            let cause = if silent.contains(&stay.node) {
+                "its move is unfinished, so it gets no key as a master. Its old node does not answer: make sure that it \
+                 has stopped, and run `keybraid admin move` again with --stopped, or `retire-node` if it is gone for good"
+            } else {
+                "its move is unfinished, so it gets no key as a master; run `keybraid admin sync`"
+            };
             causes.entry(cause).or_default().push(format!("{:?}", app.name));
         }
     }

@@ -43,7 +43,7 @@ impl From<Refusal> for ApiError {
         let message = match reason {
             Refusal::Shortage => "not enough key is available toward this destination",
             Refusal::PeerUnreachable => "the other application's node cannot be reached",
-            Refusal::CatchingUp => "this node is catching up after a restart",
+            Refusal::CatchingUp => "this node is catching up with the rest of the network",
             Refusal::Quota => "too many of this application's keys are waiting to be collected",
             Refusal::RateLimit => "this application is asking for key faster than it is allowed to",
             Refusal::Overloaded => "this node has too many requests in progress",

@@ -96,6 +96,11 @@ impl Publication {
             Ok(kept) => kept.iter().for_each(|path| println!("Audit trail: {}", path.display())),
             Err(cause) => failures.push(cause),
         }
+        for name in departures.silent() {
+            println!(
+                "No audit trail was exported from {name:?}, which does not answer. Keep its disk if you need that."
+            );
+        }
         failures.extend(departures.dismiss().await);
         failures.extend(announce(deployment).err());
         witnesses.iter().for_each(|line| println!("{line}"));

@@ -46,6 +46,7 @@ impl Departures {
                     replacements: then.inventory.machine(machine).replacements,
                     shown: None,
                     report: None,
+                    doubt: None,
                     has_answered: survey.certificates.contains_key(&machine),
                     is_stray: kind == Kind::Unpaired && !is_signed && !saved.contains(&machine),
                     runs_in_place: deployment.inventory.placement == Placement::Loopback,
@@ -109,7 +110,10 @@ fn kind(deployment: &Deployment, then: &Snapshot, machine: MachineId) -> Option<
 impl Departure {
     /// `None` if its successor answers in its place.
     async fn ask(self, deployment: &Deployment) -> Option<Self> {
-        let Ok(shown) = self.former.certificate_of(self.machine).await else { return Some(self) };
+        let Ok(shown) = self.former.certificate_of(self.machine).await else {
+            let doubt = if self.has_spread { None } else { self.check_is_dead().await.err() };
+            return Some(Self { doubt: doubt.map(|cause| cause.to_string()), ..self });
+        };
         if self.kind == Kind::Replaced && !shown.is_revoked(&deployment.map.revoked_certs) {
             return None;
         }

@@ -8,6 +8,7 @@
 
 mod find;
 mod only_copies;
+mod silence;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -50,6 +51,8 @@ struct Departure {
     report: Option<StatusReport>,
     /// A machine that shows its certificate is running, even if it refuses the operator's.
     shown: Option<Identity>,
+    /// Why it may be running, although it shows nothing.
+    doubt: Option<String>,
     /// When this command began.
     has_answered: bool,
     /// An earlier command has signed it.
@@ -112,6 +115,11 @@ impl Departures {
     pub fn running(&self) -> impl Iterator<Item = (&Operator, MachineId)> {
         let running = self.all.iter().filter(|it| it.report.is_some() && !it.has_spread);
         running.map(|departure| (&*departure.former, departure.machine))
+    }
+
+    /// The names of those that leave by this change, and are silent.
+    pub fn silent(&self) -> impl Iterator<Item = String> {
+        self.all.iter().filter(|it| it.report.is_none() && !it.has_spread).map(Departure::name)
     }
 
     /// Fails unless each machine that can be held back may leave. It changes nothing.
@@ -271,7 +279,9 @@ impl Departure {
     /// Whether it leaves whatever the checks find. One that is silent does if an operator has signed that it is gone,
     /// or a race has decided so.
     fn is_bound(&self, force: bool) -> bool {
-        force || self.has_spread || (self.is_signed || self.is_stray) && self.shown.is_none()
+        force
+            || self.has_spread
+            || (self.is_signed || self.is_stray) && self.shown.is_none() && self.doubt.is_none()
     }
 
     fn refusal(&self, cause: anyhow::Error) -> anyhow::Error {
@@ -281,6 +291,9 @@ impl Departure {
     /// Changes nothing.
     async fn check(&self, deployment: &Deployment, all: &Departures) -> Result<()> {
         let (operator, name) = (&self.former, self.name());
+        if let Some(doubt) = &self.doubt {
+            bail!("{doubt}");
+        }
         if self.report.is_none() && (self.shown.is_some() || self.has_answered) {
             let cause = operator.machine_status(self.machine).await.err();
             let cause = cause.unwrap_or_else(|| anyhow!("it was slow, so run this again"));

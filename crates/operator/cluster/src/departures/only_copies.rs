@@ -206,7 +206,7 @@ impl Departures {
     }
 }
 
-fn ever_linked_to(map: &NetworkMap, node: NodeId) -> impl Iterator<Item = NodeId> {
+pub(super) fn ever_linked_to(map: &NetworkMap, node: NodeId) -> impl Iterator<Item = NodeId> {
     let former = map.withdrawn.links.iter().chain(&map.withdrawn.pads).map(|(ends, _)| ends);
     let links = map.links.iter().map(|link| &link.ends).chain(former);
     let names =

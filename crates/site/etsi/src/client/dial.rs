@@ -17,13 +17,16 @@ const TRY_NEXT_AFTER: Duration = Duration::from_millis(250);
 static LOOK_UPS: Semaphore = Semaphore::const_new(64);
 
 pub(super) async fn dial(host: &str, port: u16) -> io::Result<TcpStream> {
-    let addresses = match host.parse::<IpAddr>() {
-        Ok(address) => vec![(address, port).into()],
-        Err(_) => look_up((host.to_owned(), port)).await?,
-    };
-    first_to_answer(addresses)
+    first_to_answer(addresses(host, port).await?)
         .await
         .unwrap_or_else(|| Err(io::Error::other(format!("DNS gives no address for {host}"))))
+}
+
+pub(super) async fn addresses(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
+    match host.parse::<IpAddr>() {
+        Ok(address) => Ok(vec![(address, port).into()]),
+        Err(_) => look_up((host.to_owned(), port)).await,
+    }
 }
 
 /// On a thread of its own. A look-up cannot be cancelled, and a runtime would wait for it before ending.

@@ -123,6 +123,11 @@ impl Endpoint {
         Ok(Self { server_name, ..self })
     }
 
+    /// Those that [`connect`](Self::connect) would dial.
+    pub async fn addresses(&self) -> std::io::Result<Vec<std::net::SocketAddr>> {
+        dial::addresses(&self.host, self.port).await
+    }
+
     pub async fn connect(&self) -> Result<Connection, ClientError> {
         let tcp = dial::dial(&self.host, self.port).await?;
         if self.resets {
