@@ -103,7 +103,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L68](L68.md): a slave is told that an acknowledged key is gone
 - [L69](L69.md): a node that had lost its disk retired before its keepers' shares were back
 - [L70](L70.md): a restore took back a rise of `key_lifetime_s`
-- [L71](L71.md) (**open**): a new machine that copies a full trail drops recent entries before old ones
+- [L71](L71.md): a new machine that copies a full trail drops recent entries before old ones
 - [L72](L72.md): after the clocks were put back, a standby never got the audit entries that it had missed
 - [L73](L73.md): a key that was asked for as the standby failed had one copy
 - [L74](L74.md): a rise of the lifetime was lost while the slave's node was silent
@@ -118,6 +118,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L84](L84.md) (**open**): an old process of a machine won the vote as its partner paired with a later copy
 - [L85](L85.md) (**open**): just after a takeover, an old disk won the vote and overwrote a key that both disks had
 - [L86](L86.md) (**open**): a key with a borrowed ID is erased when its source goes back to a disk with a later lease
+- [L87](L87.md): the operator's own DNS made a running site look dead
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -173,6 +174,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A52](A52.md): a change made while a node starts ends its wait for the one that it missed
 - [A53](A53.md) (**open**): a starting node's wait ends if it asks for files while its neighbours are replacing them
 - [A54](A54.md) (**open**): a node in its first minute stops serving while a change arrives
+- [A59](A59.md): `audit verify` passed an export by anyone
 
 ## Wrong answers
 
@@ -220,7 +222,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W42](W42.md): after its source restarted, a collected key was recorded as expired
 - [W44](W44.md): a moved master's IDs went back after a quick restore of every disk
 - [W45](W45.md): after a move, the old node listed a served pair as going without
-- [W46](W46.md) (**open**): two wrong answers about keys that are gone
+- [W46](W46.md): two wrong answers about keys that are gone
 - [W47](W47.md): a standby listed a served pair as going without
 - [W48](W48.md): `status` stayed at 0 for a pair at one node
 - [W49](W49.md): two moves of one master at once gave it two homes, and its IDs went back
@@ -343,6 +345,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S74](S74.md): a reserve of very many small pieces kept its link from opening again
 - [S75](S75.md): for an hour after a lost disk, a takeover left retries refused until the partner was back
 - [S76](S76.md) (**open**): after a lost disk, second copies of keys keep live calls from a thin link for over 30 s
+- [S85](S85.md): a host with a final dot matched no certificate
+- [S86](S86.md): the reserve file held no space where zeros are free
 
 ## Not served in 200 ms, or not refused at once
 
