@@ -11,7 +11,7 @@ use keybraid_https::{Door, Host, Socket};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
 use keybraid_tls::{Identity, ServerConfig, ServerName, peer_client};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -28,6 +28,8 @@ use crate::logging::{Throttle, explain};
 /// off for minutes, and notice late that a peer is back. A paused peer's kernel still acknowledges.
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(1);
+/// A tunnel may drop larger ones without a word. The kernel falls back on this size, but only after that limit.
+const SEGMENT_BYTES: u32 = 1024;
 /// A firewall forgets a connection that is held open in silence, and then drops its next message.
 const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// A caller that awaits an answer has nothing unacknowledged, so only a probe shows that the other end has given up.
@@ -161,13 +163,20 @@ async fn connect(config: &Loaded, names: &Names, peer: MachineId) -> Result<TcpS
     let name = config.dial_address(peer).context("it is retired, or not in the map")?;
     let mut failures = Vec::new();
     for address in names.resolve(name).await? {
-        failures.push(match timeout(CONNECT_LIMIT, TcpStream::connect(address)).await {
+        failures.push(match timeout(CONNECT_LIMIT, open(address)).await {
             Ok(Ok(socket)) => return Ok(socket),
             Ok(Err(cause)) => format!("cannot connect to {address}: {cause}"),
             Err(_) => format!("no answer from {address}"),
         });
     }
     Err(anyhow!(failures.join("; ")))
+}
+
+/// The first packet announces the size of segments, so it binds both ends.
+async fn open(address: SocketAddr) -> std::io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket2::SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES)?;
+    socket.connect(address).await
 }
 
 async fn handshake_out(
@@ -209,4 +218,18 @@ fn tune(socket: &TcpStream) -> std::io::Result<()> {
     socket2::SockRef::from(socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
     socket2::SockRef::from(socket).set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(PROBE_AFTER))?;
     socket.set_nodelay(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn neither_end_sends_a_packet_that_the_narrowest_ipv6_path_would_drop() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let dialled = open(listener.local_addr().unwrap()).await.unwrap();
+        for end in [&dialled, &listener.accept().await.unwrap().0] {
+            assert!(socket2::SockRef::from(end).tcp_mss().unwrap() <= 1280 - 80);
+        }
+    }
 }
