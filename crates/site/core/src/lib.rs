@@ -72,6 +72,7 @@ mod policy;
 mod pool;
 pub mod quorum;
 mod revocations;
+mod round_trip;
 mod serials;
 mod service;
 mod status;

@@ -1,5 +1,6 @@
 //! Whether the other end of a channel is there. Links and stocks differ only in how long they wait.
 
+use crate::round_trip::RoundTrip;
 use crate::wire::RunId;
 use crate::{Micros, SECOND};
 
@@ -10,6 +11,7 @@ const SUSPICION_LASTS: Micros = 3 * SECOND;
 pub(crate) struct Liveness {
     /// When the peer last sent anything new under a good tag.
     pub heard: Micros,
+    pub round_trip: RoundTrip,
     /// When a `Hello` last came. Anyone can send one.
     pub greeted: Option<Micros>,
     /// The incarnation that sent it.
@@ -56,8 +58,10 @@ impl Liveness {
         now < self.heard + patience && self.broke.is_none() && !self.is_suspect(now)
     }
 
-    /// The peer has been asked for an answer. Returns when it is due, which an earlier question may have set.
+    /// The peer has been asked for an answer, and has `within` on top of the round trip. Returns when it is due, which an
+    /// earlier question may have set.
     pub fn expect_answer(&mut self, now: Micros, within: Micros) -> Micros {
+        let within = within + self.round_trip.get();
         let earlier = self.answer_due.filter(|due| now < due + SUSPICION_LASTS);
         *self.answer_due.insert(earlier.map_or(now + within, |due| due.clamp(now, now + within)))
     }

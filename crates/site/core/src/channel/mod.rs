@@ -250,7 +250,7 @@ impl Channel {
             (Body::Stream(segment), Some(session)) => {
                 let is_new = session.stream.is_new(&segment);
                 let beat = segment.beat.filter(|_| is_new);
-                let messages = session.stream.receive(env.now, segment);
+                let messages = session.stream.receive(env.now, segment, &mut self.liveness.round_trip);
                 if is_new {
                     self.liveness.on_heard(env.now);
                     self.no_common_secret = false;

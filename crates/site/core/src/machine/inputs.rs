@@ -5,7 +5,7 @@ use super::messages::{Call, ToPartner};
 use super::parts::Parts;
 use super::reach::UNHEARD;
 use super::{Machine, State};
-use crate::wire::{Busy, MachineMessage, Packet};
+use crate::wire::{Busy, MachineMessage, Motion, Packet};
 use crate::{Input, NodeId, Side};
 
 impl Machine {
@@ -78,7 +78,7 @@ impl Machine {
         let node = from.machine.node;
         match Packet::machine_message(&bytes) {
             None => {
-                reach.on_heard(node);
+                reach.on_heard(from.machine);
                 if directory.admits(port, from) {
                     self.give(Input::Message { from: node, bytes });
                 } else {
@@ -117,11 +117,14 @@ impl Machine {
             Some(Ok(MachineMessage::Seat(seat))) => self.on_seat(from, seat),
             Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
+            Some(Ok(MachineMessage::ReachedAll)) => reach.callers.on_reached_all(port.time(), from.machine),
+            Some(Ok(MachineMessage::Motion { motion: Motion::Claim { .. }, .. }))
+                if reach.callers.has_better_partner(port.time(), directory, from.machine) => {}
             Some(Ok(motion @ MachineMessage::Motion { .. })) => {
                 votes.iter_mut().for_each(|votes| votes.decide(port, from, motion))
             }
             Some(Ok(MachineMessage::Ping { nonce, misses_partner })) => {
-                reach.on_ping(port, from, nonce, misses_partner);
+                reach.callers.on_ping(port, from, nonce, misses_partner);
                 match (&mut self.state, misses_partner) {
                     // Machines often fail together, and an idle one would not miss its follower until it was needed.
                     (State::Active(active), true) => _ = active.ask_follower(),
@@ -132,12 +135,15 @@ impl Machine {
                 }
             }
             Some(Ok(MachineMessage::Pong { nonce, partner_lives })) => {
-                reach.on_pong(from.machine, nonce, partner_lives)
+                reach.on_pong(port.time(), from.machine, nonce, partner_lives)
             }
             Some(Ok(MachineMessage::Missed)) => {
-                if let State::Active(active) = &mut self.state
-                    && active.ask_follower()
-                {
+                let has_session = match &mut self.state {
+                    State::Active(active) => active.ask_follower(),
+                    State::Following(following) => following.is_covered,
+                    State::Waiting(_) => false,
+                };
+                if has_session {
                     self.parts.miss_partner();
                 }
             }

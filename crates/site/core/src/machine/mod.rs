@@ -203,7 +203,7 @@ impl Machine {
         let is_running = self.node().is_some();
         let wants_records = self.parts.port.has_partner() || !is_running;
         let Parts { port, disk, directory, canvass, reach, replaced, .. } = &mut self.parts;
-        reach.poll(port);
+        reach.poll(port, directory);
         canvass.poll(port, directory);
         replaced.poll(port, directory, is_running);
         disk.poll(port, wants_records);

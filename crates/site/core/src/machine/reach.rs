@@ -3,18 +3,30 @@
 //! A machine seldom loses every peer at once. One that is losing them should hand over while it still
 //! hears its partner. Failing that, it should not win the vote: its partner would fall behind, and could
 //! not take over when the rest have gone. No promise rests on any of this.
+//!
+//! A hand-over must be able to help. So a peer counts against the active machine only while nothing at all comes from
+//! it, and for the standby only if that has reached it [steadily](history). Nor is one undone at once, since the machine
+//! that gave way has just missed those peers.
+
+mod callers;
+mod history;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::api::{Line, MachineId};
+use callers::Callers;
+use history::History;
+
+use super::api::MachineId;
 use super::directory::Directory;
 use super::messages::ToPartner;
 use super::port::Port;
+use crate::quorum::majority;
 use crate::wire::MachineMessage;
 use crate::{MILLISECOND, Micros, NodeId, Side};
 
 /// Repeats make TCP resend a lost segment at once, so that only a broken path stays silent.
 const PING_EVERY: Micros = 10 * MILLISECOND;
+/// This and the next are on top of the peer's round trip.
 const DOUBT_AFTER: Micros = 20 * MILLISECOND;
 pub(super) const ANSWER_WITHIN: Micros = 30 * MILLISECOND;
 /// A machine that has missed answers lets a living partner claim first, for this long after it asked.
@@ -23,8 +35,10 @@ const YIELD_FOR: Micros = 110 * MILLISECOND;
 const YIELD_IN_SPLIT: Micros = 70 * MILLISECOND;
 /// After a comparison that neither machine has won.
 const REST: Micros = 200 * MILLISECOND;
+/// Peers that are further away than this would hold a roll call up.
+const NEAR: Micros = ANSWER_WITHIN / 2;
 const MOST_CALLED: usize = 24;
-/// The nonce of a ping that says that its sender cannot hear the active machine.
+/// The nonce of a ping that says that its sender cannot hear the active machine. Any other is when it was sent.
 pub(super) const UNHEARD: u64 = 1;
 
 #[derive(Default)]
@@ -32,7 +46,11 @@ struct RollCall {
     nonce: u64,
     began: Micros,
     next_ping: Micros,
+    called: BTreeSet<MachineId>,
     silent: BTreeSet<MachineId>,
+    /// Each of those called has answered, or had its time.
+    is_over: bool,
+    has_told_voters: bool,
     /// How many of those called have a partner.
     paired: usize,
     /// One of those called has been called by the partner too.
@@ -44,8 +62,8 @@ struct RollCall {
 enum Purpose {
     #[default]
     Done,
-    /// The partner is silent.
-    Vote,
+    /// The partner is silent. These are the voters.
+    Vote(Vec<MachineId>),
     /// The partner has asked, and awaits the result.
     Report,
     /// First only the suspects are called, and then others too. `theirs` is when to judge, and whom the partner missed.
@@ -59,7 +77,8 @@ pub(super) struct Reach {
     suspects: BTreeSet<NodeId>,
     call: RollCall,
     rest_until: Micros,
-    callers: BTreeMap<MachineId, (Micros, Line, u64)>,
+    history: History,
+    pub callers: Callers,
 }
 
 impl Reach {
@@ -69,7 +88,7 @@ impl Reach {
         probed.into_iter().for_each(|node| _ = self.doubted.entry(node).or_insert(port.time()));
         let overdue = self
             .doubted
-            .extract_if(.., |_, since| port.has_waited_until(*since + port.patience(DOUBT_AFTER)));
+            .extract_if(.., |node, since| port.has_waited_until(*since + self.history.round_trip(*node) + port.patience(DOUBT_AFTER)));
         for (node, _) in Vec::from_iter(overdue) {
             if directory.is_settling(port.time(), node) {
                 continue;
@@ -89,17 +108,23 @@ impl Reach {
         }
     }
 
-    pub fn on_heard(&mut self, node: NodeId) {
-        self.doubted.remove(&node);
-        self.suspects.remove(&node);
+    pub fn on_heard(&mut self, from: MachineId) {
+        self.doubted.remove(&from.node);
+        self.suspects.remove(&from.node);
+        // An answer may be waiting behind all that the line is carrying, as it would at the partner.
+        if matches!(self.call.purpose, Purpose::Compare { .. }) {
+            self.call.silent.remove(&from);
+        }
     }
 
     /// Call on every poll while the partner is silent. Returns whether that begins a roll call.
     pub fn miss_partner(&mut self, port: &mut Port, directory: &Directory, voters: &[NodeId]) -> bool {
-        let has_asked = matches!(self.call.purpose, Purpose::Vote) && port.time() < self.rest_until;
+        let is_stale = self.call.has_told_voters && port.time() >= self.call.began + port.patience(YIELD_FOR / 2);
+        let has_asked = matches!(self.call.purpose, Purpose::Vote(_)) && port.time() < self.rest_until && !is_stale;
         if !has_asked {
             let (nonce, voters) = (port.random(), voters.iter().map(|voter| MachineId::first(*voter)));
-            self.begin(port, nonce, sample(port, directory, voters), Purpose::Vote);
+            let called = sample(port, directory, &self.history, voters.clone());
+            self.begin(port, nonce, called, Purpose::Vote(voters.collect()));
             self.rest_until = port.time() + port.patience(REST);
         }
         !has_asked
@@ -115,9 +140,10 @@ impl Reach {
 
     /// Whether the partner, which must be in step, reaches all that this machine does and more.
     pub fn is_outdone(&mut self, port: &mut Port, directory: &Directory) -> bool {
+        let furthest = self.furthest_silent();
         let RollCall { began, silent, purpose, .. } = &mut self.call;
         let (is_wide, called) = match purpose {
-            Purpose::Compare { .. } if silent.is_empty() || port.reached(*began + port.patience(REST)) => {
+            Purpose::Compare { .. } if silent.is_empty() || port.reached(*began + furthest + port.patience(REST)) => {
                 (*purpose, self.rest_until) = (Purpose::Done, *began + DOUBT_AFTER);
                 return false;
             }
@@ -128,9 +154,13 @@ impl Reach {
                 let is_outdone = theirs.len() < silent.len() && theirs.is_subset(silent);
                 if *is_wide || !is_outdone {
                     (*purpose, self.rest_until) = (Purpose::Done, port.time() + REST);
+                    // If the trouble is the peer's, it will be no better with its other machine.
+                    for machine in silent.iter().filter(|_| is_outdone).flat_map(|it| [*it, it.partner()]) {
+                        self.history.on_missed(port.time(), machine);
+                    }
                     return is_outdone;
                 }
-                (true, sample(port, directory, silent.iter().copied()))
+                (true, sample(port, directory, &self.history, silent.iter().copied()))
             }
             Purpose::Compare { .. } => return false,
             _ if self.suspects.is_empty() || !port.reached(self.rest_until) => return false,
@@ -160,47 +190,54 @@ impl Reach {
         }
     }
 
-    pub fn on_ping(&mut self, port: &mut Port, from: Line, nonce: u64, misses_partner: bool) {
-        // Any other ping may be a machine's last act, as it sees those around it lose power.
-        if misses_partner {
-            self.callers.insert(from.machine, (port.time(), from, nonce));
+    pub fn on_pong(&mut self, now: Micros, from: MachineId, asked_at: Micros, partner_lives: bool) {
+        if asked_at != UNHEARD {
+            self.history.on_answered(now, from, asked_at);
         }
-        let partner =
-            self.callers.get(&from.machine.partner()).filter(|(at, ..)| port.time() < at + YIELD_FOR);
-        if misses_partner && partner.is_none() && port.is_paired(from.machine.node) {
-            port.send(from.machine.partner(), None, MachineMessage::Missed);
-        }
-        for (line, nonce) in
-            [(from, nonce)].into_iter().chain(partner.map(|(_, line, nonce)| (*line, *nonce)))
-        {
-            port.answer(line, MachineMessage::Pong { nonce, partner_lives: partner.is_some() });
-        }
-    }
-
-    pub fn on_pong(&mut self, from: MachineId, nonce: u64, partner_lives: bool) {
-        if nonce == self.call.nonce {
+        if (self.call.began..=now).contains(&asked_at) {
             self.call.silent.remove(&from);
             self.call.partner_lives |= partner_lives;
         }
     }
 
-    pub fn poll(&mut self, port: &mut Port) {
-        let RollCall { nonce, began, next_ping, silent, purpose, .. } = &mut self.call;
-        if !silent.is_empty() && !port.reached(*began + ANSWER_WITHIN) {
-            if port.is_due(next_ping, PING_EVERY) {
-                let ping =
-                    MachineMessage::Ping { nonce: *nonce, misses_partner: matches!(purpose, Purpose::Vote) };
-                silent.iter().for_each(|machine| port.send(*machine, None, ping));
+    pub fn poll(&mut self, port: &mut Port, directory: &Directory) {
+        let (now, furthest) = (port.time(), self.furthest_silent());
+        for machine in self.history.watch(port, directory) {
+            port.send(machine, None, MachineMessage::Ping { nonce: now, misses_partner: false });
+        }
+        let Self { call, history, .. } = self;
+        if let Purpose::Vote(voters) = &call.purpose
+            && !call.is_over
+            && call.silent.iter().all(|machine| history.is_long_gone(now, *machine))
+            && voters.iter().filter(|voter| !call.silent.contains(voter)).count() >= majority(voters.len())
+            && !std::mem::replace(&mut call.has_told_voters, true)
+        {
+            voters.iter().for_each(|voter| port.send(*voter, None, MachineMessage::ReachedAll));
+        }
+        if !call.silent.is_empty() && !port.reached(call.began + ANSWER_WITHIN) {
+            if port.is_due(&mut call.next_ping, PING_EVERY) {
+                let misses_partner = matches!(call.purpose, Purpose::Vote(_));
+                let ping = MachineMessage::Ping { nonce: now, misses_partner };
+                call.silent.iter().for_each(|machine| port.send(*machine, None, ping));
             }
-        } else if matches!(purpose, Purpose::Report) {
-            *purpose = Purpose::Done;
-            port.tell_partner(None, &ToPartner::Silent { nonce: *nonce, machines: silent.clone() });
+        } else if !call.is_over && (call.silent.is_empty() || port.reached(call.began + furthest + ANSWER_WITHIN)) {
+            call.is_over = true;
+            call.silent.iter().for_each(|machine| history.on_missed(now, *machine));
+            if matches!(call.purpose, Purpose::Report) {
+                let machines = call.called.iter().copied().filter(|it| !history.is_steady(*it)).collect();
+                port.tell_partner(None, &ToPartner::Silent { nonce: call.nonce, machines });
+            }
         }
     }
 
-    fn begin(&mut self, port: &Port, nonce: u64, silent: BTreeSet<MachineId>, purpose: Purpose) {
-        let paired = count_paired(port, &silent);
-        self.call = RollCall { nonce, began: port.time(), silent, paired, purpose, ..RollCall::default() };
+    /// The longest round trip to those that have yet to answer.
+    fn furthest_silent(&self) -> Micros {
+        self.call.silent.iter().map(|machine| self.history.round_trip(machine.node)).max().unwrap_or(0)
+    }
+
+    fn begin(&mut self, port: &Port, nonce: u64, called: BTreeSet<MachineId>, purpose: Purpose) {
+        let (began, paired, silent) = (port.time(), count_paired(port, &called), called.clone());
+        self.call = RollCall { nonce, began, called, silent, paired, purpose, ..RollCall::default() };
     }
 }
 
@@ -208,7 +245,8 @@ fn count_paired(port: &Port, machines: &BTreeSet<MachineId>) -> usize {
     machines.iter().filter(|machine| port.is_paired(machine.node)).count()
 }
 
-/// These, and some of the machines that this one deals with.
-fn sample(port: &Port, directory: &Directory, these: impl Iterator<Item = MachineId>) -> BTreeSet<MachineId> {
-    these.chain(directory.connected_holders(port.config.id).take(MOST_CALLED)).collect()
+/// These, and some of the near machines that this one deals with.
+fn sample(port: &Port, directory: &Directory, history: &History, these: impl Iterator<Item = MachineId>) -> BTreeSet<MachineId> {
+    let near = directory.connected_holders(port.config.id).filter(|it| history.round_trip(it.node) <= NEAR);
+    these.chain(near.take(MOST_CALLED)).collect()
 }

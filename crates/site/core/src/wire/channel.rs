@@ -46,13 +46,22 @@ pub struct Segment {
     pub count: u64,
     /// How many of the other end's messages have been received.
     pub received: u64,
-    /// Asks for an answer at once, with every message not yet received.
+    /// Asks for an answer at once, which shows each end what the other lacks.
     pub probe: bool,
     pub beat: Option<Beat>,
     /// The position of the first of `messages`.
     pub position: u64,
     #[serde(with = "encoding::each_framed")]
     pub messages: Vec<Message>,
+    pub echo: Echo,
+}
+
+/// The latest of the other end's segments that has come. Whatever went before it, and has not been received, is lost.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Echo {
+    pub count: u64,
+    /// How long ago it came.
+    pub age: crate::Micros,
 }
 
 /// A link end's heartbeat. A newer one replaces it, so it is never sent again.

@@ -1,0 +1,72 @@
+//! How well this machine has been reaching each peer.
+//!
+//! A line that has just failed or come back says little about the next moment. So a peer counts as reached only once it
+//! is **steady**: it has been answering for some time since it last missed a roll call.
+
+use std::collections::BTreeMap;
+
+use crate::machine::api::MachineId;
+use crate::machine::directory::Directory;
+use crate::machine::port::Port;
+use crate::round_trip::RoundTrip;
+use crate::{Micros, NodeId, SECOND};
+
+/// Longer than the partner can take to dial again and shake hands, once a peer is back.
+const STEADY_AFTER: Micros = 5 * SECOND;
+const WATCH_EVERY: Micros = SECOND;
+
+#[derive(Clone, Copy)]
+enum Unsteady {
+    SilentSince(Micros),
+    AnsweringSince(Micros),
+}
+
+#[derive(Default)]
+pub(super) struct History {
+    round_trips: BTreeMap<NodeId, RoundTrip>,
+    unsteady: BTreeMap<MachineId, Unsteady>,
+    next_watch: Micros,
+}
+
+impl History {
+    pub fn round_trip(&self, node: NodeId) -> Micros {
+        self.round_trips.get(&node).map_or(0, |it| it.get())
+    }
+
+    pub fn on_missed(&mut self, now: Micros, machine: MachineId) {
+        if !matches!(self.unsteady.get(&machine), Some(Unsteady::SilentSince(_))) {
+            self.unsteady.insert(machine, Unsteady::SilentSince(now));
+        }
+    }
+
+    pub fn on_answered(&mut self, now: Micros, machine: MachineId, asked_at: Micros) {
+        self.round_trips.entry(machine.node).or_default().note(now, asked_at);
+        if let Some(state @ Unsteady::SilentSince(_)) = self.unsteady.get_mut(&machine) {
+            *state = Unsteady::AnsweringSince(now);
+        }
+    }
+
+    pub fn is_steady(&self, machine: MachineId) -> bool {
+        !self.unsteady.contains_key(&machine)
+    }
+
+    /// Whether its silence is older than any trouble that has only just begun.
+    pub fn is_long_gone(&self, now: Micros, machine: MachineId) -> bool {
+        matches!(self.unsteady.get(&machine), Some(Unsteady::SilentSince(at)) if now >= at + WATCH_EVERY)
+    }
+
+    /// The peers that are due a ping, to see whether they are steady again.
+    pub fn watch(&mut self, port: &mut Port, directory: &Directory) -> Vec<MachineId> {
+        if self.unsteady.is_empty() || !port.is_due(&mut self.next_watch, WATCH_EVERY) {
+            return Vec::new();
+        }
+        let matters = |machine: &MachineId| {
+            directory.holder(machine.node) == *machine && !port.machines.gone.contains(&machine.node)
+        };
+        self.unsteady.retain(|machine, state| match *state {
+            Unsteady::SilentSince(_) if matters(machine) => true,
+            Unsteady::SilentSince(at) | Unsteady::AnsweringSince(at) => port.time() < at + STEADY_AFTER,
+        });
+        self.unsteady.keys().copied().filter(matters).collect()
+    }
+}

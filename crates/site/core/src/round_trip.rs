@@ -1,0 +1,49 @@
+//! How long a line takes there and back, when nothing holds a message up.
+
+use crate::{Micros, SECOND};
+
+/// All the answers that one stall has held up come within this long.
+const WINDOW: Micros = SECOND;
+/// No line on the ground is slower, so a peer gains no more patience by answering late.
+const LONGEST: Micros = SECOND / 2;
+
+/// The quickest answer in the last two windows that had any.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RoundTrip {
+    quickest: [Option<Micros>; 2],
+    window_ends: Micros,
+}
+
+impl RoundTrip {
+    /// Something that was sent at `sent_at` has just been answered.
+    pub fn note(&mut self, now: Micros, sent_at: Micros) {
+        let Some(took) = now.checked_sub(sent_at) else { return };
+        if now >= self.window_ends {
+            (self.quickest, self.window_ends) = ([None, self.quickest[0]], now + WINDOW);
+        }
+        self.quickest[0] = Some(took.min(self.quickest[0].unwrap_or(LONGEST)));
+    }
+
+    /// 0 until it has been measured.
+    pub fn get(self) -> Micros {
+        self.quickest.into_iter().flatten().min().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_longer_route_counts_and_a_stall_does_not() {
+        let mut round_trip = RoundTrip::default();
+        let mut after = |at: Micros, took: Micros| {
+            round_trip.note(at, at - took);
+            round_trip.get()
+        };
+        assert_eq!(after(SECOND, 8_000), 8_000);
+        assert!((0..50).all(|late| after(60 * SECOND + late, 300_000) == 8_000));
+        assert_eq!(after(62 * SECOND, 150_000), 150_000);
+        assert_eq!(after(62 * SECOND + 1, 9_000), 9_000);
+    }
+}
