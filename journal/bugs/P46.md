@@ -10,9 +10,8 @@ No key is lost or wrong. Rekeys between the sides are refused until the split en
 **Cause.** A machine that misses its partner pings its voters and the peers that it knows, and lets the partner claim first only if some are silent. The simulator shows two ways for none to be:
 
 - The split parts a site's own machines first. Whichever claims first wins, and the other falls behind, so it cannot take over when the rest of the split comes.
-- A standby has heard from no other site that has one. It pings only its voters, which both sides reach, so it claims at once. This needs no uneven split. It was seen only in the simulator.
+- A standby has heard from no other site that has one. It pings only its voters, which both sides reach, so it claims at once. Voters now [hear such a machine first](S79.md) at every site alike, which mends the one case that showed this.
 
 **Why it is not fixed.** In the first case nothing yet tells the split from a broken cable between the two machines. Always preferring the first machine would delay every such takeover.
-The second could be mended by pinging sites from the map, but a ping that must first open a connection looks like silence. Neither change was tried.
 
-**Tests.** `voters::also_if_the_split_parts_each_sites_own_machines_first` and `voters::also_if_a_standby_has_not_heard_from_the_other_sites`, both expected to fail.
+**Tests.** `voters::also_if_the_split_parts_each_sites_own_machines_first`, which is expected to fail, and `voters::also_if_a_standby_has_not_heard_from_the_other_sites`.

@@ -74,8 +74,15 @@ impl Script {
     }
 
     fn send(&mut self, from: u16, to: u16, channel: ChannelId, message: Message) {
-        let segment =
-            Segment { count: 0, received: 0, probe: false, beat: None, position: 0, messages: vec![message], echo: Default::default() };
+        let segment = Segment {
+            count: 0,
+            received: 0,
+            probe: false,
+            beat: None,
+            position: 0,
+            messages: vec![message],
+            echo: Default::default(),
+        };
         let body = Body::Stream(segment);
         let envelope = Envelope { channel, from_leader: from < to, secret: 0, from_run: 1, to_run: 1, body };
         let sealed = [Packet::Sealed(envelope).encode(), vec![0; TAG_BYTES]].concat();

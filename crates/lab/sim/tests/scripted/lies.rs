@@ -30,7 +30,15 @@ pub fn lie(net: &mut Net, (from, to): (NodeId, NodeId), last: Envelope, messages
         Body::Stream(segment) => (segment.count, segment.position + segment.messages.len() as u64),
         Body::Proof { .. } => (0, 0),
     };
-    let body = Body::Stream(Segment { count, received: 0, probe: false, beat: None, position, messages, echo: Default::default() });
+    let body = Body::Stream(Segment {
+        count,
+        received: 0,
+        probe: false,
+        beat: None,
+        position,
+        messages,
+        echo: Default::default(),
+    });
     let mut bytes = Packet::Sealed(Envelope { body, ..last }).encode();
     bytes.extend([0; TAG_BYTES]);
     net.world().inject(from, to, bytes);

@@ -81,7 +81,7 @@ fn when_first_and_second_machines_are_parted_every_site_takes_the_same_side() {
 #[test]
 fn also_if_a_standby_has_not_heard_from_the_other_sites() {
     let (mut net, pair, sites) = sites_with_standbys(3, 0);
-    open_bug("P46", "sites are on both sides", || split_leaves_all_on_one_side(&mut net, &pair, &sites));
+    split_leaves_all_on_one_side(&mut net, &pair, &sites);
 }
 
 #[test]

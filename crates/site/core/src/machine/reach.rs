@@ -86,9 +86,9 @@ impl Reach {
     /// it cannot know while it has nothing to ask them. So its standby is pinged too.
     pub fn doubt(&mut self, port: &mut Port, directory: &Directory, probed: BTreeSet<NodeId>) {
         probed.into_iter().for_each(|node| _ = self.doubted.entry(node).or_insert(port.time()));
-        let overdue = self
-            .doubted
-            .extract_if(.., |node, since| port.has_waited_until(*since + self.history.round_trip(*node) + port.patience(DOUBT_AFTER)));
+        let overdue = self.doubted.extract_if(.., |node, since| {
+            port.has_waited_until(*since + self.history.round_trip(*node) + port.patience(DOUBT_AFTER))
+        });
         for (node, _) in Vec::from_iter(overdue) {
             if directory.is_settling(port.time(), node) {
                 continue;
@@ -119,8 +119,10 @@ impl Reach {
 
     /// Call on every poll while the partner is silent. Returns whether that begins a roll call.
     pub fn miss_partner(&mut self, port: &mut Port, directory: &Directory, voters: &[NodeId]) -> bool {
-        let is_stale = self.call.has_told_voters && port.time() >= self.call.began + port.patience(YIELD_FOR / 2);
-        let has_asked = matches!(self.call.purpose, Purpose::Vote(_)) && port.time() < self.rest_until && !is_stale;
+        let is_stale =
+            self.call.has_told_voters && port.time() >= self.call.began + port.patience(YIELD_FOR / 2);
+        let has_asked =
+            matches!(self.call.purpose, Purpose::Vote(_)) && port.time() < self.rest_until && !is_stale;
         if !has_asked {
             let (nonce, voters) = (port.random(), voters.iter().map(|voter| MachineId::first(*voter)));
             let called = sample(port, directory, &self.history, voters.clone());
@@ -143,7 +145,9 @@ impl Reach {
         let furthest = self.furthest_silent();
         let RollCall { began, silent, purpose, .. } = &mut self.call;
         let (is_wide, called) = match purpose {
-            Purpose::Compare { .. } if silent.is_empty() || port.reached(*began + furthest + port.patience(REST)) => {
+            Purpose::Compare { .. }
+                if silent.is_empty() || port.reached(*began + furthest + port.patience(REST)) =>
+            {
                 (*purpose, self.rest_until) = (Purpose::Done, *began + DOUBT_AFTER);
                 return false;
             }
@@ -220,7 +224,9 @@ impl Reach {
                 let ping = MachineMessage::Ping { nonce: now, misses_partner };
                 call.silent.iter().for_each(|machine| port.send(*machine, None, ping));
             }
-        } else if !call.is_over && (call.silent.is_empty() || port.reached(call.began + furthest + ANSWER_WITHIN)) {
+        } else if !call.is_over
+            && (call.silent.is_empty() || port.reached(call.began + furthest + ANSWER_WITHIN))
+        {
             call.is_over = true;
             call.silent.iter().for_each(|machine| history.on_missed(now, *machine));
             if matches!(call.purpose, Purpose::Report) {
@@ -246,7 +252,12 @@ fn count_paired(port: &Port, machines: &BTreeSet<MachineId>) -> usize {
 }
 
 /// These, and some of the near machines that this one deals with.
-fn sample(port: &Port, directory: &Directory, history: &History, these: impl Iterator<Item = MachineId>) -> BTreeSet<MachineId> {
+fn sample(
+    port: &Port,
+    directory: &Directory,
+    history: &History,
+    these: impl Iterator<Item = MachineId>,
+) -> BTreeSet<MachineId> {
     let near = directory.connected_holders(port.config.id).filter(|it| history.round_trip(it.node) <= NEAR);
     these.chain(near.take(MOST_CALLED)).collect()
 }
