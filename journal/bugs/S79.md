@@ -1,0 +1,8 @@
+# S79: a lossy standby took the node from a healthy machine
+
+**Found by** a model that dropped 40% of the packets at a standby's interface. Once it had won the vote, the site missed 71% to 100% of its rekeys.
+
+**Cause.** One lost heartbeat starts a claim. A machine that reaches less is to let its partner claim first, but it learns that the partner lives only over its own bad line.
+
+**Fix.** The voters decide. A machine that misses its partner, and that every peer then answers, tells them so. For 110 ms they leave its partner's claim unheard. If both are well, the active one keeps the node.
+A dead or silent machine says nothing, so it is replaced as fast as before. See [changes of role](../decisions/changes-of-role.md).

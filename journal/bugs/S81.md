@@ -1,0 +1,7 @@
+# S81: a flapping neighbour made a healthy site change roles
+
+**Found by** a model that cut a relay off again and again: 3 to 7 hand-overs in 30 to 45 s.
+
+**Cause.** The active machine gave way as soon as its standby reached one peer that it did not. After each cut, either machine's connection may come back first.
+
+**Fix.** A peer counts for the standby only if it has answered that machine for 5 s since it last missed a roll call. See [changes of role](../decisions/changes-of-role.md).
