@@ -345,6 +345,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S74](S74.md): a reserve of very many small pieces kept its link from opening again
 - [S75](S75.md): for an hour after a lost disk, a takeover left retries refused until the partner was back
 - [S76](S76.md) (**open**): after a lost disk, second copies of keys keep live calls from a thin link for over 30 s
+- [S77](S77.md): one hand-over set off others without end
+- [S78](S78.md): each probe sent the ledger again
+- [S79](S79.md): a lossy standby took the node from a healthy machine
+- [S81](S81.md): a flapping neighbour made a healthy site change roles
+- [S84](S84.md): nodes never connected over a path that drops large packets
 - [S85](S85.md): a host with a final dot matched no certificate
 - [S86](S86.md): the reserve file held no space where zeros are free
 
