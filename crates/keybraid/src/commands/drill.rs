@@ -20,7 +20,7 @@ pub struct Args {
     /// Put the recording proxy between the nodes, to check the use of pad, even with no fault
     #[arg(long)]
     proxy: bool,
-    /// Leave the proxy out although there are faults. Partitions and corruption then cannot be injected
+    /// Leave the proxy out although there are faults. Partitions, lines and corruption then cannot be injected
     #[arg(long, conflicts_with = "proxy")]
     no_proxy: bool,
     /// Run a node on these cores only, such as s01=0-3. May be repeated
@@ -41,7 +41,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         program: std::env::current_exe()?,
         dir: args.dir,
         history: args.run.history,
-        proxy: args.proxy || !(args.no_proxy || scenario.faults.is_empty()),
+        proxy: args.proxy || !(args.no_proxy || scenario.faults.is_empty() && scenario.lines.is_empty()),
         conduct: args.conduct.into(),
         pins: args.pin,
     };

@@ -49,12 +49,14 @@ impl ScenarioArgs {
         if self.standbys {
             scenario.network.add_standbys();
         }
-        for (node, target) in scenario.faults.iter().filter_map(|fault| fault.kind.target()) {
+        let interfaces = scenario.all_lines().filter_map(|line| line.place.target());
+        for (node, target) in scenario.faults.iter().filter_map(|fault| fault.kind.target()).chain(interfaces)
+        {
             let node = scenario.network.node(node);
             let is_there = target != keybraid_model::Target::Standby || node.standby;
             anyhow::ensure!(
                 is_there,
-                "a fault names the standby of {:?}, which has none; try --standbys",
+                "a line or a fault names the standby of {:?}, which has none; try --standbys",
                 node.name
             );
         }

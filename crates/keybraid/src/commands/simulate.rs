@@ -7,7 +7,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use keybraid_core::{Limits, SECOND, Tuning};
 use keybraid_sim::micros;
 use keybraid_sim::scenario::{Settings, simulate};
-use keybraid_sim::world::Noise;
+use keybraid_sim::world::{Noise, TurnCost};
 
 use super::scenario::{RunArgs, within, write_if_asked};
 use super::trace::TraceArgs;
@@ -23,6 +23,12 @@ pub struct Args {
     /// How long a `machine-isolate` takes to part the machine from every other
     #[arg(long, default_value_t = 0.0, value_name = "MS", value_parser = within(0.0, 60_000.0))]
     spread_ms: f64,
+    /// Charge each turn of a node the CPU time that it really takes. The seed then no longer fixes the run
+    #[arg(long)]
+    timed_turns: bool,
+    /// Give every call an Idempotency-Key
+    #[arg(long)]
+    idempotent: bool,
     /// How many seconds of its own rate each link may hold in reserve
     #[arg(long, default_value_t = Limits::default().reserve_s, value_name = "SECONDS")]
     reserve_s: u64,
@@ -88,6 +94,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         sync_time: micros(args.sync_ms / 1000.0),
         noise: Noise { loss, duplicate, reorder, replay, forge },
         isolation_spreads: micros(args.spread_ms / 1000.0),
+        turn_cost: if args.timed_turns { TurnCost::Timed } else { TurnCost::Counted },
+        idempotent: args.idempotent,
         history: args.run.history,
         levels_every: files.levels.is_some().then(|| micros(files.levels_every)),
         itemise_traffic: files.traffic.is_some(),

@@ -156,3 +156,19 @@ async fn the_histories_of_two_generators_are_checked_together() {
     keybraid(&["load", &scenario, "--kit", &kit, "--start-at", "1000"]).fails(2, "the start was");
     keybraid(&["load", &scenario, "--kit", &kit, "--shard", "2/2"]).fails(2, "shards count from 0");
 }
+
+#[test]
+fn a_line_that_loses_every_packet_stops_its_pairs_until_it_is_mended() {
+    let scratch = Scratch::large();
+    let lists = "duration_s = 20\nline = [{ round_trip_ms = 4, jitter_ms = 1, mbit_s = 10 }]
+        fault = [{ at_s = 1, for_s = 6, kind = 'line', node = 'east', loss = 1 }]";
+    let history = text(&scratch.path().join("history.csv"));
+    let report = report(&keybraid(&["drill", &scenario(&scratch, lists), "--json", "--history", &history]));
+    assert_eq!(report["violations"], Value::Array(vec![]));
+    assert_eq!(count(&report, "excused"), 0);
+    let got_keys = |due_s: std::ops::Range<f64>| {
+        let got_key = |row: &Vec<String>| ["served", "late"].contains(&row[5].as_str());
+        rows(&history).iter().any(|row| due_s.contains(&row[0].parse().unwrap()) && got_key(row))
+    };
+    assert_eq!([5.0..6.0, 15.0..20.0].map(got_keys), [false, true], "{report}");
+}

@@ -40,9 +40,11 @@ pub struct Rekey {
     pub key_id: Option<KeyId>,
     pub master: Option<Digest>,
     pub slave: Option<Digest>,
-    /// The master's reply said that the key took one path. The CSV does not record this.
+    /// The master's reply said that the key took one path. The CSV records neither this nor what follows.
     pub single_path: bool,
-    /// The reason that a refusal gave. Nor does it record this.
+    /// A reply marked the key as one that may have been handed over before.
+    pub possible_repeat: bool,
+    /// The reason that a refusal gave.
     pub refusal: Option<Refusal>,
 }
 
@@ -59,6 +61,7 @@ impl Rekey {
             master,
             slave,
             single_path: false,
+            possible_repeat: false,
             refusal: None,
         }
     }

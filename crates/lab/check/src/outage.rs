@@ -107,7 +107,7 @@ impl Outages {
         for fault in &scenario.uncovered_faults() {
             let (from_s, to_s) = (fault.at_s, fault.end_s());
             let (kind, grace_s) = match fault.kind {
-                FaultKind::Link { .. } | FaultKind::MachineIsolate { .. } => continue,
+                FaultKind::Link { .. } | FaultKind::MachineIsolate { .. } | FaultKind::Line(_) => continue,
                 FaultKind::NodeKill { node, disk, .. } => {
                     let (loses_from_s, grace_s) = match disk {
                         Disk::Kept => (f64::INFINITY, GRACE_S),

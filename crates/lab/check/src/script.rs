@@ -55,6 +55,7 @@ pub enum Answer {
         id: KeyId,
         digest: Digest,
         single_path: bool,
+        possible_repeat: bool,
     },
     /// A 503.
     Refused(Option<Refusal>),
@@ -171,11 +172,13 @@ impl Script {
     fn continue_rekey(&mut self, now: Micros, call: Call, answer: &Answer) -> bool {
         let Some(Current { rekey, .. }) = &mut self.current else { return false };
         match (call, answer) {
-            (Call::Issue, &Answer::Key { id, digest, single_path }) => {
+            (Call::Issue, &Answer::Key { id, digest, single_path, possible_repeat }) => {
+                rekey.possible_repeat = possible_repeat;
                 (rekey.key_id, rekey.master, rekey.single_path) = (Some(id), Some(digest), single_path);
                 self.make(now, Call::Collect(id));
             }
-            (_, &Answer::Key { digest, .. }) => {
+            (_, &Answer::Key { digest, possible_repeat, .. }) => {
+                rekey.possible_repeat |= possible_repeat;
                 rekey.slave = Some(digest);
                 self.end(now, None, false);
             }

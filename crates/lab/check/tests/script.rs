@@ -18,7 +18,7 @@ fn id(number: u128) -> KeyId {
 }
 
 fn key(number: u128) -> Answer {
-    Answer::Key { id: id(number), digest: Digest(7), single_path: false }
+    Answer::Key { id: id(number), digest: Digest(7), single_path: false, possible_repeat: false }
 }
 
 fn steps(script: &mut Script) -> Vec<String> {

@@ -93,6 +93,7 @@ fn the_report_has_the_documented_fields_and_follows_each_fault() {
             wait_ms,
             outcome: Outcome::of_wait(wait_ms),
             single_path: second == 3,
+            possible_repeat: second < 2,
             ..served(0, second.into())
         });
     }
@@ -101,7 +102,7 @@ fn the_report_has_the_documented_fields_and_follows_each_fault() {
     let report = checker.finish(100.0).unwrap();
 
     let found = serde_json::to_value(&report).unwrap();
-    let rekeys = json!({ "asked": 100, "served": 99, "late": 1, "refused": 0, "failed": 0, "excused": 0, "shed": 0, "missed": 1, "single_path": 1 });
+    let rekeys = json!({ "asked": 100, "served": 99, "late": 1, "refused": 0, "failed": 0, "excused": 0, "shed": 0, "missed": 1, "single_path": 1, "possible_repeats": 2 });
     assert_eq!(found["rekeys"], rekeys);
     assert_eq!((&found["wait_ms"]["p50"], &found["wait_ms"]["p999"]), (&json!(1.0), &json!(250.0)));
     assert_eq!(found["first_wait_ms"]["max"], 30.0);

@@ -34,7 +34,7 @@ pub struct Settings {
     /// An empty folder for the cluster, which is then kept.
     pub dir: Option<PathBuf>,
     pub history: Option<PathBuf>,
-    /// Puts the proxy between the nodes. Partitions, corruption and the checks of pad all need it.
+    /// Puts the proxy between the nodes. Partitions, lines, corruption and the checks of pad all need it.
     pub proxy: bool,
     pub conduct: Conduct,
     /// Machines, by name, that run on these cores only.
@@ -71,6 +71,7 @@ impl Drill {
                 .note("The nodes' data was on tmpfs, so syncs cost nothing. Set TMPDIR to a disk.");
         }
 
+        Injector::lay_standing_lines(&scenario, &rig).await?;
         rig.start_links().await?;
         let planned_zero = Instant::now() + Duration::from_secs_f64(scenario.head_start_s);
         let kit = LoadKit::read(&rig.cluster.layout().load_kit())?;

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keybraid_core::{MachineId, NodeId};
-use keybraid_model::{Disk, FaultKind, LinkFault, Scenario, Target};
+use keybraid_model::{Disk, FaultKind, Line, LinkFault, Scenario, Target};
 
 use crate::folder::DiskImage;
-use crate::proxy::Interference;
+use crate::proxy::{Interference, Proxy};
 use crate::resources::is_running;
 use crate::rig::Rig;
 
@@ -54,6 +54,13 @@ impl Injector {
         }
         steps.sort_by(|a, b| (a.at_s, a.stage).partial_cmp(&(b.at_s, b.stage)).expect("times are numbers"));
         Self { steps: steps.into(), active: BTreeMap::new(), old_disks: HashMap::new() }
+    }
+
+    pub async fn lay_standing_lines(scenario: &Scenario, rig: &Rig) -> Result<()> {
+        for (id, line) in (scenario.faults.len()..).zip(&scenario.lines) {
+            lay(rig, id, line).await?;
+        }
+        Ok(())
     }
 
     /// Infinite when nothing is left to do.
@@ -117,11 +124,10 @@ impl Injector {
                 | FaultKind::MachineIsolate { .. }
                 | FaultKind::Link { fault: LinkFault::Corrupt, .. },
             ) => {
-                rig.proxy
-                    .as_ref()
-                    .context("this fault needs the proxy")?
-                    .interfere(interference(scenario, active()));
+                proxy(rig)?.interfere(interference(scenario, active()));
             }
+            (Stage::Begin, FaultKind::Line(line)) => lay(rig, index, line).await?,
+            (Stage::End, FaultKind::Line(_)) => proxy(rig)?.lines.lock().lift(index as u64),
             (Stage::Begin, &FaultKind::Link { link, fault: kind }) => {
                 let ends = scenario.network.link_names(&scenario.network.links[link]);
                 rig.operator.start_fault(ends, kind, fault.for_s).await?;
@@ -131,6 +137,19 @@ impl Injector {
         }
         Ok(None)
     }
+}
+
+fn proxy(rig: &Rig) -> Result<&Proxy> {
+    rig.proxy.as_ref().context("a line or this fault needs the proxy")
+}
+
+async fn lay(rig: &Rig, id: usize, line: &Line) -> Result<()> {
+    let struck = match line.place.target() {
+        Some((node, target)) => machines(rig, node, target).await,
+        None => Vec::new(),
+    };
+    proxy(rig)?.lines.lock().lay(id as u64, line.clone(), struck);
+    Ok(())
 }
 
 async fn machines(rig: &Rig, node: NodeId, target: Target) -> Vec<MachineId> {

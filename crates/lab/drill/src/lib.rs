@@ -10,6 +10,7 @@ mod drill;
 mod faults;
 mod folder;
 mod journal;
+mod lines;
 mod link_record;
 mod load;
 pub mod pin;

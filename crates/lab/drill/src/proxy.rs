@@ -1,5 +1,5 @@
 //! Sits between the nodes with their own certificates, as someone who has broken TLS would. It
-//! records every packet, and loses or alters those that a fault calls for. What passes between a
+//! records every packet, and delays, loses or alters those that a fault calls for. What passes between a
 //! node's own two machines holds key, and is not recorded.
 
 use std::collections::{BTreeMap, HashMap};
@@ -7,17 +7,19 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use futures_util::StreamExt;
 use keybraid_core::wire::{Body, Envelope, Message, Packet, RelayMessage};
 use keybraid_core::{LinkEnds, MachineId, NodeId};
 use keybraid_node::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL, agree_version, push_frame, read_frame};
 use keybraid_tls::{Credentials, Identity, ServerName, Trust};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::journal::{Event, Journal};
+use crate::lines::SharedLines;
 use crate::workers::{Workers, cores};
 
 const READ_BUFFER_BYTES: usize = 2048;
@@ -64,11 +66,13 @@ impl Ports {
 }
 
 pub(crate) struct Proxy {
+    pub lines: Arc<SharedLines>,
     interference: watch::Sender<Interference>,
     _workers: Vec<Workers>,
 }
 
 struct Shared {
+    lines: Arc<SharedLines>,
     peers: HashMap<MachineId, Peer>,
     ids: HashMap<Arc<str>, MachineId>,
     trust: Trust,
@@ -82,13 +86,15 @@ impl Proxy {
         peers: HashMap<MachineId, Peer>,
         trust: Trust,
         journal: Journal,
+        seed: u64,
     ) -> Result<Self> {
         let threads = (cores() / CORES_PER_THREAD).clamp(1, MAX_THREADS);
         let workers: Vec<_> = (0..threads).map(|_| Workers::new("proxy", 1)).collect::<Result<_, _>>()?;
         let ids =
             peers.iter().map(|(machine, peer)| (peer.credentials.identity.name.clone(), *machine)).collect();
         let (sender, interference) = watch::channel(Interference::default());
-        let shared = Arc::new(Shared { peers, ids, trust, interference, journal });
+        let lines = Arc::new(SharedLines::new(seed));
+        let shared = Arc::new(Shared { lines: lines.clone(), peers, ids, trust, interference, journal });
         for ((machine, listener), workers) in ports.0.into_iter().zip(workers.iter().cycle()) {
             listener.set_nonblocking(true)?;
             let mut tls = keybraid_tls::peer_server(&shared.peers[&machine].credentials, &shared.trust)?;
@@ -98,7 +104,7 @@ impl Proxy {
                 accepting.await.inspect_err(|error| tracing::error!("the proxy stopped: {error}"))
             });
         }
-        Ok(Self { interference: sender, _workers: workers })
+        Ok(Self { lines, interference: sender, _workers: workers })
     }
 
     pub fn interfere(&self, interference: Interference) {
@@ -128,6 +134,7 @@ impl Shared {
         let mut near = Box::pin(tls.accept(near)).await?;
         let dialler = *self.ids.get(&Identity::of_peer(near.get_ref().1)?.name).context("unknown dialler")?;
         self.joined(dialler, callee).await?;
+        self.lines.shake_hands(dialler, callee).await;
 
         let posing = &self.peers[&dialler].credentials;
         let mut tls = keybraid_tls::peer_client(posing, &self.trust, &credentials.identity.name)?;
@@ -160,33 +167,32 @@ impl Shared {
     async fn carry(
         &self,
         input: impl AsyncRead + Unpin,
-        mut output: impl AsyncWrite + Unpin,
+        output: impl AsyncWrite + Unpin,
         from: MachineId,
         to: MachineId,
     ) -> Result<()> {
-        let (mut input, mut batch) = (BufReader::with_capacity(READ_BUFFER_BYTES, input), Vec::new());
-        loop {
-            let bytes = read_frame(&mut input).await?;
-            self.pass(&bytes, from, to, &mut batch);
+        let input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
+        let frames = futures_util::stream::unfold(input, |mut input| async move {
+            let bytes = read_frame(&mut input).await.ok()?;
+            let frame = self.pass(&bytes, from, to);
             if from.node != to.node {
                 self.journal.push(Event::Packet { at: Instant::now(), from: from.node, to: to.node, bytes });
             }
-            if input.buffer().is_empty() {
-                output.write_all(&batch).await?;
-                output.flush().await?;
-                batch.clear();
-            }
-        }
+            Some((frame, input))
+        });
+        Ok(self.lines.carry(frames.filter_map(std::future::ready), output, from, to).await?)
     }
 
-    fn pass(&self, bytes: &[u8], from: MachineId, to: MachineId, batch: &mut Vec<u8>) {
+    /// The frame to send on, if any.
+    fn pass(&self, bytes: &[u8], from: MachineId, to: MachineId) -> Option<Vec<u8>> {
         let interference = self.interference.borrow();
-        if !interference.separates(from, to) {
+        (!interference.separates(from, to)).then(|| {
             let is_corrupted =
                 from.node != to.node && interference.corrupted.contains(&LinkEnds::new(from.node, to.node));
-            let altered = is_corrupted.then(|| corrupt(bytes));
-            push_frame(batch, altered.flatten().as_deref().unwrap_or(bytes));
-        }
+            let (altered, mut frame) = (is_corrupted.then(|| corrupt(bytes)), Vec::new());
+            push_frame(&mut frame, altered.flatten().as_deref().unwrap_or(bytes));
+            frame
+        })
     }
 }
 

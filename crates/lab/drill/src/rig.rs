@@ -52,7 +52,7 @@ impl Rig {
 
         let mut cluster = Cluster::prepare(&settings.program, folder.path(), network, options)?;
         let operator = Arc::new(cluster.operator()?);
-        let proxy = ports.map(|ports| start_proxy(ports, &cluster, journal)).transpose()?;
+        let proxy = ports.map(|ports| start_proxy(ports, &cluster, journal, scenario.seed)).transpose()?;
         for (name, cores) in &settings.pins {
             let machine = operator.map.machine_named(name).ok();
             cluster
@@ -118,7 +118,7 @@ fn machines(network: &Network) -> impl Iterator<Item = MachineId> {
     })
 }
 
-fn start_proxy(ports: Ports, cluster: &Cluster, journal: &Journal) -> Result<Proxy> {
+fn start_proxy(ports: Ports, cluster: &Cluster, journal: &Journal, seed: u64) -> Result<Proxy> {
     let map = cluster.operator()?.map;
     let peer = |machine| {
         let name = map.machine_name(machine);
@@ -126,7 +126,7 @@ fn start_proxy(ports: Ports, cluster: &Cluster, journal: &Journal) -> Result<Pro
         Ok((machine, Peer { credentials, listen: cluster.settings(&name)?.peer_listen }))
     };
     let peers = map.machines().map(peer).collect::<Result<_>>()?;
-    Proxy::start(ports, peers, Trust::load([cluster.layout().ca()])?, journal.clone())
+    Proxy::start(ports, peers, Trust::load([cluster.layout().ca()])?, journal.clone(), seed)
 }
 
 /// Asks one machine for its status, and so its alarms, out of step with other nodes'.

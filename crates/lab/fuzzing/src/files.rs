@@ -29,7 +29,9 @@ fault = [
   { at_s = 3, kind = "link-slow", link = ["a", "r"], factor = 0.01, for_s = 9 },
   { at_s = 4, kind = "node-kill", node = "b", disk = "old", for_s = 1 },
   { at_s = 25, kind = "partition", nodes = ["r"] },
+  { at_s = 26, kind = "line", node = "a", machine = "both", loss = 0.4 },
 ]
+line = [{ mbit_s = 10 }, { nodes = ["a"], to = ["r", "b"], round_trip_ms = 150, jitter_ms = 2.5 }]
 "#;
 
 fn network() -> Network {

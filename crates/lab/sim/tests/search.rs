@@ -19,7 +19,9 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
     assert!(summary.failures.is_empty(), "{summary}");
     // The search allows longer for a backlog of lost keys, but these seeds must do without that.
     assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
-    let is_drawn = |case| !OF_ROLES.contains(case) && !OF_SETTINGS.contains(case);
+    let is_drawn = |case: &Reached| {
+        *case != Reached::PoorLine && !OF_ROLES.contains(case) && !OF_SETTINGS.contains(case)
+    };
     assert!(summary.reached.iter().all(|(case, seeds)| *seeds > 0 || !is_drawn(case)), "{summary}");
     let losses = [Excuse::Expired, Excuse::LostWithBothDisks, Excuse::Revoked];
     assert!(losses.iter().all(|excuse| summary.excuses.contains_key(excuse)), "{summary}");

@@ -3,6 +3,7 @@
 use keybraid_core::{NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
+use crate::line::{Line, LineEntry};
 use crate::network::{Names, Network};
 use crate::scenario::MAX_TIME_S;
 use crate::source::{Mistake, in_range, require};
@@ -40,6 +41,8 @@ pub enum FaultKind {
     Partition {
         nodes: Vec<NodeId>,
     },
+    /// It excuses no rekey.
+    Line(Line),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,7 +93,7 @@ impl FaultKind {
         match *self {
             Self::NodeKill { node, machine, .. } | Self::NodePause { node, machine } => Some((node, machine)),
             Self::MachineIsolate { node } => Some((node, Target::Active)),
-            Self::Link { .. } | Self::Partition { .. } => None,
+            Self::Link { .. } | Self::Partition { .. } | Self::Line(_) => None,
         }
     }
 
@@ -102,6 +105,7 @@ impl FaultKind {
             Self::NodePause { .. } => "node-pause",
             Self::MachineIsolate { .. } => "machine-isolate",
             Self::Partition { .. } => "partition",
+            Self::Line(_) => "line",
         }
     }
 
@@ -113,6 +117,7 @@ impl FaultKind {
                 std::slice::from_ref(node)
             }
             Self::Partition { nodes } => nodes,
+            Self::Line(line) => &line.place.nodes(),
         };
         let (shown, more) = nodes.split_at(nodes.len().min(4));
         let text = shown
@@ -165,9 +170,14 @@ pub(crate) struct FaultEntry {
     link: Option<Vec<String>>,
     node: Option<String>,
     nodes: Option<Vec<String>>,
+    to: Option<Vec<String>>,
     factor: Option<f64>,
     disk: Option<Disk>,
     machine: Option<Target>,
+    round_trip_ms: Option<f64>,
+    jitter_ms: Option<f64>,
+    mbit_s: Option<f64>,
+    loss: Option<f64>,
     for_s: Option<f64>,
 }
 
@@ -190,6 +200,11 @@ impl FaultEntry {
                 Self { node: Some(name(node)), ..entry }
             }
             FaultKind::Partition { nodes } => Self { nodes: Some(nodes.iter().map(name).collect()), ..entry },
+            FaultKind::Line(line) => {
+                let LineEntry { nodes, to, node, machine, round_trip_ms, jitter_ms, mbit_s, loss } =
+                    LineEntry::of(line, network);
+                Self { nodes, to, node, machine, round_trip_ms, jitter_ms, mbit_s, loss, ..entry }
+            }
         }
     }
 
@@ -206,6 +221,11 @@ impl FaultEntry {
             ("factor", self.factor.is_some()),
             ("disk", self.disk.is_some()),
             ("machine", self.machine.is_some()),
+            ("to", self.to.is_some()),
+            ("round_trip_ms", self.round_trip_ms.is_some()),
+            ("jitter_ms", self.jitter_ms.is_some()),
+            ("mbit_s", self.mbit_s.is_some()),
+            ("loss", self.loss.is_some()),
         ];
         for (key, given) in left_over {
             require(!given, key, || format!("a {} fault has no `{key}`", self.kind))?;
@@ -227,6 +247,19 @@ impl FaultEntry {
                 Ok(FaultKind::NodePause { node: node()?, machine: self.machine.take().unwrap_or_default() })
             }
             "machine-isolate" => Ok(FaultKind::MachineIsolate { node: node()? }),
+            "line" => {
+                let entry = LineEntry {
+                    nodes: self.nodes.take(),
+                    to: self.to.take(),
+                    node: self.node.take(),
+                    machine: self.machine.take(),
+                    round_trip_ms: self.round_trip_ms.take(),
+                    jitter_ms: self.jitter_ms.take(),
+                    mbit_s: self.mbit_s.take(),
+                    loss: self.loss.take(),
+                };
+                entry.resolve(names).map(FaultKind::Line)
+            }
             "partition" => {
                 let nodes =
                     self.nodes.take().filter(|nodes| !nodes.is_empty()).ok_or_else(|| missing("nodes"))?;
@@ -237,7 +270,7 @@ impl FaultEntry {
                 let all = LinkFault::all(1.0);
                 let mut fault = all.into_iter().find(|fault| fault.name() == kind).ok_or_else(|| {
                     let known = all.map(LinkFault::name).join(", ")
-                        + ", node-kill, node-pause, machine-isolate, partition";
+                        + ", node-kill, node-pause, machine-isolate, partition, line";
                     Mistake::at("kind", format!("unknown kind {kind:?}, expected one of {known}"))
                 })?;
                 if let LinkFault::Slow(factor) = &mut fault {

@@ -6,7 +6,8 @@ use serde::Deserialize;
 
 use crate::builtin::Kind;
 use crate::device::DeviceSizes;
-use crate::fault::{Fault, FaultEntry};
+use crate::fault::{Fault, FaultEntry, FaultKind};
+use crate::line::{Line, LineEntry};
 use crate::link_yield::LinkYield;
 use crate::network::{Names, Network};
 use crate::source::{FileError, Mistake, Source, each, in_range, require};
@@ -33,6 +34,8 @@ pub struct Scenario {
     pub traffic: Vec<Traffic>,
     /// In the file's order, which need not be that of time.
     pub faults: Vec<Fault>,
+    /// These hold throughout, head start included.
+    pub lines: Vec<Line>,
 }
 
 #[derive(Deserialize)]
@@ -47,6 +50,7 @@ struct ScenarioFile {
     devices: Option<DeviceSizes>,
     traffic: Option<Vec<Traffic<String>>>,
     fault: Option<Vec<FaultEntry>>,
+    line: Option<Vec<LineEntry>>,
 }
 
 impl Scenario {
@@ -63,6 +67,7 @@ impl Scenario {
             devices: None,
             traffic,
             faults,
+            lines: Vec::new(),
         }
     }
 
@@ -102,9 +107,21 @@ impl Scenario {
         self.devices.inspect(|devices| write_key(&mut text, "devices", devices));
         let name = |node| &self.network.node(node).name;
         let named = |traffic: &Traffic| traffic.between(name(traffic.from), name(traffic.to));
+        if !self.lines.is_empty() {
+            write_list(&mut text, "line", self.lines.iter().map(|line| LineEntry::of(line, &self.network)));
+        }
         write_list(&mut text, "fault", self.faults.iter().map(|fault| FaultEntry::of(fault, &self.network)));
         write_list(&mut text, "traffic", self.traffic.iter().map(named));
         text
+    }
+
+    /// Every line, whether it stands or is a fault.
+    pub fn all_lines(&self) -> impl Iterator<Item = &Line> {
+        let faults = self.faults.iter().filter_map(|fault| match &fault.kind {
+            FaultKind::Line(line) => Some(line),
+            _ => None,
+        });
+        self.lines.iter().chain(faults)
     }
 
     /// The key that a link will yield. Its times include the head start.
@@ -165,6 +182,7 @@ impl Layers {
             devices: take!(devices),
             traffic: take!(traffic),
             fault: take!(fault),
+            line: take!(line),
         };
         let name = sources[0].path.file_stem().unwrap_or_default().to_string_lossy().into();
         merged.resolve(name, network).map_err(|mistake| {
@@ -198,6 +216,7 @@ impl ScenarioFile {
             entry.resolve(&network, &names)
         })?;
         let faults = each("fault", self.fault.unwrap_or_default(), |entry| entry.resolve(&names, &topology))?;
+        let lines = each("line", self.line.unwrap_or_default(), |entry| entry.resolve(&names))?;
         let seed = self.seed.unwrap_or(0);
         Ok(Scenario {
             name,
@@ -209,6 +228,7 @@ impl ScenarioFile {
             devices: self.devices,
             traffic,
             faults,
+            lines,
         })
     }
 }

@@ -7,6 +7,7 @@ pub(crate) enum Purpose {
     LinkPhase,
     LinkRate,
     RequestPhase,
+    Lines,
 }
 
 pub(crate) fn stream(seed: u64, purpose: Purpose, item: u64, step: u64) -> ChaCha8Rng {

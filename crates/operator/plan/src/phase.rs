@@ -45,6 +45,7 @@ impl<'a> Phase<'a> {
                 FaultKind::NodeKill { node, .. }
                 | FaultKind::NodePause { node, .. }
                 | FaultKind::MachineIsolate { node } => failed[node.index()] = true,
+                FaultKind::Line(_) => {}
                 FaultKind::Partition { nodes } => {
                     nodes.iter().for_each(|node| sides[node.index()].push(index))
                 }

@@ -76,6 +76,7 @@ pub struct RekeyCounts {
     pub shed: u64,
     pub missed: u64,
     pub single_path: u64,
+    pub possible_repeats: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]

@@ -121,10 +121,24 @@ impl fmt::Display for Waits {
 }
 
 fn rekey_lines(counts: RekeyCounts) -> Vec<String> {
-    let RekeyCounts { asked, served, late, refused, failed, excused, shed, missed, single_path } = counts;
+    let RekeyCounts {
+        asked,
+        served,
+        late,
+        refused,
+        failed,
+        excused,
+        shed,
+        missed,
+        single_path,
+        possible_repeats,
+    } = counts;
     let list = |parts: [(u64, &str); 3]| parts.map(|(n, name)| format!("{} {name}", grouped(n))).join(", ");
     let mut lines =
         vec![list([(asked, "asked"), (served, "served in time"), (single_path, "over one path")])];
+    if possible_repeats > 0 {
+        lines.push(format!("{} marked as possible repeats", grouped(possible_repeats)));
+    }
     if served < asked {
         let outcomes = list([(late, "late"), (refused, "refused"), (failed, "failed")]);
         lines.push(format!(

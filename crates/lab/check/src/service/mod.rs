@@ -133,6 +133,7 @@ impl Service {
         *asked += 1;
         counts.asked += 1;
         second.asked += 1;
+        counts.possible_repeats += u64::from(rekey.possible_repeat && outcome.got_key());
         counts.single_path += u64::from(rekey.single_path && outcome.got_key());
         *match outcome {
             Outcome::Served => &mut counts.served,

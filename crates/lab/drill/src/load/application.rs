@@ -14,6 +14,7 @@ pub(super) struct Fetched {
     pub ids: Vec<KeyId>,
     pub digest: Digest,
     pub single_path: bool,
+    pub possible_repeat: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "the large one is the usual one")]
@@ -63,6 +64,11 @@ impl Application {
             return Err(ClientError::Malformed("it has no keys, or their IDs do not rise".into()));
         }
         let keys: Vec<_> = container.keys.iter().map(|key| key.bytes.expose()).collect();
-        Ok(Fetched { ids, digest: Digest::of(&keys.concat()), single_path: container.extension.single_path })
+        Ok(Fetched {
+            ids,
+            digest: Digest::of(&keys.concat()),
+            single_path: container.extension.single_path,
+            possible_repeat: container.extension.possible_repeat,
+        })
     }
 }

@@ -185,8 +185,8 @@ async fn collect(slave: &mut Application, request: &Request, batch: u32) -> Answ
 
 fn answer(reply: &Result<Fetched, ClientError>, batch: u32) -> Answer {
     let cause = match reply {
-        &Ok(Fetched { ref ids, digest, single_path }) if ids.len() == batch as usize => {
-            return Answer::Key { id: ids[0], digest, single_path };
+        &Ok(Fetched { ref ids, digest, single_path, possible_repeat }) if ids.len() == batch as usize => {
+            return Answer::Key { id: ids[0], digest, single_path, possible_repeat };
         }
         Ok(Fetched { ids, .. }) => format!("{} keys, not {batch}", ids.len()),
         Err(ClientError::Api(api)) if api.status == StatusCode::SERVICE_UNAVAILABLE => {

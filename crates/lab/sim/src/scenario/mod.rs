@@ -16,7 +16,7 @@ pub use self::levels::Levels;
 use self::pairs::Pairs;
 pub use self::traffic::{Traffic, TrafficSummary};
 use crate::world::{
-    Crash, Cut, DEFAULT_SYNC, DiskFate, Fault, Noise, Notice, Partition, Trace, Which, World,
+    Crash, Cut, DEFAULT_SYNC, DiskFate, Fault, Noise, Notice, Partition, Trace, TurnCost, Which, World,
 };
 use crate::{micros, seconds};
 
@@ -30,11 +30,14 @@ const READ_DEVICES_EVERY: Micros = LATE_MS as Micros * MILLISECOND;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub sync_time: Micros,
+    pub turn_cost: TurnCost,
     pub limits: Limits,
     /// Applies throughout.
     pub noise: Noise,
     /// How long an isolation takes to part a machine from every other.
     pub isolation_spreads: Micros,
+    /// Every call has an `Idempotency-Key`.
+    pub idempotent: bool,
     pub history: Option<PathBuf>,
     /// How often to sample the links' pools.
     pub levels_every: Option<Micros>,
@@ -48,9 +51,11 @@ impl Default for Settings {
         let (history, levels_every, trace) = (None, None, None);
         Self {
             sync_time: DEFAULT_SYNC,
+            turn_cost: TurnCost::default(),
             limits: Limits::default(),
             noise: Noise::default(),
             isolation_spreads: 0,
+            idempotent: false,
             history,
             levels_every,
             itemise_traffic: false,
@@ -98,7 +103,8 @@ pub fn simulate(
         checker.write_history(path)?;
     }
     let mut world = World::new(scenario, settings.limits);
-    (world.sync_time, world.trace) = (settings.sync_time, settings.trace);
+    (world.sync_time, world.turn_cost, world.trace) =
+        (settings.sync_time, settings.turn_cost, settings.trace);
     if settings.noise != Noise::default() {
         world.begin(Fault::Noise(settings.noise));
     }
@@ -109,7 +115,7 @@ pub fn simulate(
     let mut run = Runner {
         world,
         checker,
-        pairs: Pairs::new(scenario, origin),
+        pairs: Pairs::new(scenario, origin, settings.idempotent),
         traffic: Traffic::new(&scenario.network, settings.itemise_traffic),
         origin,
         end,
@@ -157,6 +163,7 @@ fn plan_faults(scenario: &Scenario, world: &mut World, origin: Micros, healed: M
             FaultKind::NodePause { node, .. } => Fault::Pause(node),
             FaultKind::MachineIsolate { node } => Fault::Cut(node, Cut::Spreading { from: at, over: spread }),
             FaultKind::Partition { nodes } => Fault::Partition(Partition::of(nodes)),
+            FaultKind::Line(line) => Fault::Line(line),
         };
         let fault = match planned.kind.target() {
             Some((node, Target::Standby)) if !world.has_standby(node) => continue,

@@ -25,10 +25,12 @@ struct PairState {
     script: Script,
     timer: u64,
     last_issue: Option<RequestId>,
+    /// How many tokens its master has used, if its calls have them.
+    tokens: Option<u128>,
 }
 
 impl Pairs {
-    pub fn new(scenario: &Scenario, origin: Micros) -> Self {
+    pub fn new(scenario: &Scenario, origin: Micros, idempotent: bool) -> Self {
         let state = |schedule: Pair| {
             let (master, slave) = (schedule.master_name().into(), schedule.slave_name().into());
             PairState {
@@ -38,6 +40,7 @@ impl Pairs {
                 script: Script::new(schedule, None),
                 timer: 0,
                 last_issue: None,
+                tokens: idempotent.then_some(0),
             }
         };
         let pairs = scenario.pairs().into_iter().map(state).collect();
@@ -67,8 +70,13 @@ impl Pairs {
     pub fn answered(&mut self, id: RequestId, answer: Answer, world: &mut World, checker: &mut Checker) {
         let Some((pair, call)) = self.calls.remove(&id) else { return };
         let answer = match answer {
-            Some(Ok(Served { keys, single_path, .. })) if !keys.is_empty() => {
-                script::Answer::Key { id: keys[0].0, digest: Digest::of(keys[0].1.expose()), single_path }
+            Some(Ok(Served { keys, single_path, possible_repeat, .. })) if !keys.is_empty() => {
+                script::Answer::Key {
+                    id: keys[0].0,
+                    digest: Digest::of(keys[0].1.expose()),
+                    single_path,
+                    possible_repeat,
+                }
             }
             Some(Err(Denied::Refused(reason))) => script::Answer::Refused(Some(reason)),
             _ => script::Answer::Failed("no key".into()),
@@ -105,6 +113,7 @@ impl PairState {
             (self.schedule, self.master.clone(), self.slave.clone());
         match call {
             Call::Issue => {
+                self.tokens = self.tokens.map(|used| used + 1);
                 let request = IssueRequest {
                     master,
                     slave,
@@ -117,13 +126,15 @@ impl PairState {
                     waited: 0,
                     revoked: [0; 2],
                     slave_accepts_single_path: false,
-                    retry: None,
+                    retry: self
+                        .tokens
+                        .map(|used| (u128::from(self.schedule.index) << 64 | used).to_be_bytes()),
                 };
                 *self.last_issue.insert(world.call(from, Request::Issue(request), Delivery::Whole))
             }
             Call::Collect(id) | Call::Retry(id) => {
-                let request =
-                    CollectRequest { master, slave, ids: vec![id], retry: None, ..Default::default() };
+                let retry = self.tokens.map(|_| id.0.into_bytes());
+                let request = CollectRequest { master, slave, ids: vec![id], retry, ..Default::default() };
                 world.call(to, Request::Collect(request), Delivery::Whole)
             }
         }

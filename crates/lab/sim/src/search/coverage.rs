@@ -47,6 +47,7 @@ pub enum Reached {
     PacketsReordered,
     PacketsReplayed,
     PacketsForged,
+    PoorLine,
 
     LinkReserveGranted,
     StockReserveGranted,
@@ -290,6 +291,7 @@ impl Coverage {
                 self.add(if partition.one_way { Reached::PartitionOneWay } else { Reached::PartitionTwoWay });
                 self.add_if(partition.stalls, Reached::PartitionStalling);
             }
+            Fault::Line(_) => self.add(Reached::PoorLine),
             Fault::Noise(noise) => {
                 self.add_if(noise.loss > 0.0, Reached::PacketsLost);
                 self.add_if(noise.duplicate > 0.0, Reached::PacketsDuplicated);

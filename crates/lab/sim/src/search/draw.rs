@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::changes::{self, Change};
+use super::lines::{self, LINE_SEEDS};
 use super::mishaps::{Mishaps, Planned};
 use super::moves::{self, Move};
 use super::roles::{self, ROLE_SEEDS};
@@ -85,6 +86,7 @@ impl Trial {
             return roles::redraw(Self::draw(seed - ROLE_SEEDS), seed);
         }
         match seed {
+            LINE_SEEDS.. => lines::draw(seed),
             SETTINGS_SEEDS.. => settings::draw(seed),
             MIXED_SEEDS.. => Self::draw_mixed(seed),
             WITNESS_SEEDS.. => witnesses::redraw(Self::draw_losing(seed, Losses::Any)),
@@ -292,6 +294,7 @@ impl fmt::Display for Trial {
         for (index, pair) in self.pairs.iter().enumerate() {
             writeln!(f, "pair {index}: {pair:?}")?;
         }
+        self.scenario.lines.iter().try_for_each(|line| writeln!(f, "throughout: {line:?}"))?;
         self.moves.iter().try_for_each(|planned| writeln!(f, "{planned:?}"))?;
         self.changes.iter().try_for_each(|(at, change)| writeln!(f, "{:.3} s: {change:?}", seconds(*at)))?;
         for Planned { at, lasts, fault } in &self.faults {

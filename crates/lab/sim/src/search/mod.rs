@@ -7,6 +7,7 @@ mod coverage;
 mod disks;
 mod draw;
 mod feeds;
+mod lines;
 mod mishaps;
 mod moves;
 mod order;
@@ -32,6 +33,7 @@ use strum::IntoEnumIterator;
 
 pub use self::coverage::Reached;
 pub use self::draw::{MIXED_SEEDS, Trial};
+pub use self::lines::LINE_SEEDS;
 pub use self::roles::ROLE_SEEDS;
 pub use self::settings::SETTINGS_SEEDS;
 pub use self::trial::Verdict;

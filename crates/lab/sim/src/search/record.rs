@@ -51,7 +51,7 @@ fn outage(planned: &Planned) -> Option<Outage> {
         }
         Fault::SlowDisk { node, sync_time } => (OutageKind::Down { node, silent: true }, sync_time),
         Fault::Partition(ref partition) => (OutageKind::CutOff(partition.nodes.clone()), 0),
-        Fault::Noise(_) => (OutageKind::Noise, 0),
+        Fault::Noise(_) | Fault::Line(_) => (OutageKind::Noise, 0),
         Fault::Link { .. }
         | Fault::DevicesDown
         | Fault::ClockJump { .. }
@@ -84,10 +84,11 @@ fn discard((node, time_s): (NodeId, Range<f64>)) -> Crash {
 /// When a fault may part a node's two machines, or give it two processes.
 fn unsettling(planned: &Planned, standbys: &[NodeId]) -> Option<(NodeId, Range<f64>)> {
     let is_copy = matches!(planned.fault.kind(), Fault::SecondCopy { .. });
-    let node = planned
-        .fault
-        .node()
-        .filter(|node| is_copy || standbys.contains(node) && !is_routine(&planned.fault))?;
+    let node = match &planned.fault {
+        Fault::Line(line) => line.place.target().map(|(node, _)| node),
+        other => other.node(),
+    };
+    let node = node.filter(|node| is_copy || standbys.contains(node) && !is_routine(&planned.fault))?;
     Some((node, seconds(planned.at)..seconds(planned.over_by() + CATCHING_UP)))
 }
 
@@ -182,7 +183,10 @@ fn is_routine(fault: &Fault) -> bool {
 
 /// Whether one machine may go on writing without the other.
 fn may_part(fault: &Fault) -> bool {
-    matches!(fault, Fault::At(..) | Fault::Cut(..) | Fault::KillAtWrite { .. } | Fault::DiskFull(_))
+    matches!(
+        fault,
+        Fault::At(..) | Fault::Cut(..) | Fault::KillAtWrite { .. } | Fault::DiskFull(_) | Fault::Line(_)
+    )
 }
 
 fn loses_from_s(disk: DiskFate) -> f64 {

@@ -9,12 +9,13 @@ use super::clients::Clients;
 use super::coverage::{Coverage, Reached, ReachedSet};
 use super::draw::Trial;
 use super::feeds::{self, DRILL};
+use super::lines::LINE_SEEDS;
 use super::mishaps::Planned;
 use super::record::{self, Recorder};
 use super::standbys;
 use crate::lab::Lab;
 use crate::seconds;
-use crate::world::{Fault, Notice, Trace};
+use crate::world::{Fault, Notice, Trace, TurnCost};
 
 /// Once the faults have ended, links must be back in use and keys flowing within this long.
 const RECOVERY_LIMIT: Micros = 30 * SECOND;
@@ -47,6 +48,9 @@ impl Trial {
 
     fn run_in(self, mut lab: Lab) -> Verdict {
         (lab.world.sync_time, lab.safety.limits) = (self.sync_time, self.limits);
+        // The lower seeds keep their runs.
+        lab.world.turn_cost =
+            if self.scenario.seed < LINE_SEEDS { TurnCost::Free } else { TurnCost::Counted };
         let standbys = standbys::of(&self.scenario.network);
         lab.safety.outages = record::planned(&self.faults, &standbys);
         self.faults

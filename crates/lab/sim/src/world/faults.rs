@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keybraid_core::{Input, MILLISECOND, MachineId, Micros, NodeId, Topology};
-use keybraid_model::LinkFault;
+use keybraid_model::{Line, LinkFault};
 
 use super::{Event, HostId, Notice, Which, World};
 
@@ -66,6 +66,8 @@ pub enum Fault {
     },
     Partition(Partition),
     Noise(Noise),
+    /// Its place says which machines it strikes.
+    Line(Line),
     /// The node's machines cannot exchange messages with these. Applications and devices still reach them.
     Cut(NodeId, Cut),
     /// An operator has the active machine give way to its standby.
@@ -138,7 +140,7 @@ impl Fault {
         match self.kind() {
             Self::SecondCopy { .. } | Self::HandOver(_) | Self::ClockJump { .. } => false,
             Self::OldSettings { has_old_map, .. } => *has_old_map,
-            Self::Partition(_) | Self::Noise(_) => true,
+            Self::Partition(_) | Self::Noise(_) | Self::Line(_) => true,
             other => other.node().is_some(),
         }
     }
@@ -252,6 +254,7 @@ impl World {
         if let Some(trace) = &self.trace {
             trace.fault(self.now, "ends", &fault);
         }
+        self.network.lines.lift(id.0);
         if fault.may_hide_a_process() {
             self.on_peers_reachable(fault.node());
         }
@@ -277,6 +280,7 @@ impl World {
         match *fault.kind() {
             Fault::Kill(_, crash) => struck.into_iter().for_each(|host| self.stop(host, crash)),
             Fault::Terminate(_) => struck.into_iter().for_each(|host| self.terminate(host)),
+            Fault::Line(ref line) => self.lay(id.0, line.clone()),
             Fault::HandOver(node) => self.hand_over(node),
             Fault::Witnesses { lists: [ref list, _], .. } => self.give_witnesses(struck, list),
             Fault::Thaw { discard } => {

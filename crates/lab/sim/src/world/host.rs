@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::machines::HOSTS_PER_NODE;
 use super::settings::Settings;
+use super::turns::{Turns, action_nanos, event_nanos};
 use super::{Crash, DiskFate, Event, HostId, Notice, Process, World};
 
 /// What every wall clock reads when the cluster starts.
@@ -72,8 +73,9 @@ struct Running {
     may_lose: bool,
     /// Until then, a copy's peers may have yet to hear of it, or be challenging an original that had died silently.
     unheld_until: Micros,
-    /// What arrived during a pause.
+    /// What arrived during a pause or a long turn.
     backlog: Vec<MachineEvent>,
+    turns: Turns,
 }
 
 impl Host {
@@ -226,6 +228,7 @@ impl World {
                     may_lose: false,
                     unheld_until,
                     backlog,
+                    turns: Turns::default(),
                 });
                 (host.runs, host.is_powerless) = (host.runs + 1, false);
                 self.agenda.add(self.now, Event::Wake(id));
@@ -296,7 +299,8 @@ impl World {
             return;
         }
         let host = &mut self.hosts[process.host];
-        let Some(running) = host.running.take_if(|running| running.unsynced.is_none() && !host.paused) else {
+        let is_idle = |running: &Running| running.unsynced.is_none() && running.turns.held.is_none();
+        let Some(running) = host.running.take_if(|running| is_idle(running) && !host.paused) else {
             return self.agenda.add(self.now + MILLISECOND, Event::Exit(process));
         };
         host.write(running.machine.stop());
@@ -402,10 +406,23 @@ impl World {
 
     pub(super) fn resume(&mut self, id: HostId) {
         self.hosts[id].resumed_at = self.now;
-        let Some(running) = &mut self.hosts[id].running else { return };
-        let backlog = without_stale_connections(take(&mut running.backlog));
         // A real process may well see its timers before its sockets.
         self.poll(id);
+        self.take_backlog(id);
+    }
+
+    pub(super) fn end_turn(&mut self, process: Process) {
+        if self.is_alive(process) {
+            let held =
+                self.hosts[process.host].running.as_mut().and_then(|running| running.turns.held.take());
+            held.into_iter().flatten().for_each(|action| self.act(process, action));
+            self.take_backlog(process.host);
+        }
+    }
+
+    fn take_backlog(&mut self, id: HostId) {
+        let Some(running) = &mut self.hosts[id].running else { return };
+        let backlog = without_stale_connections(take(&mut running.backlog));
         backlog.into_iter().for_each(|event| self.handle(id, event));
         self.poll(id);
     }
@@ -440,7 +457,7 @@ impl World {
         let host = &mut self.hosts[id];
         let clock = host.clock(self.now);
         let Some(running) = &mut host.running else { return };
-        if host.paused {
+        if host.paused || running.turns.held.is_some() {
             return running.backlog.push(event);
         }
         if let Some(trace) = &self.trace {
@@ -452,16 +469,28 @@ impl World {
         if matches!(event, MachineEvent::Rearrange(_)) {
             running.has_old_map = host.has_old_map;
         }
-        running.machine.handle(clock, event);
+        running.turns.charge(self.turn_cost, self.now, || {
+            let nanos = event_nanos(host.machine.node, &event);
+            running.machine.handle(clock, event);
+            nanos
+        });
     }
 
     fn poll(&mut self, id: HostId) {
         let host = &mut self.hosts[id];
         let (clock, process) =
             (host.clock(self.now), Process { node: host.machine.node, host: id, run: host.runs });
-        let Some(running) = host.running.as_mut().filter(|_| !host.paused) else { return };
+        let Some(running) = host.running.as_mut().filter(|it| !host.paused && it.turns.held.is_none()) else {
+            return;
+        };
         let mut actions = take(&mut self.actions);
-        running.machine.poll(clock, &mut actions);
+        running.turns.charge(self.turn_cost, self.now, || {
+            running.machine.poll(clock, &mut actions);
+            actions.iter().map(action_nanos).sum()
+        });
+        if let Some(at) = running.turns.end(self.now, &mut actions) {
+            self.agenda.add(at, Event::TurnEnds(process));
+        }
         let wake_at =
             running.machine.wake_at().saturating_add(running.started).max(self.now + SHORTEST_SLEEP);
         if wake_at < running.wake_at {

@@ -3,12 +3,14 @@
 mod calls;
 mod device;
 mod faults;
+mod flows;
 mod host;
 mod machines;
 mod network;
 mod settings;
 mod tamper;
 mod trace;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -27,6 +29,7 @@ pub use self::faults::{Crash, Cut, DiskFate, Fault, FaultId, Noise, Partition};
 pub use self::host::Records;
 pub use self::machines::Which;
 pub use self::trace::Trace;
+pub use self::turns::TurnCost;
 use self::{calls::Calls, device::Device, host::Host, network::Network};
 use crate::agenda::Agenda;
 
@@ -102,6 +105,8 @@ struct Process {
 enum Event {
     Tell(Process, MachineEvent),
     Wake(HostId),
+    WakeFlow(flows::FlowId),
+    TurnEnds(Process),
     AskOtherMachine(RequestId),
     SyncEnds(Process),
     Exit(Process),
@@ -133,11 +138,12 @@ pub struct World {
     calls: Calls,
     actions: Vec<Action>,
     pub sync_time: Micros,
+    pub turn_cost: TurnCost,
     pub trace: Option<Trace>,
 }
 
 impl World {
-    /// Takes the scenario's network, seed and bursts, but not its traffic or faults.
+    /// Takes the scenario's network, lines, seed and bursts, but not its traffic or faults.
     pub fn new(scenario: &Scenario, limits: Limits) -> Self {
         let network = &scenario.network;
         let (topology, candidates) = (Arc::new(network.topology()), network.candidates());
@@ -160,15 +166,20 @@ impl World {
             last_active: vec![Side::First; network.nodes.len()],
             devices: (0..network.links.len()).map(|link| Device::new(scenario, link)).collect(),
             topology,
-            network: Network::new(network),
+            network: Network::new(scenario),
             faults: BTreeMap::new(),
             faults_planned: 0,
             disturbed_at: 0,
             calls: Calls::default(),
             actions: Vec::new(),
             sync_time: DEFAULT_SYNC,
+            turn_cost: TurnCost::default(),
             trace: None,
         };
+        for line in &scenario.lines {
+            world.faults_planned += 1;
+            world.lay(world.faults_planned, line.clone());
+        }
         let machines: Vec<_> = network.node_ids().flat_map(|node| world.machines_of(node)).collect();
         machines.into_iter().for_each(|machine| world.start(world.host_of(machine)));
         world
@@ -189,6 +200,8 @@ impl World {
             match event {
                 Event::Tell(process, event) => self.deliver(process, event),
                 Event::Wake(host) => self.wake(host),
+                Event::WakeFlow(id) => self.wake_flow(id),
+                Event::TurnEnds(process) => self.end_turn(process),
                 Event::AskOtherMachine(id) => self.ask_other_machine(id),
                 Event::SyncEnds(process) => self.end_sync(process),
                 Event::Exit(process) => self.exit(process),

@@ -1,6 +1,6 @@
 //! The ordinary network between machines, with connections that open and close as TCP's do.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::mem::take;
 
@@ -9,8 +9,10 @@ use foldhash::quality::FixedState;
 use keybraid_core::{
     Event as MachineEvent, Line, LinkEnds, MAX_MESSAGE_BYTES, MILLISECOND, MachineId, Micros, NodeId,
 };
+use keybraid_model::{Lines, Route, Scenario};
 use rand::Rng;
 
+use super::flows::{FlowId, Sending};
 use super::{Cut, Event, HostId, LOCAL_DELAY, Noise, Notice, Partition, Process, Which, World, tamper};
 
 const DELAY_PER_KM: f64 = 5.0;
@@ -18,6 +20,8 @@ const DELAY_PER_KM: f64 = 5.0;
 const TRIPS_TO_CONNECT: Micros = 4;
 /// After a failed dial, what is sent for this long is dropped without another.
 const REDIAL_GAP: Micros = 50 * MILLISECOND;
+/// A dial whose first packet or its answer is lost is given up after this long.
+const DIAL_LIMIT: Micros = 800 * MILLISECOND;
 /// The longest that a reordered or repeated packet is held back.
 const MAX_HOLD: Micros = 30 * MILLISECOND;
 /// TCP gives up on a connection that has stalled for this long.
@@ -34,11 +38,11 @@ struct Sent {
 }
 
 #[derive(Clone, Copy)]
-struct Connection {
+pub(super) struct Connection {
     /// The lower-numbered host's first.
-    ends: [Process; 2],
-    serial: u64,
-    open_at: Micros,
+    pub ends: [Process; 2],
+    pub serial: u64,
+    pub open_at: Micros,
 }
 
 pub(super) struct Network {
@@ -49,6 +53,8 @@ pub(super) struct Network {
     /// What a stalled connection will deliver once its partition ends.
     stalled: VecDeque<(Micros, Process, Sent)>,
     recorded: Vec<Sent>,
+    pub lines: Lines,
+    pub flows: BTreeMap<FlowId, Sending>,
     pub partitions: Vec<Partition>,
     pub cuts: Vec<(MachineId, Cut)>,
     pub corrupted: Vec<LinkEnds>,
@@ -58,14 +64,16 @@ pub(super) struct Network {
 }
 
 impl Network {
-    pub fn new(network: &keybraid_model::Network) -> Self {
+    pub fn new(scenario: &Scenario) -> Self {
         Self {
-            places_km: network.nodes.iter().map(|node| node.at_km).collect(),
+            places_km: scenario.network.nodes.iter().map(|node| node.at_km).collect(),
             connections: HashMap::default(),
             dialled: 0,
             redial_at: HashMap::default(),
             stalled: VecDeque::new(),
             recorded: Vec::new(),
+            lines: Lines::new(scenario.seed),
+            flows: BTreeMap::new(),
             partitions: Vec::new(),
             cuts: Vec::new(),
             corrupted: Vec::new(),
@@ -108,7 +116,7 @@ impl Cut {
 }
 
 impl Connection {
-    fn far_from(&self, host: HostId) -> Process {
+    pub fn far_from(&self, host: HostId) -> Process {
         self.ends[usize::from(self.ends[0].host == host)]
     }
 }
@@ -166,19 +174,36 @@ impl World {
 
     /// A machine that dies silently leaves its peers' ends open, until they next send.
     pub(super) fn close_connections(&mut self, host: HostId, silently: bool) {
+        let last_arrivals = self.abandon_flows(host);
         if silently {
             return;
         }
         let closed = self.network.connections.extract_if(|hosts, _| hosts.contains(&host));
-        let mut peers: Vec<_> = closed.map(|(_, closed)| closed.far_from(host)).collect();
-        peers.sort_by_key(|peer| peer.host);
+        let mut peers: Vec<_> = closed.map(|(_, closed)| (closed.far_from(host), closed.serial)).collect();
+        peers.sort_by_key(|(peer, _)| peer.host);
         let machine = self.hosts[host].machine;
-        for peer in peers {
+        for (peer, serial) in peers {
             let is_cut = self.network.is_cut(self.now, machine, self.hosts[peer.host].machine);
             if self.network.partition(machine.node, peer.node).is_none() && !is_cut {
-                self.report_closed(self.network.delay(machine.node, peer.node), peer, machine);
+                let behind_messages = last_arrivals.get(&serial).map_or(0, |at| at - self.now);
+                let delay = self.network.lines.least_delay(self.route(host, peer.host));
+                self.report_closed(delay.max(behind_messages), peer, machine);
             }
         }
+    }
+
+    /// Closes a connection between two running processes, with all that it had yet to deliver.
+    pub(super) fn give_up(&mut self, Connection { ends: [a, b], serial, .. }: Connection) {
+        self.network.connections.remove(&between(a.host, b.host));
+        for (near, far) in [(a, b), (b, a)] {
+            self.network.flows.remove(&(near.host, serial));
+            self.report_closed(0, near, self.hosts[far.host].machine);
+        }
+    }
+
+    pub(super) fn route(&self, from: HostId, to: HostId) -> Route {
+        let (from, to) = (self.hosts[from].machine, self.hosts[to].machine);
+        Route { from, to, delay: self.network.delay(from.node, to.node) }
     }
 
     fn report_closed(&mut self, delay: Micros, near: Process, machine: MachineId) {
@@ -200,20 +225,28 @@ impl World {
             }
             return;
         }
-        let delay = self.network.delay(from.node, to.node);
-        let Some(connection) = self.connect(sender, to, line, delay) else { return };
+        let Some(connection) = self.connect(sender, to, line) else { return };
         if self.network.corrupted.contains(&LinkEnds::new(from.node, to.node)) {
             tamper::alter_frames(&mut packet.bytes, &mut self.rng);
         }
+        self.carry(sender, connection, packet.bytes);
+    }
+
+    pub(super) fn arrive(
+        &mut self,
+        mut arrives_at: Micros,
+        sender: Process,
+        connection: Connection,
+        bytes: Vec<u8>,
+    ) {
+        let from = self.hosts[sender.host].machine;
         let (receiver, line) =
             (connection.far_from(sender.host), Line { machine: from, serial: connection.serial });
         let arrival = |bytes| Event::Tell(receiver, MachineEvent::Message { from: line, bytes });
-        let mut arrives_at = self.now.max(connection.open_at) + delay;
-        if let Some(noise) = self.network.noise.filter(|_| from.node != to.node) {
+        if let Some(noise) = self.network.noise.filter(|_| from.node != receiver.node) {
             self.attack(noise);
             if self.rng.random_bool(noise.duplicate) {
-                self.agenda
-                    .add(arrives_at + self.rng.random_range(0..MAX_HOLD), arrival(packet.bytes.clone()));
+                self.agenda.add(arrives_at + self.rng.random_range(0..MAX_HOLD), arrival(bytes.clone()));
             }
             if self.rng.random_bool(noise.loss) {
                 return;
@@ -222,7 +255,7 @@ impl World {
                 arrives_at += self.rng.random_range(0..MAX_HOLD);
             }
         }
-        self.agenda.add(arrives_at, arrival(packet.bytes));
+        self.agenda.add(arrives_at, arrival(bytes));
     }
 
     /// Of the connections that `near` has to a machine, the one that is wanted, or else the newest.
@@ -244,13 +277,9 @@ impl World {
     }
 
     /// `None` loses the packet.
-    fn connect(
-        &mut self,
-        sender: Process,
-        to: MachineId,
-        line: Option<u64>,
-        delay: Micros,
-    ) -> Option<Connection> {
+    fn connect(&mut self, sender: Process, to: MachineId, line: Option<u64>) -> Option<Connection> {
+        let route = self.route(sender.host, self.host_of(to));
+        let delay = self.network.lines.least_delay(route);
         if let Some(connection) = self.connection(sender, to, line) {
             let far = connection.far_from(sender.host);
             if self.are_parted(sender.host, far.host) {
@@ -278,6 +307,10 @@ impl World {
             self.report_closed(2 * delay, sender, to);
             return None;
         };
+        if [route, route.back()].into_iter().any(|way| self.network.lines.carry(self.now, way, 0).is_none()) {
+            *redial_at = self.now + DIAL_LIMIT;
+            return None;
+        }
         self.network.dialled += 1;
         let ends = if sender.host < receiver.host { [sender, receiver] } else { [receiver, sender] };
         let (serial, handshake) = (self.network.dialled, TRIPS_TO_CONNECT * delay);
