@@ -49,7 +49,7 @@ impl Operator {
             let role = self.machine_status(from).await?.status.machine.role;
             let (late, state) = match (role, has_arrived) {
                 (Role::Standby, true) => return Ok(()),
-                (Role::Active, _) => (from, "given way"),
+                (Role::Active, _) => (from, "given way, for which most of its witnesses must answer,"),
                 (_, false) => (to, "become active"),
                 (_, true) => (from, "got in step"),
             };

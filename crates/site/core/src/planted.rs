@@ -63,8 +63,6 @@ pub enum Bug {
     IgnoreOldHome,
     /// Take an old home's ceiling although it may not know of the move.
     MoveUnfenced,
-    /// Serve a slave that has moved from serial numbers that its new home lent before it came.
-    LoanIgnoresMoves,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

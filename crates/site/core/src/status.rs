@@ -9,12 +9,9 @@ use crate::{Alarm, AppName, Grade, NodeId, Path, Refusal};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
-    /// The node has heard from enough witnesses to issue keys for any destination.
+    /// The node has heard from enough witnesses to issue keys. After a start it also waits for the nodes that this one
+    /// is a witness for.
     pub ready: bool,
-    /// It has not, but issues keys for the destinations that have lent it serial numbers. Like `ready`, it waits after
-    /// a start for the nodes that this one is a witness for.
-    #[serde(default)]
-    pub has_loan: bool,
     pub links: Vec<LinkStatus>,
     /// The stocks of which this node is the source.
     pub stocks: Vec<StockStatus>,

@@ -283,7 +283,7 @@ fn a_machine_with_a_map_from_before_its_standby_does_not_overwrite_that_one() {
 }
 
 #[test]
-fn nor_does_it_issue_on_borrowed_serial_numbers_while_its_witnesses_are_silent() {
+fn nor_does_it_issue_while_its_witnesses_are_silent() {
     let (mut net, pair, first) = (Net::warm(), Pair::a_to_b(), MachineId::first(A));
     net.rekey(&pair);
     net.world().add_standby(A);

@@ -6,9 +6,9 @@ use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request, Which};
 
 use crate::net::*;
 
-/// Whether it has a lease, has a loan and answers calls.
-fn claims(status: NodeStatus) -> (bool, bool, bool) {
-    (status.ready, status.has_loan, status.machine.is_serving)
+/// Whether it has a lease, and whether it answers calls.
+fn claims(status: NodeStatus) -> (bool, bool) {
+    (status.ready, status.machine.is_serving)
 }
 
 #[test]
@@ -20,10 +20,10 @@ fn a_machine_whose_disk_hangs_is_neither_ready_nor_serving() {
     net.wait(3 * SECOND);
     let status = net.status(A);
     assert!(status.machine.writes.1 < status.machine.writes.0);
-    assert_eq!(claims(status), (false, false, false));
+    assert_eq!(claims(status), (false, false));
     net.end(hang);
     net.wait(SECOND);
-    assert_eq!(claims(net.status(A)), (true, false, true));
+    assert_eq!(claims(net.status(A)), (true, true));
 }
 
 #[test]
@@ -37,13 +37,13 @@ fn nor_is_one_whose_every_sync_outlasts_a_call_and_it_spends_no_key() {
     let expired = net.status(A).counters.keys_expired;
     for _ in 0..30 {
         assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::Overloaded));
-        assert_eq!(said(&mut net), (false, false, false));
+        assert_eq!(said(&mut net), (false, false));
         net.wait(70 * MILLISECOND);
     }
     assert_eq!(net.status(A).counters.keys_expired, expired);
     net.end(slow);
     net.wait(350 * MILLISECOND);
-    assert_eq!(said(&mut net), (true, false, true));
+    assert_eq!(said(&mut net), (true, true));
     net.rekey(&pair);
 }
 
@@ -124,7 +124,7 @@ fn a_machine_holds_on_only_while_it_is_just_slowish_and_a_pair_would_lose_its_le
         (&within, &[R3, R4][..], 97, true),
         (&within, &[R3], 97, false),
         (&within, &[R3, R4], 5000, false),
-        (&Pair::a_to_b(), &[R3, R4], 97, false),
+        (&Pair::a_to_b(), &[R3, R4], 97, true),
     ] {
         println!("to {:?}, with {hung:?} hung and syncs of {slow_ms} ms", pair.request.slave_node);
         let mut net = Net::warm();
@@ -169,7 +169,7 @@ fn nor_is_its_partner_while_commits_wait_for_it() {
             assert!(net.ask(&pair).is_err());
             for machine in [first, first.partner()] {
                 let said = claims(net.world().machine(machine).unwrap().status());
-                assert_eq!(said, (false, false, false), "{machine:?}, with {which:?} hung");
+                assert_eq!(said, (false, false), "{machine:?}, with {which:?} hung");
             }
             net.wait(SECOND / 4);
         }
@@ -177,38 +177,26 @@ fn nor_is_its_partner_while_commits_wait_for_it() {
         net.within(5 * SECOND, |net| net.ask(&pair).is_ok());
         net.wait(SECOND / 10);
         assert!(
-            [first, first.partner()].iter().all(|it| claims(net.world().machine(*it).unwrap().status()).2)
+            [first, first.partner()].iter().all(|it| claims(net.world().machine(*it).unwrap().status()).1)
         );
     }
 }
 
 #[test]
-fn a_node_with_no_lease_serves_and_says_whether_it_has_a_loan() {
-    for (together, has_loan) in [(vec![A, R1, B], true), (vec![A], false)] {
+fn a_node_with_no_lease_answers_calls_and_is_not_ready() {
+    for together in [vec![A, R1, B], vec![A]] {
         let mut net = Net::warm();
         net.rekey(&Pair::a_to_b());
         net.begin(Fault::Partition(Partition::of(together)));
         net.restart(&[A], DiskFate::Kept);
         net.wait(4 * SECOND);
-        assert_eq!(claims(net.status(A)), (false, has_loan, true));
-        assert_eq!(net.ask(&Pair::a_to_b()).is_ok(), has_loan);
+        assert_eq!(claims(net.status(A)), (false, true));
+        assert!(net.ask(&Pair::a_to_b()).is_err());
     }
 }
 
-/// An operator takes either as leave to restart the next witness.
 #[test]
-fn a_loan_is_no_way_round_the_wait_for_the_nodes_that_it_is_a_witness_for() {
-    let mut net = Net::warm();
-    net.rekey(&Pair::a_to_b());
-    net.begin(Fault::Partition(Partition::of(vec![A, R1, B])));
-    net.restart(&[A], DiskFate::Kept);
-    net.wait(2 * SECOND);
-    net.ask(&Pair::a_to_b()).unwrap();
-    assert_eq!(claims(net.status(A)), (false, false, true));
-}
-
-#[test]
-fn both_machines_know_of_a_loan() {
+fn a_machine_among_a_minority_of_its_witnesses_refuses_to_hand_over_and_serves_on() {
     let (mut net, pair, first) = (Net::warm(), Pair::a_to_b(), MachineId::first(A));
     net.world().add_standby(A);
     net.rekey_for(2 * SECOND, &pair);
@@ -216,9 +204,7 @@ fn both_machines_know_of_a_loan() {
     net.begin(Fault::HandOver(A));
     net.wait(4 * SECOND);
     net.ask(&pair).unwrap();
-    for machine in [first, first.partner()] {
-        assert_eq!(claims(net.world().machine(machine).unwrap().status()), (false, true, true));
-    }
+    assert_eq!(net.world().resolve(A, Which::Active), first);
 }
 
 #[test]
@@ -232,6 +218,6 @@ fn a_follower_too_waits_for_the_nodes_that_it_is_a_witness_for() {
         net.wait(time);
         [first, first.partner()].map(|machine| claims(net.world().machine(machine).unwrap().status()))
     };
-    assert_eq!(claims_after(2 * SECOND), [(false, false, true); 2]);
-    assert_eq!(claims_after(3 * SECOND), [(true, false, true); 2]);
+    assert_eq!(claims_after(2 * SECOND), [(false, true); 2]);
+    assert_eq!(claims_after(3 * SECOND), [(true, true); 2]);
 }

@@ -157,7 +157,7 @@ fn a_quiet_hour_has_no_takeover() {
 }
 
 #[test]
-fn a_handover_costs_no_miss_and_needs_no_witness() {
+fn a_handover_costs_no_miss_and_a_stopping_machines_needs_no_witness() {
     let (mut net, pair) = covered();
     for node in [A, B, A, B] {
         let before = net.world().resolve(node, Which::Active);
@@ -166,7 +166,7 @@ fn a_handover_costs_no_miss_and_needs_no_witness() {
         assert_eq!(machine(&mut net, before).role, Role::Standby);
     }
     net.begin(Fault::Partition(Partition::of(vec![A])));
-    net.world().hand_over(A);
+    net.world().command(MachineId::first(A), Event::Stopping);
     net.wait(10 * MILLISECOND);
     assert_eq!(machine(&mut net, MachineId::first(A).partner()).role, Role::Active);
 }

@@ -1,8 +1,7 @@
 //! A source that restarts while most of its witnesses are out of reach.
 
-use keybraid_bugs::open_bug;
-use keybraid_core::wire::{BindingMessage, ChannelId, LoanMessage, Message, Packet, StockId};
-use keybraid_core::{IssueRequest, KeyId, MILLISECOND, Micros, Priority, Refusal, SECOND};
+use keybraid_core::wire::{BindingMessage, ChannelId, Message, Packet, StockId};
+use keybraid_core::{KeyId, MILLISECOND, Micros, Priority, Refusal, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, FaultId, Noise, Partition};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -28,11 +27,11 @@ fn next_id(net: &mut Net, pair: &Pair, last: KeyId) -> KeyId {
 }
 
 #[test]
-fn a_destination_that_ran_throughout_stands_in_for_the_witnesses() {
+fn it_refuses_with_any_disk_and_its_ids_rise_afterwards() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     let critical = pair.clone().with(|request| request.grade.priority = Priority::Critical);
     let old = net.back_up();
-    let mut last = net.rekey(&pair).keys[0].0;
+    let last = net.rekey(&pair).keys[0].0;
     let cut_off = isolate(&mut net);
     for disk in [DiskFate::Kept, old, DiskFate::Empty, old] {
         set_clock_back(&mut net);
@@ -40,7 +39,7 @@ fn a_destination_that_ran_throughout_stands_in_for_the_witnesses() {
         net.wait(4 * SECOND);
         assert!(!net.status(A).ready);
         for pair in [&critical, &pair, &critical] {
-            last = next_id(&mut net, pair, last);
+            assert_eq!(refusal(&net.ask(pair)), Some(Refusal::CatchingUp));
         }
     }
 
@@ -49,26 +48,6 @@ fn a_destination_that_ran_throughout_stands_in_for_the_witnesses() {
     net.end(cut_off);
     net.wait(5 * SECOND);
     next_id(&mut net, &pair, last);
-}
-
-#[test]
-fn borrowed_ids_are_renewed_and_give_way_to_a_lease() {
-    let small_keys = |request: &mut IssueRequest| (request.count, request.key_bytes) = (100, 2);
-    let (mut net, pair) = (Net::warm(), Pair::a_to_b().with(small_keys));
-    let mut last = net.rekey(&pair).keys[0].0;
-    let cut_off = isolate(&mut net);
-    net.restart(&[A], DiskFate::Kept);
-    net.wait(4 * SECOND);
-    for _ in 0..100 {
-        last = next_id(&mut net, &pair, last);
-        net.wait(200 * MILLISECOND);
-    }
-    net.end(cut_off);
-    net.within(5 * SECOND, |net| net.status(A).ready);
-    for _ in 0..100 {
-        last = next_id(&mut net, &pair, last);
-        net.wait(200 * MILLISECOND);
-    }
 }
 
 /// Neither node can tell its disk from an old one, so no ID is sure to be high enough.
@@ -113,117 +92,63 @@ fn lose_for(net: &mut Net, time: Micros, pair: &Pair, is_lost: impl Fn(&Message)
     net.end(unheard);
 }
 
-/// An unlisted key below a stock's highest counts as finished, so one bound there could not be restored.
+/// That disk takes every key below its highest for finished, so none may be issued there meanwhile.
 #[test]
-fn a_loan_to_one_stock_does_not_take_another_below_its_highest_key() {
+fn no_key_is_erased_by_a_restore_to_a_bind_that_never_arrived() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
-    let critical = Pair::new(1, A, B).with(|request| request.grade.priority = Priority::Critical);
     net.rekey(&pair);
     net.wait(5 * SECOND);
     net.restart(&[A], DiskFate::Kept);
     net.wait(2 * SECOND);
-
-    // Only A's disk learns of a bind under its new lease.
-    let start = net.sent.len();
     net.begin_asking(&pair);
     lose_for(&mut net, 100 * MILLISECOND, &pair, |message| {
         matches!(message, Message::Binding(BindingMessage::Bind(_)))
     });
-    isolate(&mut net);
-    net.restart(&[A], DiskFate::Kept);
-
-    // So until that stock borrows, B lends the old lease's spares.
-    let is_borrow = |message: &Message| matches!(message, Message::Loan(LoanMessage::Borrow));
-    lose_for(&mut net, 2 * SECOND, &pair, is_borrow);
-    for asker in [&critical, &pair] {
-        net.begin_asking(asker);
-        lose_for(&mut net, SECOND, &pair, is_borrow);
-    }
-    net.wait(6 * SECOND);
-    net.rekey(&pair);
-    // The other stock must go on to renew that loan by itself.
-    let critical = critical.with(|request| (request.count, request.key_bytes) = (100, 2));
-    for _ in 0..40 {
-        net.rekey(&critical);
-        net.wait(200 * MILLISECOND);
-    }
-
-    let messages = net.sent[start..].iter().flat_map(|sent| sent.packet.messages());
-    let firsts = messages.filter_map(|message| match message {
-        Message::Binding(BindingMessage::Bind(binding)) => Some(binding.keys[0].id),
-        _ => None,
-    });
-    let bound: Vec<_> = firsts.filter(|id| id.origin() == Some((A, pair.request.grade))).collect();
-    assert!(bound.iter().all(|id| *id >= bound[0]), "{bound:?}");
-}
-
-/// A issues a key on a loan, and then goes back to a disk that has a bind under a later lease.
-fn collect_a_borrowed_id_after_a_restore(is_bind_lost: bool) -> Reply {
-    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
-    net.rekey(&pair);
-    net.wait(5 * SECOND);
-    net.restart(&[A], DiskFate::Kept);
-    net.wait(2 * SECOND);
-    net.begin_asking(&pair);
-    let is_lost =
-        |message: &Message| is_bind_lost && matches!(message, Message::Binding(BindingMessage::Bind(_)));
-    lose_for(&mut net, 100 * MILLISECOND, &pair, is_lost);
     let backup = net.back_up();
 
     let cut_off = isolate(&mut net);
     net.restart(&[A], DiskFate::Empty);
     net.wait(8 * SECOND);
-    let keys = net.ask(&pair).expect("B lends serials");
-
+    let in_minority = net.ask(&pair);
     net.end(cut_off);
+    net.wait(5 * SECOND);
+    let afterwards = net.ask(&pair).unwrap();
+
     net.restart(&[A], backup);
     net.wait(5 * SECOND);
-    net.collect(&pair, &keys)
+    for keys in in_minority.iter().chain([&afterwards]) {
+        net.collect(&pair, keys).expect("the key was erased");
+    }
 }
 
 #[test]
-fn a_key_with_a_borrowed_id_outlives_a_restore_of_its_source() {
-    collect_a_borrowed_id_after_a_restore(false).unwrap();
-}
-
-#[test]
-fn a_key_with_a_borrowed_id_outlives_a_restore_to_a_bind_that_never_arrived() {
-    open_bug("L86", "the key was erased: NotFound", || {
-        collect_a_borrowed_id_after_a_restore(true).expect("the key was erased");
-    });
-}
-
-/// R1's spares are all below B's, so no key bound with them could be issued to this pair.
-#[test]
-fn a_slave_that_moves_to_lower_spares_waits_for_a_lease_and_burns_no_key() {
-    let (mut net, before, after) = (Net::warm(), Pair::a_to_b(), Pair::new(0, A, R1));
-    net.rekey(&after);
-    net.rekey(&before);
+fn a_call_that_is_refused_for_want_of_a_lease_burns_no_key() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let last = net.rekey(&pair).keys[0].0;
     let cut_off = isolate(&mut net);
     net.restart(&[A], DiskFate::Kept);
-    net.wait(4 * SECOND);
-    let last = net.rekey(&before).keys[0].0;
-    net.wait(SECOND);
+    net.wait(5 * SECOND);
     let start = net.sent.len();
-    let refused = refusal(&net.ask(&after));
+    let refused = refusal(&net.ask(&pair));
     assert_eq!((refused, net.pad_used_since(start)), (Some(Refusal::CatchingUp), 0));
     net.end(cut_off);
     net.wait(5 * SECOND);
-    next_id(&mut net, &after, last);
+    next_id(&mut net, &pair, last);
 }
 
-/// Returns how many loans were made. The checker would see an ID go back, or a slot bound twice.
+/// Returns how many calls were refused for want of a lease. The checker would see an ID go back, or a slot bound twice.
 fn storm_in_a_minority(seed: u64) -> usize {
     let (mut net, mut rng) = (Net::warm(), ChaCha8Rng::seed_from_u64(seed));
     let (mut disks, mut cut_off) = (vec![DiskFate::Kept, DiskFate::Empty], None);
     let loss = *[0.0, 0.1].choose(&mut rng).unwrap();
     net.begin(Fault::Noise(Noise { loss, duplicate: loss, reorder: loss, replay: loss, forge: 0.0 }));
+    let mut refused = 0;
     for _ in 0..60 {
         let priority = *[Priority::Critical, Priority::Normal].choose(&mut rng).unwrap();
         let (number, slave_node) = *[(0, B), (0, B), (1, R1)].choose(&mut rng).unwrap();
         let pair = Pair::new(number, A, slave_node).with(|request| request.grade.priority = priority);
         let asking = net.begin_asking(&pair);
-        // Often in the middle of a loan or a bind.
+        // Often in the middle of a bind.
         net.wait(rng.random_range(0..4 * MILLISECOND));
         let disk = *disks.choose(&mut rng).unwrap();
         match rng.random_range(0..16) {
@@ -238,17 +163,17 @@ fn storm_in_a_minority(seed: u64) -> usize {
             },
             _ => {}
         }
-        net.finish_asking(&pair, asking);
+        let reply = net.finish_asking(&pair, asking);
+        refused += usize::from(reply.as_ref().and_then(refusal) == Some(Refusal::CatchingUp));
         net.wait(rng.random_range(0..SECOND));
     }
-    let is_loan = |message: &&Message| matches!(message, Message::Loan(LoanMessage::Lent(Some(_), _)));
-    net.sent.iter().flat_map(|sent| sent.packet.messages()).filter(is_loan).count()
+    refused
 }
 
 #[test]
 fn ids_increase_whatever_restarts_in_and_out_of_a_minority() {
-    let loans: usize = (0..200).map(storm_in_a_minority).sum();
-    assert!(loans >= 200, "only {loans} loans were put to the test");
+    let refused: usize = (0..200).map(storm_in_a_minority).sum();
+    assert!(refused >= 200, "only {refused} calls came while there was no lease");
 }
 
 /// Found by the independent audit. The stock's reserve is out of reach too, and must not be waited for.

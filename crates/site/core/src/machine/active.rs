@@ -32,6 +32,8 @@ const ASK_LAGGARD_AFTER: Micros = 10 * MILLISECOND;
 const PROBATION: Micros = SECOND;
 /// An operator's command that was cut short leaves the node without cover for no longer.
 const STAND_ALONE_FOR: Micros = 60 * SECOND;
+/// A hand-over is refused if the witnesses have not shown by then that they would give the successor a lease.
+const HAND_OVER_WITHIN: Micros = SECOND;
 const KEYS_PER_ORDER: usize = 4096;
 const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 
@@ -61,6 +63,7 @@ pub(super) struct Active {
     /// The voters' processes that the follower has been told to count on, and when it will have heard.
     runs: Option<(Runs, Mark)>,
     stands_alone_until: Micros,
+    hands_over_until: Micros,
     fence: Fence,
     changeover: Changeover,
     commit: Option<Commit>,
@@ -93,6 +96,7 @@ impl Active {
             unheard: None,
             runs: None,
             stands_alone_until: 0,
+            hands_over_until: 0,
             node: None,
             is_heir,
             follower: None,
@@ -140,6 +144,10 @@ impl Active {
 
     pub fn stand_alone(&mut self, now: Micros, is_wanted: bool) {
         self.stands_alone_until = if is_wanted { now + STAND_ALONE_FOR } else { 0 };
+    }
+
+    pub fn hand_over(&mut self, now: Micros) {
+        self.hands_over_until = now + HAND_OVER_WITHIN;
     }
 
     pub fn give(&mut self, parts: &Parts, input: Input) {
@@ -320,7 +328,6 @@ impl Active {
         let (is_covered, has_hung) = (self.is_covered(parts), self.has_hung(parts.port.time()));
         if let Some(follower) = &mut self.follower {
             (follower.is_ready, follower.is_covered, follower.has_hung) = (is_ready, is_covered, has_hung);
-            follower.has_loan = self.node.as_ref().is_some_and(Node::has_loan);
             follower.is_rejoining = self.node.as_ref().is_some_and(Node::is_rejoining);
             for (destination, grade) in self.asked.drain(..) {
                 let bytes = self.node.as_ref().map_or(0, |node| node.stock_bytes(destination, grade));
@@ -398,6 +405,11 @@ impl Active {
         // The partner may only have asked longer ago, so both ask again.
         if could && !parts.canvass.could_win(&parts.port) {
             parts.canvass.silent(now).for_each(|voter| parts.reach.suspect(&mut parts.port, voter));
+        }
+        let is_asked = now < self.hands_over_until && self.is_in_step(parts);
+        if is_asked && self.node.as_mut().is_none_or(|node| !node.is_ready() || node.could_successor_lease())
+        {
+            return true;
         }
         could
             && (self.has_stalled(&mut parts.port)

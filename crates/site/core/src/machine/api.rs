@@ -64,7 +64,7 @@ pub enum Event {
     Loaded(Vec<(RecordKey, Secret)>),
     /// An operator added or removed a standby. `side` must stay the same.
     Rearrange(Machines),
-    /// The active machine is to give way, if its standby is in step.
+    /// The active machine is to give way, if its standby is in step and the witnesses would give that a lease.
     HandOver,
     /// The process is about to exit. It hands over if it can, and takes no vote with it.
     Stopping,

@@ -53,7 +53,6 @@ pub(super) struct Follower {
     /// What the next `Lead` will say of the node.
     pub is_ready: bool,
     pub is_covered: bool,
-    pub has_loan: bool,
     pub has_hung: bool,
     pub is_rejoining: bool,
     pub incarnation: u64,
@@ -89,7 +88,6 @@ impl Follower {
             wanted: 0,
             is_ready: false,
             is_covered: false,
-            has_loan: false,
             has_hung: false,
             is_rejoining: false,
             incarnation: 0,
@@ -218,7 +216,6 @@ impl Follower {
             orders,
             is_ready,
             is_covered,
-            has_loan: self.has_loan,
             has_hung: self.has_hung,
             is_rejoining: self.is_rejoining,
             moves,

@@ -28,7 +28,6 @@ pub(super) struct Following {
     /// What the active machine last said of the node.
     pub is_ready: bool,
     pub is_covered: bool,
-    pub has_loan: bool,
     pub has_hung: bool,
     pub is_rejoining: bool,
     pub stock_bytes: BTreeMap<(NodeId, Grade), u64>,
@@ -63,7 +62,6 @@ impl Following {
             session,
             is_ready: false,
             is_covered: false,
-            has_loan: false,
             has_hung: false,
             is_rejoining: false,
             stock_bytes: BTreeMap::new(),
@@ -101,7 +99,7 @@ impl Following {
         }
         let (now, beat) = (parts.port.time(), if lead.beat == 0 { IDLE_BEAT } else { lead.beat.min(SECOND) });
         (self.beat_due, self.is_ready, self.is_covered) = (now + beat, lead.is_ready, lead.is_covered);
-        (self.has_loan, self.has_hung, self.is_rejoining) = (lead.has_loan, lead.has_hung, lead.is_rejoining);
+        (self.has_hung, self.is_rejoining) = (lead.has_hung, lead.is_rejoining);
         parts.port.lateness.note(now, self.transit.delay(now, lead.sent_at));
         self.owes_answer |= !lead.needs_no_answer;
         self.known_moves = lead.moves;

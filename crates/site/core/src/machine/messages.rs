@@ -70,8 +70,6 @@ pub(crate) struct Lead {
     pub beat: Micros,
     /// The number of the incarnation that the sender's commits name.
     pub incarnation: u64,
-    /// The node has no lease, and issues keys on borrowed serial numbers.
-    pub has_loan: bool,
     /// A commit has waited so long, for either disk, that no call can be served.
     pub has_hung: bool,
     /// The node has just started, and some for which it is a witness do not count on it yet.

@@ -165,7 +165,13 @@ impl Machine {
             }
             Event::Loaded(stored) => self.parts.disk.on_loaded(stored),
             Event::Rearrange(machines) => self.rearrange(machines),
-            Event::HandOver => self.hand_over(),
+            Event::HandOver => {
+                if let State::Active(active) = &mut self.state
+                    && active.is_in_step(&self.parts)
+                {
+                    active.hand_over(now.micros);
+                }
+            }
             Event::Stopping => {
                 self.parts.port.is_stopping = true;
                 self.hand_over();
@@ -277,17 +283,13 @@ impl Machine {
     pub fn status(&self) -> NodeStatus {
         let Parts { port, calls, canvass, disk, .. } = &self.parts;
         let mut status = self.node().map(Node::status).unwrap_or_default();
-        let (has_role, is_ready, has_loan) = match &self.state {
-            State::Following(it) => {
-                (!port.has_just_woken() && !it.has_hung, it.is_ready && !it.is_rejoining, it.has_loan)
-            }
-            State::Active(it) => {
-                (self.is_serving() && !it.has_hung(port.time()), status.ready, status.has_loan)
-            }
-            State::Waiting(_) => (false, false, false),
+        let (has_role, is_ready) = match &self.state {
+            State::Following(it) => (!port.has_just_woken() && !it.has_hung, it.is_ready && !it.is_rejoining),
+            State::Active(it) => (self.is_serving() && !it.has_hung(port.time()), status.ready),
+            State::Waiting(_) => (false, false),
         };
         let is_serving = has_role && !disk.has_hung(port.time());
-        (status.ready, status.has_loan) = (is_serving && is_ready, is_serving && has_loan);
+        status.ready = is_serving && is_ready;
         let (in_force, is_changing) = (canvass.roll().voters.clone(), *canvass.roll() != canvass.wanted);
         status.voters = port.has_partner().then_some(Voters { in_force, is_changing });
         status.alarms.extend(&port.alarms);

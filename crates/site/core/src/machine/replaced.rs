@@ -98,7 +98,7 @@ impl Replaced {
         self.may_have_partner && self.is_said(port, |by| by != port.machines.side)
     }
 
-    /// Whether it must wait for its witnesses' word on that, although a destination would lend it serial numbers.
+    /// Whether it must wait for its witnesses' word on that, before it gives anyone a key.
     pub fn is_map_disputed(&self) -> bool {
         self.may_have_partner && self.has_heard_of_partner
     }

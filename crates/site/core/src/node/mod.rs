@@ -43,8 +43,8 @@ pub struct Node {
     next_expiry: Micros,
     /// A sync has finished or a witness has spoken, so whatever waits for those should look again.
     progress: bool,
-    /// A master has asked this run for a key whose slave is here too.
-    has_pair_within: bool,
+    /// A master has asked this run for a key.
+    has_masters: bool,
 }
 
 impl Node {
@@ -76,7 +76,7 @@ impl Node {
             next_expiry: env.now,
             env,
             progress: true,
-            has_pair_within: false,
+            has_masters: false,
         };
         for (key, value) in stored {
             journal::decode(&key)
@@ -113,7 +113,7 @@ impl Node {
                 }
             }
             Input::Issue(id, request) => {
-                self.has_pair_within |= request.slave_node == env.me();
+                self.has_masters = true;
                 self.masters.submit(env.now, id, request)
             }
             Input::Collect(id, request) => self.slaves.submit(env, stocks, id, request),
@@ -217,7 +217,6 @@ impl Node {
             frozen_bytes: self.frozen_bytes(),
             silent_witnesses: self.witnesses.silent(&self.env),
             ready: self.is_ready() && !self.is_rejoining(),
-            has_loan: self.has_loan(),
             links: self.carrier.status(self.env.now),
             stocks: self.stocks.status(self.env.now),
             alarms: self.env.alarms.iter().copied().collect(),
@@ -303,9 +302,9 @@ impl Node {
         self.stocks.common.serials.is_leased()
     }
 
-    /// Whether some pair lives on this run's lease. One within the node has no destination to borrow serials from.
+    /// Whether some pair lives on this run's lease.
     pub(crate) fn needs_lease(&self) -> bool {
-        self.has_pair_within && self.is_ready()
+        self.has_masters && self.is_ready()
     }
 
     /// Whether the witnesses have just shown that they could give the next run one. If not, they are asked.
@@ -316,10 +315,6 @@ impl Node {
 
     pub(crate) fn are_commits_too_slow(&self) -> bool {
         self.env.journal.is_too_slow()
-    }
-
-    pub(crate) fn has_loan(&self) -> bool {
-        self.stocks.common.serials.lives_on_loans(self.env.now) && !self.is_rejoining()
     }
 
     pub(crate) fn is_rejoining(&self) -> bool {

@@ -111,7 +111,7 @@ impl Masters {
             Quota::Unanswered => return env.refuse(order.id, Refusal::PeerUnreachable),
             Quota::Full => return env.refuse(order.id, Refusal::Quota),
         }
-        if request.slave_node == env.me() && !stocks.common.serials.has(env.me(), request.count) {
+        if request.slave_node == env.me() && !stocks.common.serials.has(request.count) {
             return match stocks.common.serials.is_lease_overdue(env.now) {
                 true => env.refuse(order.id, Refusal::CatchingUp),
                 false => self.defer(env, order, Refusal::CatchingUp),

@@ -8,8 +8,7 @@ use super::order::Order;
 use crate::carrier::Carrier;
 use crate::env::Env;
 use crate::journal::Pending;
-use crate::planted::{self, Bug};
-use crate::serials::{Lender, Serials};
+use crate::serials::Serials;
 use crate::wire::Memo;
 use crate::{KeyId, Refusal, RequestId, Served};
 
@@ -26,7 +25,6 @@ pub(crate) enum StockEvent {
 pub(crate) struct Common {
     pub ledger: Ledger,
     pub serials: Serials,
-    pub lender: Lender,
     pub(super) seeker: Seeker,
     pub(super) keepers: Keepers,
     pub(super) queues: Queues,
@@ -46,17 +44,14 @@ impl Common {
         }
         let mut floor = moves.floor((&request.master, env.me()), (&request.slave, request.slave_node))?;
         floor = floor.max(self.serials.rivals_ceiling);
-        if moves.of(&request.slave).is_some() && !planted::has(Bug::LoanIgnoresMoves) {
-            floor = floor.max(self.serials.floor_for_newcomer(request.slave_node, moves.count()));
-        }
         Some(self.ledger.pairs.last_issued(request).max(KeyId::before(floor)))
     }
 
     /// New IDs for a pair at this node, if it can have any.
     pub(super) fn number(&mut self, env: &Env, order: &Order) -> Option<Vec<KeyId>> {
         let (stock, count) = (order.request.stock_at(env.me()), order.request.count);
-        let last = self.last_id(env, order).filter(|_| self.serials.has(env.me(), count))?;
-        let new = |_| KeyId::new(self.serials.take(env.me()), stock.source, stock.grade);
+        let last = self.last_id(env, order).filter(|_| self.serials.has(count))?;
+        let new = |_| KeyId::new(self.serials.take(), stock.source, stock.grade);
         let ids = Vec::from_iter((0..count).map(new));
         ids.iter().all(|id| *id > last && self.ledger.is_vacant(stock, *id)).then_some(ids)
     }

@@ -5,7 +5,7 @@ use super::ledger::StoredKey;
 use super::shared::Shared;
 use crate::KeyId;
 use crate::env::Env;
-use crate::wire::{Binding, BindingMessage, LedgerMessage, LoanMessage};
+use crate::wire::{Binding, BindingMessage, LedgerMessage};
 
 pub(super) fn on_bind(env: &mut Env, common: &mut Common, shared: &mut Shared, binding: Binding) {
     let tag_key = shared.tag_key(&binding);
@@ -30,7 +30,6 @@ pub(super) fn on_renumber(
 /// The source is told at once of any key that cannot be entered.
 fn enter(env: &mut Env, common: &mut Common, shared: &mut Shared, offered: Vec<(KeyId, Option<StoredKey>)>) {
     let Some(&(last, _)) = offered.last() else { return };
-    common.lender.on_bind(shared.id, last, shared.known_moves);
     let mut keys = Vec::new();
     for (id, stored) in offered {
         match stored.filter(|_| common.ledger.is_vacant(shared.id, id)) {
@@ -39,17 +38,4 @@ fn enter(env: &mut Env, common: &mut Common, shared: &mut Shared, offered: Vec<(
         }
     }
     shared.unsent.push_back(common.ledger.bind(env, shared.id, keys, BindingMessage::Bound(last).into()));
-}
-
-/// A source that lacks a move may have been restored, and have issued higher IDs for a slave that it takes to be here
-/// still. So it waits for its loan until it has caught up.
-pub(super) fn lend(env: &Env, common: &mut Common, shared: &mut Shared) {
-    let known_before = common.lender.known_moves(shared.id.source);
-    let is_behind = shared.known_moves < known_before.max(env.config.moves.count());
-    if is_behind || !std::mem::take(&mut shared.is_loan_wanted) {
-        return;
-    }
-    let highest = common.ledger.account(shared.id).complete_to;
-    let first = common.lender.lend(shared.id, highest);
-    shared.send(LoanMessage::Lent(first, known_before));
 }

@@ -6,7 +6,6 @@ mod binding;
 mod check;
 mod forwarding;
 mod ledger;
-mod loans;
 mod memos;
 mod restoring;
 mod shipping;
@@ -26,8 +25,8 @@ use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::{
-    Envelope, ForwardingMessage, KeyClaim, LoanMessage, Manifest, Message, PoolMessage, ShippingMessage,
-    StockId, TermsMessage, Ticket,
+    Envelope, ForwardingMessage, KeyClaim, Manifest, Message, PoolMessage, ShippingMessage, StockId,
+    TermsMessage, Ticket,
 };
 use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND, Secret, StockStatus};
 
@@ -171,8 +170,7 @@ impl End {
                     cx.common.ledger.pairs.pass_all(self.shared.id.destination);
                 }
                 self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
-                (self.shared.unsent, self.shared.known_moves, self.shared.is_loan_wanted) =
-                    Default::default();
+                (self.shared.unsent, self.shared.known_moves) = Default::default();
                 self.rivals = Rivals::open(cx.common.ledger.account(self.shared.id).complete_to);
                 self.blind_told = 0;
                 self.shared.pool.open_session(&mut self.shared.channel);
@@ -190,7 +188,6 @@ impl End {
                         Message::Terms(message) => self.on_terms_message(cx, message),
                         Message::Check(message) => self.on_check_message(cx, message),
                         Message::Memo(message) => self.on_memo_message(cx, message),
-                        Message::Loan(message) => self.on_loan_message(cx, message),
                         Message::Link(_) | Message::Relay(_) | Message::Unknown => {}
                     }
                 }
@@ -300,7 +297,7 @@ impl End {
         }
         let moves = cx.env.config.moves.count();
         if shared.channel.leads && std::mem::replace(&mut shared.known_moves, moves) != moves {
-            shared.send(LoanMessage::KnownMoves(moves));
+            shared.send(ForwardingMessage::KnownMoves(moves));
         }
         if !shared.channel.leads && shared.channel.is_open() {
             for (name, revoked) in cx.env.blind.own_news(&mut self.blind_told) {

@@ -92,7 +92,7 @@ impl LedgerSync {
             self.is_current(env, env.now, shared);
         }
         if shared.channel.leads {
-            serials.pass(shared.id.destination, ledger.account(shared.id).complete_to.serial());
+            serials.raise(ledger.account(shared.id).complete_to.serial() + 1);
         }
     }
 

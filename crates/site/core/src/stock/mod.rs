@@ -43,7 +43,7 @@ use crate::carrier::{Carrier, CarrierEvent};
 use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
-use crate::serials::{self, Lender, Serials};
+use crate::serials::{self, Serials};
 use crate::wire::{ChannelId, Envelope, Hello, StockId, Ticket};
 use crate::{Config, KeyId, Micros, Moves, NodeId, StockStatus};
 
@@ -58,10 +58,10 @@ pub(crate) struct Stocks {
 
 impl Stocks {
     pub fn new(now: Micros) -> Self {
-        let (ledger, serials, lender) = (Ledger::default(), Serials::new(now), Lender::default());
+        let (ledger, serials) = (Ledger::default(), Serials::new(now));
         let (table, seeker, events, one_copy_since) = Default::default();
         let (keepers, queues) = Default::default();
-        let common = Common { ledger, serials, lender, seeker, keepers, queues, events };
+        let common = Common { ledger, serials, seeker, keepers, queues, events };
         Self { table, common, one_copy_since }
     }
 

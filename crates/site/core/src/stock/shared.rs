@@ -30,23 +30,13 @@ pub(super) struct Shared {
     pub unsent: VecDeque<Pending<Message>>,
     /// Its last `KnownMoves`.
     pub known_moves: u64,
-    /// Its last `Borrow` has yet to be answered.
-    pub is_loan_wanted: bool,
 }
 
 impl Shared {
     pub fn new(env: &mut Env, id: StockId) -> Self {
         let channel = Channel::new(env, ChannelId::Stock(id));
-        let (shipping, unsent, known_moves, is_loan_wanted) = Default::default();
-        Self {
-            id,
-            channel,
-            pool: Pool::new(ChannelId::Stock(id)),
-            shipping,
-            unsent,
-            known_moves,
-            is_loan_wanted,
-        }
+        let (shipping, unsent, known_moves) = Default::default();
+        Self { id, channel, pool: Pool::new(ChannelId::Stock(id)), shipping, unsent, known_moves }
     }
 
     pub fn send(&mut self, message: impl Into<Message>) {

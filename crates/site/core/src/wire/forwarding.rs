@@ -19,6 +19,8 @@ pub enum ForwardingMessage {
     Lasts(KeyId, u64),
     /// These keys of the sender's were read under a token, and their slaves have since moved to the receiver.
     Strays(Vec<KeyClaim>),
+    /// How many moves of applications the source knows of.
+    KnownMoves(u64),
 }
 
 /// What has become of a key at a home that fetched it for a slave that had moved.

@@ -8,7 +8,6 @@ use super::check::CheckMessage;
 use super::forwarding::ForwardingMessage;
 use super::ledger::LedgerMessage;
 use super::link::LinkMessage;
-use super::loans::LoanMessage;
 use super::memos::MemoMessage;
 use super::pool::PoolMessage;
 use super::relay::RelayMessage;
@@ -33,5 +32,4 @@ pub enum Message {
     Terms(TermsMessage),
     Check(CheckMessage),
     Memo(MemoMessage),
-    Loan(LoanMessage),
 }

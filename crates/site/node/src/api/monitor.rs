@@ -30,7 +30,6 @@ impl Api {
         let is_certified = keybraid_tls::now_unix_s() <= expiry::own(&self.config());
         let may_serve = is_certified && !self.awaits_edition();
         report.status.ready &= may_serve;
-        report.status.has_loan &= may_serve;
         report.status.machine.is_serving &= may_serve;
         let is_copying_trail = self.disk.refill.is_copying();
         report.status.machine.covered &= may_serve && !is_copying_trail;
@@ -59,9 +58,7 @@ impl Api {
         Ok(match path {
             METRICS_PATH => (StatusCode::OK, metrics::render(&self.status().await?)),
             HEALTH_PATH => self.status().await.map(|_| (StatusCode::OK, "running\n".into()))?,
-            READY_PATH if self.status().await.map(|it| it.status.ready || it.status.has_loan)? => {
-                (StatusCode::OK, "ready\n".into())
-            }
+            READY_PATH if self.status().await?.status.ready => (StatusCode::OK, "ready\n".into()),
             READY_PATH => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()),
             SERVING_PATH if self.status().await?.status.machine.is_serving => {
                 (StatusCode::OK, "serving\n".into())

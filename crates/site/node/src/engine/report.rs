@@ -18,7 +18,7 @@ impl Engine {
         let config = self.config.borrow().clone();
         let mut status = self.machine.status();
         if super::now(self.started).micros < self.leaves_until {
-            (status.ready, status.has_loan, status.machine.is_serving) = (false, false, false);
+            (status.ready, status.machine.is_serving) = (false, false);
         }
         if self.calls.overloaded > 0 {
             *status.counters.refusals.entry(Refusal::Overloaded).or_default() += self.calls.overloaded;

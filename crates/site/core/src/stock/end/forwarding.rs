@@ -41,8 +41,10 @@ impl End {
             (Lasts(id, left), None) => common.seeker.on_time_left(env, shared.id.source, id, left),
             (Strays(claims), None) => common.ledger.on_strays(env, shared.id, claims),
             (Noted(id, visit), None) => common.seeker.visits.on_noted(shared.id, id, &visit),
+            (KnownMoves(count), None) => shared.known_moves = count,
             // These are for the other end.
-            (Sighted(..) | Noted(..) | Lasts(..) | Strays(_), Some(_)) | (Seek(..) | Visited(..), None) => {}
+            (Sighted(..) | Noted(..) | Lasts(..) | Strays(_) | KnownMoves(_), Some(_))
+            | (Seek(..) | Visited(..), None) => {}
         }
     }
 }

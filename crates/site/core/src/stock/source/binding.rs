@@ -145,10 +145,7 @@ impl Source {
 
     fn bind_ahead(&mut self, cx: &mut Context, shared: &mut Shared, key_bytes: u32, target: u32) {
         let (now, count) = (cx.env.now, self.ready.count(key_bytes));
-        if self.bind_paused_until.is_some()
-            || count + BATCH > MAX_AHEAD
-            || !cx.common.serials.has(shared.id.destination, BATCH)
-        {
+        if self.bind_paused_until.is_some() || count + BATCH > MAX_AHEAD || !cx.common.serials.has(BATCH) {
             return;
         }
         let allow_single = self.supply.second_path.is_given_up(now) && now >= self.picky_until;
@@ -200,7 +197,7 @@ impl Source {
             let allow_single = only_one_path && !request.refuse_single_path;
             if lacking > 0
                 && is_in_step
-                && cx.common.serials.has(shared.id.destination, lacking)
+                && cx.common.serials.has(lacking)
                 && let Some(keys) = self.supply.lots.cut_batch(lacking, request.key_bytes, allow_single)
             {
                 self.ready.bind(cx.env, cx.common, shared, request.key_bytes, keys);

@@ -24,8 +24,7 @@ use super::shipping::{Purpose, Shipment};
 use crate::channel::Channel;
 use crate::env::{Env, MAX_WAITING, STARVED_SLACK, UNISSUED_LIFETIME};
 use crate::policy::DEFAULT_KEY_BYTES;
-use crate::serials::Loan;
-use crate::wire::{LoanMessage, StockId};
+use crate::wire::StockId;
 use crate::{
     AlarmKind, AlarmSubject, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, NodeId, Refusal,
     SECOND, StockStatus,
@@ -42,7 +41,6 @@ const ALARM_LASTS: Micros = 5 * SECOND;
 
 pub(super) struct Source {
     pub ready: ReadyKeys,
-    pub loan: Loan,
     pub check: Check,
     supply: Supply,
     shares: Shares,
@@ -64,7 +62,6 @@ impl Source {
         Self {
             supply: Supply::new(stock.grade),
             ready: ReadyKeys::new(stock),
-            loan: Loan::default(),
             check: Check::default(),
             shares: Shares::default(),
             waiting: VecDeque::new(),
@@ -147,7 +144,7 @@ impl Source {
     /// The old session's lots are gone at the other end.
     pub fn open_session(&mut self, env: &mut Env, ledger: &mut Ledger) {
         self.supply.lots = Lots::default();
-        (self.loan, self.check) = Default::default();
+        self.check = Check::default();
         self.ready.carry_over(env, ledger);
     }
 
@@ -208,13 +205,7 @@ impl Source {
             cx.env.wake_at(now + RESCUE_AGAIN_AFTER);
         }
         shared.shipping.check_progress(cx.env, cx.carrier, !self.waiting.is_empty() || self.is_rescuing);
-        if is_in_step && self.loan.should_ask(&cx.common.serials, shared.id.destination) {
-            shared.send(LoanMessage::Borrow);
-        }
-        if self.loan == Loan::Refused
-            && cx.common.serials.is_lease_overdue(now)
-            && !has_serials(cx.common, shared)
-        {
+        if cx.common.serials.is_lease_overdue(now) {
             while let Some(waiting) = self.waiting.pop_front() {
                 self.refuse(cx.env, cx.common, waiting, Refusal::CatchingUp);
             }
@@ -223,8 +214,8 @@ impl Source {
         if is_in_step {
             self.renumber_carried(cx, shared);
         }
-        // A session may need a first shipment, and a loan needs a session.
-        let can_serve = !self.waiting.is_empty() && (has_serials(cx.common, shared) || !is_in_step);
+        // A session may need a first shipment, which need not wait for the lease.
+        let can_serve = !self.waiting.is_empty() && (has_serials(cx.common) || !is_in_step);
         // A destination that has lost its secrets asks for one, so that it can get its keys back.
         if shared.is_asked_for_secret(now) || can_serve {
             self.provide_for_waiting(cx, shared, is_in_step);
@@ -255,9 +246,7 @@ impl Source {
                 common.put_back(order);
                 continue;
             }
-            // After a move, every key that can be bound under a loan may be too old.
-            let is_passable = |last: &KeyId| !common.serials.is_above_loan(request.slave_node, last.serial());
-            let Some(last) = common.last_id(env, &order).filter(is_passable) else {
+            let Some(last) = common.last_id(env, &order) else {
                 self.refuse(env, common, (order, rank), Refusal::CatchingUp);
                 continue;
             };
@@ -316,7 +305,7 @@ impl Source {
             } else if shared.channel.liveness.last_sign() <= order.arrived {
                 shared.channel.liveness.suspect(env.now);
                 Refusal::PeerUnreachable
-            } else if !has_serials(common, shared) {
+            } else if !has_serials(common) {
                 Refusal::CatchingUp
             } else if self.ready.is_binding() {
                 // The destination answers, but has not stored the key.
@@ -382,6 +371,6 @@ fn is_answering(channel: &Channel, now: Micros) -> bool {
     channel.is_open() && channel.liveness.is_answering(now, TRUST_SILENCE)
 }
 
-fn has_serials(common: &Common, shared: &Shared) -> bool {
-    common.serials.has(shared.id.destination, MAX_KEYS_PER_REQUEST)
+fn has_serials(common: &Common) -> bool {
+    common.serials.has(MAX_KEYS_PER_REQUEST)
 }

@@ -102,7 +102,7 @@ impl ReadyKeys {
         for CutKey { spans, paths, single_path } in keys {
             // The destination's messages can remove key that a lot still names.
             let Some(bytes) = shared.pool.working.take(&spans) else { continue };
-            let id = KeyId::new(common.serials.take(stock.destination), stock.source, stock.grade);
+            let id = KeyId::new(common.serials.take(), stock.source, stock.grade);
             let new_paths = (*paths != *last_paths).then(|| Arc::from(paths));
             last_paths = new_paths.clone().unwrap_or(last_paths);
             let key = StoredKey::new(bytes.into_stored(), &tag_key, single_path);
@@ -246,12 +246,12 @@ impl ReadyKeys {
         most: u32,
     ) -> u32 {
         let (stock, Common { ledger, serials, .. }) = (self.stock, &mut *cx.common);
-        let ready = self.by_size.get_mut(&key_bytes).filter(|_| serials.has(stock.destination, most));
+        let ready = self.by_size.get_mut(&key_bytes).filter(|_| serials.has(most));
         let overtaken = ready.into_iter().flat_map(|ready| ready.keys.extract_if(..=last, |_, _| true));
         let (mut moves, mut stored, mut keys) = (Vec::new(), Vec::new(), Vec::new());
         for (old, key) in overtaken.take(most as usize) {
             let Some(unbound) = ledger.unbind(cx.env, stock, old) else { continue };
-            let id = KeyId::new(serials.take(stock.destination), stock.source, stock.grade);
+            let id = KeyId::new(serials.take(), stock.source, stock.grade);
             moves.push((old, id));
             stored.push((id, unbound));
             keys.push(ReadyKey { id, bound_at: cx.env.now, ..key });
