@@ -761,7 +761,7 @@ fn a_machine_that_is_restored_just_after_it_took_over_does_not_overwrite_its_par
     }
 }
 
-/// The standby has its grants before the commit that would tell the voters of its position.
+/// The standby has its grants before its first commit, so its claim must tell the voters of its position.
 #[test]
 fn nor_does_one_that_is_killed_in_its_first_sync_after_winning_the_vote() {
     let reply = |lasts| {
@@ -787,6 +787,5 @@ fn nor_does_one_that_is_killed_in_its_first_sync_after_winning_the_vote() {
         final_reply(&mut net, &pair, &keys).err()
     };
     assert_eq!(reply(4 * DEFAULT_SYNC), None);
-    let denial = reply(DEFAULT_SYNC / 2);
-    open_bug("L85", "Some(NotFound)", || assert_eq!(denial, None, "its partner's disk had the key"));
+    assert_eq!(reply(DEFAULT_SYNC / 2), None, "its partner's disk had the key");
 }

@@ -166,6 +166,10 @@ impl Following {
             }
         }
         let (could_win, wanted) = (canvass.could_win(port), canvass.wanted.name);
+        // The node may have acted on all that is stored here, and a claim must tell the voters so as it wins.
+        if could_win && synced == self.received {
+            canvass.reached = disk.position;
+        }
         self.owes_answer |= (could_win, wanted) != (self.reported.1, self.reported.2);
         while std::mem::take(&mut self.owes_answer) || !self.calls.is_empty() {
             (self.reported, self.sent) = ((synced, could_win, wanted), self.sent + 1);
