@@ -20,14 +20,14 @@
 
 **Open.**
 
-- Order can still break if the destination or the follower has a copy too, or if both copies run on loans and serve one pair in different grades.
+- Order can still break if the destination or the follower has a copy too.
   Two first machines that wake to find only each other see just what they would if their partners had never served. Only a quorum of witnesses could tell them, so a fix would refuse every pair of two lone nodes that lack one.
 - A repeat goes unmarked if the copy delivered it without ever reaching the key's source, or a quorum of witnesses for a pair of its own. See below.
 
 **Cost.** A round trip in each `enc_keys` at a lone machine. In `drill steady --head-start 8 --duration 15` on eight cores, with the dev profile, the medians of three runs went from 2.89 to 3.23 cores for the nodes, and from 1.74 to 1.87 ms of wait. No run missed a rekey.
 A lone machine refuses at the first call after its destination falls silent, and refuses pairs of its own while it has no quorum of witnesses. With two sites, that is whenever the other is down.
 
-**Tests.** `scripted/rivals.rs`, in which `ids_rise_although_…` and `a_repeat_is_marked_although_…` are expected to fail. None shows a follower's copy, or two copies on loans.
+**Tests.** `scripted/rivals.rs`, in which `ids_rise_although_…` and `a_repeat_is_marked_although_…` are expected to fail. None shows a follower's copy.
 
 ## The unmarked repeat
 

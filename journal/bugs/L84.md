@@ -13,7 +13,7 @@ Until the copy had given its own back, the old process seemed to hold the grants
 
 **Why it is safe.** It only withdraws and delays claims, which the vote allows at any moment. A process that has won already ignores it.
 
-**Open.** An old process that reaches the voters but not its partner can still win in that moment. Having followers keep their grants until the voters know the new position would close it, but leaves a leader with a slow follower no way to go on alone. It was not tried.
+**Open.** An old process that reaches the voters but not its partner can still win in that moment, unless the copy has had cover, and so [tells the voters its position](L85.md). Having followers keep their grants until the voters know the new position would close it, but leaves a leader with a slow follower no way to go on alone. It was not tried.
 
 **Cost.** None with one process at each machine, but for a claim that is up to 600 ms later just after a restart with an older disk.
 

@@ -1,10 +1,8 @@
 # L86: a key with a borrowed ID is erased when its source goes back to a disk with a later lease
 
-**Known issue.** A key that is issued without a quorum of witnesses is erased if its master's node then goes back to a disk, such as its standby's, whose last keys never reached the slave's node.
+**Found by** a model running fresh seeds of the fault search, in seed 4398976517177. It has not been shown on real processes.
 
-**Found by** a model running fresh seeds of the fault search, in seed 4398976517177. It is open, and has not been shown on real processes.
-
-**How it showed.** A site's active machine took a new lease, was cut off, and stored binds that never reached the destination. Its partner took over, got no lease, and issued keys on a [loan](../../docs/protocol.md#without-the-witnesses).
+**How it showed.** A site's active machine took a new lease, was cut off, and stored binds that never reached the destination. Its partner took over, got no lease, and issued keys on a [loan](../decisions/loans.md).
 The partner then lost its disk, and the first of the two came back. The destination, whose disk was whole, erased those keys, and their slave got 400.
 
 **Cause.** A ledger's listing says that every unlisted key up to its highest is finished. That holds only if a stock's IDs rise through every history of its source.
@@ -16,9 +14,8 @@ It takes all of these:
 2. The source runs from a disk that lacks those binds, without a quorum of witnesses, and issues on a loan.
 3. That disk is lost, and the one with the binds returns before the slave collects.
 
-**Why it is not fixed.** Neither of these was built:
+**Fix.** [Loans are gone](../decisions/loans.md). Every lease comes from a quorum, and is above every earlier one, so a stock's IDs rise through every history.
 
-- The destination could keep unlisted keys with borrowed IDs. But it cannot tell them from those that the source has rightly ended, and the source would not take them back, since they are below its highest.
-- The source could store no bind under a new lease until the destination has confirmed that it lends from no earlier one. That removes the cause, but needs a new message, and a round trip before each lease's first bind.
+**Not taken.** The destination could have kept unlisted keys with borrowed IDs, but cannot tell them from those that the source has rightly ended. The source could have had each new lease confirmed by the destination, at a round trip before its first bind.
 
-**Test.** `a_key_with_a_borrowed_id_outlives_a_restore_to_a_bind_that_never_arrived` in `crates/lab/sim/tests/scripted/witnesses.rs` is expected to fail. The test before it lets the bind arrive, and passes.
+**Test.** `no_key_is_erased_by_a_restore_to_a_bind_that_never_arrived` in `crates/lab/sim/tests/scripted/witnesses.rs`.

@@ -6,9 +6,9 @@
 
 **Cause.** A restarted witness counts again only once a node has reached it and had a new stamp confirmed. That could take seconds, and `/readyz` did not wait for it.
 
-**Fix.** A witness that starts calls the nodes that it serves at once, and is not ready until it holds each one's note first-hand. At first a [loan](../../docs/protocol.md#ids) made it ready all the same.
+**Fix.** A witness that starts calls the nodes that it serves at once, and is not ready until it holds each one's note first-hand. At first a [loan](../decisions/loans.md) made it ready all the same.
 And a follower showed as ready while its active machine still waited, since it was told only of the lease. It is now told of the wait too.
 
 **Cost.** A start takes a few round trips longer to show as ready, and 3 s if a node that it serves is down. Calls are served meanwhile.
 
-**Test.** `sleepers::witnesses_that_each_restart_once_the_last_is_ready_cost_no_reserve` and `readiness::a_loan_is_no_way_round_…`, and `readiness::a_follower_too_waits_…`.
+**Test.** `sleepers::witnesses_that_each_restart_once_the_last_is_ready_cost_no_reserve` and `readiness::a_follower_too_waits_…`.

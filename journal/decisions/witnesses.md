@@ -35,6 +35,8 @@ The third was built. The peer's word is then not needed either, so there is one 
 
 ## Restarting in a minority
 
+Loans were later [deleted](loans.md).
+
 At first a restarted node issued nothing until half of its witnesses had noted a new ceiling. On 12 machines with
 partitions, that refused about 560 rekeys of pairs whose two ends could reach each other and had key, which breaks the
 fourth promise. `simulate` showed the same on `generate mesh --nodes 12 --pairs 1200 --supply 2`, with two or three nodes

@@ -3,7 +3,8 @@
 use keybraid_bugs::open_bug;
 use keybraid_core::wire::{MachineMessage, Message, Motion, Packet, PoolMessage, Seat, WitnessMessage};
 use keybraid_core::{
-    AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Served, Side,
+    AlarmKind, AlarmSubject, MILLISECOND, MachineId, MachineStatus, NodeId, Refusal, Role, SECOND, Served,
+    Side,
 };
 use keybraid_sim::world::{
     Crash, Cut, DEFAULT_SYNC, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which,
@@ -490,11 +491,20 @@ fn one_voter_cannot_stop_a_waiting_machine() {
 /// A copy follows in the standby's place, or goes on alone, and stores a key. Then every other machine goes back to
 /// before the key. Returns the key, and the faults that keep the standby and the rest down.
 fn restore_all_but_a_copy(net: &mut Net, active: Side, is_alone: bool) -> (Served, FaultId, Vec<FaultId>) {
+    restore_once_the_copy_is(net, active, is_alone, |copy| copy.covered)
+}
+
+fn restore_once_the_copy_is(
+    net: &mut Net,
+    active: Side,
+    is_alone: bool,
+    is_ready: fn(MachineStatus) -> bool,
+) -> (Served, FaultId, Vec<FaultId>) {
     let crash = Crash { disk: net.back_up(), ..Crash::default() };
     let restore = |net: &mut Net, side| net.begin(Fault::Kill(A, crash).at(Which::Side(side)));
     let standby = restore(net, active.other());
     net.begin(copy_of(A, false).at(Which::Side(active.other())));
-    net.within(5 * SECOND, |net| net.world().second_copy(A).unwrap().status().machine.covered);
+    net.within(5 * SECOND, |net| is_ready(net.world().second_copy(A).unwrap().status().machine));
     let mut rest = Vec::from_iter(is_alone.then(|| restore(net, active)));
     net.wait(SECOND);
     assert_eq!(net.world().second_copy(A).unwrap().is_alone(), is_alone);
@@ -696,7 +706,17 @@ fn nor_does_it_overwrite_what_its_partner_has_stored_for_the_original() {
 fn wake_an_outdone_process(hears_its_partner: bool) -> (Net, Served) {
     let (mut net, _) = covered_and_active_on(Side::First);
     net.rekey_for(SECOND, &Pair::a_to_b());
-    let (keys, standby, rest) = restore_all_but_a_copy(&mut net, Side::First, false);
+    let (keys, standby, rest) = match hears_its_partner {
+        true => restore_all_but_a_copy(&mut net, Side::First, false),
+        // A copy that has had cover tells the voters how far its disk has come.
+        false => {
+            let unheard = net.begin(Fault::Cut(A, Cut::OtherNodes).at(Which::Side(Side::Second)));
+            let restored =
+                restore_once_the_copy_is(&mut net, Side::First, false, |copy| copy.role == Role::Standby);
+            net.end(unheard);
+            restored
+        }
+    };
     let cut = Fault::Cut(A, Cut::OriginalFromPartner).at(Which::Side(Side::Second));
     let cut = (!hears_its_partner).then(|| net.begin(cut));
     net.wait(SECOND);
