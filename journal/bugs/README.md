@@ -116,8 +116,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L82](L82.md): a copy that led nobody could overwrite its partner's later disk
 - [L83](L83.md) (**open**): a rollback that no witness sees still gave a retry keys that were erased
 - [L84](L84.md) (**open**): an old process of a machine won the vote as its partner paired with a later copy
-- [L85](L85.md) (**open**): just after a takeover, an old disk won the vote and overwrote a key that both disks had
-- [L86](L86.md) (**open**): a key with a borrowed ID is erased when its source goes back to a disk with a later lease
+- [L85](L85.md): just after a takeover, an old disk won the vote and overwrote a key that both disks had
+- [L86](L86.md): a key with a borrowed ID is erased when its source goes back to a disk with a later lease
 - [L87](L87.md): the operator's own DNS made a running site look dead
 
 ## A revocation does not hold, or one caller stops a node
@@ -259,7 +259,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W81](W81.md): `one-copy` stayed raised for keys that no disk had
 - [W82](W82.md): after two racing moves, a slave's old node repeated a key unmarked, and denied a live one
 - [W83](W83.md): in a conflict of editions, a slave got a final 400 or 401 for a live key
-- [W84](W84.md) (**open**): a node that was restored to before a slave's move issued lower IDs
+- [W84](W84.md): a node that was restored to before a slave's move issued lower IDs
 - [W85](W85.md): a dropped reply let a second fetch overtake the evidence that another was read
 - [W86](W86.md): a slave that moved to its master's node got a key again at its old node, unmarked
 - [W87](W87.md) (**open**): after a long outage, a retry got a key that its slave's node had dropped
