@@ -1,7 +1,5 @@
 # L83: a rollback that no witness sees still gave a retry keys that were erased
 
-**Known issue.** Two retries of a call that a slow disk refused get different keys if the master's node goes back, between them, to a disk from just before the first keys were given up. The slave can collect either.
-
 **Found by** a model testing the fix of [L79](L79.md), on real processes. It is another case of that bug.
 
 **How it showed.** A slow sync refuses a call with a token, and its keys are given up and erased at both nodes 10 s later. The master's node then goes back by a second or two, to a disk from before that.
@@ -14,7 +12,9 @@ The retry gets those keys with 200, even if an earlier retry had others, and the
 
 **Cost.** Such keys count in their master's quotas for as long as the node has no quorum of witnesses.
 
-**Open.** A retry may get new keys before the witnesses have noted that. After such a rollback a further retry then gets the first keys, and the slave can collect either.
-[The manual](../../docs/api.md#lost-replies) promises the same keys. `such_a_disk_gives_a_further_retry_the_same_keys_as_the_first` shows it in the simulator, and is expected to fail.
+**What that left.** A retry could get new keys before the witnesses had noted the untying. After such a rollback a further retry then got the first keys.
 
-**Test.** `a_disk_from_just_before_…` in `scripted/keepers/given_up.rs`.
+**The rule.** A token is not freed before its keys have gone. Any key that a retry could get is first stored as `Withdrawn`, whether it is given up or has expired, and ends once the witnesses have noted that. Its token gets `catching_up` until 3 s after that, through restarts too.
+So such keys also outlast their lifetime at a source that has no quorum. A revocation still erases them at once.
+
+**Test.** `a_disk_from_just_before_…` and `such_a_disk_gives_…` in `scripted/keepers/given_up.rs`.

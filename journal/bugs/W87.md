@@ -1,7 +1,5 @@
 # W87: after a long outage, a retry got a key that its slave's node had dropped
 
-**Known issue.** After a long outage of its master's node, a retry can get a key that its slave is refused, if either node restarts before it is sent again, or the retry comes just as the key is ended.
-
 **Found by** a model testing the fixes of [L74](L74.md) and [P42](P42.md).
 
 **How it shows.** A master loses a reply, and its node is down for longer than `key_lifetime_s` and 10 minutes. Its retry comes before that node has heard the slave's. It gets the key, and the slave a final 400 a moment later. That was so in every run.
@@ -10,10 +8,13 @@
 
 **Fix.** The source notes when a retry gets a key that this run did not issue, and `on_dropped` sends such a key again, once. Making the retry wait for the destination would bring back [S72](S72.md).
 
-**Open.** The note is in memory, so the key still ends if the source restarts again before it has sent it, or their session breaks just then. So does one whose retry comes between the word of the drop and the sweep that follows at once.
-Each has a test that is expected to fail, after the fix's own: `it_is_sent_again_although_the_source_restarts_once_more`, `it_is_sent_again_although_the_session_breaks_…` and `a_retry_gets_no_key_that_the_sweep_is_about_to_end`.
+**What that left.** The note was in memory, so the key still ended if the source restarted again before it had sent it, or their session broke just then. So did one whose retry came between the word of the drop and the sweep.
+Reading for the same kind found two more: a retry in the last moment of a lifetime, and a source that crashed between telling the destination to erase a key and storing its own erasure.
 
-**Cost.** The link key for sending it again.
+**The rule.** Every reply with keys is a commit, a retry's too. What a source owes a master is one stored field of the key, `Promise`. A retry makes it `Renewed` before its reply leaves, and such a key is sent again whenever it is dropped.
+A key that is to end becomes `Withdrawn` first, as in [L83](L83.md). A retry gets 503 for those, and in the last 0.5 s of a lifetime. Starting the lifetime again at each retry lost, since a client that polls would keep a key for good.
 
-**Test.** `a_key_that_a_retry_gets_after_a_long_outage_is_sent_again` in `scripted/delivery/dropped.rs`. The finder's script had stopped showing it before this fix, for a reason that was not looked into.
-A model testing the fix showed it on real processes with another: 5 of 5 keys got 400 before, and none after. The case of a second restart shows there too.
+**Cost.** The link key for sending it again. A retry waits for a sync, and gets 503 while the disk is stalled.
+
+**Test.** `a_key_that_a_retry_gets_after_a_long_outage_is_sent_again` and the three after it in `scripted/delivery/dropped.rs`, and `retried.rs` beside it. The finder's script had stopped showing it before this fix, for a reason that was not looked into.
+A model testing the fix showed it on real processes with another: 5 of 5 keys got 400 before, and none after. The case of a second restart showed there too.

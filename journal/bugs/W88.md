@@ -1,7 +1,5 @@
 # W88: after a lost disk, a retry got the keys of an attempt that had been refused
 
-**Known issue.** After a lost disk, a retry within one node gets a refused attempt's keys if every keeper of the served ones is silent for over 1 s. The slave can collect either.
-
 **Found by** a model testing the core, from reading.
 
 **How it showed.** First in the simulator. A call within a lone node was refused after one keeper had stored its memos, and that keeper was cut off. The next attempt was served, with other keepers. Then the node lost its disk.
@@ -15,8 +13,9 @@ A model testing the fixes then showed it on real processes before the fix and no
 **Cost.** After a lost disk, a retry whose keys are back can get `catching_up` for up to 1 s more if another neighbour is down, and for as long as a node that has named its token has no session.
 Such a retry also starts that second for other calls to the same home.
 
-**Open.** If every keeper of the served attempt stays silent beyond that second, the retry gets the earlier keys. It would otherwise have got new ones, for the reason in [the manual](../../docs/keepers.md#finding-them-again).
-That reason does not cover this case, since a node with a memo of the call is in reach and the call is known to be a retry. The slave can collect either set of keys.
-`it_gets_no_others_while_the_served_attempts_keepers_stay_silent`, beside the fix's test, shows it and is expected to fail.
+**What that left.** If every keeper of the served attempt stayed silent beyond that second, the retry got the earlier keys.
 
-**Test.** `keepers::refused::a_retry_gets_the_keys_that_were_served_although_a_refused_attempts_are_back_first`.
+**The rule.** No timer gives a known retry keys. Once this disk or any node has a record of the token, the call waits for every node that could have a later attempt, for as long as that takes. If the record is another node's, it waits even where the witnesses vouch for the disk,
+since they miss a short step back. Only that token is refused meanwhile, so the pair's other calls go on. The second remains for a token of which nothing is known.
+
+**Test.** `keepers::refused::a_retry_gets_the_keys_that_were_served_although_a_refused_attempts_are_back_first`, and `it_gets_no_others_while_the_served_attempts_keepers_stay_silent`.

@@ -45,7 +45,6 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
     open_bug_seed("S60", "pair 2 cannot collect", 770_010_878, &mut failures);
     open_bug_seed("S76", "pair 0 gets no keys", 940_000_104, &mut failures);
     open_bug_seed("T9", "pair 3 got NotFound", 4_398_986_523_112, &mut failures);
-    open_bug_seed("W89", "pair 3's retry did not get", 2_199_993_257_707, &mut failures);
     open_bug_seed("T10", "a storm of packets", 970_006_620, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }

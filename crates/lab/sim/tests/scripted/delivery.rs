@@ -12,6 +12,7 @@ mod rate;
 mod released;
 mod repeats;
 mod resending;
+mod retried;
 mod revocation;
 mod sizes;
 mod visits;

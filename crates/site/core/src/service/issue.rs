@@ -15,6 +15,8 @@ pub(crate) struct Masters {
     arrived: Vec<Order>,
     deferred: Deferred<Order>,
     replies: Replies,
+    /// Retries that could be answered, once a commit that began after they came has ended.
+    retries: Vec<(Pending, Order)>,
     /// The orders that would have needed shares or memos but for the partner, until it has stored their keys.
     covered: VecDeque<(Pending, Order, Vec<KeyId>)>,
     pub caps: Caps,
@@ -33,9 +35,18 @@ impl Masters {
             env.counters.single_path_keys += if served.single_path { served.keys.len() as u64 } else { 0 };
             env.out.push(Output::Reply(id, Ok(served)));
         }
+        let is_due = |(commit, order): &mut (Pending, Order)| {
+            env.journal.is_done(commit) || env.reached(order.deadline)
+        };
+        for (commit, order) in Vec::from_iter(self.retries.extract_if(.., is_due)) {
+            match env.journal.is_done(&commit) {
+                true => self.consider(env, stocks, order, true),
+                false => env.refuse(order.id, Refusal::Overloaded),
+            }
+        }
         let mut arrived = std::mem::take(&mut self.arrived);
         for order in self.deferred.take_due(env).into_iter().chain(arrived.drain(..)) {
-            self.consider(env, stocks, order);
+            self.consider(env, stocks, order, false);
             self.answer(env, stocks);
         }
         self.arrived = arrived;
@@ -83,7 +94,7 @@ impl Masters {
         self.defer(env, order, Refusal::Overloaded)
     }
 
-    fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, mut order: Order) {
+    fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, mut order: Order, has_committed: bool) {
         order.request.refuse_single_path |= env.blind.must_spare_slave(&order.request);
         let request = &order.request;
         // The machine that admitted the caller has yet to hear of it.
@@ -94,7 +105,14 @@ impl Masters {
             Replay::New => {}
             Replay::Unsettled => return self.defer(env, order, Refusal::Overloaded),
             Replay::Lost => return self.defer(env, order, Refusal::CatchingUp),
-            Replay::Same(served) => return env.out.push(Output::Reply(order.id, Ok(served))),
+            Replay::Same(_) | Replay::Gone if !has_committed => {
+                env.wake_at(order.deadline);
+                return self.retries.push((env.journal.once_durable(()), order));
+            }
+            Replay::Same(served) => {
+                stocks.common.ledger.on_seen(request);
+                return env.out.push(Output::Reply(order.id, Ok(served)));
+            }
             Replay::Gone => return env.out.push(Output::Reply(order.id, Err(Denied::NotFound))),
         }
         if env.journal.is_stalled(env.now) {

@@ -88,6 +88,15 @@ impl Stocks {
             self.ask_for(env, place, untagged, !request.refuse_single_path);
             return Finding::Unsure(Refusal::CatchingUp);
         }
+        // No holder sends a key over one path for a pair that refuses that.
+        if place.is_for_guests() && !request.refuse_single_path && !request.is_blind {
+            let tell = |env: &mut Env, to, ask| self.table.activate(env, to).tell(env, ask);
+            match self.common.seeker.may_be_marked(env, tell, untagged) {
+                None => return Finding::Unsure(Refusal::CatchingUp),
+                Some(true) => self.common.ledger.mark_single_path(env, place, untagged),
+                Some(false) => {}
+            }
+        }
         if is_unconfirmed { Finding::Unconfirmed } else { Finding::Ready }
     }
 
@@ -150,7 +159,7 @@ impl Stocks {
     }
 
     /// The reply to this request that release 0.1.0 had stored, if any.
-    pub fn replay_delivered(&mut self, env: &Env, request: &CollectRequest) -> Option<Served> {
+    pub fn replay_delivered(&mut self, env: &mut Env, request: &CollectRequest) -> Option<Served> {
         let Replay::Same(mut served) =
             self.common.ledger.replay(env, (request.retry?, Default::default()), request.ids.len() as u32)
         else {

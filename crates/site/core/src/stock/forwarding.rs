@@ -6,6 +6,9 @@
 //!
 //! Any holder's copy may be the first to arrive. So none takes one path until the new home allows it, and from then on the
 //! new home marks whichever arrives. Its [`visits`](super::visits) keep that, and whether the slave has had the key.
+//!
+//! So two nodes store a mark before the key takes one path, and every later home asks both. A guest goes unmarked only
+//! once all have answered.
 
 use std::collections::BTreeMap;
 
@@ -57,6 +60,8 @@ struct Promise {
     arrived: Option<usize>,
     /// When the first of its holders' copies ends.
     ends_at: Micros,
+    /// The holders that have yet to say whether it has taken one path, each with when to ask it again.
+    unheard: BTreeMap<NodeId, Micros>,
 }
 
 /// The new home's side.
@@ -150,7 +155,7 @@ impl Seeker {
             } else if holder.said.is_none_or(Sighting::is_coming) {
                 let may_narrow = is_last_resort
                     || env.now + ASK_EVERY >= holder.next_ask + HEAD_START
-                    || self.visits.get(untagged).is_some_and(|visit| visit.single_path);
+                    || self.visits.is_marked(untagged);
                 let allows_one_path =
                     holder.said == Some(Sighting::Narrow) && may_narrow && self.visits.mark(env, &claim);
                 let is_due = env.now >= holder.next_ask || allows_one_path && !holder.is_allowed;
@@ -181,6 +186,11 @@ impl Seeker {
     }
 
     pub fn on_sighting(&mut self, env: &mut Env, from: NodeId, claim: KeyClaim, sighting: Sighting) {
+        let promise = self.promises.get_mut(&claim.id.untagged()).filter(|promise| promise.claim == claim);
+        if promise.and_then(|promise| promise.unheard.remove(&from)).is_some() && sighting == Sighting::Marked
+        {
+            self.visits.mark(env, &claim);
+        }
         let search = self.searches.get_mut(&claim.slave).and_then(|searches| searches.get_mut(&claim));
         let Some(Search { holders, .. }) = search else { return };
         let Some(holder) = holders.get_mut(&from) else { return };
@@ -195,13 +205,39 @@ impl Seeker {
             if sighting == Sighting::Marked {
                 self.visits.mark(env, &claim);
             }
+            let silent = holders.iter().filter(|(node, holder)| holder.said.is_none() && **node != env.me());
+            let unheard = silent.map(|(node, holder)| (*node, holder.next_ask)).collect();
             self.promises.entry(untagged).or_insert(Promise {
                 claim,
                 since: env.now,
                 arrived: None,
                 ends_at: Micros::MAX,
+                unheard,
             });
         }
+    }
+
+    /// Whether some copy of this guest may have taken one path. `None` while a holder's word is awaited, which is asked for.
+    pub fn may_be_marked(
+        &mut self,
+        env: &mut Env,
+        mut tell: impl FnMut(&mut Env, StockId, ForwardingMessage) -> bool,
+        untagged: KeyId,
+    ) -> Option<bool> {
+        let is_marked = self.visits.is_marked(untagged);
+        let Promise { claim, since, arrived, unheard, .. } = self.promises.get_mut(&untagged)?;
+        if is_marked || unheard.is_empty() {
+            return Some(is_marked);
+        }
+        let ((_, grade), stays) = (untagged.origin()?, (*arrived)? as u32);
+        for (&source, next_ask) in unheard {
+            let stock = StockId { source, destination: env.me(), grade };
+            if env.now >= *next_ask && tell(env, stock, ForwardingMessage::Seek(claim.clone(), stays, false))
+            {
+                *next_ask = env.now + ASK_EVERY;
+            }
+        }
+        env.reached(*since + HEAD_START + env.slack).then_some(true)
     }
 
     pub fn on_time_left(&mut self, env: &Env, from: NodeId, untagged: KeyId, left: Micros) {

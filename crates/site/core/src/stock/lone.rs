@@ -64,6 +64,7 @@ impl Stocks {
         let (ledger, stock) = (&mut self.common.ledger, request.stock_at(env.me()));
         if stock.destination == env.me() {
             let is_exposed = Ledger::needs_shares(env) && ledger.shares_of(ids[0]).is_empty();
+            request.call().into_iter().filter(|_| is_exposed).for_each(|call| ledger.untie(env, call));
             ids.iter().filter(|_| is_exposed).for_each(|id| ledger.finish(env, stock, *id, Ending::Expired));
             return is_exposed;
         }

@@ -53,6 +53,10 @@ impl Visits {
         self.entries.get(&untagged).map(|entry| &entry.visit)
     }
 
+    pub fn is_marked(&self, untagged: KeyId) -> bool {
+        self.get(untagged).is_some_and(|visit| visit.single_path)
+    }
+
     /// A holder must have checked the claim.
     pub fn update(&mut self, env: &mut Env, claim: &KeyClaim, change: impl FnOnce(&mut Visit)) {
         let untagged = claim.id.untagged();

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use keybraid_bugs::open_bug;
 use keybraid_core::wire::{LedgerMessage, Message};
 use keybraid_core::{
     AlarmKind, AuditEvent, Denied, KeyId, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served,
@@ -286,7 +285,7 @@ fn it_is_sent_again_although_the_source_restarts_once_more() {
         collect_later(&mut net, &pair, &keys);
     };
     run(&[]);
-    open_bug("W87", "the retry's key has ended", || run(&[A]));
+    run(&[A]);
 }
 
 #[test]
@@ -308,7 +307,7 @@ fn it_is_sent_again_although_the_session_breaks_as_the_source_hears_of_the_drop(
         collect_later(&mut net, &pair, &keys);
     };
     run(&[]);
-    open_bug("W87", "the retry's key has ended", || run(&[B]));
+    run(&[B]);
 }
 
 /// A backlog makes the sweep last for some steps. The retry may get new keys, if its slave can collect them.
@@ -338,5 +337,5 @@ fn a_retry_gets_no_key_that_the_sweep_is_about_to_end() {
         collect_later(&mut net, &pair, &reply.unwrap());
     };
     run(SECOND);
-    open_bug("W87", "the retry's key has ended", || run(0));
+    run(0);
 }

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{
     AuditEvent, CollectRequest, Denied, Event, Input, Limits, MILLISECOND, NodeId, Progress, Refusal,
-    Revocations, SECOND,
+    Revocations, SECOND, Served,
 };
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request};
@@ -13,13 +12,25 @@ use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request};
 use crate::net::*;
 
 fn move_slave(net: &mut Net, to: NodeId) -> Pair {
-    let mut mover = Mover::default();
-    mover.relocate(&"slave-0".into(), B, to);
+    move_on(net, &mut Mover::default(), B, to)
+}
+
+fn move_on(net: &mut Net, mover: &mut Mover, from: NodeId, to: NodeId) -> Pair {
+    mover.relocate(&"slave-0".into(), from, to);
     let machines =
         Vec::from_iter(EVERY_NODE.into_iter().flat_map(|node| Vec::from_iter(net.world().machines_of(node))));
     machines.into_iter().for_each(|machine| mover.tell(net.world(), machine));
     net.wait(MILLISECOND);
     Pair::new(0, A, to)
+}
+
+fn is_marked(net: &mut Net, moved: &Pair, keys: &Served) -> bool {
+    let mut reply = Err(Denied::NotFound);
+    net.within(10 * SECOND, |net| {
+        reply = net.collect_with(moved, keys, Delivery::Unconfirmed).unwrap();
+        reply.is_ok()
+    });
+    reply.unwrap().single_path
 }
 
 fn call_blind(net: &mut Net, node: NodeId, name: &str) {
@@ -59,21 +70,31 @@ fn a_key_stays_marked_although_every_record_of_that_is_lost_or_out_of_reach() {
     let down = [A, R2].map(|node| net.kill(node, DiskFate::Kept));
     net.wait(5 * SECOND);
     let moved = move_slave(&mut net, R4);
-    let is_marked = |net: &mut Net| {
-        let mut reply = Err(Denied::NotFound);
-        net.within(10 * SECOND, |net| {
-            reply = net.collect_with(&moved, &keys, Delivery::Unconfirmed).unwrap();
-            reply.is_ok()
-        });
-        reply.unwrap().single_path
-    };
-    assert!(is_marked(&mut net));
+    assert!(is_marked(&mut net, &moved, &keys));
     net.kill(B, DiskFate::Kept);
     net.restart(&[R4], DiskFate::Empty);
     down.into_iter().for_each(|fault| net.end(fault));
     net.wait(20 * SECOND);
-    let is_marked = is_marked(&mut net);
-    open_bug("K15", "lacks its mark", || assert!(is_marked, "the key lacks its mark"));
+    assert!(is_marked(&mut net, &moved, &keys), "the key lacks its mark");
+}
+
+/// The holder that sent it over one path loses its disk, and the home that fetched it is left and falls silent.
+#[test]
+fn a_key_stays_marked_through_a_second_move_and_a_lost_disk() {
+    let links = [(A, R1), (A, R2), (R1, B), (R2, B), (B, R3), (R3, R4), (R2, R4), (A, R4), (R1, R2)];
+    let mut net = Net::warm_with(&links, Limits::default());
+    let keys = net.ask(&Pair::a_to_b()).unwrap();
+    let down = [A, R2].map(|node| net.kill(node, DiskFate::Kept));
+    net.wait(5 * SECOND);
+    let mut mover = Mover::default();
+    let moved = move_on(&mut net, &mut mover, B, R4);
+    assert!(is_marked(&mut net, &moved, &keys));
+    net.kill(R4, DiskFate::Kept);
+    net.restart(&[B], DiskFate::Empty);
+    down.into_iter().for_each(|fault| net.end(fault));
+    net.wait(20 * SECOND);
+    let moved = move_on(&mut net, &mut mover, R4, R1);
+    assert!(is_marked(&mut net, &moved, &keys), "the key lacks its mark");
 }
 
 const SPUR: &[(NodeId, NodeId)] = &[(A, R1), (R1, B), (A, R2), (R2, B), (B, R3), (R3, R4)];

@@ -1,6 +1,5 @@
 //! An old disk ties a token to keys that no reply carried, and that have since been given up and erased.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{MILLISECOND, Refusal, SECOND};
 use keybraid_sim::world::{DiskFate, Fault};
 
@@ -101,6 +100,6 @@ fn such_a_disk_gives_a_further_retry_the_same_keys_as_the_first() {
     };
     for pair in [Pair::a_to_b(), within_a()].map(with_token) {
         run(&pair, false);
-        open_bug("L83", "two retries got different keys", || run(&pair, true));
+        run(&pair, true);
     }
 }

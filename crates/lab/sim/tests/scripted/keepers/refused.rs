@@ -1,6 +1,5 @@
 //! A refused attempt has left its memos with one keeper, and the attempt that was served has its own with others.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::wire::{MemoMessage, Message};
 use keybraid_core::{MILLISECOND, Micros, SECOND};
 use keybraid_sim::world::{Cut, DiskFate, Fault};
@@ -51,5 +50,5 @@ fn a_retry_gets_the_keys_that_were_served_although_a_refused_attempts_are_back_f
 
 #[test]
 fn it_gets_no_others_while_the_served_attempts_keepers_stay_silent() {
-    open_bug("W88", "the retry got other keys", || retry_after_a_lost_disk(3 * SECOND));
+    retry_after_a_lost_disk(3 * SECOND);
 }

@@ -6,7 +6,7 @@ use crate::stock::context::Context;
 use crate::stock::forwarding;
 use crate::stock::restoring;
 use crate::stock::visits;
-use crate::wire::ForwardingMessage;
+use crate::wire::{ForwardingMessage, Sighting};
 
 impl End {
     pub(super) fn on_forwarding_message(&mut self, cx: &mut Context, message: ForwardingMessage) {
@@ -30,6 +30,8 @@ impl End {
                         shared.send(Sighted(claim, sighting));
                         forwarding::tell_time_left(env, &common.ledger, shared, untagged);
                     }
+                    // Silence has the new home mark the key.
+                    Some(Sighting::Lacking) if common.seeker.visits.is_marked(claim.id.untagged()) => {}
                     Some(sighting) => shared.deny(env, Sighted(claim, sighting)),
                     None => {}
                 }

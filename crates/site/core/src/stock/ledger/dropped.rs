@@ -5,7 +5,7 @@
 //! told to try again.
 
 use super::key::Dropped;
-use super::{HeldKey, Ledger};
+use super::{HeldKey, Ledger, Promise};
 use crate::KeyId;
 use crate::env::Env;
 use crate::wire::StockId;
@@ -47,12 +47,12 @@ impl Ledger {
 
     /// At the source, for a key that it holds. Returns whether that is to be sent again.
     pub fn on_dropped(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, after_s: u64) -> bool {
-        // Only once, since the destination may have another reason to drop it.
-        if self.get_mut(stock, untagged).is_some_and(|held| std::mem::take(&mut held.is_promised_anew)) {
-            return true;
-        }
-        let lasts = |held: &HeldKey| {
-            held.may_be_issued() && self.accounts[&stock].terms.longest_since(held.since) > after_s
+        let lasts = |held: &HeldKey| match held.stored.promise {
+            Promise::AsIssued => {
+                held.may_be_issued() && self.accounts[&stock].terms.longest_since(held.since) > after_s
+            }
+            Promise::Renewed => true,
+            Promise::Withdrawn => false,
         };
         let lasts = self.get(stock, untagged).is_some_and(lasts);
         if !lasts {

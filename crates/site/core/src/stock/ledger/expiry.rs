@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound::{self, Excluded, Unbounded};
 
-use super::{Ending, HeldKey, Ledger};
+use super::{Ending, HeldKey, Ledger, Promise};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::StockId;
@@ -36,6 +36,7 @@ pub(super) struct Sweeps {
     reported: VecDeque<(StockId, KeyId)>,
     /// Keys that their destinations have [dropped](super::dropped), after all of their lifetimes.
     expired: BTreeSet<(StockId, KeyId)>,
+    withdrawn: VecDeque<Pending<(StockId, KeyId)>>,
     /// Keys that were due when the latest sweep began end after a commit made since. A machine that has been replaced
     /// can finish none, and its successor may have delivered them.
     begun_at: Micros,
@@ -45,8 +46,14 @@ pub(super) struct Sweeps {
 }
 
 impl Sweeps {
+    pub fn end_once_witnessed(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        self.withdrawn.push_back(env.journal.once_witnessed((stock, untagged)));
+    }
+
     fn has_steps(&self, env: &Env) -> bool {
-        !self.expired.is_empty() || !self.places.is_empty() && env.journal.is_done(&self.commit)
+        !self.expired.is_empty()
+            || self.withdrawn.front().is_some_and(|first| env.journal.is_done(first))
+            || !self.places.is_empty() && env.journal.is_done(&self.commit)
     }
 }
 
@@ -136,7 +143,16 @@ impl Ledger {
         while ended < ENDED_PER_STEP
             && let Some((stock, untagged)) = self.sweeps.expired.pop_first()
         {
-            self.finish(env, stock, untagged, Ending::Expired);
+            if !self.withdraw(env, stock, untagged) {
+                self.finish(env, stock, untagged, Ending::Expired);
+            }
+            stocks.push(stock);
+            ended += 1;
+        }
+        while ended < ENDED_PER_STEP
+            && let Some((stock, untagged)) = env.journal.release_next(&mut self.sweeps.withdrawn)
+        {
+            self.end(env, stock, untagged);
             stocks.push(stock);
             ended += 1;
         }
@@ -179,13 +195,31 @@ impl Ledger {
             }
             ended += due.len();
             stocks.extend((!due.is_empty()).then_some(stock));
-            due.into_iter().for_each(|untagged| self.end(env, stock, untagged));
+            for untagged in due {
+                if !self.withdraw(env, stock, untagged) {
+                    self.end(env, stock, untagged);
+                }
+            }
         }
         if self.sweeps.has_steps(env) {
             self.sweeps.next_step = env.now + STEP_SPACING;
             env.wake_at(self.sweeps.next_step);
         }
         stocks
+    }
+
+    /// A key that a retry could get is [withdrawn](Promise::Withdrawn) before it ends. Returns whether this is one.
+    pub(super) fn withdraw(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> bool {
+        let Some(HeldKey { stored, .. }) = self.get_mut(stock, untagged) else { return false };
+        let is_on_offer = stock.source == env.me()
+            && stored.may_be_retried()
+            && !stored.may_be_delivered()
+            && !stored.is_revoked(env);
+        if is_on_offer && std::mem::replace(&mut stored.promise, Promise::Withdrawn) != Promise::Withdrawn {
+            self.store_alone(env, stock, untagged);
+            self.sweeps.end_once_witnessed(env, stock, untagged);
+        }
+        is_on_offer
     }
 
     /// The slave may have had the key just now. So a source has its destination erase it first, and learns that

@@ -31,6 +31,18 @@ pub(crate) struct StoredKey {
     /// It has been put in a reply to its slave. That is stored with the trail's entry, before the reply leaves.
     pub is_in_reply: bool,
     pub dropped: Option<Dropped>,
+    pub promise: Promise,
+}
+
+/// What a source owes the master of a key that it has issued under a token.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Promise {
+    #[default]
+    AsIssued,
+    /// A retry has had it. A restart may have given it a longer life here than its destination knows of.
+    Renewed,
+    /// No retry gets it. It ends once the witnesses have noted that, so any disk that offers it is known to be old.
+    Withdrawn,
 }
 
 impl StoredKey {
@@ -40,6 +52,12 @@ impl StoredKey {
 
     pub fn is_share(&self) -> bool {
         self.memo.is_some_and(|memo| memo.shares > 0)
+    }
+
+    /// At its source.
+    pub fn may_be_retried(&self) -> bool {
+        self.issued.as_ref().is_some_and(|issued| issued.retry.is_some())
+            || self.memo.is_some_and(|memo| memo.call.is_some() && memo.shares == 0)
     }
 
     /// If so, it is not recorded as expired.
@@ -172,14 +190,12 @@ pub(crate) struct HeldKey {
     pub(super) may_be_issued_later: bool,
     /// Otherwise it is stored in a [page](super::pages).
     pub(super) has_own_record: bool,
-    /// A retry has had it since a restart gave it a new lifetime, which the other node may not have given its own copy.
-    pub(super) is_promised_anew: bool,
 }
 
 impl HeldKey {
     pub(super) fn new(now: Micros, stored: StoredKey, state: State, has_own_record: bool) -> Self {
         let may_be_issued_later = stored.issued.is_none();
-        Self { may_be_issued_later, stored, state, since: now, has_own_record, is_promised_anew: false }
+        Self { may_be_issued_later, stored, state, since: now, has_own_record }
     }
 
     /// For the source. An earlier run may have issued any key that it stored.

@@ -26,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use account::Account;
 use expiry::Sweeps;
-pub(crate) use key::{HeldKey, Issued, ReadyKey, State, StoredKey};
+pub(crate) use key::{HeldKey, Issued, Promise, ReadyKey, State, StoredKey};
 use memos::Memos;
 use pages::Pages;
 use pairs::Pairs;
@@ -134,7 +134,10 @@ impl Ledger {
     pub fn on_loaded(&mut self, env: &mut Env) {
         self.settle_terms(env);
         for (&stock, Account { entries, terms, .. }) in &mut self.accounts {
-            for stored in entries.values_mut().map(|held| &mut held.stored) {
+            for (&untagged, stored) in entries.iter_mut().map(|(id, held)| (id, &mut held.stored)) {
+                if stored.promise == Promise::Withdrawn {
+                    self.sweeps.end_once_witnessed(env, stock, untagged);
+                }
                 let Some(issued) = &stored.issued else { continue };
                 let at_upgrade = terms.counts_at_upgrade(issued.id, &issued.master, &issued.slave);
                 stored.revoked = at_upgrade.unwrap_or(stored.revoked);
@@ -190,6 +193,7 @@ impl Ledger {
             stored.is_handed_over |= lost.stored.is_handed_over;
             (stored.issued, stored.revoked) = (lost.stored.issued, lost.stored.revoked);
             (stored.memo, stored.is_in_reply) = (lost.stored.memo, lost.stored.is_in_reply);
+            stored.promise = lost.stored.promise;
             let earlier =
                 lost.stored.read_under.into_iter().filter(|token| !stored.read_under.contains(token));
             stored.read_under.extend(Vec::from_iter(earlier));

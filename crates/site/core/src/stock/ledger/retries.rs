@@ -1,15 +1,20 @@
 //! Lets a master that lost a reply ask again under the same token, and get the same keys.
+//!
+//! What a retry's reply rests on is in each key's stored [`Promise`]. A token outlives its keys, however they end, so
+//! the last retries are refused before any gets new ones.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Ending, Issued, Ledger, State, StoredKey};
+use super::{Ending, Issued, Ledger, Promise, State, StoredKey};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::{Memo, StockId};
 use crate::{AuditEvent, Grade, History, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served};
 
-/// The master has had a key that is finished, so only a stray copy of its call can still want it.
+/// A token outlives its keys by this long.
 const STRAYS_WITHIN: Micros = 3 * SECOND;
+/// A retry gets no key that has less of its lifetime left, since its slave must yet collect it.
+const TIME_TO_COLLECT: Micros = SECOND / 2;
 /// Keys that no reply has carried wait this long for a retry. They would otherwise fill their master's quota.
 const UNSEEN_KEPT_FOR: Micros = 10 * SECOND;
 /// A machine that has just started or become alone has more urgent work.
@@ -60,8 +65,6 @@ pub(crate) struct Retries {
     forget_at: VecDeque<(Micros, KeyId)>,
     /// The calls whose keys nobody has seen, and when each is given up.
     unseen: BTreeMap<Call, Micros>,
-    /// Their keys are erased once no later run could give them to a retry.
-    given_up: VecDeque<Pending<(StockId, Vec<KeyId>)>>,
     review: Review,
 }
 
@@ -80,7 +83,7 @@ pub(crate) enum Replay {
     New,
     /// The first attempt is still waiting for keys, or for the disk.
     Unsettled,
-    /// Its keys, or word of them, may have been lost with a disk and be on their way back.
+    /// Its keys, or word of them, may have been lost with a disk and be on their way back. Or they are ending.
     Lost,
     Same(Served),
     /// Some of the keys were collected too long ago.
@@ -114,14 +117,13 @@ impl Retries {
         reply.stored = stored.and(&reply.stored);
     }
 
-    pub(super) fn finish(&mut self, now: Micros, stored: StoredKey, ending: Ending) {
-        match stored.issued {
-            Some(Issued { id, retry: Some(_), .. }) if ending != Ending::Expired => {
-                self.finished.insert(id, stored);
-                self.forget_at.push_back((now + STRAYS_WITHIN, id));
-            }
-            _ => self.release(&stored),
+    pub(super) fn finish(&mut self, now: Micros, mut stored: StoredKey, ending: Ending) {
+        let Some(Issued { id, retry: Some(_), .. }) = stored.issued else { return };
+        if ending == Ending::Expired {
+            (stored.key, stored.promise) = (None, Promise::Withdrawn);
         }
+        self.finished.insert(id, stored);
+        self.forget_at.push_back((now + STRAYS_WITHIN, id));
     }
 
     pub(super) fn expire(&mut self, env: &Env) {
@@ -160,7 +162,7 @@ impl Ledger {
         ))
     }
 
-    pub fn replay(&mut self, env: &Env, call: Call, count: u32) -> Replay {
+    pub fn replay(&mut self, env: &mut Env, call: Call, count: u32) -> Replay {
         let Some(reply) = self.retries.replies.get(&call) else { return Replay::New };
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
             return Replay::Unsettled;
@@ -174,6 +176,9 @@ impl Ledger {
         for &id in &reply.ids {
             let held = self.get(reply.stock, id.untagged()).map(|entry| &entry.stored);
             if let Some(stored) = held.or_else(|| self.retries.finished.get(&id)) {
+                if stored.promise == Promise::Withdrawn {
+                    return Replay::Lost;
+                }
                 served.keys.extend(stored.key.clone().map(|key| (id, key)));
                 served.single_path |= stored.single_path;
             }
@@ -181,14 +186,30 @@ impl Ledger {
         if served.keys.len() != count as usize {
             return Replay::Gone;
         }
-        let stock = reply.stock;
-        for (id, _) in &served.keys {
-            if let Some(held) = self.get_mut(stock, id.untagged()) {
-                held.is_promised_anew = held.state != State::Fresh;
-            }
+        let (stock, mut waiting) = (reply.stock, Vec::from_iter(reply.ids.iter().map(|id| id.untagged())));
+        waiting.retain(|id| self.get(stock, *id).is_some_and(|held| !held.stored.is_handed_over));
+        let ends_soon = |held| self.accounts[&stock].terms.expiry(held) < env.now + TIME_TO_COLLECT;
+        if waiting
+            .iter()
+            .any(|id| self.expires_soon(stock, *id) || self.get(stock, *id).is_some_and(ends_soon))
+        {
+            return Replay::Lost;
         }
-        self.retries.unseen.remove(&call);
-        Replay::Same(served)
+        waiting.retain(|id| self.get(stock, *id).is_some_and(|held| held.stored.promise != Promise::Renewed));
+        if waiting.is_empty() {
+            return Replay::Same(served);
+        }
+        for id in waiting {
+            self.get_mut(stock, id).into_iter().for_each(|held| held.stored.promise = Promise::Renewed);
+            self.store_alone(env, stock, id);
+        }
+        self.retries.await_write(stock, call, env.journal.once_durable(()));
+        Replay::Unsettled
+    }
+
+    /// A retry is being sent the call's keys.
+    pub fn on_seen(&mut self, request: &IssueRequest) {
+        request.call().into_iter().for_each(|call| _ = self.retries.unseen.remove(&call));
     }
 
     /// Some of the waiting keys whose tokens no other node has, of the stocks that can now be told.
@@ -237,20 +258,18 @@ impl Ledger {
         }
     }
 
-    /// Unties such keys from their tokens, and erases them once any disk that lacks that would be known to be old.
+    /// Gives such keys up.
     pub fn expire_unseen(&mut self, env: &mut Env) {
         for (call, _) in Vec::from_iter(self.retries.unseen.extract_if(.., |_, at| env.now >= *at)) {
-            let Some(keys) = self.untie(env, call) else { continue };
-            self.retries.given_up.push_back(env.journal.once_witnessed(keys));
-        }
-        while let Some((stock, ids)) = env.journal.release_next(&mut self.retries.given_up) {
-            ids.into_iter().for_each(|id| self.finish(env, stock, id, Ending::Expired));
+            let Some((stock, ids)) = self.unfinished_of(call) else { continue };
+            ids.into_iter().for_each(|id| _ = self.withdraw(env, stock, id));
         }
     }
 
-    /// Returns the call's keys, which no retry gets from now on.
-    pub(super) fn untie(&mut self, env: &mut Env, call: Call) -> Option<(StockId, Vec<KeyId>)> {
-        let Reply { stock, ids, .. } = self.retries.replies.remove(&call)?;
+    /// Frees the token of a call whose keys nobody has seen.
+    pub fn untie(&mut self, env: &mut Env, call: Call) {
+        let Some(Reply { stock, ids, .. }) = self.retries.replies.remove(&call) else { return };
+        self.retries.unseen.remove(&call);
         let ids = Vec::from_iter(ids.iter().map(|id| id.untagged()));
         for &id in &ids {
             let Some(held) = self.get_mut(stock, id) else { continue };
@@ -258,7 +277,6 @@ impl Ledger {
             held.stored.issued.iter_mut().for_each(|issued| issued.retry = None);
             self.store_alone(env, stock, id);
         }
-        Some((stock, ids))
     }
 
     /// An old disk's key has been finished since. It may have been given up unseen, so not even a stray retry gets it.

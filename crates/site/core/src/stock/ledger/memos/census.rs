@@ -15,7 +15,7 @@ use crate::{Grade, IssueRequest, MILLISECOND, Micros, NodeId, SECOND};
 const ASK_AGAIN_AFTER: Micros = 30 * MILLISECOND;
 /// A node that has memos, and no session to tell them in, may yet let their keys expire.
 const YES_LASTS: Micros = SECOND;
-/// After a lost disk, a node that has been silent for this long holds up no call that no other has named.
+/// After a lost disk, a node that has been silent for this long holds up no call of which nothing is known.
 const PATIENCE: Micros = SECOND;
 /// It is still asked, since it may be back before the retry is.
 const ASK_SILENT_EVERY: Micros = 200 * MILLISECOND;
@@ -122,14 +122,24 @@ impl Ledger {
 
     /// Whether such a call must not have new keys yet, although it could.
     pub fn is_held_up(&self, env: &Env, request: &IssueRequest) -> bool {
-        let is_awaited = |stock: StockId| {
-            let silent = self.memos.census.polls.get(&stock.destination).filter(|it| it.answered.is_none());
-            silent.and_then(|it| it.awaited_until.get(&request.slave_node)) > Some(&env.now)
+        let Some(call) = request.call() else { return false };
+        let silent = self.unheard_holders(env, request).into_iter();
+        let mut silent = silent
+            .map(|stock| self.memos.census.polls.get(&stock.destination))
+            .filter(|poll| poll.is_none_or(|poll| poll.answered.is_none()));
+        let recalled = self.recalled(env, request);
+        let is_known =
+            recalled.is_some() || self.retries.keys_of(call).is_some_and(|(_, ids)| !ids.is_empty());
+        // Another node knows more of the call than this disk does, whatever the witnesses say of it.
+        let is_forgotten = recalled.is_some_and(|(stock, ids)| {
+            stock.destination != env.me() || ids.iter().any(|id| !self.shares_of(*id).is_empty())
+        });
+        // Any silent node may have a known retry's last attempt, so no timer ends its wait.
+        let is_awaited = |poll: Option<&Poll>| {
+            is_known || poll.and_then(|it| it.awaited_until.get(&request.slave_node)) > Some(&env.now)
         };
-        let is_early = || self.unheard_holders(env, request).into_iter().any(is_awaited);
-        request.retry.is_some()
-            && (!self.may_keep_call(env, request).is_empty()
-                || env.tenure.may_have_lost_calls() && is_early())
+        !self.may_keep_call(env, request).is_empty()
+            || (is_forgotten || env.tenure.may_have_lost_calls()) && silent.any(is_awaited)
     }
 
     /// Whether the call is within this node, and this run has heard from no neighbour that could keep its shares.
