@@ -19,4 +19,4 @@ The second kind goes as normal traffic, up to [16 kB for each stock](../decision
 **What was tried.** With a bound of 1 kB the seed recovers after 23 s, which confirms the cause. It was not kept: a key whose reply was lost would have one copy for longer, and could go with a second disk. That is worse than a refusal.
 The search's limit was left as it is.
 
-**Test.** `the_seeds_of_open_bugs_fail_for_those_alone` in `crates/lab/sim/tests/search.rs` has the seed.
+**Test.** `a_site_on_a_thin_link_…` in `scripted/restoring.rs` stages it, and is expected to fail. The seed took another course once retries waited for a commit, and now passes with nothing mended.

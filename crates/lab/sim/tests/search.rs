@@ -43,7 +43,6 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
     }
     open_bug_seed("P8", "missed a rekey", 770_001_729, &mut failures);
     open_bug_seed("S60", "pair 2 cannot collect", 770_010_878, &mut failures);
-    open_bug_seed("S76", "pair 0 gets no keys", 940_000_104, &mut failures);
     open_bug_seed("T9", "pair 3 got NotFound", 4_398_986_523_112, &mut failures);
     open_bug_seed("T10", "a storm of packets", 970_006_620, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");

@@ -25,7 +25,7 @@ pub enum Bug {
     ForgetDeviceKeys,
     /// Go on using key that came from a device that has left its link.
     KeepOldDevicesKey,
-    /// Reply without the standby's confirmation.
+    /// Reply without the standby's confirmation, and to a retry without a commit, which would be one too.
     ReplyUnconfirmed,
     /// Count a commit as durable before the standby has it.
     CommitToOneDisk,

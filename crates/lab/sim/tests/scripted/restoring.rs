@@ -1,8 +1,9 @@
 //! Keys that one node has lost are sent again by the other, whatever gets in the way.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::*;
-use keybraid_core::{MILLISECOND, SECOND};
-use keybraid_sim::world::{DiskFate, Fault};
+use keybraid_core::{MILLISECOND, Refusal, SECOND};
+use keybraid_sim::world::{Delivery, DiskFate, Fault};
 
 use crate::lies::*;
 use crate::net::*;
@@ -83,4 +84,35 @@ fn an_alarm_lasts_until_every_key_has_two_copies_again() {
     for keys in waiting {
         net.collect_within(5 * SECOND, &pair, &keys);
     }
+}
+
+/// A's one link gives 3.2 kB a second. Three of its stocks each have 14 kB uncollected, and 16 kB sent but not seen read.
+#[test]
+fn a_site_on_a_thin_link_serves_again_within_30_s_of_losing_its_disk() {
+    let run = |destinations: &[_]| {
+        let mut net = Net::cold_on(&[(A, R1, 25.4), (R1, R2, 99.0), (R2, R3, 99.0), (R3, R1, 99.0)]);
+        net.wait(100 * SECOND);
+        for (number, &destination) in (1..).zip(destinations) {
+            let pair = Pair::new(number, A, destination)
+                .with(|request| (request.count, request.key_bytes) = (16, 64));
+            for batch in 0..30 {
+                let keys = net.ask(&pair).unwrap();
+                if batch < 16 {
+                    net.collect_with(&pair, &keys, Delivery::Unconfirmed);
+                }
+                net.wait(SECOND / 2);
+            }
+        }
+        net.restart(&[A], DiskFate::Empty);
+        let live = Pair::new(0, A, R3).with(|request| (request.count, request.key_bytes) = (5, 302));
+        for call in 1..=17 {
+            net.wait(2 * SECOND);
+            let reply = net.ask(&live);
+            reply.iter().for_each(|keys| _ = net.collect(&live, keys).unwrap());
+            assert!(call < 15 || refusal(&reply) != Some(Refusal::Shortage), "it still has a shortage");
+            assert!(call < 15 || reply.is_ok());
+        }
+    };
+    run(&[]);
+    open_bug("S76", "still has a shortage", || run(&[R1, R2, R3]));
 }

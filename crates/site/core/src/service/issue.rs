@@ -7,6 +7,7 @@ use super::deferred::Deferred;
 use super::replies::Replies;
 use crate::env::{Env, REQUEST_DEADLINE};
 use crate::journal::Pending;
+use crate::planted::{self, Bug};
 use crate::stock::{Order, Quota, Replay, StockEvent, Stocks};
 use crate::{Denied, IssueRequest, KeyId, Micros, Output, Refusal, RequestId};
 
@@ -105,7 +106,7 @@ impl Masters {
             Replay::New => {}
             Replay::Unsettled => return self.defer(env, order, Refusal::Overloaded),
             Replay::Lost => return self.defer(env, order, Refusal::CatchingUp),
-            Replay::Same(_) | Replay::Gone if !has_committed => {
+            Replay::Same(_) | Replay::Gone if !has_committed && !planted::has(Bug::ReplyUnconfirmed) => {
                 env.wake_at(order.deadline);
                 return self.retries.push((env.journal.once_durable(()), order));
             }
