@@ -20,7 +20,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K12](K12.md): a standby that was behind became active, and its key was thawed
 - [K13](K13.md): a renewed client certificate reset a device's number
 - [K14](K14.md): an `id_series` cut a device off from its own past
-- [K15](K15.md) (**open**): a moved slave's key took one path, and was not marked
+- [K15](K15.md): a moved slave's key took one path, and was not marked
 - [K16](K16.md): a status that understated the store shrank the window of spent IDs
 - [K17](K17.md): a device whose CAs were changed by hand kept its pad
 - [K18](K18.md): a SKIP master's key went whole through one relay after its slave moved
@@ -114,7 +114,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L80](L80.md): after a lost disk, a waiting call got a single-path key for a SKIP slave
 - [L81](L81.md): with a relay down, a master's node never heard that its slave uses SKIP
 - [L82](L82.md): a copy that led nobody could overwrite its partner's later disk
-- [L83](L83.md) (**open**): a rollback that no witness sees still gave a retry keys that were erased
+- [L83](L83.md): a rollback that no witness sees still gave a retry keys that were erased
 - [L84](L84.md) (**open**): an old process of a machine won the vote as its partner paired with a later copy
 - [L85](L85.md): just after a takeover, an old disk won the vote and overwrote a key that both disks had
 - [L86](L86.md): a key with a borrowed ID is erased when its source goes back to a disk with a later lease
@@ -262,9 +262,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W84](W84.md): a node that was restored to before a slave's move issued lower IDs
 - [W85](W85.md): a dropped reply let a second fetch overtake the evidence that another was read
 - [W86](W86.md): a slave that moved to its master's node got a key again at its old node, unmarked
-- [W87](W87.md) (**open**): after a long outage, a retry got a key that its slave's node had dropped
-- [W88](W88.md) (**open**): after a lost disk, a retry got the keys of an attempt that had been refused
-- [W89](W89.md) (**open**): a retry gets new keys if the slave's node has erased the first for a revocation that the master's has not heard of
+- [W87](W87.md): after a long outage, a retry got a key that its slave's node had dropped
+- [W88](W88.md): after a lost disk, a retry got the keys of an attempt that had been refused
+- [W89](W89.md): a retry gets new keys if the slave's node has erased the first for a revocation that the master's has not heard of
 
 ## Limits of the design
 
