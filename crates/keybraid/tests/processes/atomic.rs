@@ -58,7 +58,7 @@ fn a_killed_renewal_renews_every_certificate_or_none() {
                 .credentials()
                 .unwrap();
         }
-        keybraid_node::check(&net.layout().node("n1").config()).unwrap();
+        keybraid_node::check(&net.layout().node("n1").config(), None).unwrap();
         outcomes.push(renewed > 0);
     }
     assert_eq!(outcomes[2..], [true; 3]);
@@ -77,7 +77,7 @@ fn a_killed_restore_leaves_a_whole_directory_or_room_for_another_try() {
             run_in(&dir, &restore).succeeds();
         }
         assert_eq!(files_under(&dir.join("apps")).len(), files_under(&net.dir().join("apps")).len());
-        keybraid_node::check(&dir.join("nodes/n2/node.toml")).unwrap();
+        keybraid_node::check(&dir.join("nodes/n2/node.toml"), None).unwrap();
     }
 }
 

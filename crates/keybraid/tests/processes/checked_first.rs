@@ -114,7 +114,7 @@ fn a_machine_that_leaves_takes_its_dial_lines_with_it() {
     edit(&north, |text| text + "[dial]\n'west.standby' = 'a:1'\n'east.standby' = 'a:2'\n");
     net.run("admin --offline remove-standby west").succeeds();
     assert_eq!(Vec::from_iter(net.cluster.settings("north").unwrap().dial.into_keys()), ["east.standby"]);
-    keybraid_node::check(&north).unwrap();
+    keybraid_node::check(&north, None).unwrap();
 }
 
 #[test]

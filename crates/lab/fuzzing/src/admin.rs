@@ -67,7 +67,7 @@ fn reconfigure(input: &[u8]) -> bool {
     let path = bundle.path().join("node.toml");
     let start = || Loaded::read(&path).expect("the node would start");
     let old = start();
-    let (new, answer) = change(&path, &old, update);
+    let (new, answer) = change(&old, update);
     let (new, restarted) = (new.unwrap_or_else(|| old.clone()), start());
     assert_eq!((restarted.settings, &restarted.revision), (new.settings, &new.revision));
     restarted.editions.all().for_each(|held| assert!(held.is_signed_under(&old.trust)));

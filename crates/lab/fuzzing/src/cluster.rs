@@ -108,7 +108,7 @@ fn edit_network_with(name: &str, contents: &[u8]) -> bool {
     let deployment = Deployment::open(dir.path()).expect("what was saved can be opened");
     let layout = deployment.layout();
     for node in ["a", "b", "c"] {
-        keybraid_node::check(&layout.node(node).config()).expect("each node would start");
+        keybraid_node::check(&layout.node(node).config(), None).expect("each node would start");
     }
     for line in fs::read_to_string(layout.bundle_list()).expect("the list of bundles").lines() {
         let [_host, command, folder] = line.split('\t').collect::<Vec<_>>()[..] else { panic!("{line:?}") };

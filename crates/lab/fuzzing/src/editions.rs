@@ -41,7 +41,7 @@ pub fn first_edition() -> Edition {
 
 /// Gives the node the update, and returns what it then has, which a restart must not change.
 pub fn offer(path: &Path, old: Loaded, update: Update) -> Loaded {
-    let new = change(path, &old, update).0.unwrap_or(old);
+    let new = change(&old, update).0.unwrap_or(old);
     let restarted = Loaded::read(path).expect("the node would start");
     assert_eq!(restarted.revision, new.revision);
     restarted
@@ -143,7 +143,7 @@ mod tests {
         let path = bundle.path().join("node.toml");
         let mut node = Loaded::read(&path).unwrap();
         for edition in editions {
-            let (new, answer) = change(&path, &node, Update::shared(vec![(*edition).clone()], []));
+            let (new, answer) = change(&node, Update::shared(vec![(*edition).clone()], []));
             assert!(matches!(answer, Err(Refused::Lacks(_))), "{answer:?}");
             node = new.unwrap();
         }

@@ -81,7 +81,7 @@ fn catch_up(mut stream: &[u8]) -> Option<()> {
     node.check_whole().expect("its files are those that were signed");
     assert!(node.editions.all().all(|held| held.is_signed_under(&node.trust)));
     for (file, digest) in wanted {
-        let given = node.shared_file(&path, file, &digest);
+        let given = node.shared_file(file, &digest);
         assert_eq!(given.is_some(), node.revision.digest(file) == digest);
     }
     Some(())

@@ -2,16 +2,15 @@
 //! node's news and SIGHUP all come this way.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keybraid_tls::{key_id, next_key_path, read_pem};
 
 use super::edition::{Edition, FORMAT, SharedFile};
 use super::editions::Editions;
+use super::folder::{Folder, Replacement, remove_durably};
 use super::loaded::Loaded;
 use super::map::NetworkMap;
-use super::replace::{Replacement, finish_replacing, remove_durably, replace_files};
 use super::update::Update;
 
 const CATCH_UP: &str = "run `keybraid admin pull`, and then make the change again";
@@ -43,31 +42,33 @@ pub fn revoked_by(offered: &[Edition], old: &Loaded) -> Result<Option<Loaded>, R
 
 /// Returns the configuration to put in force, and the answer for the sender. A refusal can come with a new
 /// configuration, since a signed edition's revocations hold regardless. All else is already on disk.
-pub fn change(settings_path: &Path, old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refused>) {
-    // An earlier change may have failed half way, as on a full disk.
-    let finished = finish_replacing(settings_path).map_err(Refused::Disk);
+pub fn change(old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refused>) {
+    let folder = old.folder.reopen().map_err(Refused::Disk);
     // A damaged copy is written again from memory.
-    let on_disk = Editions::read(&settings_path.with_file_name("")).unwrap_or_default();
+    let on_disk = Editions::read_from(folder.as_ref().unwrap_or(&old.folder)).unwrap_or_default();
     let mut editions = match gather(old, &on_disk, &update.editions) {
         Ok(editions) => editions,
         Err(refused) => return (None, Err(refused)),
     };
     let dropping = map_without_machine(old, &editions, &update);
     let has_own_files = update.has_own_files();
-    let written = finished.and_then(|()| advance(settings_path, old, editions.clone(), update));
-    let refused = match written.map(|(new, files)| (new, replace_files(settings_path, &files))) {
-        Ok((new, Ok(()))) => {
-            let removed = remove_used_next_key(settings_path, [old, &new]).map_err(Refused::Disk);
+    let written = folder.and_then(|folder| {
+        let (mut new, files) = advance(&folder, old, editions.clone(), update)?;
+        new.folder = folder.replace(files).map_err(Refused::Disk)?;
+        Ok(new)
+    });
+    let refused = match written {
+        Ok(new) => {
+            let removed = remove_used_next_key([old, &new]).map_err(Refused::Disk);
             return (Some(new), removed);
         }
-        Ok((_, Err(cause))) => Refused::Disk(cause),
         Err(refused) => refused,
     };
     if has_own_files && matches!(refused, Refused::Invalid(_)) {
         // The operator sees the mistake, and the edition still arrives from other nodes. What it revokes is in `old`.
         editions = old.editions.clone();
     }
-    let mut saved = save_editions(settings_path, &editions);
+    let mut saved = save_editions(&old.folder, &editions);
     if editions.ids() == old.revision.editions && dropping.is_none() && !old.is_dismissed() {
         return (None, Err(saved.map_or_else(Refused::Disk, |()| refused)));
     }
@@ -77,8 +78,9 @@ pub fn change(settings_path: &Path, old: &Loaded, update: Update) -> (Option<Loa
     };
     if let Some(map) = dropping {
         // With this map it will not start again.
-        let file = Replacement::new(settings_path.with_file_name("").join(&old.settings.map), &map);
-        (new.is_dropped, saved) = (true, saved.and(replace_files(settings_path, file.as_slice())));
+        let write =
+            |folder: Folder| folder.replace(Vec::from_iter(folder.replacement(&old.settings.map, &map)));
+        (new.is_dropped, saved) = (true, saved.and(old.folder.reopen().and_then(write).map(drop)));
     }
     // A machine that is dismissed has done all that is asked of it, although it cannot take the files.
     let answer = if new.is_dismissed() { Ok(()) } else { Err(refused) };
@@ -86,16 +88,16 @@ pub fn change(settings_path: &Path, old: &Loaded, update: Update) -> (Option<Loa
 }
 
 /// Adds to the node's files any of these editions that they lack, so that their revocations outlast a restart.
-pub fn save_editions(settings_path: &Path, editions: &Editions) -> Result<()> {
-    let folder = settings_path.with_file_name("");
-    let mut on_disk = Editions::read(&folder).unwrap_or_else(|_| editions.clone());
+pub fn save_editions(folder: &Folder, editions: &Editions) -> Result<()> {
+    let folder = folder.reopen()?;
+    let mut on_disk = Editions::read_from(&folder).unwrap_or_else(|_| editions.clone());
     editions.all().for_each(|edition| on_disk.set_aside(edition.clone()));
-    replace_files(settings_path, &on_disk.replacements(&folder))
+    folder.replace(on_disk.replacements(&folder)).map(drop)
 }
 
 /// Once a key from `keybraid request` has been the node's own, the next request must not offer it again.
-fn remove_used_next_key(settings_path: &Path, [old, new]: [&Loaded; 2]) -> Result<()> {
-    let path = next_key_path(&settings_path.with_file_name("").join(&new.settings.key));
+fn remove_used_next_key([old, new]: [&Loaded; 2]) -> Result<()> {
+    let path = next_key_path(&new.folder.join(&new.settings.key));
     let Ok(next) = read_pem(&path).and_then(|key| key_id(&key)) else { return Ok(()) };
     let is_used = [old, new].iter().any(|config| config.credentials.identity.key_id == next);
     if is_used { remove_durably(&path) } else { Ok(()) }
@@ -129,7 +131,7 @@ fn gather(old: &Loaded, on_disk: &Editions, offered: &[Edition]) -> Result<Editi
 
 /// Moves forward along the history of the edition in force. A node never changes sides in a race.
 fn advance(
-    settings_path: &Path,
+    folder: &Folder,
     old: &Loaded,
     mut editions: Editions,
     mut update: Update,
@@ -143,12 +145,12 @@ fn advance(
     next.into_iter().for_each(|next| editions.put_in_force(next));
 
     match &editions.in_force {
-        Some(edition) => check_against(edition, settings_path, old, &mut update)?,
+        Some(edition) => check_against(edition, old, &mut update)?,
         None if offered.is_some() => return Err(Refused::Invalid(anyhow!("its signer is not believed"))),
         None => {}
     }
     let is_reload = editions.in_force.is_none() && update.map.is_none() && update.directory.is_none();
-    let (new, mut files) = Loaded::read_under(settings_path, &update, editions).map_err(Refused::Invalid)?;
+    let (new, mut files) = Loaded::read_under(folder, &update, editions).map_err(Refused::Invalid)?;
     check_follows(&new, old).map_err(Refused::Invalid)?;
     // Unsigned files have no order, so what they revoke is the only sign of which are newer.
     if old.editions.in_force.is_none() && !is_reload {
@@ -157,17 +159,12 @@ fn advance(
             .check_kept_by(&new.listed)
             .map_err(|cause| Refused::Stale(anyhow!("{cause}; {remedy}")))?;
     }
-    files.extend(new.editions.replacements(&settings_path.with_file_name("")));
+    files.extend(new.editions.replacements(folder));
     Ok((new, files))
 }
 
 /// Checks that the update is for this edition, and that between it and the disk the node has the files.
-fn check_against(
-    edition: &Edition,
-    settings_path: &Path,
-    old: &Loaded,
-    update: &mut Update,
-) -> Result<(), Refused> {
+fn check_against(edition: &Edition, old: &Loaded, update: &mut Update) -> Result<(), Refused> {
     if edition.format > FORMAT {
         return Err(Refused::Invalid(anyhow!("{edition} needs a later release of Keybraid on this node")));
     }
@@ -186,7 +183,7 @@ fn check_against(
                     file.name()
                 )));
             }
-            None if old.shared_file(settings_path, file, edition.digest(file)).is_some() => {}
+            None if old.shared_file(file, edition.digest(file)).is_some() => {}
             None => drop(lacking.insert(file, edition.digest(file).to_owned())),
         }
     }

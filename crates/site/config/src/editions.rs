@@ -4,10 +4,11 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::edition::Edition;
-use super::replace::Replacement;
+use super::folder::{Folder, Replacement};
 
 pub const EDITION_FILE: &str = "edition.json";
 /// A file of its own, so that installing a bundle's `edition.json` loses none of their revocations.
@@ -23,18 +24,21 @@ pub struct Editions {
 
 impl Editions {
     pub fn read(folder: &Path) -> Result<Self> {
-        let mut editions = Self { in_force: read_if_there(&folder.join(EDITION_FILE))?, aside: Vec::new() };
-        let aside: Option<Vec<Edition>> = read_if_there(&folder.join(ASIDE_FILE))?;
+        Self::read_from(&Folder::plain(&folder.join(EDITION_FILE)))
+    }
+
+    pub(super) fn read_from(folder: &Folder) -> Result<Self> {
+        let mut editions = Self { in_force: read_if_there(folder, EDITION_FILE)?, aside: Vec::new() };
+        let aside: Option<Vec<Edition>> = read_if_there(folder, ASIDE_FILE)?;
         aside.into_iter().flatten().for_each(|edition| editions.set_aside(edition));
         Ok(editions)
     }
 
     /// The writes that would bring the folder into line.
-    pub(super) fn replacements(&self, folder: &Path) -> Vec<Replacement> {
-        let in_force = self.in_force.as_ref().map(|edition| (folder.join(EDITION_FILE), edition.to_text()));
-        let aside = Some(folder.join(ASIDE_FILE)).filter(|path| !self.aside.is_empty() || path.exists());
-        let aside = aside.map(|path| (path, serde_json::to_string(&self.aside).expect("plain data") + "\n"));
-        aside.into_iter().chain(in_force).filter_map(|(path, text)| Replacement::new(path, &text)).collect()
+    pub(super) fn replacements(&self, folder: &Folder) -> Vec<Replacement> {
+        let in_force = self.in_force.as_ref().map(|edition| (EDITION_FILE, edition.to_text()));
+        let texts = list_text(folder, ASIDE_FILE, &self.aside).into_iter().chain(in_force);
+        texts.filter_map(|(name, text)| folder.replacement(name.as_ref(), &text)).collect()
     }
 
     /// The one in force comes first.
@@ -82,10 +86,16 @@ impl Editions {
     }
 }
 
-fn read_if_there<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
-    let read = || match std::fs::read_to_string(path) {
+/// An empty list needs no file.
+fn list_text<'a>(folder: &Folder, name: &'a str, list: &[impl Serialize]) -> Option<(&'a str, String)> {
+    let is_needed = !list.is_empty() || folder.text(name.as_ref()).is_ok();
+    is_needed.then(|| (name, serde_json::to_string(list).expect("plain data") + "\n"))
+}
+
+fn read_if_there<T: DeserializeOwned>(folder: &Folder, name: &str) -> Result<Option<T>> {
+    let read = || match folder.text(name.as_ref()) {
         Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
         text => Ok(Some(serde_json::from_str(&text?)?)),
     };
-    read().with_context(|| path.display().to_string())
+    read().with_context(|| folder.join(name).display().to_string())
 }

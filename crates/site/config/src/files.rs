@@ -8,7 +8,7 @@ use keybraid_etsi::Endpoint;
 use keybraid_tls::{Credentials, Identity, Pem, Role, Trust, key_id, next_key_path, pem_text};
 use zeroize::Zeroizing;
 
-use super::replace::Replacement;
+use super::folder::{Folder, Replacement};
 use super::settings::{DeviceSettings, NodeSettings};
 use super::text::{sha256_hex, without_bom};
 use super::update::Update;
@@ -24,7 +24,7 @@ pub struct Device {
 }
 
 pub(super) struct Files<'a> {
-    folder: &'a Path,
+    folder: &'a Folder,
     update: &'a Update,
     pub replacements: Vec<Replacement>,
     /// Of the text that each path has been taken to hold.
@@ -32,7 +32,7 @@ pub(super) struct Files<'a> {
 }
 
 impl<'a> Files<'a> {
-    pub fn new(folder: &'a Path, update: &'a Update) -> Self {
+    pub fn new(folder: &'a Folder, update: &'a Update) -> Self {
         Self { folder, update, replacements: Vec::new(), digests: HashMap::new() }
     }
 
@@ -47,7 +47,7 @@ impl<'a> Files<'a> {
         new: Option<&str>,
         parse: impl FnOnce(&str) -> Result<T>,
     ) -> Result<T> {
-        self.read(path, new, |path| Ok(std::fs::read_to_string(path)?.into()), parse)
+        self.read(path, new, |folder, path| Ok(folder.text(path)?.into()), parse)
     }
 
     fn pem(&mut self, path: &Path, new: Option<&str>) -> Result<Zeroizing<String>> {
@@ -58,11 +58,11 @@ impl<'a> Files<'a> {
         &mut self,
         path: &Path,
         new: Option<&str>,
-        read: fn(&Path) -> Result<Zeroizing<String>>,
+        read: fn(&Folder, &Path) -> Result<Zeroizing<String>>,
         parse: impl FnOnce(&str) -> Result<T>,
     ) -> Result<T> {
         let path = self.folder.join(path);
-        self.replacements.extend(new.and_then(|text| Replacement::new(path.clone(), text)));
+        self.replacements.extend(new.and_then(|text| self.folder.replacement(&path, text)));
         // One file may serve twice, but a change to it for one use must not spoil it for the other.
         let parse = |text: &str| {
             let digest = sha256_hex(text);
@@ -75,7 +75,7 @@ impl<'a> Files<'a> {
         };
         let parsed = match new {
             Some(text) => parse(text),
-            None => read(&path).and_then(|text| parse(&text)),
+            None => read(self.folder, &path).and_then(|text| parse(&text)),
         };
         parsed.with_context(|| path.display().to_string())
     }
@@ -86,9 +86,9 @@ impl<'a> Files<'a> {
 
     /// The key that `keybraid request` made on this machine, once its certificate has come.
     pub fn next_key(&self, settings: &NodeSettings) -> Option<Zeroizing<String>> {
-        let key = read_pem(&next_key_path(&self.folder.join(&settings.key))).ok()?;
+        let key = read_pem(self.folder, &next_key_path(&self.folder.join(&settings.key))).ok()?;
         let sent = self.update.cert.clone().map(Zeroizing::new);
-        let cert = sent.or_else(|| read_pem(&self.folder.join(&settings.cert)).ok())?;
+        let cert = sent.or_else(|| read_pem(self.folder, &settings.cert).ok())?;
         (Identity::from_pem(without_bom(&cert)).ok()?.key_id == key_id(&key).ok()?).then_some(key)
     }
 
@@ -106,8 +106,12 @@ impl<'a> Files<'a> {
         revoked: &BTreeSet<String>,
     ) -> bool {
         let sent = sent.and_then(|text| Identity::from_pem(without_bom(text)).ok());
+        let here = || {
+            let (cert, key) = (read_pem(self.folder, cert)?.to_string(), read_pem(self.folder, key)?);
+            anyhow::Ok(Pem { cert, key }.credentials()?)
+        };
         sent.is_some_and(|sent| {
-            Credentials::load(&self.folder.join(cert), &self.folder.join(key)).is_ok_and(|here| {
+            here().is_ok_and(|here| {
                 here.identity.certificate().succeeds(sent.certificate()) && !here.identity.is_revoked(revoked)
             })
         })
@@ -160,6 +164,6 @@ impl<'a> Files<'a> {
     }
 }
 
-fn read_pem(path: &Path) -> Result<Zeroizing<String>> {
-    Ok(pem_text(&Zeroizing::new(std::fs::read(path)?))?)
+fn read_pem(folder: &Folder, path: &Path) -> Result<Zeroizing<String>> {
+    Ok(pem_text(&Zeroizing::new(folder.bytes(path)?))?)
 }

@@ -13,9 +13,9 @@ use super::directory::parse_directory;
 use super::edition::{Edition, SharedFile};
 use super::editions::{ASIDE_FILE, EDITION_FILE, Editions};
 use super::files::{Device, Files};
+use super::folder::{Folder, Replacement};
 use super::index::DirectoryIndex;
 use super::map::{MapLink, MapNode, NetworkMap, STANDBY_SUFFIX, check_numbers_are_kept};
-use super::replace::Replacement;
 use super::revocations::Revocations;
 use super::settings::{DeviceSettings, NodeSettings};
 use super::text::{Fingerprint, sha256_hex};
@@ -23,6 +23,7 @@ use super::update::{Revision, Update};
 
 #[derive(Clone)]
 pub struct Loaded {
+    pub folder: Folder,
     pub settings: NodeSettings,
     pub core: keybraid_core::Config,
     pub machines: Machines,
@@ -50,23 +51,26 @@ pub struct Loaded {
 impl Loaded {
     /// Shared files that are not as they were signed are used for now, and mended from other nodes.
     pub fn read(settings_path: &Path) -> Result<Self> {
-        let editions = Editions::read(&settings_path.with_file_name(""))?;
-        Ok(Self::read_under(settings_path, &Update::default(), editions)?.0)
+        Self::read_from(&Folder::open(settings_path, None)?)
+    }
+
+    pub fn read_from(folder: &Folder) -> Result<Self> {
+        Ok(Self::read_under(folder, &Update::default(), Editions::read_from(folder)?)?.0)
     }
 
     /// Checks that a node could load these files, and writes nothing. An operator's tools ask before they sign.
     pub fn rehearse(settings_path: &Path, update: &Update) -> Result<()> {
-        Self::read_under(settings_path, update, Editions::default())?.0.check_devices()
+        Self::read_under(&Folder::plain(settings_path), update, Editions::default())?.0.check_devices()
     }
 
     /// Reads the files, taking what `update` gives in place of what is on disk. Also returns the
     /// writes that would bring the disk into line.
     pub(super) fn read_under(
-        settings_path: &Path,
+        folder: &Folder,
         update: &Update,
         editions: Editions,
     ) -> Result<(Self, Vec<Replacement>)> {
-        let folder = settings_path.parent().context("the configuration must be a file")?;
+        let settings_path = folder.settings_path();
         let mut files = Files::new(folder, update);
         // An unknown member of a signed file is a later release's. In any other it may be a slip.
         let is_signed = editions.in_force.is_some();
@@ -140,7 +144,7 @@ impl Loaded {
             ensure!(is_new, "{path}: {peer:?} has two devices with the same `number`");
         }
         let storage_key = folder.join(&settings.storage_key);
-        let is_spared = files.replacements.iter().all(|file| file.path != storage_key);
+        let is_spared = files.replacements.iter().all(|file| folder.join(&file.path) != storage_key);
         ensure!(is_spared, "{}: the change would overwrite the storage key", storage_key.display());
         let uses = [&settings.map, &settings.directory, &settings.ca, &settings.cert, &settings.key];
         for name in [EDITION_FILE, ASIDE_FILE, SharedFile::Records.name()] {
@@ -170,6 +174,7 @@ impl Loaded {
             },
             api_tls: keybraid_tls::api_server(&credentials, &trust)?,
             peer_tls: keybraid_tls::peer_server(&credentials, &trust)?,
+            folder: folder.clone(),
             nodes: map.nodes,
             only_auditor_keys: map.only_auditor_keys,
             machines,
@@ -319,14 +324,14 @@ impl Loaded {
     }
 
     /// The file's text, if what is on disk has this digest.
-    pub fn shared_file(&self, settings_path: &Path, file: SharedFile, digest: &str) -> Option<String> {
+    pub fn shared_file(&self, file: SharedFile, digest: &str) -> Option<String> {
         let path = match file {
             SharedFile::Map => &self.settings.map,
             SharedFile::Directory => &self.settings.directory,
             SharedFile::Ca => &self.settings.ca,
             SharedFile::Records => Path::new(file.name()),
         };
-        let text = std::fs::read_to_string(settings_path.with_file_name("").join(path));
+        let text = self.folder.text(path);
         text.ok().filter(|text| sha256_hex(text) == digest)
     }
 

@@ -99,7 +99,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.check {
-        crate::check(&args.config)?;
+        crate::check(&args.config, args.data.as_deref())?;
         println!("{} is valid", args.config.display());
         return Ok(ExitCode::SUCCESS);
     }

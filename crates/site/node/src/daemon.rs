@@ -1,13 +1,13 @@
 //! Starts a node, runs it, and stops it.
 
-use std::path::{Path, PathBuf, absolute};
+use std::path::{Path, absolute};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keybraid_config::admin_api::Update;
-use keybraid_config::{Loaded, Refused, Revision, finish_replacing};
+use keybraid_config::{Folder, Loaded, Refused, Revision};
 use keybraid_https::{Port, Strangers};
 use keybraid_store::{Records, Store};
 use tokio::runtime::Builder;
@@ -33,17 +33,17 @@ const MAX_THREADS: usize = 4;
 const WAITING_CALLERS: usize = 32;
 
 /// Reads and checks a node's configuration without starting it.
-pub fn check(settings_path: &Path) -> Result<()> {
+pub fn check(settings_path: &Path, data: Option<&Path>) -> Result<()> {
     let settings_path = absolute(settings_path)?;
-    let config = Loaded::read(&settings_path)?;
+    let config = Loaded::read_from(&Folder::open(&settings_path, data)?)?;
     config.check_whole()?;
     config.check_devices_after_retirements().with_context(|| settings_path.display().to_string())?;
-    storage_key(&settings_path, &config)?;
+    storage_key(&config)?;
     config.check_follows(&config)
 }
 
-fn storage_key(settings_path: &Path, config: &Loaded) -> Result<Zeroizing<Vec<u8>>> {
-    let path = settings_path.with_file_name("").join(&config.settings.storage_key);
+fn storage_key(config: &Loaded) -> Result<Zeroizing<Vec<u8>>> {
+    let path = config.folder.join(&config.settings.storage_key);
     let read = || {
         let key = Zeroizing::new(Zeroizing::new(std::fs::read(&path)?).trim_ascii().to_vec());
         Store::check_identity(&key)?;
@@ -67,15 +67,12 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
         tracing::debug!("cannot turn off huge pages: {cause}");
     }
 
-    let settings_path = absolute(settings_path)?;
-    finish_replacing(&settings_path)?;
-    let config = Loaded::read(&settings_path)?;
+    let config = Loaded::read_from(&Folder::open(&absolute(settings_path)?, data)?.replace(Vec::new())?)?;
     if is_crowded {
         crowding::yield_to_others(config.directory.applications_here);
     }
-    let beside = |path: &Path| settings_path.with_file_name("").join(path);
-    let key = storage_key(&settings_path, &config)?;
-    let data = data.map_or_else(|| beside(&config.settings.data), Path::to_path_buf);
+    let key = storage_key(&config)?;
+    let data = data.map_or_else(|| config.folder.join(&config.settings.data), Path::to_path_buf);
     // Opening the store records a start and may migrate it, so whatever can refuse a start comes first.
     let ports = Ports::bind(&config)?;
     let is_numbered = crate::number::check(&data, config.core.id)?;
@@ -90,8 +87,7 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
         0 | 1 => crowding::watch(&mut Builder::new_current_thread(), is_crowded).enable_all().build(),
         threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     }?;
-    let outcome =
-        runtime.block_on(serve(config, settings_path, &data, (store, records), ports, trail, &hung_up));
+    let outcome = runtime.block_on(serve(config, &data, (store, records), ports, trail, &hung_up));
     runtime.shutdown_timeout(Duration::from_secs(1));
     outcome
 }
@@ -127,7 +123,6 @@ fn thread_count(config: &Loaded) -> usize {
 
 async fn serve(
     config: Loaded,
-    settings_path: PathBuf,
     data: &Path,
     (store, records): (Store, Records),
     ports: Ports,
@@ -174,7 +169,6 @@ async fn serve(
         (inlets.engine.clone(), inlets.refused),
         inlets.config.clone(),
         audit,
-        settings_path,
         trail,
         Disk { is_new: has_new_disk, refill },
         allowance,

@@ -27,7 +27,6 @@ struct Entry {
 }
 
 pub struct Reconfigurer {
-    settings_path: PathBuf,
     config: Current,
     engine: EngineHandle,
     server: Server,
@@ -42,27 +41,11 @@ pub struct Reconfigurer {
 }
 
 impl Reconfigurer {
-    pub fn new(
-        settings_path: PathBuf,
-        config: Current,
-        engine: EngineHandle,
-        server: Server,
-        trail: ChangeTrail,
-    ) -> Arc<Self> {
+    pub fn new(config: Current, engine: EngineHandle, server: Server, trail: ChangeTrail) -> Arc<Self> {
         let (entries, unentered) = mpsc::unbounded_channel();
         tokio::spawn(enter(trail, unentered));
         let (memory, files, unsaved, log) = Default::default();
-        let this = Arc::new(Self {
-            settings_path,
-            config,
-            engine,
-            server,
-            memory,
-            files,
-            unsaved,
-            trail: entries,
-            log,
-        });
+        let this = Arc::new(Self { config, engine, server, memory, files, unsaved, trail: entries, log });
         tokio::spawn(this.clone().keep_saved());
         this
     }
@@ -103,9 +86,9 @@ impl Reconfigurer {
         update: Update,
         from: String,
     ) -> Result<Revision, Refused> {
-        let (this, old) = (self.clone(), self.current());
+        let old = self.current();
         let (old, (new, answer)) = spawn_blocking(move || {
-            let changed = change(&this.settings_path, &old, update);
+            let changed = change(&old, update);
             (old, changed)
         })
         .await?;
@@ -148,8 +131,8 @@ impl Reconfigurer {
         loop {
             self.unsaved.notified().await;
             tokio::time::sleep(SAVE_AGAIN_AFTER).await;
-            let (this, _turn) = (self.clone(), self.files.lock().await);
-            let save = move || save_editions(&this.settings_path, &this.current().editions);
+            let (_turn, config) = (self.files.lock().await, self.current());
+            let save = move || save_editions(&config.folder, &config.editions);
             if let Ok(Err(cause)) = spawn_blocking(save).await {
                 self.log.warn(format!("a restart would undo a revocation: {cause:#}"));
                 self.unsaved.notify_one();
@@ -163,9 +146,8 @@ impl Reconfigurer {
 
     /// Where `keybraid request` leaves a key that waits for its certificate.
     pub fn next_key_path(&self) -> PathBuf {
-        keybraid_tls::next_key_path(
-            &self.settings_path.with_file_name("").join(&self.config.borrow().settings.key),
-        )
+        let config = self.current();
+        keybraid_tls::next_key_path(&config.folder.join(&config.settings.key))
     }
 
     /// Those of the shared files that have these digests.
@@ -173,10 +155,10 @@ impl Reconfigurer {
         if wanted.is_empty() {
             return BTreeMap::new();
         }
-        let (path, config) = (self.settings_path.clone(), self.current());
+        let config = self.current();
         let read = move |(file, digest): (_, String)| {
             config.editions.in_force.as_ref().filter(|edition| edition.digest(file) == digest)?;
-            Some((file, config.shared_file(&path, file, &digest)?))
+            Some((file, config.shared_file(file, &digest)?))
         };
         spawn_blocking(move || wanted.into_iter().filter_map(read).collect()).await.unwrap_or_default()
     }

@@ -6,7 +6,6 @@ mod etsi;
 mod monitor;
 mod skip;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use keybraid_config::Loaded;
@@ -55,7 +54,6 @@ impl Api {
         (engine, refused): (EngineHandle, Arc<Refused>),
         config: Current,
         audit: AuditReader,
-        settings_path: PathBuf,
         trail: ChangeTrail,
         disk: Disk,
         allowance: Allowance,
@@ -81,8 +79,7 @@ impl Api {
         let pacer = engine.clone();
         server.pace_by(move || pacer.taken());
         let keys = KeyService::new(engine.clone(), config.clone(), audit.clone(), refused);
-        let reconfigurer =
-            Reconfigurer::new(settings_path, config.clone(), engine.clone(), server.clone(), trail);
+        let reconfigurer = Reconfigurer::new(config.clone(), engine.clone(), server.clone(), trail);
         let due_callers = Arc::<DueCallers>::default();
         tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
         let shown = watch::Sender::new(Shown::new(Instant::now()));

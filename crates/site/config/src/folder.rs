@@ -1,0 +1,244 @@
+//! A node's files, of which a change replaces all or none.
+//!
+//! A change is made by writing one record with all its new texts, and every read goes through that record. Each text is
+//! then moved into its own file. One that cannot be, as on a read-only mount, stays in the record and is in force from
+//! there, until someone puts another file in that place.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use zeroize::Zeroizing;
+
+use super::sealed::SealedFile;
+use super::settings::NodeSettings;
+
+/// The record's name in the data folder, where it is if the node cannot write beside `node.toml`.
+const SEALED_RECORD: &str = "configuration";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Replacement {
+    /// From the folder of `node.toml`.
+    pub(super) path: PathBuf,
+    /// The digest of what it replaces.
+    before: Option<String>,
+    text: Arc<Zeroizing<String>>,
+}
+
+#[derive(Clone)]
+pub struct Folder {
+    settings_path: PathBuf,
+    sealed: Option<SealedFile>,
+    /// What the record holds.
+    unwritten: Vec<Replacement>,
+}
+
+impl Folder {
+    /// Only the files themselves.
+    pub(super) fn plain(settings_path: &Path) -> Self {
+        Self { settings_path: settings_path.into(), sealed: None, unwritten: Vec::new() }
+    }
+
+    /// `data` overrides the data folder that the settings name. Nothing is written.
+    pub fn open(settings_path: &Path, data: Option<&Path>) -> Result<Self> {
+        let mut folder = Self::plain(settings_path).reopen()?;
+        let settings = || NodeSettings::parse(&folder.text(settings_path)?);
+        let settings = settings().with_context(|| settings_path.display().to_string())?;
+        let data = data.map_or_else(|| folder.join(&settings.data), Path::to_path_buf);
+        folder.sealed =
+            Some(SealedFile { path: data.join(SEALED_RECORD), key: folder.join(&settings.storage_key) });
+        folder.reopen()
+    }
+
+    pub(super) fn reopen(&self) -> Result<Self> {
+        let sealed = self.sealed.as_ref().filter(|sealed| sealed.path.exists());
+        let path = sealed.map_or_else(|| self.record_path(), |sealed| sealed.path.clone());
+        let read = || {
+            let bytes = match sealed {
+                Some(sealed) => sealed.read()?,
+                None if path.try_exists()? => fs::read(&path)?.into(),
+                None => return anyhow::Ok(Vec::new()),
+            };
+            Ok(serde_json::from_slice::<Vec<Replacement>>(&bytes)?)
+        };
+        let mut unwritten = read().with_context(|| path.display().to_string())?;
+        unwritten.retain(|file| digest_of(&self.join(&file.path)) == file.before);
+        Ok(Self { unwritten, ..self.clone() })
+    }
+
+    pub fn settings_path(&self) -> &Path {
+        &self.settings_path
+    }
+
+    pub fn join(&self, path: impl AsRef<Path>) -> PathBuf {
+        self.settings_path.with_file_name("").join(path)
+    }
+
+    fn recorded(&self, path: &Path) -> Option<&str> {
+        let path = self.join(path);
+        self.unwritten.iter().find(|file| self.join(&file.path) == path).map(|file| file.text.as_str())
+    }
+
+    pub(super) fn bytes(&self, path: &Path) -> io::Result<Vec<u8>> {
+        self.recorded(path).map_or_else(|| fs::read(self.join(path)), |text| Ok(text.into()))
+    }
+
+    pub(super) fn text(&self, path: &Path) -> io::Result<String> {
+        self.recorded(path).map_or_else(|| fs::read_to_string(self.join(path)), |text| Ok(text.into()))
+    }
+
+    /// At most this many bytes, from `start`.
+    pub(super) fn part(&self, path: &Path, start: usize, bytes: usize) -> Option<String> {
+        if let Some(text) = self.recorded(path) {
+            return text.get(start..start.saturating_add(bytes).min(text.len())).map(Into::into);
+        }
+        let mut file = File::open(self.join(path)).ok()?;
+        file.seek(SeekFrom::Start(start as u64)).ok()?;
+        io::read_to_string(file.take(bytes as u64)).ok()
+    }
+
+    /// `None` if the file already holds this text.
+    pub(super) fn replacement(&self, path: &Path, text: &str) -> Option<Replacement> {
+        let is_same = self.bytes(path).is_ok_and(|old| *Zeroizing::new(old) == text.as_bytes());
+        (!is_same).then(|| Replacement {
+            path: path.strip_prefix(self.join("")).unwrap_or(path).into(),
+            before: digest_of(&self.join(path)),
+            text: Arc::new(text.to_owned().into()),
+        })
+    }
+
+    /// Returns the folder as it then is. With no files, it only finishes what an earlier change has left.
+    pub fn replace(&self, files: Vec<Replacement>) -> Result<Self> {
+        let is_read_only = tempfile::tempfile_in(self.join("")).is_err_and(|cause| {
+            matches!(cause.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied)
+        });
+        let sealed = self.sealed.as_ref().filter(|sealed| is_read_only || sealed.path.exists());
+        let mut new = self.clone();
+        if !files.is_empty() {
+            new.unwritten
+                .retain(|old| files.iter().all(|file| self.join(&file.path) != self.join(&old.path)));
+            new.unwritten.extend(files);
+            new.write_record(sealed)?;
+        }
+        if !is_read_only && let Err(cause) = new.write_files(sealed) {
+            tracing::warn!("a change is saved, but could not be tidied away: {cause:#}");
+        }
+        Ok(new)
+    }
+
+    fn write_record(&self, sealed: Option<&SealedFile>) -> Result<()> {
+        let record = Zeroizing::new(serde_json::to_vec(&self.unwritten)?);
+        match sealed {
+            Some(sealed) => write_durably(&sealed.path, &sealed.seal(&record)?),
+            None => write_durably(&self.record_path(), &record),
+        }
+    }
+
+    fn write_files(&mut self, sealed: Option<&SealedFile>) -> Result<()> {
+        let record = sealed.map_or_else(|| self.record_path(), |sealed| sealed.path.clone());
+        for file in std::mem::take(&mut self.unwritten) {
+            if let Err(cause) = write_durably(&self.join(&file.path), file.text.as_bytes()) {
+                tracing::warn!("{cause:#}. Its new text is in force from {}", record.display());
+                self.unwritten.push(file);
+            }
+        }
+        if !self.unwritten.is_empty() {
+            return self.write_record(sealed);
+        }
+        [self.record_path(), record]
+            .iter()
+            .filter(|path| path.exists())
+            .try_for_each(|path| remove_durably(path))
+    }
+
+    fn record_path(&self) -> PathBuf {
+        self.settings_path.with_added_extension("pending")
+    }
+}
+
+fn digest_of(path: &Path) -> Option<String> {
+    fs::read(path).ok().map(|bytes| hex::encode(Sha256::digest(Zeroizing::new(bytes))))
+}
+
+fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
+    let folder = path.parent().context("a file has a folder")?;
+    let write = || {
+        fs::create_dir_all(folder)?;
+        // Only its owner can read a temporary file, which suits a new private key.
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        if let Ok(old) = fs::metadata(path) {
+            file.as_file().set_permissions(old.permissions())?;
+        }
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub(super) fn remove_durably(path: &Path) -> Result<()> {
+    fs::remove_file(path)?;
+    Ok(File::open(path.parent().context("a file has a folder")?)?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NAMES: [&str; 3] = ["cert", "key", "shared"];
+
+    fn texts(folder: &Folder) -> [String; 3] {
+        NAMES.map(|name| folder.text(name.as_ref()).unwrap())
+    }
+
+    /// A change of all three has been recorded, and has got no further.
+    fn recorded(dir: &Path, sealed: Option<SealedFile>) -> Folder {
+        let mut folder = Folder { sealed, ..Folder::plain(&dir.join("node.toml")) };
+        NAMES.iter().for_each(|name| fs::write(dir.join(name), "old").unwrap());
+        folder.unwritten = NAMES.map(|name| folder.replacement(name.as_ref(), "new").unwrap()).into();
+        folder.write_record(folder.sealed.as_ref()).unwrap();
+        folder
+    }
+
+    #[test]
+    fn an_interrupted_replacement_is_finished_without_undoing_a_later_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = recorded(dir.path(), None);
+        fs::write(folder.join("cert"), "new").unwrap();
+        fs::write(folder.join("shared"), "newer").unwrap();
+
+        folder.reopen().unwrap().replace(Vec::new()).unwrap();
+        assert_eq!(texts(&Folder::plain(&folder.settings_path)), ["new", "new", "newer"]);
+        assert!(!folder.record_path().exists());
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_replaced_has_its_new_text_all_the_same() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut folder = Folder::plain(&dir.path().join("node.toml"));
+        fs::create_dir(folder.join("key")).unwrap();
+        for (names, text) in [(&NAMES[..], "first"), (&NAMES[1..], "second"), (&NAMES[2..], "third")] {
+            let files = names.iter().map(|name| folder.replacement(name.as_ref(), text).unwrap());
+            folder = folder.replace(files.collect()).unwrap().reopen().unwrap();
+        }
+        assert_eq!(texts(&folder), ["first", "second", "third"]);
+    }
+
+    #[test]
+    fn a_record_in_the_data_folder_is_read_only_with_the_storage_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let sealed =
+            SealedFile { path: dir.path().join("data/configuration"), key: dir.path().join("storage.key") };
+        fs::write(&sealed.key, "one key\n").unwrap();
+        let folder = recorded(dir.path(), Some(sealed.clone()));
+        assert_eq!(texts(&folder.reopen().unwrap()), ["new"; 3]);
+        assert!(!String::from_utf8_lossy(&fs::read(&sealed.path).unwrap()).contains("shared"));
+        fs::write(&sealed.key, "another").unwrap();
+        assert!(format!("{:#}", folder.reopen().err().unwrap()).contains("another storage key"));
+    }
+}
