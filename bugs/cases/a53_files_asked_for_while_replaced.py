@@ -87,7 +87,7 @@ def large_crl() -> Path:
     return file
 
 
-@bug("A53", "by-timing", "may not pair", seconds=40, root=True, programs=["cc"])
+@bug("A53", "fixed", "may not pair", seconds=40, root=True, programs=["cc"])
 def files_are_asked_for_while_they_are_replaced(control: bool) -> Faults:
     with bundle(Shape({"a": ["alice", "amy"], "b": None, "d": ["bob"]}, links("a-b b-d d-a", 100))) as net:
         must(run("cc", "-shared", "-fPIC", "bugs/rig/shim.c", "-o", net.root / "shim.so"))

@@ -5,7 +5,7 @@ import time
 from bugs.rig import Background, Client, Faults, bug, now, ring, stage, up
 
 
-@bug("A54", "by-timing", "a bystander got catching_up", seconds=70)
+@bug("A54", "fixed", "a bystander got catching_up", seconds=70)
 def a_move_in_the_first_minute(control: bool) -> Faults:
     """Slaves move to `a` from nodes that are not its contacts, and call it meanwhile. The control waits a minute."""
     began = now()

@@ -1,6 +1,6 @@
 # A29. A large CRL stopped every later change
 
-**Known issue.** If three operators race with different CRLs of about 130,000 entries each, the directory can save no further change.
+**Closed.** By [a head for each edition](../decisions/heads-and-pieces.md), which names its pieces. A change of any size travels, and only a new CRL is limited. The test for it found that a link simulator could not read settings of over 32 MiB. `pull` still reads one node's editions in one reply of up to 256 MiB, which is over twenty such sides. Tests: `a_name_can_be_revoked_after_long_crls_have_raced` and `a_change_that_is_too_large_for_one_request_travels_in_pieces`. What follows is how it stood in 0.2.0.
 
 - **Found by** a model testing the fixes to revocation. It came from [A3](A3.md)'s fix.
 - **How it showed.** At twelve sites with a link simulator each, `trust-ca` saved a CRL of 80,000 entries. Every node answered 413 to that change and to each later one, so a revoked application kept getting keys.

@@ -1,6 +1,6 @@
 # A45: a node that was down serves a revoked application while a later edition is arriving
 
-**Known issue.** A starting node serves a revoked application if the edition takes more than a minute to arrive, as a very large one can at 3 Mbit/s.
+**Closed.** By [a head for each edition](../decisions/heads-and-pieces.md), on which a starting node waits with no limit. Tests: `crates/keybraid/tests/processes/daemon/catch_up.rs`, and the search in `crates/site/config/src/spread/search.rs`, which finds the minute when it is planted. What follows is how it stood in 0.2.0.
 
 **Found by** a model testing revocation under faults.
 

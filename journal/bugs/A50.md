@@ -1,6 +1,6 @@
 # A50: a starting node forgets an awaited edition while it fetches an earlier one
 
-**Known issue.** A starting node two or more steps from one that is being sent an edition can serve without it, if a line between them is busy for 10 s.
+**Closed.** By [a head for each edition](../decisions/heads-and-pieces.md). A machine shows the heads that it awaits, and those do not lapse. Tests: as for [A45](A45.md). What follows is how it stood in 0.2.0.
 
 **Found by** a model testing the fix of [A47](A47.md), of which it is another case.
 

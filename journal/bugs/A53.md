@@ -1,6 +1,6 @@
 # A53: a starting node's wait ends if it asks for files while its neighbours are replacing them
 
-**Known issue.** A starting node can serve under its old restrictions for up to 3 s, if a second change is being written to all its neighbours' slow disks.
+**Closed.** By [a head for each edition](../decisions/heads-and-pieces.md). No reply ends a wait, only the edition itself. Test: `a_starting_node_waits_on_when_the_files_that_it_asks_for_have_been_replaced` in `crates/keybraid/tests/processes/daemon/catch_up.rs`. What follows is how it stood in 0.2.0.
 
 **Found by** a model testing the fix of [A52](A52.md), of which it is what is left. It was there before that fix. It is **open**, and there was no time to attempt it.
 

@@ -1,6 +1,6 @@
 # A54: a node in its first minute stops serving while a change arrives
 
-**Known issue.** In the minute after its start, a node can refuse every application as `catching_up` while a change arrives from a node that is not its neighbour, as when a slave moves to it.
+**Closed.** With [a head for each edition](../decisions/heads-and-pieces.md). Only a contact's first word counts as part of a start, or anyone's while no contact has spoken. Test: `a_node_that_has_just_started_serves_on_…` in `crates/keybraid/tests/processes/daemon/catch_up.rs`. What follows is how it stood in 0.2.0.
 
 **Found by** a model that recorded clients' requests and checked them against the promises. It is **open**, and there was no time to attempt it.
 

@@ -150,7 +150,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A26](A26.md): a site that was down during `revoke` serves the revoked application as it starts
 - [A27](A27.md): the slave's node delivered a revoked master's keys
 - [A28](A28.md): `apply` withheld a restriction from a name that was enrolled again
-- [A29](A29.md) (**open**): A large CRL stopped every later change
+- [A29](A29.md): A large CRL stopped every later change
 - [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA
 - [A31](A31.md): a move wiped out a master's debt under its cap
 - [A33](A33.md): A saved removal that could not go ahead held up `revoke`
@@ -164,16 +164,19 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A42](A42.md): a lost `replace --host` that was held back blocked `revoke` and `sync --force`
 - [A43](A43.md) (**open**): a name that was enrolled again while its site waited after the upgrade kept the revoked holder's keys
 - [A44](A44.md): after a colleague's renewal and a `pull`, `revoke-cert` left an auditor her access
-- [A45](A45.md) (**open**): a node that was down serves a revoked application while a later edition is arriving
+- [A45](A45.md): a node that was down serves a revoked application while a later edition is arriving
 - [A46](A46.md): a thief's key comes alive at the next revocation of its name
 - [A47](A47.md): a starting node serves a revoked application if its neighbours are starting too
 - [A48](A48.md) (**open**): a disk from before the upgrade gives a revoked holder's keys to the name's next holder
 - [A49](A49.md): a starting node serves under its old files while its neighbours fetch the new ones
-- [A50](A50.md) (**open**): a starting node forgets an awaited edition while it fetches an earlier one
+- [A50](A50.md): a starting node forgets an awaited edition while it fetches an earlier one
 - [A51](A51.md): every contact sends a starting node the whole edition, twice, so A45 needs no very slow line
 - [A52](A52.md): a change made while a node starts ends its wait for the one that it missed
-- [A53](A53.md) (**open**): a starting node's wait ends if it asks for files while its neighbours are replacing them
-- [A54](A54.md) (**open**): a node in its first minute stops serving while a change arrives
+- [A53](A53.md): a starting node's wait ends if it asks for files while its neighbours are replacing them
+- [A54](A54.md): a node in its first minute stops serving while a change arrives
+- [A56](A56.md): the trail did not say who was given control, or how a setting changed
+- [A57](A57.md): a revoked application was served while DNS was down
+- [A58](A58.md): a file that could not be replaced left a change half made
 - [A59](A59.md): `audit verify` passed an export by anyone
 
 ## Wrong answers
@@ -265,6 +268,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W87](W87.md): after a long outage, a retry got a key that its slave's node had dropped
 - [W88](W88.md): after a lost disk, a retry got the keys of an attempt that had been refused
 - [W89](W89.md): a retry gets new keys if the slave's node has erased the first for a revocation that the master's has not heard of
+- [W91](W91.md): a slave got a final 400 for a key that it could collect later
 
 ## Limits of the design
 

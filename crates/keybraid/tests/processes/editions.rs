@@ -459,3 +459,50 @@ async fn a_node_that_starts_without_a_name_keeps_its_keys() {
     assert_eq!(ask().await, keys);
     pair.collect(&keys[0]).await;
 }
+
+#[tokio::test]
+async fn a_key_from_where_its_masters_name_was_once_revoked_is_not_denied_without_that_nodes_word() {
+    let mut net = Running::start().await;
+    for change in ["revoke carol", "enrol carol --node west", "revoke carol", "enrol carol --node east"] {
+        run_in(net.dir(), &format!("admin {change}")).succeeds();
+    }
+    // For all that `east` can tell, carol has gone back to `west` and been given this key.
+    let mut pair = Pair::enrolled(net.dir(), "alice", "bob");
+    let request = Request::dec_keys("carol", &[pair.issue().await.0.id]);
+    assert_eq!(final_status(&pair.slave, &request).await, 400);
+    net.kill("west").await;
+    assert_eq!(pair.slave.send(&request).await.unwrap().status, 503);
+}
+
+#[tokio::test]
+async fn the_trail_says_who_was_given_control_and_how_a_setting_changed() {
+    let net = Running::start().await;
+    let (dir, [ca, request, cert]) =
+        (net.dir(), ["ca.pem", "new.csr", "new.pem"].map(|it| net.deployed.machine(it)));
+    let homemade = keybraid_tls::Authority::create("Homemade").unwrap().pem().cert.clone();
+    std::fs::write(&ca, &homemade).unwrap();
+    run_in(dir, &format!("admin trust-ca {} --role operator", ca.display())).succeeds();
+    let key = cert.with_extension("key");
+    let asked = keybraid(&["request", "newcomer", "--role", "operator", "--key", key.to_str().unwrap()]);
+    std::fs::write(&request, asked.succeeds().stdout).unwrap();
+    run_in(dir, &format!("admin sign {} --role operator --out {}", request.display(), cert.display()))
+        .succeeds();
+    let settings = dir.join("nodes/west/node.toml");
+    std::fs::write(&settings, std::fs::read_to_string(&settings).unwrap() + "\n[audit]\ndays = 1\n").unwrap();
+    run_in(dir, "admin sync").succeeds();
+
+    let trail =
+        keybraid(&["audit", "query", "--json", "--dir", dir.to_str().unwrap(), "--node", "east", "--events"])
+            .succeeds()
+            .stdout;
+    let fingerprint = |pem: &str| keybraid_tls::Certificate::all_in(pem).unwrap().remove(0).fingerprint;
+    let days = format!("audit.days {} -> 1", keybraid_store::Retention::default().days);
+    for words in [
+        ["Homemade", &fingerprint(&homemade), "for application, operator"],
+        ["add operator", "newcomer", &fingerprint(&std::fs::read_to_string(cert).unwrap())],
+        ["write", "nodes/west/node.toml", &days],
+    ] {
+        assert!(trail.lines().any(|line| words.iter().all(|word| line.contains(word))), "{words:?}: {trail}");
+    }
+    assert!(run_in(dir, "admin certs").stdout.contains("operator \"newcomer\""));
+}

@@ -4,7 +4,7 @@ use std::path::{Component, PathBuf};
 
 use keybraid_cluster::Deployment;
 use keybraid_config::admin_api::{Thaw, Update};
-use keybraid_config::{Edition, Editions, Loaded, NodeSettings, change};
+use keybraid_config::{Edition, Editions, Loaded, NodeSettings, Vouched, change};
 use keybraid_core::{Action, AppName, Event, Input, Machine, MachineId, NodeId, Now, Output, Role};
 
 use crate::cluster::{copy_of, file};

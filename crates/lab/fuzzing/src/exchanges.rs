@@ -1,10 +1,10 @@
 //! What nodes send one another apart from the core's messages: editions, and pages of the audit trail.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use keybraid_config::{Application, Edition, Loaded, SharedFile, Update};
+use keybraid_config::spread::{Pieces, Step, Transfer, Word};
+use keybraid_config::{Application, Loaded, SharedFile, Update, Vouched, expecting};
 use keybraid_core::AuditEntry;
 use keybraid_node::{receive_json, send_json};
 use keybraid_store::audit::{Finding, Verifier};
@@ -23,16 +23,15 @@ pub const CATCH_UP: Target = Target {
     examples: || {
         let app = Application { name: "carol".into(), node: "a".into(), ..Default::default() };
         let Update { editions, directory, .. } = sign(&[first_edition()], &[app]);
-        let wanted = json!({"map": first_edition().digest(SharedFile::Map)});
-        let held = json!([first_edition().id()]);
+        let (next, wanted) = (&editions[0], json!(first_edition().digest(SharedFile::Map)));
+        let head = next.head().expect("a head");
+        let word = serde_json::to_string(&[head]).expect("plain data");
+        let word = format!(r#"{{"holds":["{}"],"heads":{word}}}"#, next.id());
+        let pieces = lines([json!(next.piece(&head.pieces[0].sha256)), json!(directory), wanted.clone()]);
         vec![
-            lines([json!([]), json!([]), json!({}), held.clone(), wanted.clone()]),
-            [
-                lines([json!([editions[0].id()])]),
-                serde_json::to_vec(&editions).expect("plain data"),
-                lines([json!({"directory": directory}), held, wanted]),
-            ]
-            .join(&b'\n'),
+            lines([json!({}), wanted.clone()]),
+            lines([json!({"holds": [next.id()]}), json!(next.to_text()), json!(directory), wanted]),
+            [word.into_bytes(), pieces].join(&b'\n'),
         ]
     },
     test_inputs: 1000,
@@ -68,22 +67,33 @@ fn framed(lines: &[u8]) -> Vec<u8> {
 }
 
 fn catch_up(mut stream: &[u8]) -> Option<()> {
-    let _shown: Vec<String> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
-    let editions: Vec<Edition> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
-    let files: BTreeMap<SharedFile, String> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
-    let _held: BTreeSet<String> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
-    let wanted: BTreeMap<SharedFile, String> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
-
+    let theirs: Word = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
     let bundle = copy_of("nodes/a");
     let path = bundle.path().join("node.toml");
-    let node = offer(&path, Loaded::read(&path).expect("a node"), Update::shared(editions, []));
-    let node = offer(&path, node, Update::shared(Vec::new(), files));
+    let (mut node, mut pieces) = (Loaded::read(&path).expect("a node"), Pieces::default());
+    node = expecting(&theirs.heads, &node).expect("heads change no file").unwrap_or(node);
+    assert!(node.editions.awaited.iter().all(|head| head.is_signed_under(&node.trust)));
+    let mut transfer = Transfer::new(&node.editions, &theirs, |head| node.believes(head));
+    loop {
+        match transfer.next(&mut pieces) {
+            Step::Ask(asked) => {
+                transfer.got(&mut pieces, &asked, RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?)
+            }
+            Step::Offer(whole) => {
+                let update = whole.into_update(&node.editions).ok()?;
+                node = offer(&path, node, update);
+                transfer.lacks(&node.editions, |file, digest| node.revision.digest(file) == digest);
+            }
+            Step::End => break,
+        }
+    }
     node.check_whole().expect("its files are those that were signed");
     assert!(node.editions.all().all(|held| held.is_signed_under(&node.trust)));
-    for (file, digest) in wanted {
-        let given = node.shared_file(file, &digest);
-        assert_eq!(given.is_some(), node.revision.digest(file) == digest);
-    }
+
+    let wanted: String = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
+    let is_signed = SharedFile::ALL.iter().any(|file| node.revision.digest(*file) == wanted)
+        || node.editions.all().any(|held| held.piece(&wanted).is_some());
+    assert_eq!(node.piece(&wanted).is_some(), is_signed);
     Some(())
 }
 

@@ -14,6 +14,8 @@ use zeroize::Zeroizing;
 use crate::LinkConfig;
 
 pub(crate) const PATH: &str = "/control";
+/// A request has a limit, and their number has none.
+const REVOCATIONS_AT_ONCE: usize = 200_000;
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
@@ -95,7 +97,10 @@ impl Control {
 
     /// Adds to the callers that it refuses, also in the simulator's file.
     pub async fn revoke(&self, certs: BTreeSet<String>) -> Result<()> {
-        self.send(Command::Revoke { certs }).await
+        for some in Vec::from_iter(certs).chunks(REVOCATIONS_AT_ONCE) {
+            self.send::<()>(Command::Revoke { certs: some.iter().cloned().collect() }).await?;
+        }
+        Ok(())
     }
 
     async fn send<T: DeserializeOwned>(&self, command: Command) -> Result<T> {

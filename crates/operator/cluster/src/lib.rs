@@ -8,6 +8,7 @@
 pub mod backup;
 mod cluster;
 mod cluster_file;
+mod delivery;
 mod departures;
 mod deployment;
 mod differences;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use keybraid_config::{
-    ASIDE_FILE, Change, EDITION_FILE, Edition, Editions, NetworkMap, Revocations, SharedFile,
+    ASIDE_FILE, Change, EDITION_FILE, Edition, Editions, NetworkMap, Revocations, SharedFile, Vouched,
 };
 use keybraid_core::NodeId;
 use keybraid_model::{first_few, first_lines};
@@ -158,6 +158,11 @@ pub async fn pull(
         pulled.superseded_keys = adopt(&deployment.layout, winner, files, &kept, &mut change)?;
         pulled.superseded_keys.extend(set_storage_keys_aside(&deployment, won, &mut change));
     }
+    if force && let lost @ [_, ..] = &operator.lost_heads(&survey, &deployment.editions).await[..] {
+        let giving_up = Edition::giving_up(&deployment.operator_credentials(&change)?, lost)?;
+        pulled.lost.extend(giving_up.history.iter().map(|(_, change)| change.clone()));
+        rivals.push(giving_up);
+    }
     rivals.extend(bare.iter().chain(&survey.overruled).chain(&deployment.editions.aside).cloned());
     if !rivals.is_empty() {
         change.update(deployment.layout.edition_folder().join(ASIDE_FILE), &serde_json::to_string(&rivals)?);
@@ -173,7 +178,7 @@ pub async fn pull(
 ///
 /// A key may have been revoked long after it signed, or because a thief signed with it. Only the operator knows which.
 fn judge(deployment: &Deployment, survey: &mut Survey, verdict: Option<Verdict>) -> Result<Vec<Edition>> {
-    let mut tips = Editions { in_force: None, aside: survey.missed.clone() };
+    let mut tips = Editions { aside: survey.missed.clone(), ..Editions::default() };
     if let Some(own) = deployment.edition().filter(|own| tips.is_news(own)).cloned() {
         if survey.missed.iter().any(|missed| own.has_signer_in(&missed.revocations)) {
             survey.genuine.insert(own.id().into());

@@ -1,11 +1,12 @@
 //! What one edition says of the machines and applications, for an edition other than the directory's own.
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use keybraid_config::admin_api::{CONFIGURATION_PATH, Update};
-use keybraid_config::{Application, FORMAT, NetworkMap, SharedFile, parse_directory};
+use keybraid_config::admin_api::{CONFIGURATION_PATH, EDITIONS_PATH, PIECE_PATH, Update};
+use keybraid_config::{Application, Edition, FORMAT, NetworkMap, SharedFile, parse_directory};
 use keybraid_core::MachineId;
 use keybraid_etsi::Request;
 use keybraid_tls::Identity;
@@ -69,10 +70,24 @@ impl Operator {
 
     /// An ID is a digest of the edition, which has those of the files. So the machine need not be believed.
     async fn fetch_from(&self, machine: MachineId, id: &str) -> Result<Files> {
-        let mut held: Update = self.call_machine(machine, &Request::get(CONFIGURATION_PATH)).await?.json()?;
-        let edition =
-            held.editions.first().filter(|edition| edition.id() == id).context("it has moved on")?.clone();
+        let editions: Vec<Edition> =
+            self.call_machine(machine, &Request::get(EDITIONS_PATH)).await?.json()?;
+        let edition = editions.first().filter(|edition| edition.id() == id).context("it has moved on")?;
         ensure!(edition.format <= FORMAT, "{edition} needs a later release of Keybraid");
+        let mut held = Update::default();
+        if edition.is_large() {
+            for (file, piece) in
+                SharedFile::ALL.into_iter().flat_map(|file| repeat(file).zip(edition.pieces(file)))
+            {
+                let request = Request::post(PIECE_PATH, serde_json::to_vec(&piece.sha256)?);
+                let text: Option<String> = self.call_machine(machine, &request).await?.json()?;
+                held.file_mut(file)
+                    .get_or_insert_default()
+                    .extend(text.filter(|text| text.len() == piece.bytes));
+            }
+        } else {
+            held = self.call_machine(machine, &Request::get(CONFIGURATION_PATH)).await?.json()?;
+        }
         let signed = |file: SharedFile| {
             let text = held.file_mut(file).take().filter(|text| edition.has(file, text));
             Ok((file, text.with_context(|| format!("it lacks {}", file.name()))?))

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
-use keybraid_config::admin_api::EDITIONS_PATH;
-use keybraid_config::{EDITION_FILE, Edition, Editions, Revocations};
+use keybraid_config::admin_api::{AWAITED_PATH, EDITIONS_PATH};
+use keybraid_config::{EDITION_FILE, Edition, Editions, Head, Revocations, Vouched};
 use keybraid_core::MachineId;
 use keybraid_etsi::{Endpoint, Request};
 use keybraid_tls::{Trust, api_client_of_strangers};
@@ -64,12 +64,35 @@ impl Operator {
         let silent = self.map.machines().filter(|machine| !survey.certificates.contains_key(machine));
         let shown: Vec<_> = stream::iter(silent).map(ask).buffered(NODES_AT_ONCE).collect().await;
         let shown = BTreeMap::from_iter(shown.iter().flatten().map(|edition| (edition.id(), edition)));
-        let own = Editions::read(&self.layout.edition_folder())?.in_force;
+        let own = Editions::read(&self.layout.edition_folder())?.network();
         let after = shown
             .values()
-            .fold(before.clone(), |trust, edition| edition.leads_on_from(own.as_ref(), &trust, &revoked));
+            .fold(before.clone(), |trust, edition| edition.leads_on_from(own, &trust, &revoked));
         let is_same = after.grants() == before.grants() && after.authorities() == before.authorities();
         (!is_same).then(|| Self::trusting(self.layout.clone(), self.map.clone(), after)).transpose()
+    }
+
+    /// The heads that machines await, and whose editions neither this directory nor any machine that answered has.
+    pub(crate) async fn lost_heads(&self, survey: &Survey, own: &Editions) -> Vec<Head> {
+        let ask =
+            async |machine| self.call_machine(machine, &Request::get(AWAITED_PATH)).await.ok()?.json().ok();
+        let awaited: Vec<Option<Vec<Head>>> = stream::iter(survey.certificates.keys().copied())
+            .map(ask)
+            .buffered(NODES_AT_ONCE)
+            .collect()
+            .await;
+        let is_lost = |head: &Head| {
+            let trust = head.leads_on_from(own.network(), &self.cas, &Revocations::default());
+            head.was_signed_under(&trust)
+                && !head.signer().is_revoked(&self.map.revoked_certs)
+                && !own.all().chain(&survey.missed).any(|edition| edition.covers(head))
+        };
+        let lost = awaited
+            .into_iter()
+            .flatten()
+            .flat_map(|heads| heads.into_iter().take(MAX_FROM_A_NODE))
+            .filter(is_lost);
+        BTreeMap::from_iter(lost.map(|head| (head.id.clone(), head))).into_values().collect()
     }
 
     /// Looks in the bundles, which nodes under `up` write to, and unless `offline` asks every node.
@@ -80,7 +103,7 @@ impl Operator {
         let trust = cas.without(&self.map.revoked_certs)?;
         let is_trusted = |edition: &Edition| {
             edition.is_signed_under(&trust)
-                || edition.is_signed_under(&edition.leads_on_from(own.in_force.as_ref(), &trust, &listed))
+                || edition.is_signed_under(&edition.leads_on_from(own.network(), &trust, &listed))
         };
         let mut found = Vec::new();
         for machine in self.map.machines() {
@@ -124,7 +147,7 @@ impl Operator {
         };
         let is_signed_under = |edition: &Edition, trust: &Trust, revoked: &Revocations| {
             edition.is_signed_under(trust) || {
-                let trust = edition.leads_on_from(own.in_force.as_ref(), trust, revoked);
+                let trust = edition.leads_on_from(own.network(), trust, revoked);
                 edition.is_signed_under(&trust) || is_widely_held(edition) && edition.was_signed_under(&trust)
             }
         };
@@ -154,7 +177,7 @@ impl Operator {
         let genuine =
             overruled.iter().filter(|edition| is_genuine(edition)).map(|it| it.id().into()).collect();
 
-        let mut news = Editions { in_force: own.in_force, aside: Vec::new() };
+        let mut news = Editions { in_force: own.in_force, ..Editions::default() };
         believed.into_iter().for_each(|edition| news.set_aside(edition));
         for edition in overruled {
             if news.is_news(&edition) && !survey.overruled.iter().any(|seen| seen.id() == edition.id()) {

@@ -9,27 +9,27 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::maybe_done;
 use futures_util::{StreamExt, stream};
-use keybraid_config::admin_api::{CONFIGURATION_PATH, Revision, STATUS_PATH, StatusReport, Update};
+use keybraid_config::admin_api::{Revision, STATUS_PATH, StatusReport, Update};
 use keybraid_config::{Edition, Editions, NetworkMap, NodeSettings, SharedFile, sha256_hex};
 use keybraid_core::MachineId;
-use keybraid_etsi::{ApiError, ClientError, Request, StatusCode};
+use keybraid_etsi::{ClientError, Request, StatusCode};
 use keybraid_tls::{Identity, Role};
+use tokio::time::timeout;
 
+use crate::delivery::{SharedTexts, UPDATE_LIMIT, deliver, has_status};
 use crate::inventory::{Inventory, MachineRecord};
 use crate::operator::RemoteSimulator;
 use crate::{Layout, Operator, Placement, Survey, files};
 
 /// Bounds the memory that copies of a large application directory take.
 const NODES_AT_ONCE: usize = 16;
-const UPDATE_LIMIT: Duration = Duration::from_secs(30);
 /// So that a new link is there when its nodes ask for key. No change waits longer for a simulator.
 const SIMULATORS_LEAD: Duration = Duration::from_millis(100);
 
 /// What every node is to have.
 struct Shared {
     edition: Option<Edition>,
-    /// With their digests.
-    files: BTreeMap<SharedFile, (String, String)>,
+    files: SharedTexts,
     inventory: Inventory,
 }
 
@@ -45,14 +45,6 @@ impl Shared {
         }
         Ok(Self { edition, files, inventory: Inventory::read(layout)? })
     }
-
-    /// Leaves out the files that the node has in force.
-    fn add_to(&self, update: &mut Update, in_force: &Revision) {
-        update.editions = self.edition.iter().cloned().collect();
-        for (file, (digest, text)) in &self.files {
-            *update.file_mut(*file) = (digest != in_force.digest(*file)).then(|| text.clone());
-        }
-    }
 }
 
 impl Operator {
@@ -66,7 +58,7 @@ impl Operator {
         let simulators =
             stream::iter(&self.simulators).map(|simulator| self.update_simulator(simulator, ca, is_current));
         let mut simulators = pin!(maybe_done(simulators.buffered(NODES_AT_ONCE).collect::<Vec<_>>()));
-        let _ = tokio::time::timeout(SIMULATORS_LEAD, &mut simulators).await;
+        let _ = timeout(SIMULATORS_LEAD, &mut simulators).await;
 
         let machines =
             self.map.machines().filter(|machine| !except.contains(&self.map.machine_name(*machine)));
@@ -81,22 +73,19 @@ impl Operator {
 
     /// Sends the last edition to a machine that it revokes. That holds no secret.
     pub(crate) async fn tell_revoked(&self, machine: MachineId) -> Result<()> {
-        let mut update = Update::default();
-        Shared::read(&self.layout)?.add_to(&mut update, &Revision::default());
-        self.call_machine(machine, &Request::post(CONFIGURATION_PATH, serde_json::to_vec(&update)?))
-            .await
-            .map(drop)
+        let (shared, send) =
+            (Shared::read(&self.layout)?, async |request| self.call_machine(machine, &request).await);
+        deliver(send, (shared.edition.as_ref(), &shared.files), Update::default(), &Revision::default()).await
     }
 
     /// Has the machine enforce and store what an edition revokes, although it cannot put that in force.
     pub(crate) async fn tell_revocations(&self, machine: MachineId, edition: &Edition) -> Result<()> {
-        let body = serde_json::to_vec(&Update::shared(vec![edition.clone()], []))?;
-        let Err(cause) = self.call_machine(machine, &Request::post(CONFIGURATION_PATH, body)).await else {
-            return Ok(());
-        };
-        match cause.downcast_ref() {
-            Some(ApiError { status: StatusCode::CONFLICT, .. }) => Ok(()),
-            _ => Err(cause),
+        let send = async |request| self.call_machine(machine, &request).await;
+        match deliver(send, (Some(edition), &SharedTexts::new()), Update::default(), &Revision::default())
+            .await
+        {
+            Err(cause) if has_status(&cause, StatusCode::CONFLICT) => Ok(()),
+            outcome => outcome,
         }
     }
 
@@ -106,9 +95,7 @@ impl Operator {
         shared: &Shared,
     ) -> Vec<Result<()>> {
         let updates = stream::iter(machines).map(async |machine| {
-            let update = tokio::time::timeout(UPDATE_LIMIT, self.update_machine(machine, shared));
-            let outcome = update.await.ok().context("no answer").flatten();
-            let Err(cause) = outcome else { return Ok(()) };
+            let Err(cause) = self.update_machine(machine, shared).await else { return Ok(()) };
             Err(self.follow_up(machine, cause, shared).await.context(self.describe(machine)))
         });
         updates.buffer_unordered(NODES_AT_ONCE).collect().await
@@ -169,25 +156,20 @@ impl Operator {
     async fn update_machine(&self, machine: MachineId, shared: &Shared) -> Result<()> {
         let name = &self.map.machine_name(machine);
         let endpoint = self.machines[&machine].lock().await.endpoint.clone();
-        let mut connection = endpoint.connect().await?;
+        let mut connection = timeout(UPDATE_LIMIT, endpoint.connect()).await.ok().context("no answer")??;
         // The update may hold a private key, and a machine that was replaced may still be answering.
         let peer = connection.peer()?;
         ensure!(peer.role == Role::Node && *peer.name == **name, "{peer} answered in its place");
         ensure!(!peer.is_revoked(&self.map.revoked_certs), "its certificate is revoked");
-        let in_force = connection.send(&Request::get(STATUS_PATH)).await?.json::<StatusReport>()?.revision;
-
-        let mut update = self.own_files(&peer, shared.inventory.machine(machine))?;
-        shared.add_to(&mut update, &in_force);
-        let post =
-            |update: &Update| serde_json::to_vec(update).map(|body| Request::post(CONFIGURATION_PATH, body));
-        let mut reply = connection.send(&post(&update)?).await?;
-        // A file that is in force has been damaged on the node's disk.
-        if reply.status == StatusCode::PRECONDITION_FAILED {
-            shared.add_to(&mut update, &Revision::default());
-            reply = connection.send(&post(&update)?).await?;
-        }
-        reply.success()?;
-        Ok(())
+        let mut send = async |request| {
+            let reply =
+                timeout(UPDATE_LIMIT, connection.send(&request)).await.ok().context("no answer")??;
+            reply.success()?;
+            anyhow::Ok(reply)
+        };
+        let in_force = send(Request::get(STATUS_PATH)).await?.json::<StatusReport>()?.revision;
+        let own = self.own_files(&peer, shared.inventory.machine(machine))?;
+        deliver(send, (shared.edition.as_ref(), &shared.files), own, &in_force).await
     }
 
     /// A certificate or key that the bundle lacks is held by the node, or by another operator.

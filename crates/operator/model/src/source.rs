@@ -23,8 +23,9 @@ pub struct FileError {
 }
 
 /// Reads any TOML file, with the same tolerance and the same errors as network and scenario files.
+/// It may be far larger, since a link simulator's settings list every revoked certificate.
 pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    Source::read(path)?.parse()
+    Source::read_up_to(path, 32 * MAX_FILE_MIB)?.parse()
 }
 
 /// Left to itself, `toml` fills a fixed array and silently drops any further items.
@@ -107,13 +108,17 @@ impl Source {
     }
 
     pub fn read(path: &Path) -> Result<Self, FileError> {
+        Self::read_up_to(path, MAX_FILE_MIB)
+    }
+
+    fn read_up_to(path: &Path, mib: u64) -> Result<Self, FileError> {
         let error = |line, cause| FileError { file: path.into(), line, cause };
         let mut bytes = Vec::new();
         File::open(path)
-            .and_then(|file| file.take((MAX_FILE_MIB << 20) + 1).read_to_end(&mut bytes))
+            .and_then(|file| file.take((mib << 20) + 1).read_to_end(&mut bytes))
             .map_err(|cause| error(None, cause.to_string()))?;
-        if bytes.len() as u64 > MAX_FILE_MIB << 20 {
-            return Err(error(None, format!("the file is larger than {MAX_FILE_MIB} MiB")));
+        if bytes.len() as u64 > mib << 20 {
+            return Err(error(None, format!("the file is larger than {mib} MiB")));
         }
         let text = str::from_utf8(&bytes).map_err(|bad| {
             error(

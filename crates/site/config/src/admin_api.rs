@@ -7,6 +7,7 @@ use std::time::Duration;
 use keybraid_core::{AppName, Holding, NodeId, NodeStatus, Priority, Refusal};
 use serde::{Deserialize, Serialize};
 
+use crate::Head;
 pub use crate::{Revision, Update};
 
 /// `GET`: a [`StatusReport`].
@@ -17,6 +18,13 @@ pub const STATUS_PATH: &str = "/admin/v1/status";
 pub const CONFIGURATION_PATH: &str = "/admin/v1/configuration";
 /// `GET`: the node's [`Edition`](crate::Edition)s, the one in force first.
 pub const EDITIONS_PATH: &str = "/admin/v1/editions";
+/// `GET`: the [`Head`]s of the editions that the node awaits.
+pub const AWAITED_PATH: &str = "/admin/v1/awaited";
+/// `POST` a piece's SHA-256: its text, or `null`.
+pub const PIECE_PATH: &str = "/admin/v1/piece";
+/// `POST` an [`Upload`]: the SHA-256 of the piece to send next, or `null` once the edition is durable and in force.
+/// It fails as [`CONFIGURATION_PATH`] does.
+pub const UPLOAD_PATH: &str = "/admin/v1/upload";
 /// `GET`: a [`CertificatesReport`].
 pub const CERTIFICATES_PATH: &str = "/admin/v1/certificates";
 /// `POST` a [`Thaw`]: the bytes that were frozen, or 409 if the node has restarted since `run`.
@@ -52,6 +60,16 @@ pub const HEALTH_PATH: &str = "/healthz";
 pub const READY_PATH: &str = "/readyz";
 /// For a balancer: 200 while the machine answers calls, even if it can issue no key.
 pub const SERVING_PATH: &str = "/servingz";
+
+/// One step of a change that is too large for one request.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Upload {
+    pub head: Head,
+    pub piece: Option<String>,
+    /// The node's own files.
+    pub own: Update,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AuditAnswer {

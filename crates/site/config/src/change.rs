@@ -9,9 +9,11 @@ use keybraid_tls::{key_id, next_key_path, read_pem};
 use super::edition::{Edition, FORMAT, SharedFile};
 use super::editions::Editions;
 use super::folder::{Folder, Replacement, remove_durably};
+use super::head::Head;
 use super::loaded::Loaded;
 use super::map::NetworkMap;
 use super::update::Update;
+use super::vouched::Vouched;
 
 const CATCH_UP: &str = "run `keybraid admin pull`, and then make the change again";
 
@@ -38,6 +40,22 @@ pub fn revoked_by(offered: &[Edition], old: &Loaded) -> Result<Option<Loaded>, R
     let editions = gather(old, &Editions::default(), offered)?;
     let revokes = editions.all().any(|edition| old.lacks_any_of(&edition.revocations));
     revokes.then(|| old.clone().under(editions)).transpose().map_err(Refused::Invalid)
+}
+
+/// The same, even if it revokes nothing, so that the edition is kept until its files have come.
+pub fn setting_aside(edition: Edition, old: &Loaded) -> Result<Option<Loaded>, Refused> {
+    old.clone().under(gather(old, &Editions::default(), &[edition])?).map(Some).map_err(Refused::Invalid)
+}
+
+/// The same files, awaiting the editions of those of these heads that are news and are believed. It touches no disk.
+pub fn expecting(heads: &[Head], old: &Loaded) -> Result<Option<Loaded>, Refused> {
+    let mut editions = old.editions.clone();
+    let is_ours = |head: &Head| head.network().zip(editions.network()).is_none_or(|(its, own)| its == own);
+    let news = Vec::from_iter(
+        heads.iter().filter(|head| editions.is_unheard(head) && is_ours(head) && old.believes(*head)),
+    );
+    news.iter().for_each(|head| editions.expect(head));
+    (!news.is_empty()).then(|| old.clone().under(editions)).transpose().map_err(Refused::Invalid)
 }
 
 /// Returns the configuration to put in force, and the answer for the sender. A refusal can come with a new
@@ -91,7 +109,8 @@ pub fn change(old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refus
 pub fn save_editions(folder: &Folder, editions: &Editions) -> Result<()> {
     let folder = folder.reopen()?;
     let mut on_disk = Editions::read_from(&folder).unwrap_or_else(|_| editions.clone());
-    editions.all().for_each(|edition| on_disk.set_aside(edition.clone()));
+    on_disk.awaited.clear();
+    on_disk.add(editions);
     folder.replace(on_disk.replacements(&folder)).map(drop)
 }
 
@@ -114,7 +133,7 @@ fn map_without_machine(old: &Loaded, editions: &Editions, update: &Update) -> Op
 /// The editions that the node holds, with any news on its disk or on offer set aside.
 fn gather(old: &Loaded, on_disk: &Editions, offered: &[Edition]) -> Result<Editions, Refused> {
     let news = on_disk.all().chain(offered).filter(|edition| old.editions.is_news(edition));
-    let news: Vec<&Edition> = news.filter(|edition| old.believes(edition)).collect();
+    let news: Vec<&Edition> = news.filter(|edition| old.believes(*edition)).collect();
     let mut editions = old.editions.clone();
     for edition in &news {
         if !news.iter().any(|other| edition.has_signer_in(&other.revocations)) {
@@ -139,7 +158,7 @@ fn advance(
     let offered = update.editions.first().cloned();
     let is_offered = |edition: &Edition| offered.as_ref().is_some_and(|offered| offered.id() == edition.id());
     // Another node sends the files after their edition, and a signer's CA may be revoked in between.
-    let believed = editions.later().filter(|edition| old.still_believes(edition));
+    let believed = editions.later().filter(|edition| old.still_believes(*edition));
     let next =
         believed.max_by_key(|edition| (is_offered(edition), update.fits(edition), edition.number())).cloned();
     next.into_iter().for_each(|next| editions.put_in_force(next));

@@ -6,13 +6,16 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use keybraid_tls::{Credentials, Identity, Role, Signature, Trust, is_from_a_crl};
+use keybraid_tls::{Credentials, Identity, Signature, Trust, is_from_a_crl};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 
+use super::head::{self, Head, operator_of};
 use super::introduction::{Introduction, MAX_INTRODUCTIONS};
+use super::piece::{Piece, WHOLE_BYTES};
 use super::revocations::Revocations;
 use super::text::{is_default, sha256_hex};
+use super::vouched::Vouched;
 use super::withdrawn::Marks;
 
 /// Nodes skip members that they do not know. A release raises this only for one that must not be skipped.
@@ -68,12 +71,15 @@ impl Change {
 }
 
 /// What the signature covers.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Contents {
     pub format: u32,
     pub change: Change,
     /// Each [`SharedFile`]'s SHA-256, by its name.
     files: BTreeMap<String, String>,
+    /// Likewise.
+    #[serde(default)]
+    pieces: BTreeMap<String, Vec<Piece>>,
     /// Also in the files. Here they hold even at a node that cannot take the files.
     pub revocations: Revocations,
     /// The editions that it follows, with their IDs, newest first.
@@ -93,6 +99,16 @@ pub struct Contents {
 struct Signed {
     edition: Box<RawValue>,
     signature: Signature,
+    /// Its pieces are those of the two members above. Earlier releases made none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    head: Option<Head>,
+}
+
+impl Signed {
+    fn headless_text(&self) -> String {
+        let signature = serde_json::to_string(&self.signature).expect("a signature is plain data");
+        format!(r#"{{"edition":{},"signature":{signature}}}"#, self.edition)
+    }
 }
 
 #[derive(Debug)]
@@ -103,7 +119,7 @@ struct Parsed {
     signed: Signed,
 }
 
-/// Its signature is sound. Whether to believe the signer is for [`is_signed_under`](Self::is_signed_under).
+/// Its signature is sound. Whether to believe the signer is for [`Vouched`].
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "Signed")]
 pub struct Edition(Arc<Parsed>);
@@ -159,17 +175,88 @@ impl Edition {
             || revocations.certs.iter().any(|name| is_from_a_crl(name))
             || revocations.withdrawn.auditors != Marks::default();
         let format = if limits_callers { 2 } else { 1 };
+        let pieces = files.iter().map(|(file, text)| (file.name().into(), Piece::all_of(text))).collect();
         let files = files.iter().map(|(file, text)| (file.name().into(), sha256_hex(text))).collect();
         let chain_sha256 = Some(sha256_hex(&operator.identity.to_pem()));
-        let contents =
-            Contents { format, change, files, revocations, history, forgotten, chain_sha256, introductions };
+        let contents = Contents {
+            format,
+            change,
+            files,
+            pieces,
+            revocations,
+            history,
+            forgotten,
+            chain_sha256,
+            introductions,
+        };
+        Self::sign_contents(operator, contents)
+    }
+
+    /// One with no files that stands for editions which nobody has any more, so that nodes stop waiting for them.
+    pub fn giving_up(operator: &Credentials, lost: &[Head]) -> Result<Self> {
+        let what = vec!["give up editions that no node has".into()];
+        let mut contents =
+            Self::sign(operator, &[], what, &BTreeMap::new(), Revocations::default())?.clone_contents();
+        for head in lost {
+            let (by, what) = (signer_name(head.signer()), vec!["(only its head is known)".into()]);
+            contents
+                .history
+                .push((head.id.clone(), Change { number: head.number, by, unix_ms: 0, what, lost: true }));
+            contents.change.number = contents.change.number.max(head.number.saturating_add(1));
+        }
+        Self::sign_contents(operator, contents)
+    }
+
+    fn clone_contents(&self) -> Contents {
+        self.0.contents.clone()
+    }
+
+    fn sign_contents(operator: &Credentials, contents: Contents) -> Result<Self> {
         let edition = serde_json::value::to_raw_value(&contents)?;
         let signature = operator.sign(PURPOSE, edition.get().as_bytes())?;
-        Signed { edition, signature }.try_into()
+        let signed = Signed { edition, signature, head: None };
+        let head = head::Contents {
+            id: id_of(signed.edition.get()),
+            number: contents.change.number,
+            pieces: Piece::all_of(&signed.headless_text()),
+            introductions: contents.introductions,
+        };
+        Signed { head: Some(Head::sign(operator, &head)?), ..signed }.try_into()
     }
 
     pub fn parse(text: &str) -> Result<Self> {
         Ok(serde_json::from_str(text)?)
+    }
+
+    /// `text` is what the head's pieces come to.
+    pub fn parse_under(head: Option<Head>, text: &str) -> Result<Self> {
+        let signed: Signed = serde_json::from_str(text)?;
+        Signed { head: head.or(signed.head), ..signed }.try_into()
+    }
+
+    pub fn head(&self) -> Option<&Head> {
+        self.0.signed.head.as_ref()
+    }
+
+    pub fn pieces(&self, file: SharedFile) -> Vec<Piece> {
+        let whole = || vec![Piece { sha256: self.digest(file).into(), bytes: WHOLE_BYTES }];
+        self.pieces.get(file.name()).cloned().unwrap_or_else(whole)
+    }
+
+    /// Whether it or any of its files has several pieces.
+    pub fn is_large(&self) -> bool {
+        self.head()
+            .is_some_and(|head| self.pieces.values().chain([&head.pieces]).any(|pieces| pieces.len() > 1))
+    }
+
+    /// One of its own pieces by its digest, or all of it by its ID.
+    pub fn piece(&self, name: &str) -> Option<String> {
+        if name == self.id() {
+            return Some(self.to_text());
+        }
+        let pieces = &self.head()?.pieces;
+        Piece::locate(pieces, name)?;
+        Piece::cut(&self.0.signed.headless_text(), pieces, name).map(Into::into)
     }
 
     pub fn to_text(&self) -> String {
@@ -199,46 +286,18 @@ impl Edition {
         self.digest(file) == sha256_hex(text)
     }
 
-    /// Whether the signer's certificate is in date and from one of these CAs.
-    pub fn is_signed_under(&self, trust: &Trust) -> bool {
-        trust.accepts(&self.0.signer)
+    /// Whether it is the head's edition, or comes after that.
+    pub fn covers(&self, head: &Head) -> bool {
+        self.has_reached(&head.id, head.number)
     }
 
-    /// The same, but as things stood before the signer's certificate expired.
-    pub fn was_signed_under(&self, trust: &Trust) -> bool {
-        let expiry = trust.first_to_expire(&self.0.signer).not_after_unix_s;
-        trust.check_at(&self.0.signer, expiry.saturating_sub(1)).is_ok()
-    }
-
-    /// `trust`, with the CAs that operators whom it accepts have introduced, and those that theirs have.
-    /// Only introductions to the network of the edition `own` count.
-    pub fn leads_on_from(&self, own: Option<&Self>, trust: &Trust, revoked: &Revocations) -> Trust {
-        let network = own.and_then(|own| own.introductions.last()).map(|last| last.network);
-        self.introductions.iter().filter(|next| network.is_none_or(|own| own == next.network)).fold(
-            trust.clone(),
-            |trust, next| match next.check_signer(&trust) {
-                Ok(()) => next.added_to(trust, revoked),
-                Err(_) => trust,
-            },
-        )
-    }
-
-    /// `trust`, with every CA that it introduces. Only for an edition that is believed.
-    pub fn widen(&self, trust: Trust, revoked: &Revocations) -> Trust {
-        self.introductions.iter().fold(trust, |trust, next| next.added_to(trust, revoked))
-    }
-
-    pub fn signer(&self) -> &Identity {
-        &self.0.signer
-    }
-
-    pub fn has_signer_in(&self, revoked: &Revocations) -> bool {
-        self.0.signer.is_revoked(&revoked.certs)
+    fn has_reached(&self, id: &str, number: u64) -> bool {
+        number <= self.forgotten || self.changes().any(|(known, _)| known == id)
     }
 
     /// Whether it is `other`, or comes after it.
     pub fn follows(&self, other: &Self) -> bool {
-        self.changes().any(|(id, _)| id == other.id()) || other.number() <= self.forgotten
+        self.has_reached(other.id(), other.number())
     }
 
     /// Whether `other` can be forgotten for it. Only a revoked operator's revocations may be dropped.
@@ -247,6 +306,20 @@ impl Edition {
             && (other.revocations.check_kept_by(&self.revocations).is_ok()
                 || other.has_signer_in(&self.revocations))
     }
+}
+
+impl Vouched for Edition {
+    fn signer(&self) -> &Identity {
+        &self.0.signer
+    }
+
+    fn introductions(&self) -> &[Introduction] {
+        &self.introductions
+    }
+}
+
+fn id_of(contents: &str) -> String {
+    sha256_hex(contents)[..32].to_owned()
 }
 
 fn signer_name(signer: &Identity) -> String {
@@ -258,8 +331,7 @@ impl TryFrom<Signed> for Edition {
 
     fn try_from(signed: Signed) -> Result<Self> {
         let text = signed.edition.get();
-        let signer = signed.signature.verify(PURPOSE, text.as_bytes())?;
-        ensure!(signer.role == Role::Operator, "{signer} signed it, but only an operator may");
+        let signer = operator_of(&signed.signature, PURPOSE, &signed.edition)?;
         let contents: Contents = serde_json::from_str(text)?;
         ensure!(contents.change.by == signer_name(&signer), "{signer} signed it in another's name");
         let is_as_signed = |digest: &String| *digest == sha256_hex(&signed.signature.certificate);
@@ -271,7 +343,12 @@ impl TryFrom<Signed> for Edition {
         let earlier = contents.history.iter().map(|(_, change)| change.number).chain([contents.forgotten]);
         ensure!(earlier.max() < Some(contents.change.number), "it is numbered below an edition before it");
         ensure!(contents.introductions.len() <= MAX_INTRODUCTIONS, "it introduces CAs too many times");
-        let id = sha256_hex(text)[..32].to_owned();
+        let id = id_of(text);
+        let fits = |head: &Head| {
+            (&head.id, head.number, head.signer().to_pem()) == (&id, contents.change.number, signer.to_pem())
+                && head.pieces == Piece::all_of(&signed.headless_text())
+        };
+        ensure!(signed.head.iter().all(fits), "its head is another edition's");
         Ok(Self(Arc::new(Parsed { id, contents, signer, signed })))
     }
 }

@@ -7,12 +7,17 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::edition::Edition;
+use super::edition::{Edition, SharedFile};
 use super::folder::{Folder, Replacement};
+use super::head::Head;
+use super::vouched::Vouched;
 
 pub const EDITION_FILE: &str = "edition.json";
 /// A file of its own, so that installing a bundle's `edition.json` loses none of their revocations.
 pub const ASIDE_FILE: &str = "aside.json";
+pub const AWAITED_FILE: &str = "awaited.json";
+/// A node has one, and one for each side of a race.
+pub const MAX_EDITIONS: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub struct Editions {
@@ -20,6 +25,8 @@ pub struct Editions {
     pub in_force: Option<Edition>,
     /// Those that raced with it, or that cannot be put in force here. Only their revocations hold.
     pub aside: Vec<Edition>,
+    /// The heads of editions that none of those is or follows.
+    pub awaited: Vec<Head>,
 }
 
 impl Editions {
@@ -28,9 +35,11 @@ impl Editions {
     }
 
     pub(super) fn read_from(folder: &Folder) -> Result<Self> {
-        let mut editions = Self { in_force: read_if_there(folder, EDITION_FILE)?, aside: Vec::new() };
+        let mut editions = Self { in_force: read_if_there(folder, EDITION_FILE)?, ..Self::default() };
         let aside: Option<Vec<Edition>> = read_if_there(folder, ASIDE_FILE)?;
         aside.into_iter().flatten().for_each(|edition| editions.set_aside(edition));
+        let awaited: Option<Vec<Head>> = read_if_there(folder, AWAITED_FILE)?;
+        awaited.iter().flatten().for_each(|head| editions.expect(head));
         Ok(editions)
     }
 
@@ -38,12 +47,17 @@ impl Editions {
     pub(super) fn replacements(&self, folder: &Folder) -> Vec<Replacement> {
         let in_force = self.in_force.as_ref().map(|edition| (EDITION_FILE, edition.to_text()));
         let texts = list_text(folder, ASIDE_FILE, &self.aside).into_iter().chain(in_force);
+        let texts = texts.chain(list_text(folder, AWAITED_FILE, &self.awaited));
         texts.filter_map(|(name, text)| folder.replacement(name.as_ref(), &text)).collect()
     }
 
     /// The one in force comes first.
     pub fn all(&self) -> impl Iterator<Item = &Edition> {
         self.in_force.iter().chain(&self.aside)
+    }
+
+    pub fn network(&self) -> Option<u32> {
+        self.in_force.as_ref()?.network()
     }
 
     pub fn ids(&self) -> Vec<String> {
@@ -62,13 +76,50 @@ impl Editions {
     pub fn set_aside(&mut self, edition: Edition) {
         if self.is_news(&edition) {
             self.aside.retain(|held| !edition.supersedes(held));
+            self.awaited.retain(|head| !edition.covers(head));
             self.aside.push(edition);
         }
     }
 
     pub(super) fn put_in_force(&mut self, edition: Edition) {
         self.aside.retain(|held| !edition.supersedes(held));
+        self.awaited.retain(|head| !edition.covers(head));
         self.in_force = Some(edition);
+    }
+
+    /// Sets aside and awaits what `other` has.
+    pub(super) fn add(&mut self, other: &Self) {
+        other.all().for_each(|edition| self.set_aside(edition.clone()));
+        other.awaited.iter().for_each(|head| self.expect(head));
+    }
+
+    pub(super) fn is_unheard(&self, head: &Head) -> bool {
+        !self.all().any(|held| held.covers(head)) && self.awaited.iter().all(|known| known.id != head.id)
+    }
+
+    pub(super) fn expect(&mut self, head: &Head) {
+        if self.is_unheard(head) {
+            self.awaited.push(head.clone());
+            self.awaited.sort_by_key(|head| std::cmp::Reverse(head.number));
+            self.awaited.truncate(MAX_EDITIONS);
+        }
+    }
+
+    /// One that goes ahead of a removal has no files to wait for.
+    fn without_their_files(&self) -> impl Iterator<Item = &Edition> {
+        self.later().filter(|later| !later.digest(SharedFile::Map).is_empty())
+    }
+
+    /// Whether it knows of an edition that has yet to come, or whose files have.
+    pub fn awaits_any(&self) -> bool {
+        !self.awaited.is_empty() || self.without_their_files().next().is_some()
+    }
+
+    /// Whether that is so of this head's.
+    pub fn awaits(&self, head: &Head) -> bool {
+        self.awaited.iter().any(|known| known.id == head.id)
+            || !self.in_force.iter().any(|own| own.covers(head))
+                && self.without_their_files().any(|later| later.covers(head))
     }
 
     /// Those set aside that come after the one in force, unless their signer has been revoked meanwhile.

@@ -11,15 +11,17 @@ use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
 
 use super::directory::parse_directory;
 use super::edition::{Edition, SharedFile};
-use super::editions::{ASIDE_FILE, EDITION_FILE, Editions};
+use super::editions::{ASIDE_FILE, AWAITED_FILE, EDITION_FILE, Editions};
 use super::files::{Device, Files};
 use super::folder::{Folder, Replacement};
 use super::index::DirectoryIndex;
 use super::map::{MapLink, MapNode, NetworkMap, STANDBY_SUFFIX, check_numbers_are_kept};
+use super::piece::{Piece, PieceText};
 use super::revocations::Revocations;
 use super::settings::{DeviceSettings, NodeSettings};
 use super::text::{Fingerprint, sha256_hex};
 use super::update::{Revision, Update};
+use super::vouched::Vouched;
 
 #[derive(Clone)]
 pub struct Loaded {
@@ -147,7 +149,7 @@ impl Loaded {
         let is_spared = files.replacements.iter().all(|file| folder.join(&file.path) != storage_key);
         ensure!(is_spared, "{}: the change would overwrite the storage key", storage_key.display());
         let uses = [&settings.map, &settings.directory, &settings.ca, &settings.cert, &settings.key];
-        for name in [EDITION_FILE, ASIDE_FILE, SharedFile::Records.name()] {
+        for name in [EDITION_FILE, ASIDE_FILE, AWAITED_FILE, SharedFile::Records.name()] {
             let is_used = uses.iter().any(|path| folder.join(path) == folder.join(name))
                 || update.device_files.contains_key(name);
             ensure!(!is_used, "{}: the node keeps {name} for its own use", settings_path.display());
@@ -194,7 +196,7 @@ impl Loaded {
     }
 
     /// The same files, with the revocations of all these editions in force too.
-    pub(super) fn under(mut self, editions: Editions) -> Result<Self> {
+    pub(super) fn under(mut self, mut editions: Editions) -> Result<Self> {
         let before = (self.revoked.certs.len(), self.revoked.withdrawn.grants.clone());
         editions.all().for_each(|edition| self.revoked.add(&edition.revocations));
         if self.revoked.applications != self.listed.applications {
@@ -219,6 +221,7 @@ impl Loaded {
         let vacant = self.revoked.applications.keys().filter(|name| self.directory.find(name).is_none());
         let vacant = vacant.map(Into::into).collect();
         self.core.revocations = Arc::new(keybraid_core::Revocations { counts, vacant });
+        editions.awaited.retain(|head| !head.has_signer_in(&self.revoked) && self.still_believes(head));
         self.revision.edition = editions.in_force.as_ref().map_or(0, Edition::number);
         self.revision.editions = editions.ids();
         Ok(Self { editions, ..self })
@@ -250,7 +253,7 @@ impl Loaded {
     /// The same files, with the revocations of `other`'s editions in force too.
     pub fn with_editions_of(self, other: &Self) -> Result<Self> {
         let mut editions = self.editions.clone();
-        other.editions.all().for_each(|edition| editions.set_aside(edition.clone()));
+        editions.add(&other.editions);
         self.under(editions)
     }
 
@@ -266,22 +269,18 @@ impl Loaded {
     }
 
     /// Whether the signer is an operator in good standing.
-    pub(super) fn believes(&self, edition: &Edition) -> bool {
+    pub fn believes(&self, edition: &impl Vouched) -> bool {
         let is_introduced = || {
             // An edition that waits for its files may have revoked the operator who introduced the CA.
             let known =
                 self.editions.later().fold(self.trust.clone(), |it, later| later.widen(it, &self.revoked));
-            edition.is_signed_under(&edition.leads_on_from(
-                self.editions.in_force.as_ref(),
-                &known,
-                &self.revoked,
-            ))
+            edition.is_signed_under(&edition.leads_on_from(self.editions.network(), &known, &self.revoked))
         };
         !edition.has_signer_in(&self.revoked) && (edition.is_signed_under(&self.trust) || is_introduced())
     }
 
     /// Whether the CA of an edition that was believed has not been revoked since.
-    pub(super) fn still_believes(&self, edition: &Edition) -> bool {
+    pub(super) fn still_believes(&self, edition: &impl Vouched) -> bool {
         edition.was_signed_under(&self.trust)
             || edition.was_signed_under(&edition.widen(self.trust.clone(), &self.revoked))
     }
@@ -308,7 +307,9 @@ impl Loaded {
 
     /// Whether it knows of signed files that it does not have in force.
     pub fn is_behind(&self) -> bool {
-        self.editions.later().next().is_some() || self.check_whole().is_err()
+        !self.editions.awaited.is_empty()
+            || self.editions.later().next().is_some()
+            || self.check_whole().is_err()
     }
 
     /// Whether other nodes may have other applications or homes in force, until an operator settles a race.
@@ -325,14 +326,27 @@ impl Loaded {
 
     /// The file's text, if what is on disk has this digest.
     pub fn shared_file(&self, file: SharedFile, digest: &str) -> Option<String> {
-        let path = match file {
+        self.folder.text(self.path_of(file)).ok().filter(|text| sha256_hex(text) == digest)
+    }
+
+    /// One of an edition that it holds, or of a file in force. It reads the disk.
+    pub fn piece(&self, name: &str) -> Option<PieceText> {
+        let of_file = |file: SharedFile| {
+            let (start, bytes) = Piece::locate(&self.editions.in_force.as_ref()?.pieces(file), name)?;
+            let piece = PieceText::from(self.folder.part(self.path_of(file), start, bytes)?);
+            (piece.sha256 == name).then_some(piece)
+        };
+        let of_edition = self.editions.all().find_map(|edition| edition.piece(name));
+        of_edition.map(Into::into).or_else(|| SharedFile::ALL.into_iter().find_map(of_file))
+    }
+
+    fn path_of(&self, file: SharedFile) -> &Path {
+        match file {
             SharedFile::Map => &self.settings.map,
             SharedFile::Directory => &self.settings.directory,
             SharedFile::Ca => &self.settings.ca,
             SharedFile::Records => Path::new(file.name()),
-        };
-        let text = self.folder.text(path);
-        text.ok().filter(|text| sha256_hex(text) == digest)
+        }
     }
 
     /// The machines that it compares configurations with: its partner, those at the far ends of its

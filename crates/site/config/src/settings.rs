@@ -1,6 +1,6 @@
 //! `node.toml`: what is particular to one node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
@@ -10,6 +10,7 @@ use keybraid_core::Limits;
 use keybraid_device::DeviceLimits;
 use keybraid_store::Retention;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 
 use super::text::{is_default, without_bom};
@@ -191,6 +192,35 @@ impl NodeSettings {
             "the name, listening addresses, data folder and storage key cannot change while the node runs"
         );
         Ok(())
+    }
+
+    /// Each setting that differs, with its old and its new value.
+    pub fn changes_since(&self, old: &Self) -> Vec<String> {
+        let [was, is] = [old, self].map(Self::by_name);
+        let names =
+            BTreeSet::from_iter(was.keys().chain(is.keys()).filter(|name| was.get(*name) != is.get(*name)));
+        let shown = |value: Option<&Value>| value.map_or("none".into(), Value::to_string);
+        names
+            .into_iter()
+            .map(|name| format!("{name} {} -> {}", shown(was.get(name)), shown(is.get(name))))
+            .collect()
+    }
+
+    /// With those that have their defaults.
+    fn by_name(&self) -> BTreeMap<String, Value> {
+        let mut all = json!(Self { devices: Vec::new(), ..self.clone() });
+        (all["limits"], all["server"], all["audit"]) =
+            (json!(self.limits), json!(self.server), json!(self.audit));
+        self.devices
+            .iter()
+            .for_each(|device| all[format!("device[{:?} {}]", device.peer, device.number)] = json!(device));
+        let members = |(name, value): (&String, &Value)| match value.as_object() {
+            Some(table) => {
+                table.iter().map(|(member, value)| (format!("{name}.{member}"), value.clone())).collect()
+            }
+            None => vec![(name.clone(), value.clone())],
+        };
+        all.as_object().into_iter().flatten().flat_map(members).collect()
     }
 
     pub fn to_text(&self) -> anyhow::Result<String> {

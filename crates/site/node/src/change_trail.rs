@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use keybraid_config::{Change, Loaded, Revision};
+use keybraid_config::{Change, Loaded};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Event;
 
@@ -44,7 +44,7 @@ impl ChangeTrail {
             }
             held.insert(mark);
         }
-        events.extend(before.and_then(|(old, by)| unsigned_change(&old.revision, &new.revision, by)));
+        events.extend(before.and_then(|(old, by)| unsigned_change(old, new, by)));
         if events.is_empty() {
             return;
         }
@@ -80,7 +80,8 @@ fn events_of(change: &Change) -> Vec<Event> {
 }
 
 /// A change to files that no edition covers.
-fn unsigned_change(old: &Revision, new: &Revision, by: &str) -> Option<Event> {
+fn unsigned_change(before: &Loaded, after: &Loaded, by: &str) -> Option<Event> {
+    let (old, new) = (&before.revision, &after.revision);
     let is_unsigned = new.edition == 0;
     let files = [
         ("settings", old.settings != new.settings),
@@ -91,6 +92,13 @@ fn unsigned_change(old: &Revision, new: &Revision, by: &str) -> Option<Event> {
     ];
     let changed: Vec<&str> =
         files.into_iter().filter(|(_, differs)| *differs).map(|(name, _)| name).collect();
-    let what = format!("install this node's {}", changed.join(", "));
-    (!changed.is_empty()).then(|| Event::new("changed", by).with("what", what))
+    let mut event =
+        Event::new("changed", by).with("what", format!("install this node's {}", changed.join(", ")));
+    if let settings @ [_, ..] = &after.settings.changes_since(&before.settings)[..] {
+        event = event.with("settings", settings.join(", "));
+    }
+    if old.certificate != new.certificate {
+        event = event.with("certificate", &new.certificate);
+    }
+    (!changed.is_empty()).then_some(event)
 }

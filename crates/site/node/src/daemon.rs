@@ -175,7 +175,7 @@ async fn serve(
     );
     // Before the first application is served, since it may have been revoked while the node was down.
     // Until then a caller is refused its connection, and not left to wait.
-    CatchUp::new(inlets.config, api.reconfigurer.clone(), api.shown.clone())
+    CatchUp::new(inlets.config, api.reconfigurer.clone(), api.gate.clone())
         .start(catch_up_callers, inlets.ahead)
         .await;
     let accepting = tokio::spawn(api.clone().serve(api_port.open()?));

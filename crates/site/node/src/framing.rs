@@ -11,7 +11,7 @@ use keybraid_core::wire::PROTOCOL_VERSION;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// A dialler asks for this TLS application protocol to compare configurations, in place of all of the above.
-pub const CATCH_UP_PROTOCOL: &[u8] = b"keybraid-catch-up/2";
+pub const CATCH_UP_PROTOCOL: &[u8] = b"keybraid-catch-up/3";
 /// Likewise, to read the audit trail of its node's other machine.
 pub const TRAIL_PROTOCOL: &[u8] = b"keybraid-trail/1";
 

@@ -24,9 +24,9 @@ mod peers;
 mod reconfigure;
 mod refill;
 mod refused;
-mod shown;
 pub mod skip;
 mod upgrade;
+mod upload;
 
 pub use daemon::{check, run};
 pub use engine::DiskFailure;

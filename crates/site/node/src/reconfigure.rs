@@ -6,7 +6,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keybraid_config::{Loaded, Refused, Revision, SharedFile, Update, change, revoked_by, save_editions};
+use keybraid_config::spread::Pieces;
+use keybraid_config::{
+    Edition, Head, Loaded, PieceText, Refused, Revision, SharedFile, Update, change, expecting, revoked_by,
+    save_editions, setting_aside,
+};
 use keybraid_https::Server;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, oneshot};
 use tokio::task::{JoinError, spawn_blocking};
@@ -36,6 +40,7 @@ pub struct Reconfigurer {
     files: Arc<Mutex<()>>,
     /// An edition may be in memory alone.
     unsaved: Notify,
+    pieces: std::sync::Mutex<Pieces>,
     trail: mpsc::UnboundedSender<Entry>,
     log: Throttle,
 }
@@ -44,8 +49,9 @@ impl Reconfigurer {
     pub fn new(config: Current, engine: EngineHandle, server: Server, trail: ChangeTrail) -> Arc<Self> {
         let (entries, unentered) = mpsc::unbounded_channel();
         tokio::spawn(enter(trail, unentered));
-        let (memory, files, unsaved, log) = Default::default();
-        let this = Arc::new(Self { config, engine, server, memory, files, unsaved, trail: entries, log });
+        let (memory, files, unsaved, pieces, log) = Default::default();
+        let this =
+            Arc::new(Self { config, engine, server, memory, files, unsaved, pieces, trail: entries, log });
         tokio::spawn(this.clone().keep_saved());
         this
     }
@@ -54,8 +60,8 @@ impl Reconfigurer {
     /// caller who hangs up leaves nothing half done, and nothing waiting.
     pub async fn apply(self: Arc<Self>, update: Update, from: String) -> Result<Revision, Refused> {
         let apply = async {
-            let turn = self.memory.clone().lock_owned().await;
-            let update = tokio::spawn(self.clone().revoke(turn, update)).await??;
+            let offered = update.editions.clone();
+            self.in_memory(move |old| revoked_by(&offered, old)).await?;
             let turn = self.files.clone().lock_owned().await;
             tokio::spawn(self.clone().write(turn, update, from.clone())).await?
         };
@@ -66,18 +72,29 @@ impl Reconfigurer {
         })
     }
 
-    async fn revoke(
-        self: Arc<Self>,
-        _memory: OwnedMutexGuard<()>,
-        update: Update,
-    ) -> Result<Update, Refused> {
-        let old = self.current();
-        let (new, update) = spawn_blocking(move || (revoked_by(&update.editions, &old), update)).await?;
-        if let Some(new) = new? {
-            self.put_in_force(new.into()).await;
-            self.unsaved.notify_one();
-        }
-        Ok(update)
+    pub async fn expect(self: &Arc<Self>, heads: Vec<Head>) -> Result<(), Refused> {
+        self.in_memory(move |old| expecting(&heads, old)).await
+    }
+
+    pub async fn set_aside(self: &Arc<Self>, edition: Edition) -> Result<(), Refused> {
+        self.in_memory(move |old| setting_aside(edition, old)).await
+    }
+
+    /// Puts in force what `amend` gives, if anything, and has it saved later.
+    async fn in_memory(
+        self: &Arc<Self>,
+        amend: impl FnOnce(&Loaded) -> Result<Option<Loaded>, Refused> + Send + 'static,
+    ) -> Result<(), Refused> {
+        let (turn, this) = (self.memory.clone().lock_owned().await, self.clone());
+        let step = async move {
+            let (_turn, old) = (turn, this.current());
+            if let Some(new) = spawn_blocking(move || amend(&old)).await?? {
+                this.put_in_force(new.into()).await;
+                this.unsaved.notify_one();
+            }
+            Ok(())
+        };
+        tokio::spawn(step).await?
     }
 
     async fn write(
@@ -121,6 +138,7 @@ impl Reconfigurer {
         if new.is_dismissed() && !self.current().is_dismissed() {
             tracing::warn!("this machine has been revoked, retired or removed, and serves no more");
         }
+        self.pieces().review(&new.editions);
         self.server.set_tls(new.api_tls.clone());
         self.engine.reconfigure(new).await;
         let _ = spawn_blocking(self.server.review()).await;
@@ -130,18 +148,28 @@ impl Reconfigurer {
     async fn keep_saved(self: Arc<Self>) {
         loop {
             self.unsaved.notified().await;
-            tokio::time::sleep(SAVE_AGAIN_AFTER).await;
-            let (_turn, config) = (self.files.lock().await, self.current());
+            let (turn, config) = (self.files.lock().await, self.current());
             let save = move || save_editions(&config.folder, &config.editions);
             if let Ok(Err(cause)) = spawn_blocking(save).await {
                 self.log.warn(format!("a restart would undo a revocation: {cause:#}"));
                 self.unsaved.notify_one();
             }
+            drop(turn);
+            tokio::time::sleep(SAVE_AGAIN_AFTER).await;
         }
     }
 
-    fn current(&self) -> Arc<Loaded> {
+    pub fn current(&self) -> Arc<Loaded> {
         self.config.borrow().clone()
+    }
+
+    pub fn pieces(&self) -> std::sync::MutexGuard<'_, Pieces> {
+        self.pieces.lock().expect("no holder panics")
+    }
+
+    pub async fn own_piece(&self, name: String) -> Option<PieceText> {
+        let config = self.current();
+        spawn_blocking(move || config.piece(&name)).await.ok()?
     }
 
     /// Where `keybraid request` leaves a key that waits for its certificate.

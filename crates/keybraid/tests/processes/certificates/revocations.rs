@@ -3,7 +3,6 @@
 use std::fs::{copy, read_to_string, write};
 use std::path::{Path, PathBuf};
 
-use keybraid_bugs::open_bug;
 use keybraid_cluster::{Layout, Operator};
 use keybraid_config::admin_api::{CONFIGURATION_PATH, STATUS_PATH, Update};
 use keybraid_config::{ASIDE_FILE, Edition, Editions, NetworkMap, SharedFile, directory_text};
@@ -312,25 +311,41 @@ fn a_name_can_be_revoked_after_long_crls_have_raced() {
         run_in(&sides[0], &format!("admin --offline revoke {name}"))
     };
     revoke_after(&sides[1], "alice").succeeds();
-    let third = revoke_after(&sides[2], "bob");
-    open_bug("A29", "the limit is 63 MiB", || assert_eq!(third.code, Some(0), "{}", third.stderr));
+    revoke_after(&sides[2], "bob").succeeds();
 }
 
 #[test]
-fn a_change_that_nodes_could_not_be_sent_is_refused_and_room_is_left_to_revoke() {
+fn a_crl_too_many_is_refused_and_no_other_change_is() {
     let (deployed, bank) = (Deployed::bundle_in(Scratch::large()), Bank::new());
     let admin = |words: &str| bank.run(&deployed.dir, &format!("admin --offline {words}"));
     list_one(&bank);
-    // A race with a list as long would leave no room.
     add_entry(&deployed.dir, 0, 13);
-    admin("revoke alice").succeeds();
+    ["revoke alice", "enrol carol --node west"].iter().for_each(|change| _ = admin(change).succeeds());
     let last = last_edition(&deployed.dir);
-    for change in ["trust-ca @listed.pem", "enrol carol --node west"] {
-        admin(change).fails(2, "the limit is 48 MiB");
-    }
-    add_entry(&deployed.dir, 0, 19);
-    admin("sync").fails(2, "the limit is 63 MiB");
+    admin("trust-ca @listed.pem").fails(2, "the limit is 12 MiB");
     assert_eq!(last_edition(&deployed.dir).id(), last.id());
+}
+
+/// From the operator to `west`, from that to `east`, and from those to a second operator.
+#[tokio::test]
+async fn a_change_that_is_too_large_for_one_request_travels_in_pieces() {
+    let deployed = Deployed::bundle_in(Scratch::large());
+    let (second, bob) = (deployed.machine("second"), App::enrolled(&deployed.dir, "bob"));
+    copy_folder(&deployed.dir, &second);
+    copy_folder(&deployed.dir.join("nodes/east"), &deployed.machine("nodes/east"));
+    let _west = deployed.install("node", "nodes/west");
+    let alice = App::enrolled(&deployed.dir, "alice");
+    once_listening(async || alice.send(&Request::status("bob")).await).await.unwrap();
+    add_entry(&deployed.dir, 0, 33);
+    assert!(run_in(&deployed.dir, "admin revoke bob").stdout.contains("In force on 1 of"));
+
+    let _east = deployed.start("node", "nodes/east");
+    let status =
+        async || once_listening(async || bob.send(&Request::status("alice")).await).await.unwrap().status;
+    until("he is shut out", async || status().await != 503).await;
+    assert_eq!(status().await, 401);
+    run_in(&second, "admin pull").fails(1, "north");
+    assert_eq!(last_edition(&second).id(), last_edition(&deployed.dir).id());
 }
 
 /// Signs an edition as an earlier release did, with this CRL in the CA file alone.

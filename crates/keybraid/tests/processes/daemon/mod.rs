@@ -2,6 +2,7 @@
 
 mod abuse;
 mod admin;
+mod catch_up;
 mod delivery;
 mod disk;
 mod keys;

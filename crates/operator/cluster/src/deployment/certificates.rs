@@ -208,6 +208,15 @@ impl Deployment {
                 all.push(Standing { holder: name, expires_unix_s: None, warning });
             }
         }
+        // Their renewal is their own copy's business, so they get no warning here.
+        let own = self.certificate_of(&Holder::Operator)?.map(|own| own.key_id);
+        for (_, pem) in self.inventory.operators.iter().filter(|(key, _)| Some(*key) != own.as_ref()) {
+            let other = Identity::from_pem(pem)?;
+            if trust.accepts(&other) {
+                let holder = format!("{other} (key {:.16}), of another copy", other.key_id);
+                all.push(Standing { warning: None, ..standing(holder, trust.first_to_expire(&other), None) });
+            }
+        }
         Ok(all)
     }
 

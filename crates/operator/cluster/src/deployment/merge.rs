@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use keybraid_config::{Application, MapNode, Marks, NetworkMap, NodeSettings, Revocations};
+use keybraid_config::{Application, MapNode, Marks, NetworkMap, NodeSettings, Revocations, Vouched};
 use keybraid_core::{LinkEnds, MachineId, NodeId, Side};
 use keybraid_model::normal_name;
 use keybraid_tls::{Certificate, Role, Trust};

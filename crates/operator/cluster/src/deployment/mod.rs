@@ -21,6 +21,7 @@ mod nodes;
 mod records;
 mod rehearsal;
 mod requests;
+mod rewritten;
 mod save;
 mod simulators;
 mod size;

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use keybraid_config::{
-    ASIDE_FILE, DirectoryIndex, EDITION_FILE, Edition, Revocations, SharedFile, directory_text,
+    ASIDE_FILE, DirectoryIndex, EDITION_FILE, Edition, Revocations, SharedFile, Vouched, directory_text,
     parse_directory,
 };
 use keybraid_core::{MachineId, NodeId};
@@ -17,7 +17,7 @@ use super::records::Records;
 use crate::cluster_file::app_entries;
 use crate::differences::{self, Difference};
 use crate::transaction::Transaction;
-use crate::{ClusterFile, Layout, files};
+use crate::{ClusterFile, files};
 
 /// A change that has passed every check, and of which nothing is on disk yet.
 pub struct Staged {
@@ -53,7 +53,7 @@ impl Deployment {
             change.update(signed.join(file.name()), text);
         }
         if let Some(edition) = &edition {
-            self.check_can_be_sent(edition, &shared)?;
+            self.check_crl_entries(&shared[&SharedFile::Ca])?;
             change.update(signed.join(EDITION_FILE), &edition.to_text());
             change.remove(signed.join(ASIDE_FILE));
         }
@@ -207,7 +207,7 @@ impl Deployment {
                 replaced.map(|machine| differences::replacement_of(&self.map.machine_name(*machine))),
             );
             what.extend(differences?.into_iter().map(|difference| difference.text));
-            what.extend(self.rewritten(shared, records)?.iter().map(|path| format!("write {path}")));
+            what.extend(self.rewritten(&shared[&SharedFile::Ca], records)?);
         }
         if last.is_none() {
             what.insert(0, "sign the first edition".into());
@@ -224,31 +224,6 @@ impl Deployment {
         let read = |path: &Path| change.read(path).with_context(|| format!("cannot read {}", path.display()));
         let pem = Pem { cert: read(&own.cert)?.to_string(), key: read(&own.key)? };
         pem.credentials().with_context(|| format!("{} with {}", own.cert.display(), own.key.display()))
-    }
-
-    /// The certificates and settings that this edit, or somebody's hand, has changed.
-    fn rewritten(
-        &self,
-        shared: &BTreeMap<SharedFile, String>,
-        records: &Records,
-    ) -> Result<BTreeSet<String>> {
-        let mut paths = BTreeSet::new();
-        for (path, _) in self.unsaved.files.iter().filter(|(_, text)| !text.is_empty()) {
-            if path.extension().is_none_or(|extension| extension != "key") {
-                paths.insert(path.strip_prefix(self.layout.root())?.display().to_string());
-            }
-        }
-        if self.last_saved(SharedFile::Ca).as_ref() != Some(&shared[&SharedFile::Ca]) {
-            paths.insert(SharedFile::Ca.name().into());
-        }
-        if let Some(old) = self.last_saved_records()? {
-            let inventory = Layout::relative().inventory();
-            let is_implied = old.get(&inventory).is_some_and(|old| self.only_notes_revocations_since(old));
-            let changed = records.iter().filter(|(path, text)| old.get(*path) != Some(text));
-            let changed = changed.filter(|(path, _)| !(is_implied && **path == inventory));
-            paths.extend(changed.map(|(path, _)| path.display().to_string()));
-        }
-        Ok(paths)
     }
 
     /// Gives each bundle the files that they all share, and each new machine a storage key.

@@ -4,10 +4,10 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use keybraid_config::admin_api::{
-    AUDIT_EXPORT_PATH, AUDIT_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH, CertificatesReport,
-    EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HOLDINGS_PATH, LEAVE_PATH, METRICS_PATH, READY_PATH,
-    SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw,
-    Update,
+    AUDIT_EXPORT_PATH, AUDIT_PATH, AWAITED_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH,
+    CertificatesReport, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HOLDINGS_PATH, LEAVE_PATH, METRICS_PATH,
+    PIECE_PATH, READY_PATH, SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH,
+    TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload,
 };
 use keybraid_config::{Refused, SharedFile};
 use keybraid_core::MachineId;
@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
 
 use super::Api;
+use crate::upload::upload;
 
 impl Api {
     pub(super) async fn serve_operator(
@@ -41,6 +42,13 @@ impl Api {
         let note_refusal = |why: &dyn Display| self.audit.refused(Caller::Known(caller.to_string()), why);
         let admitted = admitted.inspect_err(|cause| note_refusal(cause));
         admitted.map_err(|cause| HttpError::unauthorized(cause.to_string()))?;
+        let refuse_change = |refused: Refused| {
+            // Being asked for the files is a step of every change.
+            if matches!(refused, Refused::Invalid(_) | Refused::Stale(_)) {
+                note_refusal(&refused);
+            }
+            refusal(refused)
+        };
         match (method, path) {
             (&Method::GET, STATUS_PATH) => Ok(response::json(StatusCode::OK, &self.status().await?)),
             (&Method::POST, AUDIT_PATH) => {
@@ -67,12 +75,19 @@ impl Api {
             (&Method::POST, CONFIGURATION_PATH) => {
                 let update = blocking(move || json_body(&request)).await?;
                 let revision = self.reconfigurer.clone().apply(update, caller.to_string()).await;
-                // Being asked for the files is a step of every change.
-                if let Err(refused @ (Refused::Invalid(_) | Refused::Stale(_))) = &revision {
-                    note_refusal(refused);
-                }
-                Ok(response::json(StatusCode::OK, &revision.map_err(refusal)?))
+                Ok(response::json(StatusCode::OK, &revision.map_err(refuse_change)?))
             }
+            (&Method::POST, UPLOAD_PATH) => {
+                let step: Upload = blocking(move || json_body(&request)).await?;
+                let next =
+                    upload(&self.reconfigurer, step, caller.to_string()).await.map_err(refuse_change)?;
+                Ok(response::json(StatusCode::OK, &next.map(|piece| piece.sha256)))
+            }
+            (&Method::POST, PIECE_PATH) => {
+                let piece = self.reconfigurer.own_piece(json_body(&request)?).await;
+                blocking(move || Ok(response::json(StatusCode::OK, &piece.map(|piece| piece.text)))).await
+            }
+            (&Method::GET, AWAITED_PATH) => Ok(response::json(StatusCode::OK, &config.editions.awaited)),
             (&Method::POST, HAND_OVER_PATH) => {
                 self.obey(caller, "hand-over", || self.engine.tell(Event::HandOver)).await
             }

@@ -7,16 +7,17 @@ mod monitor;
 mod skip;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use keybraid_config::Loaded;
+use keybraid_config::spread::Gate;
 use keybraid_core::Refusal;
-use keybraid_https::{HttpError, HttpRequest, Response, ServeLimits, Server, StatusCode};
+use keybraid_https::{HttpError, HttpRequest, Response, ServeLimits, Server, Standing, StatusCode};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
 use keybraid_tls::Identity;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
-use tokio::time::Instant;
 
 use crate::callers::Callers;
 use crate::change_trail::ChangeTrail;
@@ -28,7 +29,6 @@ use crate::key_service::{KeyService, Rejection};
 use crate::reconfigure::Reconfigurer;
 use crate::refill::Refill;
 use crate::refused::Refused;
-use crate::shown::Shown;
 
 /// What a status says of the data folder.
 pub struct Disk {
@@ -46,7 +46,7 @@ pub struct Api {
     audit: AuditReader,
     disk: Disk,
     pub reconfigurer: Arc<Reconfigurer>,
-    pub shown: watch::Sender<Shown>,
+    pub gate: watch::Sender<Gate>,
 }
 
 impl Api {
@@ -82,19 +82,8 @@ impl Api {
         let reconfigurer = Reconfigurer::new(config.clone(), engine.clone(), server.clone(), trail);
         let due_callers = Arc::<DueCallers>::default();
         tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
-        let shown = watch::Sender::new(Shown::new(Instant::now()));
-        Arc::new(Self {
-            callers,
-            due_callers,
-            engine,
-            config,
-            keys,
-            server,
-            audit,
-            disk,
-            reconfigurer,
-            shown,
-        })
+        let gate = watch::Sender::new(Gate::new(Instant::now()));
+        Arc::new(Self { callers, due_callers, engine, config, keys, server, audit, disk, reconfigurer, gate })
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
@@ -106,7 +95,9 @@ impl Api {
         // A base URL that ends in a slash doubles the first one. The rarer calls are boxed, so that the
         // future of a request for keys stays small.
         match request.path().split('/').find(|part| !part.is_empty()) {
-            Some("api" | "capabilities" | "key" | "entropy") if self.awaits_edition() => {
+            Some("api" | "capabilities" | "key" | "entropy")
+                if self.awaits_edition() && !matches!(self.config().standing(&caller), Standing::Revoked) =>
+            {
                 keybraid_etsi::response::error(adapter::api_error(Rejection::Refused(Refusal::CatchingUp)))
             }
             Some("api") => etsi::serve(&self.keys, &caller, request).await,
@@ -122,7 +113,7 @@ impl Api {
 
     fn awaits_edition(&self) -> bool {
         let config = self.config();
-        self.shown.borrow().is_waiting(Instant::now(), &config.editions)
+        !self.gate.borrow().is_open(&config.editions)
     }
 
     fn config(&self) -> Arc<Loaded> {

@@ -1,15 +1,16 @@
 //! Asks other machines whether they hold an edition that this one lacks. Calls that wait together share a question.
+//! Each end of a new connection says so unasked, so that no two machines share keys without comparing editions.
 
 use std::collections::BTreeMap;
 
-use keybraid_config::{Editions, Loaded};
+use keybraid_config::{Editions, Loaded, MAX_EDITIONS};
 use keybraid_core::wire::{EditionsMessage, Packet};
 use keybraid_core::{Line, MILLISECOND, MachineId, Micros, SECOND};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::peers::Peers;
-use crate::shown::{MAX_EDITIONS, WAIT_LIMIT};
 
+const UNASKED: Micros = 0;
 const ASK_SPACING: Micros = 2 * MILLISECOND;
 /// A machine that has owed an answer for this long is asked again, and is waited for only if it is needed.
 const SILENT_AFTER: Micros = 50 * MILLISECOND;
@@ -44,7 +45,7 @@ struct Informant {
 pub struct Inquiries {
     waiting: Vec<Waiting>,
     informants: BTreeMap<MachineId, Informant>,
-    /// Takes the machines from which to fetch.
+    /// Takes the machines with which to compare editions.
     ahead: mpsc::Sender<MachineId>,
 }
 
@@ -60,12 +61,16 @@ impl Inquiries {
 
     pub fn on_message(&mut self, config: &Loaded, peers: &mut Peers, from: Line, message: EditionsMessage) {
         match message {
-            EditionsMessage::Which(asked_at) => {
-                let these = EditionsMessage::These(asked_at, config.revision.editions.clone());
-                peers.send(from.machine, Some(from.serial), &Packet::Editions(these).encode());
-            }
+            EditionsMessage::Which(asked_at) => tell(config, peers, from, asked_at),
             EditionsMessage::These(asked_at, ids) => {
-                let Some(informant) = self.informants.get_mut(&from.machine) else { return };
+                // The one that is behind may be unable to dial.
+                if asked_at == UNASKED && ids != config.revision.editions {
+                    let _ = self.ahead.try_send(from.machine);
+                }
+                let Some(informant) = self.informants.get_mut(&from.machine).filter(|_| asked_at != UNASKED)
+                else {
+                    return;
+                };
                 let shown = ids.into_iter().take(MAX_EDITIONS).find(|id| !config.editions.has_heard_of(id));
                 if shown.is_some() {
                     let _ = self.ahead.try_send(from.machine);
@@ -73,6 +78,10 @@ impl Inquiries {
                 informant.on_answer(asked_at, shown);
             }
         }
+    }
+
+    pub fn on_connected(&self, config: &Loaded, peers: &mut Peers, line: Line) {
+        tell(config, peers, line, UNASKED);
     }
 
     /// Asks, and answers the calls that need wait no longer. Returns when to do so again.
@@ -88,8 +97,7 @@ impl Inquiries {
             }
             let says = |machine: &MachineId| self.informants.get(machine)?.says(since);
             let is_behind = doubt.asked.iter().any(|machine| says(machine) == Some(true));
-            let is_awaited =
-                || doubt.asked.iter().any(|machine| self.informants[machine].was_ahead(now, held));
+            let is_awaited = || doubt.asked.iter().any(|machine| self.informants[machine].was_ahead(held));
             let has_enough =
                 doubt.needed.iter().all(|group| group.iter().any(|machine| says(machine).is_some()));
             if is_behind || has_enough && !is_owed || now >= since + doubt.within {
@@ -102,6 +110,11 @@ impl Inquiries {
     }
 }
 
+fn tell(config: &Loaded, peers: &mut Peers, to: Line, asked_at: Micros) {
+    let these = EditionsMessage::These(asked_at, config.revision.editions.clone());
+    peers.send(to.machine, Some(to.serial), &Packet::Editions(these).encode());
+}
+
 impl Informant {
     fn on_answer(&mut self, asked_at: Micros, shown: Option<String>) {
         let answer = Some((asked_at.min(self.asked_at), shown.is_some()));
@@ -112,9 +125,8 @@ impl Informant {
     }
 
     /// Whether its last answer showed an edition that has yet to come. Sending that may be what keeps it silent.
-    fn was_ahead(&self, now: Micros, held: &Editions) -> bool {
-        self.says(now.saturating_sub(WAIT_LIMIT.as_micros() as Micros)).is_some()
-            && self.shown.as_ref().is_some_and(|id| !held.has_heard_of(id))
+    fn was_ahead(&self, held: &Editions) -> bool {
+        self.shown.as_ref().is_some_and(|id| !held.has_heard_of(id))
     }
 
     /// Whether it is ahead, if it has answered a question that was put no earlier than this.
@@ -137,15 +149,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_later_edition_counts_for_a_while_after_its_holder_falls_silent() {
+    fn a_later_edition_counts_for_as_long_as_its_holder_is_silent() {
         let (held, mut informant) =
             (Editions::default(), Informant { asked_at: SECOND, ..Informant::default() });
         informant.on_answer(SECOND, Some("later".into()));
         informant.on_answer(0, None);
-        assert!(informant.was_ahead(60 * SECOND, &held));
-        assert!(!informant.was_ahead(62 * SECOND, &held));
+        assert!(informant.was_ahead(&held));
         informant.asked_at = 2 * SECOND;
         informant.on_answer(2 * SECOND, None);
-        assert!(!informant.was_ahead(2 * SECOND, &held));
+        assert!(!informant.was_ahead(&held));
     }
 }

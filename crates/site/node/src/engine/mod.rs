@@ -89,7 +89,7 @@ pub struct Inlets {
     pub config: Current,
     pub role: watch::Receiver<Role>,
     pub refused: Arc<Refused>,
-    /// Machines that have been found to hold a later edition.
+    /// Machines that have been found to hold other editions.
     pub ahead: mpsc::Receiver<MachineId>,
 }
 
@@ -116,7 +116,7 @@ impl Engine {
         let peers = Peers::new(current.clone(), peer_sender.clone());
         let disk = Disk::start(store, handle.clone())?;
         let role = watch::Sender::new(machine.role());
-        let (found_ahead, ahead) = mpsc::channel(1);
+        let (found_ahead, ahead) = mpsc::channel(TURN_EVENTS);
         let inlets = Inlets {
             ahead,
             role: role.subscribe(),
@@ -180,7 +180,13 @@ impl Engine {
                         let config = self.config.borrow().clone();
                         self.inquiries.on_message(&config, &mut self.peers, from, message)
                     }
-                    Some(event) => self.machine.handle(now, event),
+                    Some(event) => {
+                        if let MachineEvent::Connected(line) = event {
+                            let config = self.config.borrow().clone();
+                            self.inquiries.on_connected(&config, &mut self.peers, line);
+                        }
+                        self.machine.handle(now, event)
+                    }
                     None => {}
                 }
             }

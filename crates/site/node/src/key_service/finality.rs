@@ -7,10 +7,11 @@
 //! |----------------------------------------------|--------------------------------|
 //! | is from an application that lives elsewhere  | that node                      |
 //! | names keys                                   | the nodes that issued them     |
-//! | is from a revoked name, or its keys are gone | nobody                         |
+//! | is from a revoked name, or for finished keys | nobody                         |
 //! | is any other                                 | some other node                |
 //!
-//! While it knows of a rival directory, only a revoked name gets a final answer.
+//! While it knows of a rival directory, only a revoked name gets a final answer. While it has only the head of an
+//! edition, nobody does.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -35,6 +36,13 @@ pub(super) enum Needs {
     AnyOther,
 }
 
+/// Whether the name's present holder lives or has lived at that node. Keys from any other are denied on the directory's
+/// word alone.
+pub(super) fn is_home(config: &Loaded, name: &str, node: NodeId) -> bool {
+    config.directory.find(name).is_some_and(|enrolment| enrolment.node == node)
+        || config.core.moves.of(name).is_some_and(|history| history.former_homes().any(|home| home == node))
+}
+
 impl KeyService {
     /// Fails with `catching_up` if an answer that was decided under `config` may be wrong.
     pub(super) async fn confirm(
@@ -43,7 +51,8 @@ impl KeyService {
         waited: Duration,
         needs: Needs,
     ) -> Result<(), Rejection> {
-        if config.has_rival_directory() && !matches!(needs, Needs::Revoked(_)) {
+        let is_in_race = config.has_rival_directory() && !matches!(needs, Needs::Revoked(_));
+        if is_in_race || !config.editions.awaited.is_empty() {
             return Err(UNSURE);
         }
         let machines = |node: &NodeId| Vec::from_iter(config.other_machines(*node));

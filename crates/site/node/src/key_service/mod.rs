@@ -14,9 +14,7 @@ use std::time::{Duration, Instant};
 
 use keybraid_config::Loaded;
 use keybraid_config::admin_api::RefusedPairs;
-use keybraid_core::{
-    AppName, CollectRequest, Denied, Grade, IssueRequest, KeyId, MIN_KEY_BYTES, Refusal, Stay,
-};
+use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, KeyId, MIN_KEY_BYTES, Refusal};
 use keybraid_https::{Backlog, Standing, Turn};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
@@ -28,7 +26,7 @@ pub use crate::engine::Receipt;
 use crate::engine::{EngineHandle, KeyRequest};
 use crate::refused::{Asker, Cause, Refused};
 pub use call::{Answer, Ask, Call, Rejection, Supply};
-use finality::Needs;
+use finality::{Needs, is_home};
 use shut_out::ShutOutCallers;
 
 /// A smaller size is far more often one given in bytes than one that is meant.
@@ -133,7 +131,8 @@ impl KeyService {
         {
             call.peer = spelt;
         }
-        let (caller, began, waited) = (call.caller.clone(), Instant::now(), call.turn.waited);
+        let (caller, peer) = (call.caller.clone(), call.peer.clone());
+        let (began, waited) = (Instant::now(), call.turn.waited);
         if caller == call.peer {
             return Err(Rejection::Invalid(format!(
                 "{caller:?} is the caller: name the other SAE of the pair"
@@ -148,7 +147,11 @@ impl KeyService {
             answer => return answer,
         };
         let needs = match (&rejection, sources) {
-            (Rejection::NotFound, sources) => Needs::Nobody(sources.unwrap_or_default()),
+            (Rejection::NotFound, sources)
+                if sources.iter().flatten().all(|node| is_home(&config, &peer, *node)) =>
+            {
+                Needs::Nobody(sources.unwrap_or_default())
+            }
             (_, Some(sources)) => Needs::EachOf(sources),
             (_, None) => Needs::AnyOther,
         };
@@ -188,12 +191,8 @@ impl KeyService {
         let asker = Asker { pair, is_slave };
 
         let peers_stays = config.core.moves.of(&peer).map_or(&[][..], |history| &history.earlier);
-        let is_from_elsewhere = |ids: &[KeyId], counts_revoked: bool| {
-            let counts = |stay: &&Stay| counts_revoked || !stay.is_revoked;
-            let is_home =
-                |node| node == other.node || peers_stays.iter().filter(counts).any(|it| it.node == node);
-            ids.iter().filter_map(|id| id.origin()).any(|(node, _)| !is_home(node))
-        };
+        let elsewhere = |id: &KeyId| Some(id.origin()?.0).filter(|node| !is_home(config, &peer, *node));
+        let is_foreign = |node| peers_stays.iter().all(|stay| stay.node != node);
 
         let request = match ask {
             Ask::Supply => {
@@ -228,9 +227,13 @@ impl KeyService {
                 revoked,
             }),
             // Any node can tag a key for any pair, but only the master's own have seen its certificate.
-            Ask::Collect(ids) if is_from_elsewhere(&ids, true) => return Err(Denied::WrongPair.into()),
+            Ask::Collect(ids) if ids.iter().filter_map(elsewhere).any(is_foreign) => {
+                return Err(Denied::WrongPair.into());
+            }
             // An earlier holder of the master's name lived there, and its keys died with it.
-            Ask::Collect(ids) if is_from_elsewhere(&ids, false) => return Err(Denied::NotFound.into()),
+            Ask::Collect(ids) if ids.iter().any(|id| elsewhere(id).is_some()) => {
+                return Err(Denied::NotFound.into());
+            }
             Ask::Collect(ids) => KeyRequest::Collect(CollectRequest {
                 master: peer,
                 slave: caller,

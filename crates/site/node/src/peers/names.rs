@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -13,6 +13,7 @@ use tokio::time::Instant;
 /// A dial starts a new look-up, for later dials, if the last ended longer ago than this.
 const FRESH_FOR: Duration = Duration::from_secs(1);
 
+type Known = Mutex<HashMap<String, watch::Sender<Name>>>;
 type LookUp = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
 
 #[derive(Default)]
@@ -26,14 +27,16 @@ struct Name {
 
 #[derive(Clone)]
 pub struct Names {
-    known: Arc<Mutex<HashMap<String, watch::Sender<Name>>>>,
+    known: Arc<Known>,
     look_up: Arc<LookUp>,
 }
 
 impl Default for Names {
+    /// The process has one memory of addresses, so whoever can be dialled for keys can be for editions too.
     fn default() -> Self {
+        static KNOWN: LazyLock<Arc<Known>> = LazyLock::new(Arc::default);
         let look_up = |name: &str| Ok(name.to_socket_addrs()?.collect());
-        Self { known: Arc::default(), look_up: Arc::new(look_up) }
+        Self { known: KNOWN.clone(), look_up: Arc::new(look_up) }
     }
 }
 
@@ -83,8 +86,8 @@ mod tests {
         let (answer, answers) = mpsc::channel();
         let answers = Mutex::new(answers);
         let look_up = move |_: &str| answers.lock().unwrap().recv().unwrap();
-        let names = Names { look_up: Arc::new(look_up), ..Names::default() };
-        let resolve = async || names.resolve("peer:1").await;
+        let look_up: Arc<LookUp> = Arc::new(look_up);
+        let resolve = async || Names { look_up: look_up.clone(), ..Names::default() }.resolve("peer:1").await;
         let [old, new] = ["127.0.0.1:1", "[::1]:1"].map(|text| vec![text.parse::<SocketAddr>().unwrap()]);
 
         answer.send(Err(io::Error::other("no such name"))).unwrap();

@@ -1,0 +1,132 @@
+//! A machine that may have missed an edition while it was down serves no application until that is in force, however
+//! long it takes. Only a head proves that there is one, so a machine's word alone stops nobody.
+//!
+//! A machine that was running when the edition was made serves on while it arrives.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use arrayvec::ArrayString;
+use keybraid_core::MachineId;
+
+use super::Word;
+use crate::editions::{Editions, MAX_EDITIONS};
+use crate::head::Head;
+
+/// A starting machine gives its contacts this long to answer, or to start.
+pub(super) const START_LIMIT: Duration = Duration::from_secs(1);
+/// Those that started later may have it wait until this long after its own start.
+pub(super) const SHARED_START_LIMIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Its contacts have yet to speak.
+    Starting,
+    /// It lacks an edition that it may have missed.
+    Held,
+    Serving,
+}
+
+pub struct Gate {
+    phase: Phase,
+    started: Instant,
+    /// When the last of the contacts that are starting too will have heard its own.
+    contacts_start_until: Instant,
+    /// The contacts that have spoken since the start.
+    heard: BTreeSet<MachineId>,
+}
+
+/// What a machine makes of another's word.
+pub struct Heard {
+    /// To be awaited, if their signers are believed.
+    pub heads: Vec<Head>,
+    may_have_missed: bool,
+}
+
+impl Gate {
+    pub fn new(started: Instant) -> Self {
+        Self { phase: Phase::Starting, started, contacts_start_until: started, heard: BTreeSet::new() }
+    }
+
+    pub fn is_starting(&self) -> bool {
+        self.phase == Phase::Starting
+    }
+
+    pub fn is_open(&self, held: &Editions) -> bool {
+        self.phase == Phase::Serving || self.phase == Phase::Held && !held.awaits_any()
+    }
+
+    pub fn word(&self, now: Instant, held: &Editions) -> Word {
+        let start_ends = self.contacts_start_until.max(self.started + START_LIMIT);
+        let editions = || held.all().take(MAX_EDITIONS);
+        Word {
+            holds: editions().filter_map(|edition| ArrayString::from(edition.id()).ok()).collect(),
+            heads: editions().filter_map(|edition| edition.head()).chain(&held.awaited).cloned().collect(),
+            is_behind: held.awaits_any(),
+            starting_ms: if self.is_starting() { (start_ends - now).as_millis() as u32 } else { 0 },
+        }
+    }
+
+    /// `contact` is the speaker, if it is one. Await the heads, and then call [`note`](Self::note).
+    pub fn hear(
+        &mut self,
+        now: Instant,
+        held: &Editions,
+        contact: Option<MachineId>,
+        theirs: &Word,
+    ) -> Heard {
+        if theirs.starting_ms > 0 {
+            let until = now + Duration::from_millis(theirs.starting_ms.into());
+            self.contacts_start_until =
+                self.contacts_start_until.max(until.min(self.started + SHARED_START_LIMIT));
+        }
+        let is_first = contact.map_or(self.heard.is_empty(), |contact| self.heard.insert(contact));
+        let may_have_missed = is_first || !self.is_open(held);
+        // A head that went round running machines without its edition could stop a city's final answers for all of a cut.
+        let heads = theirs.heads.iter().filter(|head| may_have_missed || theirs.holds(&head.id));
+        Heard { heads: heads.cloned().collect(), may_have_missed }
+    }
+
+    pub fn note(&mut self, held: &Editions, heard: &Heard) {
+        if !self.is_starting() && heard.may_have_missed && heard.heads.iter().any(|head| held.awaits(head)) {
+            self.phase = Phase::Held;
+        }
+    }
+
+    /// Call after each change of editions, and again at the time returned.
+    pub fn review(&mut self, now: Instant, held: &Editions, has_compared_with_all: bool) -> Option<Instant> {
+        let own_limit = if has_compared_with_all { now } else { self.started + START_LIMIT };
+        let start_ends = own_limit.max(self.contacts_start_until);
+        if self.is_starting() && now < start_ends {
+            return Some(start_ends);
+        }
+        if self.phase != Phase::Serving {
+            self.phase = if held.awaits_any() { Phase::Held } else { Phase::Serving };
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keybraid_core::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_ring_that_starts_together_waits_for_its_last_machine_but_only_so_long() {
+        let (first, held, contact) = (Instant::now(), Editions::default(), Some(MachineId::first(NodeId(0))));
+        for (late, wait) in
+            [(START_LIMIT / 2, START_LIMIT * 3 / 2), (START_LIMIT * 3 / 2, SHARED_START_LIMIT)]
+        {
+            let mut ring = [first, first, first + late].map(Gate::new);
+            for (now, ends) in [(first + late, Some(first + wait)), (first + wait, None)] {
+                for from in 0..3 * ring.len() {
+                    let word = ring[from % 3].word(now, &held);
+                    ring[(from + 1) % 3].hear(now, &held, contact, &word);
+                }
+                assert_eq!(ring[1].review(now, &held, true), ends);
+            }
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! How machines bring one another's editions up to date, without I/O.
+//!
+//! Two machines each say a [`Word`], and then each takes what it lacks by a [`Transfer`]. [`Rounds`] says when to call
+//! whom, and the [`Gate`] whether applications may be served meanwhile.
+
+mod gate;
+mod rounds;
+#[cfg(test)]
+mod search;
+mod transfer;
+
+use arrayvec::{ArrayString, ArrayVec};
+use serde::{Deserialize, Serialize};
+
+use super::editions::MAX_EDITIONS;
+use super::head::Head;
+pub use gate::{Gate, Heard};
+pub use rounds::{Call, Rounds};
+pub use transfer::{Offer, Pieces, Step, Transfer};
+
+/// What each machine says first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Word {
+    /// The IDs of its editions.
+    pub holds: ArrayVec<ArrayString<64>, MAX_EDITIONS>,
+    /// Of those, and of the editions that it awaits.
+    pub heads: ArrayVec<Head, { 2 * MAX_EDITIONS }>,
+    pub is_behind: bool,
+    /// How much longer it gives its own contacts to speak.
+    pub starting_ms: u32,
+}
+
+impl Word {
+    fn holds(&self, id: &str) -> bool {
+        self.holds.iter().any(|held| held == id)
+    }
+}

@@ -1,0 +1,185 @@
+//! Takes from one machine, piece by piece, first the editions that this one lacks and then their files.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use anyhow::Result;
+
+use super::Word;
+use crate::edition::{Edition, SharedFile};
+use crate::editions::Editions;
+use crate::head::Head;
+use crate::piece::{Piece, PieceText, WHOLE_BYTES};
+use crate::update::Update;
+
+type Parts = Vec<Arc<str>>;
+
+/// Those that have come, from whichever machine and on whichever connection. An operator has signed each one's digest.
+#[derive(Default)]
+pub struct Pieces {
+    texts: HashMap<String, Arc<str>>,
+    /// How often each has been asked for, so that two transfers fetch different ones.
+    asked: HashMap<String, u32>,
+}
+
+impl Pieces {
+    /// Their texts, or else the one to ask for next.
+    pub fn collect(&mut self, pieces: &[Piece]) -> Result<Parts, Piece> {
+        let lacking = pieces.iter().filter(|piece| !self.texts.contains_key(&piece.sha256));
+        match lacking.min_by_key(|piece| self.asked.get(&piece.sha256)) {
+            None => Ok(pieces.iter().map(|piece| self.texts[&piece.sha256].clone()).collect()),
+            Some(next) => {
+                *self.asked.entry(next.sha256.clone()).or_default() += 1;
+                Err(next.clone())
+            }
+        }
+    }
+
+    /// False, and nothing is kept, unless it is one of those `wanted`.
+    pub fn add<'a>(&mut self, piece: PieceText, mut wanted: impl Iterator<Item = &'a Piece>) -> bool {
+        let is_wanted = wanted.any(|wanted| piece.is(wanted));
+        self.texts.extend(is_wanted.then_some((piece.sha256, piece.text)));
+        is_wanted
+    }
+
+    /// Drops all but those of editions that are still awaited.
+    pub fn review(&mut self, held: &Editions) {
+        let of_files = held.later().flat_map(|later| SharedFile::ALL.map(|file| later.pieces(file)).concat());
+        let named = held.awaited.iter().flat_map(|head| head.pieces.clone()).chain(of_files);
+        let named: HashSet<String> = named.map(|piece| piece.sha256).collect();
+        self.texts.retain(|sha256, _| named.contains(sha256));
+        self.asked.retain(|sha256, _| named.contains(sha256));
+    }
+}
+
+pub enum Step {
+    /// Pass it to [`Transfer::got`], from this machine's own files or else from the other's.
+    Ask(Piece),
+    /// If the machine then lacks files, tell [`Transfer::lacks`].
+    Offer(Offer),
+    End,
+}
+
+/// An [`Update`] that has yet to be put together, which is slow.
+#[derive(Default)]
+pub struct Offer {
+    pub editions: Vec<(Option<Head>, Parts)>,
+    pub files: Vec<(SharedFile, Parts)>,
+}
+
+impl Offer {
+    pub fn into_update(self, held: &Editions) -> Result<Update> {
+        let edition = |(head, parts): (_, Parts)| Edition::parse_under(head, &parts.concat());
+        let mut editions = self.editions.into_iter().map(edition).collect::<Result<Vec<_>>>()?;
+        editions.retain(|edition| held.is_news(edition));
+        Ok(Update::shared(editions, self.files.into_iter().map(|(file, parts)| (file, parts.concat()))))
+    }
+}
+
+enum Stage {
+    /// Those with no head go by their IDs, and nothing proves them until they have come. So they share this many bytes.
+    Editions {
+        heads: Vec<Head>,
+        headless: Vec<String>,
+        room: usize,
+        offer: Offer,
+    },
+    Files(Vec<(SharedFile, Vec<Piece>)>),
+    /// Until it is told what the machine lacks.
+    Offered,
+    Ended,
+}
+
+pub struct Transfer {
+    stage: Stage,
+    /// The ID of the edition whose files the other machine has.
+    their_files: String,
+    asked: HashSet<String>,
+}
+
+impl Transfer {
+    pub fn new(held: &Editions, theirs: &Word, believes: impl Fn(&Head) -> bool) -> Self {
+        // An edition that ours follows matters only if the other machine keeps it in full knowledge of ours.
+        let has_ours = !theirs.is_behind && held.in_force.iter().any(|own| theirs.holds(own.id()));
+        let (mut heads, mut headless) = (Vec::new(), Vec::new());
+        for id in theirs.holds.iter().rev().filter(|id| held.all().all(|own| own.id() != id.as_str())) {
+            match theirs.heads.iter().find(|head| head.id == id.as_str()).filter(|head| believes(head)) {
+                Some(head) if has_ours || !held.has_heard_of(id) => heads.push(head.clone()),
+                None if has_ours || !held.has_heard_of(id) => headless.push(id.to_string()),
+                _ => {}
+            }
+        }
+        let stage = Stage::Editions { heads, headless, room: WHOLE_BYTES, offer: Offer::default() };
+        Self {
+            stage,
+            their_files: theirs.holds.first().map(ToString::to_string).unwrap_or_default(),
+            asked: HashSet::new(),
+        }
+    }
+
+    pub fn next(&mut self, pieces: &mut Pieces) -> Step {
+        loop {
+            match self.advance(pieces) {
+                // It came, and has been dropped since a later edition did.
+                Step::Ask(piece) if !self.asked.insert(piece.sha256.clone()) => {
+                    self.got(pieces, &piece, None)
+                }
+                step => return step,
+            }
+        }
+    }
+
+    fn advance(&mut self, pieces: &mut Pieces) -> Step {
+        let (offer, next) = match &mut self.stage {
+            Stage::Editions { heads, headless, room, offer } => {
+                while let Some(head) = heads.last() {
+                    match pieces.collect(&head.pieces) {
+                        Ok(parts) => offer.editions.push((Some(head.clone()), parts)),
+                        Err(piece) => return Step::Ask(piece),
+                    }
+                    heads.pop();
+                }
+                if let Some(id) = headless.last() {
+                    return Step::Ask(Piece { sha256: id.clone(), bytes: *room });
+                }
+                (std::mem::take(offer), Stage::Offered)
+            }
+            Stage::Files(files) => {
+                match files.iter().map(|(file, all)| Ok((*file, pieces.collect(all)?))).collect() {
+                    Ok(files) => (Offer { files, ..Offer::default() }, Stage::Ended),
+                    Err(piece) => return Step::Ask(piece),
+                }
+            }
+            Stage::Offered | Stage::Ended => return Step::End,
+        };
+        self.stage = next;
+        Step::Offer(offer)
+    }
+
+    /// The other machine may no longer have what was `asked` for. That edition is then still awaited.
+    pub fn got(&mut self, pieces: &mut Pieces, asked: &Piece, piece: Option<PieceText>) {
+        match &mut self.stage {
+            Stage::Editions { heads, headless, room, offer } if heads.is_empty() => {
+                headless.pop();
+                if let Some(PieceText { text, .. }) = piece.filter(|piece| piece.text.len() <= *room) {
+                    *room -= text.len();
+                    offer.editions.push((None, vec![text]));
+                }
+            }
+            _ if piece.is_some_and(|piece| pieces.add(piece, [asked].into_iter())) => {}
+            Stage::Editions { heads, .. } => drop(heads.pop()),
+            _ => self.stage = Stage::Ended,
+        }
+    }
+
+    /// `has` says whether this machine has the file with that digest.
+    pub fn lacks(&mut self, held: &Editions, has: impl Fn(SharedFile, &str) -> bool) {
+        // After a race, the side to take is the one whose files are on offer.
+        let on_offer = held.later().find(|later| later.id() == self.their_files);
+        let edition = on_offer.or(held.later().max_by_key(|later| later.number())).or(held.in_force.as_ref());
+        if let (Stage::Offered, Some(edition)) = (&self.stage, edition) {
+            let lacking = SharedFile::ALL.into_iter().filter(|file| !has(*file, edition.digest(*file)));
+            self.stage = Stage::Files(lacking.map(|file| (file, edition.pieces(file))).collect());
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Whether to believe whoever signed an edition or a head.
+
+use keybraid_tls::{Identity, Trust};
+
+use super::introduction::Introduction;
+use super::revocations::Revocations;
+
+pub trait Vouched {
+    fn signer(&self) -> &Identity;
+
+    /// Oldest first.
+    fn introductions(&self) -> &[Introduction];
+
+    /// Tells apart networks that one operator runs with one certificate.
+    fn network(&self) -> Option<u32> {
+        self.introductions().last().map(|last| last.network)
+    }
+
+    /// Whether the signer's certificate is in date and from one of these CAs.
+    fn is_signed_under(&self, trust: &Trust) -> bool {
+        trust.accepts(self.signer())
+    }
+
+    /// The same, but as things stood before the signer's certificate expired.
+    fn was_signed_under(&self, trust: &Trust) -> bool {
+        let expiry = trust.first_to_expire(self.signer()).not_after_unix_s;
+        trust.check_at(self.signer(), expiry.saturating_sub(1)).is_ok()
+    }
+
+    /// `trust`, with the CAs that operators whom it accepts have introduced to `network`, and those that theirs have.
+    fn leads_on_from(&self, network: Option<u32>, trust: &Trust, revoked: &Revocations) -> Trust {
+        let own = self.introductions().iter().filter(|next| network.is_none_or(|own| own == next.network));
+        own.fold(trust.clone(), |trust, next| match next.check_signer(&trust) {
+            Ok(()) => next.added_to(trust, revoked),
+            Err(_) => trust,
+        })
+    }
+
+    /// `trust`, with every CA that it introduces. Only for one that is believed.
+    fn widen(&self, trust: Trust, revoked: &Revocations) -> Trust {
+        self.introductions().iter().fold(trust, |trust, next| next.added_to(trust, revoked))
+    }
+
+    fn has_signer_in(&self, revoked: &Revocations) -> bool {
+        self.signer().is_revoked(&revoked.certs)
+    }
+}
