@@ -180,3 +180,15 @@ fn a_node_whose_calls_fail_at_once_may_not_be_silent() {
     };
     assert_eq!([unanswered(true), unanswered(false)], [vec![], vec![Kind::Hang]]);
 }
+
+#[test]
+fn within_the_budget_a_second_copy_excuses_no_new_keys_for_a_retry_while_the_first_wait() {
+    let retry = |is_within_budget| {
+        after(&[], |safety| {
+            safety.is_within_budget = is_within_budget;
+            safety.outages.copies.push((MASTER, 9.0..12.0));
+            safety.retry_got_new_keys(11.0, &AT_10_S);
+        })
+    };
+    assert_eq!([retry(false), retry(true)], [vec![], vec![Kind::KeyMismatch]]);
+}

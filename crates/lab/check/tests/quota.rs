@@ -4,11 +4,8 @@ use keybraid_check::{Safety, ViolationKind};
 use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Refusal, Secret, Served};
 use uuid::Uuid;
 
-/// A slave collects 1280 keys, of which his node sees him read `read`. His master is refused well after that.
-fn refusal_after(read: usize) -> Vec<ViolationKind> {
-    let mut safety = Safety::new(Vec::new(), false);
-    safety.limits.quota_keys = 128;
-    let request = IssueRequest {
+fn request() -> IssueRequest {
+    IssueRequest {
         master: "master".into(),
         slave: "slave".into(),
         slave_node: NodeId(1),
@@ -21,7 +18,14 @@ fn refusal_after(read: usize) -> Vec<ViolationKind> {
         waited: 0,
         revoked: Default::default(),
         slave_accepts_single_path: false,
-    };
+    }
+}
+
+/// A slave collects 1280 keys, of which his node sees him read `read`. His master is refused well after that.
+fn refusal_after(read: usize) -> Vec<ViolationKind> {
+    let mut safety = Safety::new(Vec::new(), false);
+    safety.limits.quota_keys = 128;
+    let request = request();
     let ids = Vec::from_iter((0..1280).map(|number| KeyId(Uuid::from_u128(number))));
     for (number, id) in ids.iter().enumerate() {
         safety.asked((0, number), NodeId(0), &request);
@@ -43,4 +47,22 @@ fn ten_quotas_of_unread_keys_bound_a_master() {
 #[test]
 fn a_refusal_one_unread_key_short_of_that_is_caught() {
     assert_eq!(refusal_after(1), [ViolationKind::FalseQuota]);
+}
+
+#[test]
+fn a_copy_that_is_left_still_counts_its_own_keys_until_it_restarts() {
+    let is_refusal_right = |issued_s, started_s| {
+        let mut safety = Safety::new(Vec::new(), false);
+        safety.limits.quota_keys = 1;
+        safety.outages.copies.push((NodeId(0), 2.0..4.0));
+        (0..2).for_each(|number| safety.asked((0, number), NodeId(0), &request()));
+        let keys = vec![(KeyId::default(), Secret::from(vec![0]))];
+        safety.replied(issued_s, (0, 0), 1, &Ok(Served { keys, ..Served::default() }));
+        safety.outages.starts.push((NodeId(0), started_s));
+        safety.replied(6.0, (0, 1), 1, &Err(Denied::Refused(Refusal::Quota)));
+        safety.violations().is_empty()
+    };
+    assert!(is_refusal_right(3.0, 4.0));
+    assert!(!is_refusal_right(1.0, 4.0));
+    assert!(!is_refusal_right(3.0, 5.0));
 }

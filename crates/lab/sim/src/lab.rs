@@ -13,8 +13,8 @@ use crate::world::{Notice, World};
 pub struct Lab {
     pub world: World,
     pub safety: Safety,
-    /// The nodes that have not run since their lifetimes last changed.
-    yet_to_run: BTreeSet<NodeId>,
+    /// The nodes that have had no chance to store their lifetimes since those last changed.
+    yet_to_store: BTreeSet<NodeId>,
 }
 
 impl Lab {
@@ -22,7 +22,7 @@ impl Lab {
         let names = scenario.network.nodes.iter().map(|node| node.name.clone()).collect();
         let mut safety = Safety::new(names, true);
         safety.limits = limits;
-        Self { world: World::new(scenario, limits), safety, yet_to_run: BTreeSet::new() }
+        Self { world: World::new(scenario, limits), safety, yet_to_store: BTreeSet::new() }
     }
 
     pub fn now_s(&self) -> f64 {
@@ -33,6 +33,7 @@ impl Lab {
     pub fn run_until(&mut self, until: Micros) -> Option<(Notice, Option<Packet>)> {
         let notice = self.world.run_until(until)?;
         let at_s = self.now_s();
+        self.yet_to_store.retain(|node| !self.world.can_store(*node));
         match &notice {
             Notice::Sent { from, to, bytes } => {
                 if let Some((packet, _)) = Packet::decode(bytes) {
@@ -45,14 +46,13 @@ impl Lab {
                 self.safety.link_key(*link, key.id, key.bytes.expose(), *diverged)
             }
             Notice::LifetimeChanged(node) => {
-                if self.yet_to_run.remove(node) {
+                if self.yet_to_store.remove(node) {
                     self.safety.take_back_lifetime(*node);
                 }
                 self.safety.set_lifetime(at_s, *node, self.world.lifetimes_s(*node));
-                let is_running = self.world.node(*node).is_some_and(|machine| machine.node().is_some());
-                self.yet_to_run.extend((!is_running).then_some(*node));
+                self.yet_to_store.extend((!self.world.can_store(*node)).then_some(*node));
             }
-            Notice::Started(node) => _ = self.yet_to_run.remove(node),
+
             Notice::Misbehaved(node, what) => {
                 self.fail(ViolationKind::Driver, format!("node {}: {what}", node.0))
             }

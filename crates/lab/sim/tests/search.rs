@@ -6,7 +6,9 @@ use std::thread::available_parallelism;
 
 use keybraid_bugs::open_bug_seed;
 use keybraid_check::Excuse;
-use keybraid_sim::search::{MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, Trial, WITNESS_SEEDS, search};
+use keybraid_sim::search::{
+    BUDGET_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, Trial, WITNESS_SEEDS, search,
+};
 
 /// Only the seeds that aim at roles draw these.
 const OF_ROLES: [Reached; 2] = [Reached::DiskHung, Reached::Terminated];
@@ -30,21 +32,11 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 #[test]
 fn the_seeds_of_open_bugs_fail_for_those_alone() {
     let mut failures = BTreeMap::new();
-    for seed in [
-        450_191_820,
-        770_001_729,
-        770_010_878,
-        940_000_104,
-        4_398_986_523_112,
-        2_199_993_257_707,
-        970_006_620,
-    ] {
+    for seed in [450_191_820, 770_001_729, 770_010_878, 940_000_104, 2_199_993_257_707] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
     open_bug_seed("P8", "missed a rekey", 770_001_729, &mut failures);
     open_bug_seed("S60", "pair 2 cannot collect", 770_010_878, &mut failures);
-    open_bug_seed("T9", "pair 3 got NotFound", 4_398_986_523_112, &mut failures);
-    open_bug_seed("T10", "a storm of packets", 970_006_620, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }
 
@@ -71,9 +63,11 @@ fn the_seed_of_l82_passes() {
 }
 
 #[test]
-fn the_seed_of_t8_passes() {
-    let summary = search(2_199_943_255_698..2_199_943_255_699, NonZeroUsize::MIN, || {});
-    assert!(summary.failures.is_empty(), "{summary}");
+fn the_seeds_of_t8_to_t11_pass() {
+    for seed in [2_199_943_255_698, 4_398_986_523_112, 970_006_620, 5_497_558_139_597] {
+        let summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
 }
 
 #[test]
@@ -104,6 +98,13 @@ fn a_hundred_seeds_that_restore_old_settings_break_no_promise() {
     let summary = search(SETTINGS_SEEDS..SETTINGS_SEEDS + 100, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
     assert!(OF_SETTINGS.iter().all(|case| summary.reached[case] > 0), "{summary}");
+}
+
+#[test]
+fn three_hundred_seeds_with_one_bad_machine_need_no_excuse_for_it() {
+    let summary = search(BUDGET_SEEDS..BUDGET_SEEDS + 300, available_parallelism().unwrap(), || {});
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert_eq!(summary.within_budget, 300);
 }
 
 #[test]
@@ -183,6 +184,11 @@ mod planted {
     #[test]
     fn replying_without_the_standbys_confirmation() {
         is_caught_as(0..2000, Bug::ReplyUnconfirmed, |found| found.detail.contains("its partner's word"));
+    }
+
+    #[test]
+    fn issuing_without_asking_the_destination() {
+        is_caught_in(BUDGET_SEEDS..BUDGET_SEEDS + 300, Bug::SkipCheck, &[IdOrder]);
     }
 
     #[test]

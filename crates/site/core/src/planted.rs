@@ -27,6 +27,8 @@ pub enum Bug {
     KeepOldDevicesKey,
     /// Reply without the standby's confirmation, and to a retry without a commit, which would be one too.
     ReplyUnconfirmed,
+    /// Issue keys without asking their destination whether a copy of this machine has served.
+    SkipCheck,
     /// Count a commit as durable before the standby has it.
     CommitToOneDisk,
     /// As a witness, vote at once after a restart.

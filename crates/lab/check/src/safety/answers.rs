@@ -99,8 +99,11 @@ impl Safety {
     pub fn retry_got_new_keys(&mut self, at_s: f64, exchange: &Exchange) {
         let &Exchange { pair, id, ends, asked_s, acknowledged_s, collected_s, is_revoked, .. } = exchange;
         let may_be_finished = collected_s.is_some() || is_revoked || at_s >= self.may_expire_s(exchange);
-        let has_restarted = self.outages.crashed(ends.0, asked_s..f64::INFINITY);
-        let lost_both_machines = self.outages.standbys.contains(&ends.0)
+        // A copy starts from a disk, as a restarted machine does.
+        let has_restarted = self.outages.crashed(ends.0, asked_s..f64::INFINITY)
+            || self.outages.has_copy(ends.0, asked_s..at_s);
+        let lost_both_machines = !self.is_within_budget
+            && self.outages.standbys.contains(&ends.0)
             && self.outages.lost_write(ends.0, asked_s, acknowledged_s);
         let is_gone =
             may_be_finished && has_restarted || lost_both_machines || self.lost_both_copies(exchange);
@@ -139,9 +142,9 @@ impl Safety {
         }
     }
 
-    /// Whether two copies of `node` may have run at any of this time, which is then used as an excuse.
+    /// Whether two copies of `node` may have run at any of this time, which is an excuse past the fault budget.
     pub fn excuse_by_copy(&mut self, node: NodeId, time_s: Range<f64>) -> bool {
-        self.excuse_if(self.outages.has_copy(node, time_s), Excuse::SecondCopy)
+        self.excuse_if(!self.is_within_budget && self.outages.has_copy(node, time_s), Excuse::SecondCopy)
     }
 
     /// Whether the slave's node may have lost its record of the collection: in a crash before it was
@@ -214,9 +217,10 @@ impl Safety {
         if others.is_empty() && self.outages.standbys.contains(&ends.0) {
             others.push(ends.0);
         }
-        others
-            .into_iter()
-            .any(|other| self.outages.lost_both_copies((ends.0, other), asked_s, acknowledged_s))
+        !self.is_within_budget
+            && others
+                .into_iter()
+                .any(|other| self.outages.lost_both_copies((ends.0, other), asked_s, acknowledged_s))
     }
 
     /// Why a key may be uncollected when a run ends at `end_s`.

@@ -52,6 +52,8 @@ pub struct Safety {
     pub limits: Limits,
     /// Those with a link and no standby, whose keys for their own pairs must have keepers.
     pub lone_nodes: BTreeSet<NodeId>,
+    /// At most one machine at a time has an old or empty disk, or a second copy. Neither then excuses a wrong answer.
+    pub is_within_budget: bool,
     /// How often each has kept a check from failing.
     pub excuses: BTreeMap<Excuse, u64>,
     pub(crate) log: Log,
@@ -74,6 +76,7 @@ impl Safety {
             outages: Outages::default(),
             limits: Limits::default(),
             lone_nodes: BTreeSet::new(),
+            is_within_budget: false,
             excuses: BTreeMap::new(),
             log: Log::new(node_names),
             wire: Wire::default(),

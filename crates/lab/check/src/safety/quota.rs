@@ -188,7 +188,11 @@ impl Keys {
     fn count_until_s(&self, now_s: f64, ends: (NodeId, NodeId), lifetime_s: f64, outages: &Outages) -> f64 {
         // A restart forgets the count, but for keys on the disk, which get a whole lifetime again.
         let restarted_s = outages.last_start_s(ends.0);
-        if restarted_s > self.issued_by_s && !self.outlive_restarts {
+        // A copy counts as starting when it is left in the original's place, but it remembers what it has issued.
+        let is_from_copy = outages.copies.iter().any(|(node, time_s)| {
+            *node == ends.0 && time_s.end == restarted_s && time_s.contains(&self.issued_by_s)
+        });
+        if restarted_s > self.issued_by_s && !self.outlive_restarts && !is_from_copy {
             return 0.0;
         }
         if self.is_unsent {

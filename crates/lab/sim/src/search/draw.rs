@@ -9,6 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::budget::{self, BUDGET_SEEDS};
 use super::changes::{self, Change};
 use super::lines::{self, LINE_SEEDS};
 use super::mishaps::{Mishaps, Planned};
@@ -87,6 +88,7 @@ impl Trial {
         }
         match seed {
             LINE_SEEDS.. => lines::draw(seed),
+            BUDGET_SEEDS.. => budget::draw(seed),
             SETTINGS_SEEDS.. => settings::draw(seed),
             MIXED_SEEDS.. => Self::draw_mixed(seed),
             WITNESS_SEEDS.. => witnesses::redraw(Self::draw_losing(seed, Losses::Any)),

@@ -1,6 +1,7 @@
 //! The fault search. Each seed draws a network, its traffic and several overlapping faults. Safety is
 //! checked throughout. Then the faults end, and the network must recover by itself.
 
+mod budget;
 mod changes;
 mod clients;
 mod coverage;
@@ -17,6 +18,7 @@ mod restores;
 mod roles;
 mod settings;
 mod standbys;
+mod storms;
 mod trial;
 mod witnesses;
 mod workers;
@@ -31,6 +33,7 @@ use keybraid_check::{Excuse, Violation};
 use serde::Serialize;
 use strum::IntoEnumIterator;
 
+pub use self::budget::BUDGET_SEEDS;
 pub use self::coverage::Reached;
 pub use self::draw::{MIXED_SEEDS, Trial};
 pub use self::lines::LINE_SEEDS;
@@ -48,6 +51,8 @@ const SEED_LIMIT: Duration = Duration::from_secs(600);
 #[derive(Debug, Serialize)]
 pub struct Summary {
     pub seeds: u64,
+    /// How many kept to the fault budget, and so had fewer excuses.
+    pub within_budget: u64,
     pub keys: u64,
     pub virtual_s: f64,
     /// The longest that any seed took to recover once its faults had ended.
@@ -86,6 +91,7 @@ impl Default for Summary {
         let reached = Reached::iter().map(|case| (case, 0)).collect();
         Self {
             seeds: 0,
+            within_budget: 0,
             keys: 0,
             virtual_s: 0.0,
             slowest_recovery_s: 0.0,
@@ -99,6 +105,7 @@ impl Default for Summary {
 impl Summary {
     pub fn add(&mut self, seed: u64, verdict: Verdict) {
         self.seeds += 1;
+        self.within_budget += u64::from(verdict.is_within_budget);
         self.keys += verdict.keys;
         // Whole seconds add up to the same in any order.
         self.virtual_s += crate::seconds(verdict.ran_for).round();
@@ -120,6 +127,7 @@ impl fmt::Display for Summary {
         for (case, seeds) in &self.reached {
             writeln!(f, "{seeds:>8}  {case}")?;
         }
+        writeln!(f, "Seeds within the fault budget: {}", self.within_budget)?;
         writeln!(f, "Seeds that needed each excuse:")?;
         for (excuse, Uses { seeds, times }) in &self.excuses {
             writeln!(f, "{seeds:>8}  {excuse}, {times} times")?;

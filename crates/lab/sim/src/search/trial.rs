@@ -13,6 +13,7 @@ use super::lines::LINE_SEEDS;
 use super::mishaps::Planned;
 use super::record::{self, Recorder};
 use super::standbys;
+use super::storms::Storms;
 use crate::lab::Lab;
 use crate::seconds;
 use crate::world::{Fault, Notice, Trace, TurnCost};
@@ -34,6 +35,7 @@ pub struct Verdict {
     pub violations: Vec<Violation>,
     pub reached: ReachedSet,
     pub excuses: BTreeMap<Excuse, u64>,
+    pub is_within_budget: bool,
     pub keys: u64,
     pub ran_for: Micros,
     pub recovered_in: Micros,
@@ -51,6 +53,8 @@ impl Trial {
         // The lower seeds keep their runs.
         lab.world.turn_cost =
             if self.scenario.seed < LINE_SEEDS { TurnCost::Free } else { TurnCost::Counted };
+        let is_within_budget = self.is_within_budget();
+        lab.safety.is_within_budget = is_within_budget;
         let standbys = standbys::of(&self.scenario.network);
         lab.safety.outages = record::planned(&self.faults, &standbys);
         self.faults
@@ -66,6 +70,7 @@ impl Trial {
             lab,
             recorder,
             clients: Clients::new(&self),
+            storms: Storms::new(&self.faults),
             coverage: Coverage::new(nodes.len()),
             nodes,
             must_keep_keys: self.must_keep_keys,
@@ -91,7 +96,7 @@ impl Trial {
 
         let violations = lab.safety.finish().expect("a seed's keys fit in memory");
         let (reached, excuses) = (coverage.reached, lab.safety.excuses);
-        Verdict { violations, reached, excuses, keys: clients.keys, ran_for, recovered_in }
+        Verdict { violations, reached, excuses, is_within_budget, keys: clients.keys, ran_for, recovered_in }
     }
 }
 
@@ -99,6 +104,7 @@ struct Run {
     lab: Lab,
     recorder: Recorder,
     clients: Clients,
+    storms: Storms,
     coverage: Coverage,
     nodes: Vec<NodeId>,
     must_keep_keys: bool,
@@ -200,18 +206,20 @@ impl Run {
     }
 
     fn advance_to(&mut self, until: Micros) -> Micros {
-        let Self { lab, recorder, clients, coverage, nodes, must_keep_keys } = self;
+        let Self { lab, recorder, clients, storms, coverage, nodes, must_keep_keys } = self;
         let mut most_packets = nodes.len() * STORM_PACKETS_PER_NODE;
         while most_packets > 0 {
             match lab.run_until(until.min(clients.next_at())) {
-                Some((_, Some(packet))) => {
-                    most_packets -= 1;
+                Some((Notice::Sent { from, to, .. }, Some(packet))) => {
+                    most_packets = most_packets.saturating_sub(storms.weigh(lab.world.now(), from, to));
                     coverage.packet(&packet);
                 }
                 Some((Notice::Answered(call, answer), _)) => clients.answered(call, answer, lab, coverage),
                 Some((Notice::ReplyLost(call, reply), _)) => clients.replied(call, &reply, lab),
                 Some((Notice::BothAlone(node), _)) => {
-                    if !lab.safety.excuse_by_copy(node, 0.0..lab.now_s()) {
+                    // This is not an answer, so the fault budget says nothing of it.
+                    let had_copy = lab.safety.outages.has_copy(node, 0.0..lab.now_s());
+                    if !lab.safety.excuse_if(had_copy, Excuse::SecondCopy) {
                         lab.fail(
                             ViolationKind::Driver,
                             format!("both machines of node {} won a vote", node.0),
@@ -261,10 +269,12 @@ mod tests {
     use keybraid_core::Limits;
 
     use super::*;
+    use crate::search::changes::Change;
     use crate::world::Noise;
 
     const QUOTA: u32 = 20;
     const LIFETIME_S: u64 = 100;
+    const RISE_AT: Micros = 5 * SECOND;
 
     /// One master loses every reply for 10 s, which fills its quota. The nodes' limits are `actual`.
     fn lose_every_reply(actual: impl FnOnce(&mut Limits)) -> Verdict {
@@ -288,6 +298,36 @@ mod tests {
         actual(&mut limits);
         let lab = Lab::new(&trial.scenario, limits);
         trial.run_in(lab)
+    }
+
+    /// The lifetime rises, and falls during a fault of both of a pair's nodes. Keys wait as long as only the rise allows.
+    fn raise_and_lower_lifetime(
+        at: Micros,
+        fault: fn(NodeId) -> Fault,
+        sync_time: Micros,
+    ) -> Option<ViolationKind> {
+        let (mut trial, ends) = (Trial::draw(0), [NodeId(0), NodeId(1)]);
+        trial.scenario.network.nodes.iter_mut().for_each(|node| node.standby = false);
+        (trial.moves, trial.limits, trial.has_drill) = Default::default();
+        trial.pairs = vec![feeds::light_pair(0, &ends, &mut trial.rng)];
+        (trial.limits.key_lifetime_s, trial.pairs[0].dawdle, trial.healed_at) = (6, 30 * SECOND, 40 * SECOND);
+        trial.faults = ends.map(|node| Planned { at, lasts: 5 * SECOND, fault: fault(node) }).into();
+        trial.changes = vec![(RISE_AT, Change::RaiseLifetime(60)), (7 * SECOND, Change::SetLifetime(2))];
+        Trial { slowness: 1, sync_time, ..trial }.run(None).violations.first().map(|violation| violation.kind)
+    }
+
+    #[test]
+    fn a_rise_that_a_full_disk_could_never_store_is_not_owed() {
+        assert_eq!(raise_and_lower_lifetime(RISE_AT - 1, Fault::DiskFull, 100), None);
+    }
+
+    #[test]
+    fn a_rise_that_is_stored_too_late_for_a_crash_or_a_full_disk_is_caught() {
+        for fault in [|node| Fault::Kill(node, Default::default()), Fault::DiskFull] {
+            let found = [100, 2 * MILLISECOND]
+                .map(|sync| raise_and_lower_lifetime(RISE_AT + MILLISECOND, fault, sync));
+            assert_eq!(found, [None, Some(ViolationKind::NeverCollected)], "{:?}", fault(NodeId(0)));
+        }
     }
 
     #[test]

@@ -97,6 +97,8 @@ pub enum Cut {
     OtherSide,
     /// Only the original, and only from its partner. A second copy is spared.
     OriginalFromPartner,
+    /// Only the original, from everyone.
+    OriginalFromEveryone,
     /// Only a second copy, from everyone.
     CopyFromEveryone,
     /// From everyone, but from each machine at a time of its own, within `over` after `from`.
@@ -300,6 +302,16 @@ impl World {
         for host in hosts {
             self.reconfigure_machine(self.hosts[host].machine, |config| config.witnesses = list.into());
         }
+    }
+
+    /// Whether the node is running, and some process of it has room on its disk.
+    pub(crate) fn can_store(&self, node: NodeId) -> bool {
+        let is_full = |machine| {
+            self.faults.values().any(|it| matches!(it.kind(), Fault::DiskFull(_)) && it.strikes(machine))
+        };
+        let has_room = |machine| self.machine(machine).is_some() && !is_full(machine);
+        self.node(node).is_some_and(|machine| machine.node().is_some())
+            && (self.machines_of(node).any(has_room) || self.second_copy(node).is_some())
     }
 
     pub(super) fn is_terminated(&self, host: HostId) -> bool {

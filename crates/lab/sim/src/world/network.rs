@@ -105,7 +105,9 @@ impl Cut {
     pub fn parts_at(self, machine: MachineId, other: MachineId) -> Micros {
         match (self, machine.node == other.node) {
             (Self::Partner, false) | (Self::OtherNodes, true) => Micros::MAX,
-            (Self::OriginalFromPartner | Self::CopyFromEveryone, _) => Micros::MAX,
+            (Self::OriginalFromPartner | Self::OriginalFromEveryone | Self::CopyFromEveryone, _) => {
+                Micros::MAX
+            }
             (Self::OtherSide, _) if machine.side == other.side => Micros::MAX,
             (Self::Spreading { from, over }, _) => {
                 from + FixedState::with_seed(from).hash_one(other) % over.max(1)
@@ -270,9 +272,14 @@ impl World {
     fn are_parted(&self, a: HostId, b: HostId) -> bool {
         [(a, b), (b, a)].into_iter().any(|(near, far)| {
             let (near, far) = (&self.hosts[near], &self.hosts[far]);
-            let cut = if near.is_spare { Cut::CopyFromEveryone } else { Cut::OriginalFromPartner };
-            (near.is_spare || far.machine == near.machine.partner())
-                && self.network.cuts.contains(&(near.machine, cut))
+            let has = |cut| self.network.cuts.contains(&(near.machine, cut));
+            match near.is_spare {
+                true => has(Cut::CopyFromEveryone),
+                false => {
+                    has(Cut::OriginalFromEveryone)
+                        || far.machine == near.machine.partner() && has(Cut::OriginalFromPartner)
+                }
+            }
         })
     }
 

@@ -20,7 +20,7 @@ enum Flaw {
     IgnoreLineage,
     /// So does one that is below the base.
     IgnoreBase,
-    /// Such a disk freezes its pad, but keeps the lineage and so lowers its base.
+    /// Such a disk gives up its pad, but its view takes its position as the base.
     LowerBase,
 }
 
@@ -96,15 +96,15 @@ impl Grants {
         let (index, it) = (state.views.len(), &mut state.runs[run]);
         let last = &mut state.views[after];
         let is_current = it.disk.position >= last.base || self.has(Flaw::IgnoreBase);
-        let continues = !is_wide && (is_current || self.has(Flaw::LowerBase));
-        (!(continues && std::mem::replace(&mut last.is_continued, true))).then_some(())?;
-        let lineage = if continues { last.lineage } else { index };
+        (is_wide || !std::mem::replace(&mut last.is_continued, true)).then_some(())?;
+        let lineage = if is_wide { index } else { last.lineage };
+        let base = if self.has(Flaw::LowerBase) { it.disk.position } else { it.disk.position.max(last.base) };
         let may_keep = is_current && (it.disk.lineage == lineage || self.has(Flaw::IgnoreLineage));
         let is_unbroken = it.leads.is_some_and(|(view, _)| view == after) || self.has(Flaw::GrantAfterRival);
         state.uses += u8::from(std::mem::take(&mut it.holds_pad) && may_keep && is_unbroken);
         it.leads = Some((index, may_keep));
         let number = last.number.max(it.disk.position.0) + 1;
-        state.views.push(View { number, lineage, base: it.disk.position, is_continued: false });
+        state.views.push(View { number, lineage, base, is_continued: false });
         Some(())
     }
 }

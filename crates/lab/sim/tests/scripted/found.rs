@@ -1,8 +1,9 @@
 //! Bugs that the fault search found, each cut down to its cause.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Priority, Refusal, Role, SECOND};
 use keybraid_model::LinkFault;
-use keybraid_sim::world::{Crash, Delivery, DiskFate, Fault, Partition, Request};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request};
 
 use crate::net::*;
 
@@ -218,4 +219,26 @@ fn so_may_one_that_its_witnesses_have_yet_to_hear_since_they_came_back() {
     net.end(copy);
     net.world().restart_replaced();
     net.within(5 * SECOND, |net| net.status(A).machine.role == Role::Active);
+}
+
+/// The original hears of the copy from its witnesses first, and renumbers its ready keys above the copy's.
+#[test]
+fn a_copys_key_outlives_the_return_of_an_original_that_was_cut_off() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(5 * SECOND, &pair);
+    let cut = net.begin(Fault::Cut(A, Cut::OriginalFromEveryone));
+    let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: false });
+    net.wait(SECOND);
+    let call = net.world().call_copy(A, Request::Issue(pair.request.clone()), Delivery::Whole);
+    let keys = net.finish_asking(&pair, call).unwrap().unwrap();
+    let apart = net.begin(Fault::Partition(Partition::of(vec![B])));
+    [copy, cut].into_iter().for_each(|fault| net.end(fault));
+    for pair in [&Pair::new(1, A, A), &pair].repeat(4) {
+        _ = net.ask(pair);
+        net.wait(50 * MILLISECOND);
+    }
+    net.end(apart);
+    net.wait(5 * SECOND);
+    let denial = net.call(B, pair.collection(&keys), Delivery::Whole).unwrap().err();
+    open_bug("L88", "Some(NotFound)", || assert_eq!(denial, None, "its master has the key"));
 }

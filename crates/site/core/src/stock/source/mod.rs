@@ -23,6 +23,7 @@ use super::shipping::is_settling;
 use super::shipping::{Purpose, Shipment};
 use crate::channel::Channel;
 use crate::env::{Env, MAX_WAITING, STARVED_SLACK, UNISSUED_LIFETIME};
+use crate::planted::{self, Bug};
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::StockId;
 use crate::{
@@ -234,7 +235,7 @@ impl Source {
         for _ in 0..self.waiting.len() {
             let Some((order, rank)) = self.waiting.pop_front() else { break };
             let (request, now) = (&order.request, env.now);
-            if !self.check.covers(env, order.arrived) {
+            if !self.check.covers(env, order.arrived) && !planted::has(Bug::SkipCheck) {
                 self.waiting.push_back((order, rank));
                 continue;
             }
