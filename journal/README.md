@@ -55,11 +55,13 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [checker](decisions/checker.md): checking pad from the wire in bounded memory.
 - [judging-shortages](decisions/judging-shortages.md): deciding whether a refusal was justified.
 - [fault-search](decisions/fault-search.md): the simulator, and the bugs that its search found.
+- [modelling-views](decisions/modelling-views.md): who votes, what the models changed, and the fault budget in the search.
 - [load-generator](decisions/load-generator.md): playing 6,000 applications on two cores.
 - [cryptographic-review](reviews/cryptographic-review.md): a model's review of the cryptography.
 - [second-review](reviews/second-review.md): a model's review of the later code, and of the checker's excuses.
 - [third-review](reviews/third-review.md): a model's review of every changed check, the certificate code and the change of voters.
 - [fourth-review](reviews/fourth-review.md): the same for later checks, the shortage judge, and quicker takeovers.
+- [impossibility-proofs](reviews/impossibility-proofs.md): a model's check of four claims that a bug has no fix.
 - [independent-audit](reviews/independent-audit.md): a model's audit of the promises, from outside the code.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
 
