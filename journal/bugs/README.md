@@ -119,6 +119,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L85](L85.md): just after a takeover, an old disk won the vote and overwrote a key that both disks had
 - [L86](L86.md): a key with a borrowed ID is erased when its source goes back to a disk with a later lease
 - [L87](L87.md): the operator's own DNS made a running site look dead
+- [L88](L88.md) (**open**): an original that was cut off erases the keys that its copy issued
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -415,5 +416,6 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T6](T6.md): the search read the settings of a machine that had been thrown away
 - [T7](T7.md): the search left a copy stopped that had rightly lost
 - [T8](T8.md): the search took a frozen reserve for a key that had outlived its lifetime
-- [T9](T9.md) (**open**): the search expects a lifetime that a node with a full disk could never store
-- [T10](T10.md) (**open**): the search takes a long pause's backlog for a storm of packets
+- [T9](T9.md): the search expects a lifetime that a node with a full disk could never store
+- [T10](T10.md): the search takes a long pause's backlog for a storm of packets
+- [T11](T11.md): the search expected a copy to forget the keys that it had issued
