@@ -246,9 +246,9 @@ impl Coverage {
             }
             Message::Relay(RelayMessage::Declined { .. }) => self.add(Reached::ReservationDeclined),
             Message::Relay(RelayMessage::Release(_)) => self.add(Reached::ReservationReleased),
-            Message::Ledger(LedgerMessage::Ledger { held, missing, .. }) => {
-                self.add_if(!held.is_empty(), Reached::LedgerListedHeldKeys);
-                self.add_if(!missing.is_empty(), Reached::LedgerListedMissingKeys);
+            Message::Ledger(LedgerMessage::Newer(listing) | LedgerMessage::Answer(Some(listing), _)) => {
+                self.add_if(listing.keys.iter().any(|key| key.is_whole), Reached::LedgerListedHeldKeys);
+                self.add_if(listing.keys.iter().any(|key| !key.is_whole), Reached::LedgerListedMissingKeys);
             }
             Message::Restoring(RestoringMessage::Restore(..)) => {
                 self.add(Reached::KeyRestored);

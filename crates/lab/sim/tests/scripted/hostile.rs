@@ -2,6 +2,8 @@
 
 mod lasting_harm;
 
+use std::collections::BTreeSet;
+
 use keybraid_core::wire::*;
 use keybraid_core::{KeyId, LinkEnds, MILLISECOND, NodeId, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, Partition};
@@ -27,9 +29,12 @@ fn claim_in_ledger(net: &mut Net, stock: &Pair, (liar, victim): (NodeId, NodeId)
         };
         envelope(sent).filter(|_| (sent.from, sent.to) == (liar, victim)).filter(is_proof).cloned()
     });
-    let complete_to = ids.iter().copied().max();
-    let ledger = LedgerMessage::Ledger { held: ids, missing: Vec::new(), complete_to };
-    lie(net, (liar, victim), proof, vec![ledger.into()]);
+    let serials = BTreeSet::from_iter(ids.into_iter().map(KeyId::serial));
+    let steps = serials.iter().scan(0, |last, serial| Some(serial - std::mem::replace(last, *serial)));
+    let keys = steps.map(|step| Listed { step, is_whole: true, ..Listed::default() }).collect();
+    let listing = Listing { serials: 0..serials.last().unwrap() + 1, keys };
+    let ledger = [LedgerMessage::Opening(listing.serials.end), LedgerMessage::Newer(listing.clone()), LedgerMessage::Answer(Some(listing), Vec::new())];
+    lie(net, (liar, victim), proof, ledger.map(Into::into).into());
     net.wait(SECOND);
 }
 

@@ -234,7 +234,7 @@ impl End {
         self.shared.pool.is_waiting()
             || !self.shared.unsent.is_empty()
             || self.ledger_sync.restoring.owes_any()
-            || self.ledger_sync.awaits_memos()
+            || self.ledger_sync.is_waiting()
             || self.source.as_deref().is_some_and(Source::is_waiting)
     }
 
@@ -250,7 +250,7 @@ impl End {
             env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.shared.channel.peer), false);
         }
         let has_work = |source: &Source| {
-            source.has_work(&self.shared, now) || (self.ledger_sync.is_in_step() && source.is_top_up_due(now))
+            source.has_work(&self.shared, now) || (self.ledger_sync.may_bind() && source.is_top_up_due(now))
         };
         account.is_some_and(|account| account.has_news() || account.has_owners_due(now))
             || self.shared.channel.has_output()
@@ -304,8 +304,9 @@ impl End {
                 shared.send(TermsMessage::Blind(name.clone(), *revoked));
             }
         }
+        self.ledger_sync.compare(cx.env, cx.common, shared);
         match &mut self.source {
-            Some(source) => source.advance(cx, shared, self.ledger_sync.is_in_step()),
+            Some(source) => source.advance(cx, shared, self.ledger_sync.may_bind()),
             None => shared.shipping.check_progress(cx.env, cx.carrier, false),
         }
         shared.pool.advance(cx.env, &mut shared.channel);

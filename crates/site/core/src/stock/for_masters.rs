@@ -42,7 +42,7 @@ impl Stocks {
         match awaited {
             Some(true) => Quota::Recounting,
             Some(false) => Quota::Unanswered,
-            None if ledger.is_finishing_reported() => Quota::Recounting,
+            None if ledger.is_finishing_reported(env) => Quota::Recounting,
             None => {
                 ledger.pairs.on_refused(env, &order.request);
                 Quota::Full

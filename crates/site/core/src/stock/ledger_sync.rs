@@ -1,13 +1,18 @@
 //! Keeps the two nodes' ledgers in step, for one session: compares them, and reports finished keys.
 
+mod comparison;
+
+use std::collections::BTreeSet;
 use std::mem::{replace, take};
 
+use comparison::Comparison;
+
 use super::context::Common;
-use super::ledger::{Ending, HeldKey, Ledger, Listing};
+use super::ledger::{Ending, HeldKey, Ledger};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
-use crate::wire::{LedgerMessage, Memo, MemoMessage, TermsMessage};
+use crate::wire::{LedgerMessage, Listing, Memo, MemoMessage, Sum, TermsMessage};
 use crate::{KeyId, MILLISECOND, Micros, SECOND};
 
 /// Collected keys are reported together this often. The source erases its copies within a further
@@ -18,7 +23,9 @@ const REPORT_BATCH: usize = 256;
 const ASK_SPACING: Micros = 30 * MILLISECOND;
 /// A call waits for a new memo, so the answer is asked for again this often.
 const NUDGE: Micros = 40 * MILLISECOND;
-const IDS_PER_REPORT: usize = 16_384;
+const IDS_PER_REPORT: usize = 512;
+/// A destination that has lost keys is told whose the newest so many are.
+const OWNERS_TOLD_AGAIN: usize = 2048;
 /// A destination that takes longer over a recount is not waited for.
 const RECOUNT_WITHIN: Micros = 100 * MILLISECOND;
 /// A node that has just started has its sessions by then.
@@ -27,25 +34,21 @@ const CONNECTS_WITHIN: Micros = 2 * SECOND;
 pub(super) const CLAIMS_PER_MESSAGE: usize = 512;
 
 #[derive(Default)]
-enum Session {
-    #[default]
-    Closed,
-    /// With the parts of the other node's ledger that have come so far.
-    Comparing(Listing),
-    /// Each end knows what the other holds, so keys may be bound.
-    InStep,
-}
-
-#[derive(Default)]
 pub(super) struct LedgerSync {
     pub restoring: Restoring,
-    session: Session,
+    /// Kept until neither end has more to ask.
+    pub comparison: Option<Comparison>,
+    /// This end knows what the other holds, and the other way round.
+    is_in_step: bool,
+    pub is_peer_in_step: bool,
+    may_bind: bool,
+    owners_told: usize,
     report_at: Option<Micros>,
     /// When this node asked for the recount that it awaits, and for the last one that it got.
     recounting_since: Option<Micros>,
     recounted_as_of: Option<Micros>,
     /// Keys that both nodes have lost, if the other's answer to a recount shows that its ledger was the current one.
-    lost_by_both: Vec<KeyId>,
+    lost_by_both: BTreeSet<KeyId>,
     has_recounted: bool,
     /// Since when the destination has owed word of some memo.
     memos_sent_at: Option<Micros>,
@@ -54,46 +57,97 @@ pub(super) struct LedgerSync {
 impl LedgerSync {
     pub fn open(env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) -> Self {
         shared.tell_lifetime(env);
-        // The source must not take them for lost.
-        ledger.tell_drops_again(shared.id);
-        Self::send_drops(ledger, shared);
-        ledger.listing(env, shared.id).into_iter().for_each(|message| shared.send(message));
-        if shared.channel.leads {
-            ledger.tell_owners_again(shared.id);
-        }
-        Self { session: Session::Comparing(Listing::default()), ..Self::default() }
+        ledger.begin_comparing(env, shared.id).into_iter().for_each(|message| shared.send(message));
+        Self { comparison: Some(Comparison::open(ledger, shared)), ..Self::default() }
     }
 
     pub fn is_in_step(&self) -> bool {
-        matches!(self.session, Session::InStep)
+        self.is_in_step
+    }
+
+    /// New keys need not wait for the old ones to be compared.
+    pub fn may_bind(&self) -> bool {
+        self.may_bind
     }
 
     pub fn has_work(&self) -> bool {
         self.restoring.owes_any() || self.report_at.is_some()
     }
 
-    pub fn on_ledger(
-        &mut self,
-        env: &mut Env,
-        Common { ledger, serials, .. }: &mut Common,
-        shared: &mut Shared,
-        (held, missing): (Vec<KeyId>, Vec<KeyId>),
-        complete_to: Option<KeyId>,
-    ) {
-        let Session::Comparing(theirs) = &mut self.session else { return };
-        theirs.add(ledger.account(shared.id), held, missing);
-        let Some(complete_to) = complete_to else { return };
-        let (mut owed, lost) = ledger.reconcile(env, shared.id, Listing { complete_to, ..take(theirs) });
-        owed.retain(|id| !ledger.expires_soon(shared.id, *id));
-        self.restoring.owe(ledger, shared, owed);
-        self.lost_by_both = lost;
-        self.session = Session::InStep;
-        if !self.lost_by_both.is_empty() {
-            self.is_current(env, env.now, shared);
+    /// Whether it waits for a timer.
+    pub fn is_waiting(&self) -> bool {
+        self.memos_sent_at.is_some() || self.comparison.as_ref().is_some_and(Comparison::has_steps)
+    }
+
+    fn is_level(&self) -> bool {
+        self.is_in_step || self.comparison.as_ref().is_some_and(Comparison::is_level)
+    }
+
+    /// Takes the next step of the comparison.
+    pub fn compare(&mut self, env: &mut Env, Common { ledger, serials, .. }: &mut Common, shared: &mut Shared) {
+        let Some(comparison) = &mut self.comparison else { return };
+        let unentered = comparison.advance(env, ledger, shared);
+        let is_done = comparison.is_done();
+        for id in unentered {
+            self.on_lacking(ledger, shared, id);
+            if shared.channel.leads && self.owners_told < OWNERS_TOLD_AGAIN {
+                self.owners_told += usize::from(ledger.tell_owner_again(shared.id, id));
+            }
         }
-        if shared.channel.leads {
-            serials.raise(ledger.account(shared.id).complete_to.serial() + 1);
+        if is_done && !replace(&mut self.is_in_step, true) {
+            ledger.on_compared(env, shared.id);
+            shared.send(LedgerMessage::Compared);
+            if !self.lost_by_both.is_empty() {
+                self.is_current(env, env.now, shared);
+            }
         }
+        let may_bind = self.is_level() && ledger.knows_its_calls(env, shared.id);
+        if may_bind && !replace(&mut self.may_bind, true) && shared.channel.leads {
+            serials.raise(ledger.account(shared.id).end());
+        }
+        self.comparison.take_if(|_| self.is_in_step && self.is_peer_in_step);
+    }
+
+    pub fn on_newer(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared, listing: &Listing) {
+        let Some(comparison) = &mut self.comparison else { return };
+        comparison.on_newer(env, ledger, shared, listing);
+        listing.of(shared.id).for_each(|(id, listed)| ledger.on_listed(env, shared.id, id, listed));
+    }
+
+    /// Returns whether this node now owes more keys.
+    pub fn on_answer(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &Shared, listing: Option<Listing>, sums: Vec<Sum>) -> bool {
+        let Some(comparison) = &mut self.comparison else { return false };
+        comparison.on_answer(shared, listing.as_ref(), sums);
+        let (stock, mut owes_more) = (shared.id, false);
+        for (id, listed) in listing.iter().flat_map(|listing| listing.of(stock)) {
+            ledger.on_listed(env, stock, id, listed);
+            if listed.is_whole || self.restoring.owes(id) {
+                continue;
+            }
+            if ledger.get(stock, id).is_none() {
+                self.on_unknown(ledger, shared, id);
+            } else if listed.dropped_after_s.filter(|_| shared.channel.leads).is_none_or(|after_s| ledger.on_dropped(env, stock, id, after_s)) {
+                self.on_lacking(ledger, shared, id);
+                owes_more = true;
+            }
+        }
+        owes_more
+    }
+
+    /// The other node has not got this key's bytes.
+    fn on_lacking(&mut self, ledger: &Ledger, shared: &Shared, id: KeyId) {
+        match ledger.get(shared.id, id).map(|held| &held.stored) {
+            Some(stored) if stored.key.is_none() => _ = self.lost_by_both.insert(id),
+            Some(stored) if !ledger.expires_soon(shared.id, id) => self.restoring.owe(id, stored.is_handed_over),
+            _ => {}
+        }
+    }
+
+    /// The other node waits for a key that is not here. It may have been renumbered, which nothing else would report.
+    fn on_unknown(&self, ledger: &mut Ledger, shared: &Shared, id: KeyId) {
+        let account = ledger.account(shared.id);
+        let has_entered = self.is_in_step || self.comparison.as_ref().is_some_and(|it| it.had_entered(id));
+        account.finished.extend(has_entered.then_some(id));
     }
 
     pub fn on_memos(
@@ -103,9 +157,7 @@ impl LedgerSync {
         shared: &mut Shared,
         mut memos: Vec<(KeyId, Memo)>,
     ) {
-        if let Session::Comparing(theirs) = &mut self.session {
-            theirs.add_memos(memos);
-        } else if !shared.channel.leads {
+        if !shared.channel.leads {
             // The source takes this node for a slow keeper, and does without it.
             memos.retain(|(_, memo)| memo.shares == 0 || !env.tenure.is_leaving(env.now));
             memos.iter().for_each(|(id, memo)| ledger.store_memo(env, shared.id, *id, *memo));
@@ -114,11 +166,11 @@ impl LedgerSync {
         }
     }
 
-    pub fn awaits_memos(&self) -> bool {
-        self.memos_sent_at.is_some()
-    }
-
     pub fn send_memos(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
+        // The destination may have yet to enter their keys.
+        if shared.channel.is_open() && !self.is_level() {
+            return;
+        }
         let account = ledger.account(shared.id);
         let unsent = take(&mut account.unsent_memos).into_iter();
         let memos = Vec::from_iter(unsent.filter_map(|id| Some((id, *account.new_memos.get(&id)?))));
@@ -155,10 +207,9 @@ impl LedgerSync {
                 ledger.on_sent_elsewhere(stock, id);
             }
             if ledger.get(stock, id).is_none() {
-                // It may have been renumbered, which nothing else would report.
-                ledger.account(stock).finished.extend(self.is_in_step().then_some(id));
-            } else if ledger.on_dropped(env, stock, id, after_s) && self.is_in_step() {
-                self.restoring.owe_too(id);
+                self.on_unknown(ledger, shared, id);
+            } else if ledger.on_dropped(env, stock, id, after_s) {
+                self.restoring.owe(id, false);
             }
         }
     }
@@ -222,7 +273,7 @@ impl LedgerSync {
 
     pub fn on_recounted(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &Shared) {
         self.recounted_as_of = self.recounting_since.take();
-        self.lost_by_both.drain(..).for_each(|id| ledger.finish(env, shared.id, id, Ending::Reported));
+        take(&mut self.lost_by_both).into_iter().for_each(|id| ledger.finish(env, shared.id, id, Ending::Reported));
     }
 
     pub fn report_by(&mut self, at: Micros) {

@@ -78,18 +78,9 @@ pub(super) struct Restoring {
 }
 
 impl Restoring {
-    pub fn owe(&mut self, ledger: &Ledger, shared: &Shared, ids: BTreeSet<KeyId>) {
-        let is_handed_over =
-            |id: &KeyId| ledger.get(shared.id, *id).is_some_and(|held| held.stored.is_handed_over);
-        let (handed_over, uncollected): (Vec<_>, Vec<_>) =
-            ids.into_iter().filter(|id| !self.wanted.contains_key(id)).partition(is_handed_over);
-        (self.handed_over, self.uncollected) =
-            (BTreeSet::from_iter(handed_over), BTreeSet::from_iter(uncollected));
-    }
-
-    pub fn owe_too(&mut self, id: KeyId) {
+    pub fn owe(&mut self, id: KeyId, is_handed_over: bool) {
         if !self.owes(id) {
-            self.uncollected.insert(id);
+            if is_handed_over { &mut self.handed_over } else { &mut self.uncollected }.insert(id);
         }
     }
 

@@ -1,19 +1,16 @@
 //! Keeping the ledgers at a stock's two ends in step.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
+use super::{Memo, StockId};
 use crate::{KeyId, RetryToken};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LedgerMessage {
-    /// Opens a session, in parts: the unfinished keys that the sender knows of.
-    Ledger {
-        held: Vec<KeyId>,
-        /// Known of, but lost with a disk.
-        missing: Vec<KeyId>,
-        /// In the last part: any ID up to this one that was not listed is finished.
-        complete_to: Option<KeyId>,
-    },
+    /// Opens a session. Any key below this serial that the sender does not hold is finished.
+    Opening(u64),
     /// These were collected, discarded or have expired.
     Finished(Vec<KeyId>),
     /// These have been handed to their slaves, but may yet be asked for again.
@@ -27,4 +24,53 @@ pub enum LedgerMessage {
     /// The destination has erased each of these after a lifetime of so many seconds, and says whether its slave may
     /// have had it. It still lists them as missing, until the source has finished them or sent them again.
     Dropped(Vec<(KeyId, u64, bool)>),
+    /// The next of the keys that the receiver has never entered.
+    Newer(Listing),
+    /// The sender has entered one `Newer`.
+    More,
+    /// The sender's sum of these serials is not the receiver's.
+    Ask(Range<u64>),
+    /// Covers the range of an `Ask`. The first covers every serial, and is sent unasked.
+    Answer(Option<Listing>, Vec<Sum>),
+    /// The sender will ask no more.
+    Compared,
+}
+
+/// Of the digests of the sender's unfinished keys in a range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sum {
+    pub serials: Range<u64>,
+    pub sum: u128,
+}
+
+/// All of the sender's unfinished keys in a range, in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub serials: Range<u64>,
+    pub keys: Vec<Listed>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Listed {
+    /// From the serial before, or from the start of the range.
+    pub step: u64,
+    /// If not, its bytes were lost with a disk, or dropped.
+    pub is_whole: bool,
+    /// As in `Collected`, `Dropped` and `ReadUnder`.
+    pub is_delivered: bool,
+    pub dropped_after_s: Option<u64>,
+    pub read_under: Vec<RetryToken>,
+    /// The sender knows whose it is.
+    pub has_owner: bool,
+    pub memo: Option<Memo>,
+}
+
+impl Listing {
+    /// Each key with its [untagged](KeyId::untagged) ID.
+    pub(crate) fn of(&self, stock: StockId) -> impl Iterator<Item = (KeyId, &Listed)> {
+        self.keys.iter().scan(self.serials.start, move |serial, listed| {
+            *serial = serial.checked_add(listed.step)?;
+            Some((KeyId::new(*serial, stock.source, stock.grade), listed))
+        })
+    }
 }

@@ -297,7 +297,10 @@ fn it_is_sent_again_although_the_session_breaks_as_the_source_hears_of_the_drop(
         let cut = back_unaware(&mut net, &keys);
         retry(&mut net, &pair, &keys);
         net.end(cut);
-        let is_drop = |message: &Message| matches!(message, Message::Ledger(LedgerMessage::Dropped(_)));
+        let is_drop = |message: &Message| match message {
+            Message::Ledger(LedgerMessage::Answer(Some(listing), _)) => listing.keys.iter().any(|key| key.dropped_after_s.is_some()),
+            other => matches!(other, Message::Ledger(LedgerMessage::Dropped(_))),
+        };
         let until = net.now() + 5 * SECOND;
         net.sent.clear();
         while !net.sent.last().is_some_and(|sent| sent.packet.messages().iter().any(is_drop)) {

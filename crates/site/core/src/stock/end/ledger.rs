@@ -11,14 +11,27 @@ impl End {
         let (env, common, shared) = (&mut *cx.env, &mut *cx.common, &mut self.shared);
         match (message, &mut self.source) {
             (Finished(ids), _) => LedgerSync::on_finished(env, &mut common.ledger, shared, ids),
-            (Ledger { held, missing, complete_to }, source) => {
-                self.ledger_sync.on_ledger(env, common, shared, (held, missing), complete_to);
+            (Opening(end), source) => {
+                self.ledger_sync.comparison.iter_mut().for_each(|it| it.on_opening(end));
                 // Shipping an unissued key again would cost as much as a new one, and hold up issued ones.
-                if let Some(source) = source.as_mut().filter(|_| complete_to.is_some()) {
-                    let is_lost = |id| self.ledger_sync.restoring.owes(id);
-                    source.ready.discard_where(env, &mut common.ledger, is_lost);
+                if let Some(source) = source {
+                    source.ready.discard_where(env, &mut common.ledger, |id| id.serial() >= end);
                 }
             }
+            (Newer(listing), _) => self.ledger_sync.on_newer(env, &mut common.ledger, shared, &listing),
+            (More, _) => self.ledger_sync.comparison.iter_mut().for_each(|it| it.on_more()),
+            (Ask(serials), _) => {
+                if let Some(comparison) = &self.ledger_sync.comparison {
+                    comparison.on_asked(env, &mut common.ledger, shared, serials);
+                }
+            }
+            (Answer(listing, sums), source) => {
+                let owes_more = self.ledger_sync.on_answer(env, &mut common.ledger, shared, listing, sums);
+                if let Some(source) = source.as_mut().filter(|_| owes_more) {
+                    source.ready.discard_where(env, &mut common.ledger, |id| self.ledger_sync.restoring.owes(id));
+                }
+            }
+            (Compared, _) => self.ledger_sync.is_peer_in_step = true,
             (ReadUnder(keys), _) => {
                 keys.into_iter().for_each(|(id, token)| _ = common.ledger.on_read_under(shared.id, id, token))
             }

@@ -24,13 +24,6 @@ impl Ledger {
         }
     }
 
-    /// A session opens.
-    pub fn tell_drops_again(&mut self, stock: StockId) {
-        let account = self.account(stock);
-        let dropped = account.entries.iter().filter(|(_, held)| held.stored.dropped.is_some());
-        account.untold_drops = dropped.map(|(untagged, _)| *untagged).collect();
-    }
-
     pub fn take_drops(&mut self, stock: StockId) -> Vec<(KeyId, u64, bool)> {
         let untold = std::mem::take(&mut self.account(stock).untold_drops);
         let word = |untagged| {

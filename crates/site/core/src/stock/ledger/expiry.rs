@@ -5,6 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound::{self, Excluded, Unbounded};
 
+use super::reconcile::STEP_SPACING;
 use super::{Ending, HeldKey, Ledger, Promise};
 use crate::env::Env;
 use crate::journal::Pending;
@@ -14,9 +15,8 @@ use crate::{AuditEvent, KeyId, MILLISECOND, Micros, SECOND, Secret};
 /// A step looks at no more keys than this, and ends no more than that.
 const SEEN_PER_STEP: usize = 4096;
 const ENDED_PER_STEP: usize = 256;
-/// Keys that the other node has finished need no audit entry, so a step ends more of those.
-const REPORTED_PER_STEP: usize = 2048;
-const STEP_SPACING: Micros = 2 * MILLISECOND;
+/// Even on a busy machine.
+const NEXT_STEP_WITHIN: Micros = 20 * MILLISECOND;
 /// A destination leaves a revoked key that still waits to its source for this long, so that one trail has its whole story.
 const SOURCES_TURN: Micros = SECOND;
 
@@ -32,8 +32,8 @@ struct Place {
 #[derive(Default)]
 pub(super) struct Sweeps {
     places: VecDeque<Place>,
-    /// Issued keys that their destinations have finished. They go first, so that none is taken to have expired.
-    reported: VecDeque<(StockId, KeyId)>,
+    /// Keys that their destinations have finished go first, so that none is taken to have expired.
+    reported_until: Micros,
     /// Keys that their destinations have [dropped](super::dropped), after all of their lifetimes.
     expired: BTreeSet<(StockId, KeyId)>,
     withdrawn: VecDeque<Pending<(StockId, KeyId)>>,
@@ -81,27 +81,9 @@ impl Ledger {
         self.begin_sweeps(env);
     }
 
-    /// Ends the keys that the other node no longer lists. A source may take steps over a backlog, as if the report had
-    /// come later. A destination may not, since it would deliver them meanwhile.
-    pub(super) fn finish_reported(&mut self, env: &mut Env, stock: StockId, ids: Vec<KeyId>) {
-        let may_wait = stock.source == env.me() && ids.len() > REPORTED_PER_STEP;
-        let lapsed = BTreeSet::from_iter(self.account(stock).lapsed.iter().map(|(_, untagged)| *untagged));
-        for untagged in ids {
-            let is_issued = || self.get(stock, untagged).is_some_and(|held| held.stored.issued.is_some());
-            if may_wait && is_issued() && !lapsed.contains(&untagged) {
-                self.sweeps.reported.push_back((stock, untagged));
-                env.wake_at(self.sweeps.next_step.max(env.now + 1));
-            } else {
-                self.finish(env, stock, untagged, Ending::Reported);
-            }
-        }
-    }
-
-    /// A destination that has lost its disk would wait for ever for those that it was told of.
-    pub(super) fn finish_reported_now(&mut self, env: &mut Env, stock: StockId) {
-        let (own, others) = self.sweeps.reported.drain(..).partition(|(of, _)| *of == stock);
-        self.sweeps.reported = others;
-        own.into_iter().for_each(|(_, untagged)| self.finish(env, stock, untagged, Ending::Reported));
+    /// A comparison has left keys for its next step that the other node has finished.
+    pub fn on_more_to_finish(&mut self, env: &Env) {
+        self.sweeps.reported_until = env.now + NEXT_STEP_WITHIN;
     }
 
     pub(super) fn expire_soon(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
@@ -120,24 +102,14 @@ impl Ledger {
     }
 
     /// Until then, quotas count keys that have been collected.
-    pub fn is_finishing_reported(&self) -> bool {
-        !self.sweeps.reported.is_empty()
+    pub fn is_finishing_reported(&self, env: &mut Env) -> bool {
+        !env.reached(self.sweeps.reported_until)
     }
 
     /// Takes a step if one is due. Returns the stocks in which it has ended keys.
     pub fn sweep(&mut self, env: &mut Env) -> Vec<StockId> {
         let (mut stocks, mut seen, mut ended) = (Vec::new(), 0, 0);
-        if !self.sweeps.has_steps(env) && !self.is_finishing_reported() || !env.reached(self.sweeps.next_step)
-        {
-            return stocks;
-        }
-        if self.is_finishing_reported() {
-            let count = self.sweeps.reported.len().min(REPORTED_PER_STEP);
-            for (stock, untagged) in Vec::from_iter(self.sweeps.reported.drain(..count)) {
-                self.finish(env, stock, untagged, Ending::Reported);
-            }
-            self.sweeps.next_step = env.now + STEP_SPACING;
-            env.wake_at(self.sweeps.next_step);
+        if !self.sweeps.has_steps(env) || self.is_finishing_reported(env) || !env.reached(self.sweeps.next_step) {
             return stocks;
         }
         while ended < ENDED_PER_STEP

@@ -19,6 +19,7 @@ mod read;
 mod reconcile;
 mod retries;
 mod strays;
+mod sums;
 mod tag;
 mod terms;
 
@@ -31,7 +32,7 @@ use memos::Memos;
 use pages::Pages;
 use pairs::Pairs;
 use read::ReadKeys;
-pub(crate) use reconcile::Listing;
+pub(crate) use sums::{MAX_PARTS, Sums};
 pub(crate) use retries::Replay;
 use retries::Retries;
 pub(crate) use tag::TagKey;
@@ -76,6 +77,9 @@ pub(crate) struct Ledger {
     unstored: Vec<(StockId, KeyId)>,
     has_new_owners: bool,
     sweeps: Sweeps,
+    pub pace: reconcile::Pace,
+    /// This run has taken over from the last one's memory, and not from a disk alone.
+    pub is_inherited: bool,
 }
 
 impl Ledger {

@@ -1,14 +1,12 @@
 //! Tells a destination whose its waiting keys are, so that a revocation erases them even if the source has forgotten.
 
-use super::{Issued, Ledger};
+use super::{HeldKey, Issued, Ledger};
 use crate::env::Env;
 use crate::wire::{KeyClaim, StockId};
 use crate::{KeyId, Micros, SECOND};
 
 /// By then the source has heard that most keys are finished.
 const TOLD_AFTER: Micros = 2 * SECOND;
-/// A session that ends may take what was told last with it, so the next one tells this many again.
-const TOLD_AGAIN: usize = 2048;
 /// Bounds what a lying peer can cost.
 const MAX_NAME_BYTES: usize = 1024;
 
@@ -21,12 +19,15 @@ impl Ledger {
         }
     }
 
-    /// A session opens.
-    pub fn tell_owners_again(&mut self, stock: StockId) {
-        let account = self.account(stock);
-        let newest = account.entries.iter().rev().filter(|(_, held)| !held.stored.is_handed_over);
-        let known = newest.filter(|(_, held)| held.stored.issued.is_some() || held.stored.is_share());
-        known.take(TOLD_AGAIN).for_each(|(id, _)| account.untold_owners.push_front((0, *id)));
+    /// The destination does not know whose the key is. Returns whether it is to be told.
+    pub fn tell_owner_again(&mut self, stock: StockId, untagged: KeyId) -> bool {
+        let is_known = self.get(stock, untagged).is_some_and(|HeldKey { stored, .. }| {
+            !stored.is_handed_over && (stored.issued.is_some() || stored.is_share())
+        });
+        if is_known {
+            self.account(stock).untold_owners.push_front((0, untagged));
+        }
+        is_known
     }
 
     pub fn take_owners_due(&mut self, now: Micros, stock: StockId) -> Vec<KeyClaim> {

@@ -157,7 +157,7 @@ impl Ledger {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
@@ -173,7 +173,7 @@ mod tests {
 
     type Disk = BTreeMap<RecordKey, Secret>;
 
-    fn env() -> Env {
+    pub fn env() -> Env {
         let (topology, moves, revocations, witnesses, limits) = Default::default();
         let rng = Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(1));
         Env::new(

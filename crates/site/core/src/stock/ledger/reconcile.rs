@@ -1,4 +1,4 @@
-//! Compares two nodes' ledgers when a session opens.
+//! Lists keys for the other node, and acts on what it lists, as a session [compares](crate::stock::ledger_sync) ledgers.
 //!
 //! | This node      | The other node               | So                          |
 //! |----------------|------------------------------|-----------------------------|
@@ -7,51 +7,56 @@
 //! | lacks the key  | holds it                     | wait for it                 |
 //! | lacks the key  | lacks it too                 | it is gone with both disks  |
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included};
+use std::ops::Range;
 
-use super::{Account, HeldKey, Ledger, StoredKey};
-use crate::KeyId;
+use super::{Account, Ending, HeldKey, Ledger, StoredKey};
 use crate::env::Env;
-use crate::wire::{LedgerMessage, Memo, MemoMessage, Message, StockId};
+use crate::wire::{Listed, Listing, Message, StockId};
+use crate::{KeyId, MILLISECOND, Micros, encoding};
 
-const IDS_PER_MESSAGE: usize = 16_384;
 /// A source issues no more keys from a stock that holds this many, so that a lost disk can have them all back.
 const MAX_STOCK_KEYS: usize = 5 << 20;
 /// The most keys of one stock that a node waits to be sent again, with room for those that are bound ahead.
 /// It bounds what a lying peer can cost.
 const MAX_AWAITED: usize = MAX_STOCK_KEYS + (1 << 20);
+const LISTING_BYTES: usize = 4 << 10;
+/// All of a node's comparisons together look at no more keys than this in one step.
+const KEYS_PER_STEP: usize = 4096;
+pub(super) const STEP_SPACING: Micros = 2 * MILLISECOND;
 
-/// The other node's unfinished keys.
 #[derive(Default)]
-pub(crate) struct Listing {
-    /// In order, unless that node lies.
-    pub held: Vec<KeyId>,
-    pub missing: BTreeSet<KeyId>,
-    /// Any key up to this one that is in neither set is finished.
-    pub complete_to: KeyId,
-    pub memos: BTreeMap<KeyId, Memo>,
+pub(crate) struct Pace {
+    next_step: Micros,
+    keys_left: usize,
 }
 
-impl Listing {
-    /// Takes one part. Of the keys that the other node has lost, only those held here matter.
-    pub fn add(&mut self, ours: &Account, held: Vec<KeyId>, missing: Vec<KeyId>) {
-        for id in held {
-            if self.held.len() + ours.missing < ours.entries.len() + MAX_AWAITED
-                || self.held.last() < Some(&id) && ours.entries.contains_key(&id)
-            {
-                self.held.push(id);
-            }
+impl Pace {
+    /// How many keys may be looked at now. If none, the node will be woken for the next step.
+    pub fn room(&mut self, env: &mut Env) -> usize {
+        if env.now >= self.next_step {
+            (self.next_step, self.keys_left) = (env.now + STEP_SPACING, KEYS_PER_STEP);
+        } else if self.keys_left == 0 {
+            env.wake_at(self.next_step);
         }
-        self.missing.extend(missing.into_iter().filter(|id| ours.entries.contains_key(id)));
+        self.keys_left
     }
 
-    /// They follow the keys that they are of.
-    pub fn add_memos(&mut self, memos: Vec<(KeyId, Memo)>) {
-        self.memos.extend(
-            memos
-                .into_iter()
-                .filter(|(id, _)| self.held.binary_search(id).is_ok() || self.missing.contains(id)),
-        );
+    pub fn spend(&mut self, keys: usize) {
+        self.keys_left = self.keys_left.saturating_sub(keys);
+    }
+}
+
+impl Account {
+    /// The serial after the highest that it has ever had.
+    pub fn end(&self) -> u64 {
+        self.complete_to.serial() + u64::from(self.complete_to != KeyId::default())
+    }
+
+    pub fn in_range(&self, serials: Range<u64>) -> impl DoubleEndedIterator<Item = (KeyId, &HeldKey)> {
+        let end = serials.end.min(self.end());
+        let ids = (Excluded(KeyId::before(serials.start.min(end))), Included(KeyId::before(end)));
+        self.entries.range(ids).map(|(id, held)| (*id, &**held))
     }
 }
 
@@ -60,87 +65,88 @@ impl Ledger {
         self.find_account(stock).is_some_and(|account| account.entries.len() >= MAX_STOCK_KEYS)
     }
 
-    /// The messages that open a session. They replace any reports that were still to be made.
-    pub fn listing(&mut self, env: &mut Env, stock: StockId) -> Vec<Message> {
-        self.finish_reported_now(env, stock);
-        let mut messages = self.upgrade_messages(env, stock);
+    /// Returns the terms. The comparison replaces any reports that were still to be made.
+    pub fn begin_comparing(&mut self, env: &Env, stock: StockId) -> Vec<Message> {
         let account = self.account(stock);
         account.finished = account.lapsed.iter().map(|(_, untagged)| *untagged).collect();
-        account.read.clear();
         account.unsent_memos = account.new_memos.keys().copied().collect();
-        // A source that has restarted counts these against their quotas again.
-        let collected = account.entries.iter().filter(|(_, held)| held.stored.may_be_delivered());
-        account.collected = collected.map(|(untagged, _)| *untagged).collect();
-        let entries: Vec<_> = account.entries.iter().map(|(untagged, held)| (untagged, &**held)).collect();
-        let part = |entries: &[(&KeyId, &HeldKey)]| {
-            let (mut held, mut missing) = (Vec::new(), Vec::new());
-            for (untagged, entry) in entries {
-                if entry.stored.key.is_some() { &mut held } else { &mut missing }.push(**untagged);
-            }
-            LedgerMessage::Ledger { held, missing, complete_to: None }.into()
-        };
-        let complete_to = Some(account.complete_to);
-        let last = LedgerMessage::Ledger { held: Vec::new(), missing: Vec::new(), complete_to };
-        // An old disk must hear what was read before it delivers anything.
-        let read =
-            entries.iter().flat_map(|(id, held)| held.stored.read_under.iter().map(|token| (**id, *token)));
-        let read = Vec::from_iter(read);
-        messages
-            .extend(read.chunks(IDS_PER_MESSAGE).map(|part| LedgerMessage::ReadUnder(part.to_vec()).into()));
-        messages.extend(entries.chunks(IDS_PER_MESSAGE).map(part));
-        let memos = Vec::from_iter(entries.iter().filter_map(|(id, held)| Some((**id, held.stored.memo?))));
-        messages.extend(memos.chunks(IDS_PER_MESSAGE).map(|part| MemoMessage::Memos(part.to_vec()).into()));
-        messages.push(last.into());
-        messages
+        (account.read, account.collected, account.untold_drops) = Default::default();
+        self.upgrade_messages(env, stock)
     }
 
-    /// Returns the keys that this node must send again, and those that both lack.
-    pub fn reconcile(
-        &mut self,
-        env: &mut Env,
-        stock: StockId,
-        mut theirs: Listing,
-    ) -> (BTreeSet<KeyId>, Vec<KeyId>) {
-        let account = self.account(stock);
-        let ours_complete_to = account.complete_to;
-        let (mut owed, mut lost, mut finished) = (BTreeSet::new(), Vec::new(), Vec::new());
-        // Both nodes answer no call meanwhile, so the two lists are walked once, side by side.
-        theirs.held.sort_unstable();
-        let mut listed = theirs.held.iter().peekable();
-        for (&untagged, entry) in &account.entries {
-            while listed.next_if(|id| **id < untagged).is_some() {}
-            if listed.peek() == Some(&&untagged) {
-                continue;
+    /// Whether this node knows every call that the stock's keys went to, whatever the other one may list. A run that
+    /// starts from a disk does not, since witnesses miss a restore that goes back only a few seconds.
+    pub fn knows_its_calls(&self, env: &Env, stock: StockId) -> bool {
+        self.is_caught_up(stock) || self.is_inherited && !self.may_be_old(env, stock)
+    }
+
+    /// From the start of the range, as far as one message goes.
+    pub fn list(&mut self, env: &Env, stock: StockId, serials: Range<u64>) -> Listing {
+        let (mut last, mut bytes) = (serials.start, 0);
+        let mut listing = Listing { serials: serials.clone(), keys: Vec::new() };
+        for (id, HeldKey { stored, .. }) in self.account(stock).in_range(serials) {
+            if bytes >= LISTING_BYTES {
+                listing.serials.end = last + 1;
+                break;
             }
-            match untagged > theirs.complete_to || theirs.missing.contains(&untagged) {
-                true if entry.stored.key.is_some() => _ = owed.insert(untagged),
-                true => lost.push(untagged),
-                false => finished.push(untagged),
-            }
+            let listed = Listed {
+                step: id.serial() - std::mem::replace(&mut last, id.serial()).min(id.serial()),
+                is_whole: stored.key.is_some(),
+                is_delivered: stored.may_be_delivered() && (stock.source != env.me() || stored.is_share()),
+                has_owner: stored.issued.is_some(),
+                dropped_after_s: stored.dropped.map(|dropped| dropped.after_s),
+                read_under: stored.read_under.clone(),
+                memo: stored.memo,
+            };
+            bytes += encoding::size(&listed);
+            listing.keys.push(listed);
         }
+        listing
+    }
+
+    /// Enters the ID of a key that this node has lost, or never had. Call it in their order, since the highest ID that
+    /// has been entered says that any lower one which is not here is finished.
+    pub fn await_key(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        let account = self.account(stock);
+        if untagged > account.complete_to && account.missing < MAX_AWAITED {
+            self.restore(env, stock, untagged, StoredKey::default());
+        }
+    }
+
+    /// Every key below this serial that the other node holds has been entered.
+    pub fn on_entered_below(&mut self, env: &mut Env, stock: StockId, end: u64) {
+        self.account(stock).store_watermark(env, stock, KeyId::new(end - 1, stock.source, stock.grade));
+    }
+
+    /// Takes what the other node knows of a key.
+    pub fn on_listed(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, listed: &Listed) {
+        listed.read_under.iter().for_each(|token| _ = self.on_read_under(stock, untagged, *token));
+        listed.memo.into_iter().for_each(|memo| self.on_listed_memo(env, stock, untagged, memo));
+        if listed.is_delivered {
+            self.on_sent_elsewhere(stock, untagged);
+        }
+        if stock.source == env.me() && !listed.has_owner {
+            self.tell_owner_again(stock, untagged);
+        }
+    }
+
+    /// The other node has finished this key.
+    pub fn on_unlisted(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        if self.may_be_behind(env, stock) {
+            self.on_outdated(stock, untagged);
+        }
+        self.finish(env, stock, untagged, Ending::Reported);
+    }
+
+    pub fn on_compared(&mut self, env: &mut Env, stock: StockId) {
         let may_be_behind = self.may_be_behind(env, stock);
-        if may_be_behind {
-            finished.iter().for_each(|untagged| self.on_outdated(stock, *untagged));
-        }
-        self.finish_reported(env, stock, finished);
-        for untagged in theirs.held {
-            if ours_complete_to < untagged
-                && untagged <= theirs.complete_to
-                && self.is_vacant(stock, untagged)
-            {
-                self.restore(env, stock, untagged, StoredKey::default());
-            }
-        }
-        theirs.memos.into_iter().for_each(|(untagged, memo)| self.on_listed_memo(env, stock, untagged, memo));
         let account = self.account(stock);
-        account.store_watermark(env, stock, theirs.complete_to);
         account.is_caught_up = true;
         account.terms.settle_counts(env, stock, may_be_behind);
         if std::mem::take(&mut account.terms.is_from_old_disk) {
             account.terms.store(env, stock);
             self.store_pages(env);
         }
-        (owed, lost)
     }
 }
 
@@ -198,19 +204,14 @@ mod tests {
     }
 
     #[test]
-    fn a_full_stock_is_awaited_whole() {
-        let ids = (0..MAX_STOCK_KEYS as u128 + 100_000).map(|number| KeyId(uuid::Uuid::from_u128(number)));
-        let mut listing = Listing::default();
-        listing.add(&Account::default(), ids.collect(), Vec::new());
-        assert_eq!(listing.held.len(), MAX_STOCK_KEYS + 100_000);
-    }
-
-    #[test]
-    fn a_list_without_end_takes_bounded_memory() {
-        let ids =
-            || (0..MAX_AWAITED as u128 + 1000).map(|number| KeyId(uuid::Uuid::from_u128(number))).collect();
-        let mut listing = Listing::default();
-        listing.add(&Account::default(), ids(), ids());
-        assert_eq!((listing.held.len(), listing.missing.len()), (MAX_AWAITED, 0));
+    fn a_full_stock_is_awaited_whole_and_a_list_without_end_is_not() {
+        let stock = StockId { source: NodeId(1), destination: NodeId(0), grade: Default::default() };
+        let (mut env, mut ledger) = (super::super::pages::tests::env(), Ledger::default());
+        for (serial, awaited, takes_more) in [(1, MAX_STOCK_KEYS + 100_000, true), (2, MAX_AWAITED, false)] {
+            let id = KeyId::new(serial, stock.source, stock.grade);
+            ledger.account(stock).missing = awaited;
+            ledger.await_key(&mut env, stock, id);
+            assert_eq!(ledger.get(stock, id).is_some(), takes_more);
+        }
     }
 }
