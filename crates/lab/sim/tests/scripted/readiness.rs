@@ -1,6 +1,5 @@
 //! What a machine says that it can do is what it can do.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{MILLISECOND, MachineId, NodeStatus, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request, Which};
 
@@ -88,8 +87,10 @@ fn one_disk_that_is_a_little_too_slow_costs_a_covered_site_no_calls() {
 #[test]
 fn nor_does_it_if_the_other_disk_takes_half_as_long() {
     assert!(refused_with(Which::Standby, 55, 55) <= 3);
-    let refused = refused_with(Which::Standby, 110, 55);
-    open_bug("P29", "were refused", || assert!(refused <= 3, "{refused} were refused"));
+    for (slow, (slow_ms, quick_ms)) in [(110, 55), (110, 85), (160, 70)].map(|ms| [(Which::Standby, ms), (Which::Active, ms)]).concat() {
+        let refused = refused_with(slow, slow_ms, quick_ms);
+        assert!(refused <= 3, "{refused} were refused");
+    }
 }
 
 /// The voters answer from memory, but a new run gets no lease from them.

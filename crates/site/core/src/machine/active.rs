@@ -4,9 +4,10 @@
 use super::api::Action;
 use super::canvass::Runs;
 use super::changeover::Changeover;
-use super::disk::{DISK_HANG, DISK_LAG, time_allowed};
+use super::disk::{DISK_HANG, DISK_LAG};
 use super::fence::Fence;
 use super::follower::{FIRST_MARK, Follower, Mark};
+use super::lag::Lag;
 use super::messages::{Call, Candidate, Follow, Order, ToPartner};
 use super::numbering::Numbering;
 use super::parts::Parts;
@@ -72,6 +73,7 @@ pub(super) struct Active {
     /// What the partner's disk holds, and since when.
     partner_synced: (Mark, Micros),
     own_behind_since: Option<Micros>,
+    lag: Lag,
     probation_until: Micros,
     /// Once the partner has synced this, it has all that was done without it, and has no claim under way.
     release_at: Option<Mark>,
@@ -86,6 +88,7 @@ pub(super) struct Active {
 
 impl Active {
     pub fn new(parts: &mut Parts, is_heir: bool) -> Self {
+eprintln!("{} {:?} active {}", parts.port.time(), parts.port.me(), parts.canvass.is_alone()); //DBG
         let numbering = Numbering::new(parts);
         let incarnation = numbering.current;
         parts.life = parts.port.random();
@@ -108,6 +111,7 @@ impl Active {
             partner_behind: None,
             partner_synced: (0, 0),
             own_behind_since: None,
+            lag: Lag::default(),
             probation_until: 0,
             release_at: None,
             unconfirmed_since: None,
@@ -401,6 +405,9 @@ impl Active {
             Some(_) => self.commit.is_some_and(|it| is_stored_there(it) && !parts.disk.is_durable(it.write)),
             None => parts.disk.busy_since().is_some(),
         };
+        if let Some((since, Commit { began, .. })) = self.own_behind_since.zip(self.commit).filter(|_| !is_behind) {
+            self.lag.note(now, parts.port.machines.side, now - began..=now - began, since.saturating_sub(began));
+        }
         self.own_behind_since = is_behind.then(|| self.own_behind_since.unwrap_or(now));
         // The partner may only have asked longer ago, so both ask again.
         if could && !parts.canvass.could_win(&parts.port) {
@@ -423,8 +430,8 @@ impl Active {
     fn has_stalled(&mut self, port: &mut Port) -> bool {
         let Some(since) = self.own_behind_since else { return false };
         let began = self.commit.map_or(since, |commit| commit.began.min(since));
+        let (other, allowed) = (since - began, self.lag.time_allowed(port.machines.side, since - began));
         let mut has_taken = |time| port.has_waited_until(began + port.patience(time));
-        let (other, allowed) = (since - began, time_allowed(since - began));
         let holds_on = (self.node.as_mut()).is_some_and(|node| {
             node.needs_lease() && has_taken(allowed / 2) && !node.could_successor_lease()
         });
@@ -449,7 +456,10 @@ impl Active {
             parts.miss_partner();
         }
         let synced = self.follower.as_ref().map_or(0, |follower| follower.synced);
-        self.partner_behind.take_if(|(mark, ..)| synced >= *mark);
+        let there = parts.port.machines.side.other();
+        if let Some((_, began, ended)) = self.partner_behind.take_if(|(mark, ..)| synced >= *mark) {
+            self.lag.note(now, there, now - self.partner_synced.1.max(began)..=now - began, ended - began);
+        }
         if let Some(commit) =
             self.commit.filter(|commit| parts.disk.is_durable(commit.write) && synced < commit.mark)
         {
@@ -469,7 +479,7 @@ impl Active {
         // Commits that did not wait for the partner may have queued behind one sync of its own, as no other does.
         let lags = self.partner_behind.is_some_and(|(_, began, ended)| {
             let began_there = self.partner_synced.1.clamp(began, ended + DISK_LAG);
-            parts.port.has_waited_until(began_there + parts.port.patience(time_allowed(ended - began)))
+            parts.port.has_waited_until(began_there + parts.port.patience(self.lag.time_allowed(there, ended - began)))
         });
         if lags && synced > 0 {
             self.probation_until = now + PROBATION;

@@ -20,12 +20,6 @@ pub(super) const TOO_SLOW: Micros = REQUEST_DEADLINE / 2;
 /// One that takes this long has hung, whatever the other machine's does.
 pub(super) const DISK_HANG: Micros = 1000 * MILLISECOND;
 
-/// How long a disk may take over a commit that took `other` at the other machine. Two syncs that queue at one disk
-/// take once and twice as long, and neither machine would do better alone.
-pub(super) fn time_allowed(other: Micros) -> Micros {
-    (other * 5 / 2).max(TOO_SLOW).min(other + DISK_LAG)
-}
-
 /// Shared with the node that starts from them, so that a takeover need not copy the reserves.
 pub(super) type Records = BTreeMap<RecordKey, Arc<Secret>>;
 

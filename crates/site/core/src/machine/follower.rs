@@ -144,7 +144,7 @@ impl Follower {
     /// Returns false if a message has been lost.
     pub fn on_follow(&mut self, port: &mut Port, follow: &Follow) -> bool {
         let now = port.time();
-        port.lateness.note(now, self.transit.delay(now, follow.sent_at));
+        port.lateness.on_message(now, self.transit.delay(now, follow.sent_at));
         self.received += 1;
         self.note_any_stall(port);
         if follow.confirmed >= self.first_since_stall {

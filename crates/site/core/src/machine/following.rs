@@ -100,7 +100,7 @@ impl Following {
         let (now, beat) = (parts.port.time(), if lead.beat == 0 { IDLE_BEAT } else { lead.beat.min(SECOND) });
         (self.beat_due, self.is_ready, self.is_covered) = (now + beat, lead.is_ready, lead.is_covered);
         (self.has_hung, self.is_rejoining) = (lead.has_hung, lead.is_rejoining);
-        parts.port.lateness.note(now, self.transit.delay(now, lead.sent_at));
+        parts.port.lateness.on_message(now, self.transit.delay(now, lead.sent_at));
         self.owes_answer |= !lead.needs_no_answer;
         self.known_moves = lead.moves;
         parts.learn_of(lead.incarnation);

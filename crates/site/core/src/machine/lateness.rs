@@ -2,7 +2,7 @@
 //!
 //! A machine that is short of CPU probably shares the trouble with its partner. A change of role would only
 //! add to it, so the machine waits longer for the other, and sends it fewer messages. A healthy machine
-//! allows nothing, and still replaces a partner that is starved.
+//! allows nothing, and still replaces a partner that is starved, or whose line loses packets.
 
 use crate::{MILLISECOND, Micros, SECOND};
 
@@ -20,6 +20,11 @@ const STARVED: f64 = 7.0 * MS;
 const TAIL: f64 = 40.0;
 const MAX_ALLOWANCE: Micros = 5 * SECOND;
 const MAX_SPACING: Micros = 20 * MILLISECOND;
+/// A machine that has rested this long, and then woken on time, had nothing waiting that was older than `READ_WITHIN`.
+const REST: Micros = MILLISECOND;
+const READ_WITHIN: Micros = 8 * MILLISECOND;
+/// After a late message it wakes this often, to see whether it is itself to blame for the next.
+const CHECK_EVERY: Micros = 10 * MILLISECOND;
 /// The quickest message is sought in the last one or two of these, since clocks drift, and may stop in a pause.
 const WINDOW: Micros = SECOND;
 
@@ -28,11 +33,35 @@ pub(super) struct Lateness {
     estimate: f64,
     at: Micros,
     last_episode_ended: Micros,
+    rested_until: Micros,
+    checks_until: Micros,
 }
 
 impl Lateness {
+    /// The machine last ran at `ran_at`, and was to run again at `due`.
+    pub fn on_woken(&mut self, now: Micros, ran_at: Micros, due: Micros) {
+        if now >= ran_at + REST && now.checked_sub(due).is_some_and(|late| (late as f64) < USUAL) {
+            self.rested_until = now;
+        }
+        self.note(now, now.saturating_sub(due));
+    }
+
+    /// A message from the partner has come this `late`. If this machine has been idle since it was due, the line held it up.
+    pub fn on_message(&mut self, now: Micros, late: Micros) {
+        if late > READ_WITHIN {
+            self.checks_until = now + MEMORY;
+        }
+        if self.rested_until < now.saturating_sub(late) + READ_WITHIN {
+            self.note(now, late);
+        }
+    }
+
+    pub fn next_check(&self, now: Micros) -> Micros {
+        if now < self.checks_until { (now + 1).next_multiple_of(CHECK_EVERY) } else { Micros::MAX }
+    }
+
     /// Something that was due `late` ago has only now been seen to.
-    pub fn note(&mut self, now: Micros, late: Micros) {
+    fn note(&mut self, now: Micros, late: Micros) {
         self.estimate *= (-((now - self.at) as f64) / MEMORY as f64).exp();
         self.at = now;
         let counted = (late as f64).min(FIRST_EPISODE + 4.0 * self.estimate);

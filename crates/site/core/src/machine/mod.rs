@@ -16,6 +16,7 @@ mod fence;
 mod follower;
 mod following;
 mod inputs;
+mod lag;
 mod lateness;
 mod latest;
 pub(crate) mod messages;
@@ -214,7 +215,7 @@ impl Machine {
         replaced.poll(port, directory, is_running);
         disk.poll(port, wants_records);
         // A waiting machine must notice that what it was told has lapsed.
-        port.wake = port.wake.min(port.time() + PATIENCE);
+        port.wake = port.wake.min(port.time() + PATIENCE).min(port.lateness.next_check(port.time()));
         out.append(&mut port.out);
     }
 

@@ -77,10 +77,10 @@ impl Port {
         if now.micros > self.wake.saturating_add(PAUSE) {
             self.stale_until = now.micros + PAUSE;
         }
-        let has_moved = now.micros > self.now.micros;
+        let ran_at = self.now.micros;
         self.now = Now { micros: self.now.micros.max(now.micros), ..now };
-        if has_moved {
-            self.lateness.note(now.micros, now.micros.saturating_sub(self.wake));
+        if now.micros > ran_at {
+            self.lateness.on_woken(now.micros, ran_at, self.wake);
         }
     }
 

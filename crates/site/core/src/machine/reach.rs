@@ -6,7 +6,7 @@
 //!
 //! A hand-over must be able to help. So a peer counts against the active machine only while nothing at all comes from
 //! it, and for the standby only if that has reached it [steadily](history). Nor is one undone at once, since the machine
-//! that gave way has just missed those peers.
+//! that gave way remembers for which peers.
 
 mod callers;
 mod history;
@@ -158,10 +158,8 @@ impl Reach {
                 let is_outdone = theirs.len() < silent.len() && theirs.is_subset(silent);
                 if *is_wide || !is_outdone {
                     (*purpose, self.rest_until) = (Purpose::Done, port.time() + REST);
-                    // If the trouble is the peer's, it will be no better with its other machine.
-                    for machine in silent.iter().filter(|_| is_outdone).flat_map(|it| [*it, it.partner()]) {
-                        self.history.on_missed(port.time(), machine);
-                    }
+if is_outdone { eprintln!("{} {:?} outdone {silent:?}", port.time(), port.me()); } //DBG
+                    silent.iter().filter(|_| is_outdone).for_each(|it| self.history.on_given_way(port.time(), it.node));
                     return is_outdone;
                 }
                 (true, sample(port, directory, &self.history, silent.iter().copied()))
@@ -229,8 +227,10 @@ impl Reach {
         {
             call.is_over = true;
             call.silent.iter().for_each(|machine| history.on_missed(now, *machine));
-            if matches!(call.purpose, Purpose::Report) {
-                let machines = call.called.iter().copied().filter(|it| !history.is_steady(*it)).collect();
+            if matches!(call.purpose, Purpose::Vote(_)) && !call.has_told_voters {
+                history.on_cut_off();
+            } else if matches!(call.purpose, Purpose::Report) {
+                let machines = call.called.iter().copied().filter(|it| !history.is_steady(now, *it)).collect();
                 port.tell_partner(None, &ToPartner::Silent { nonce: call.nonce, machines });
             }
         }

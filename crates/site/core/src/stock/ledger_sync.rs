@@ -23,6 +23,7 @@ const REPORT_BATCH: usize = 256;
 const ASK_SPACING: Micros = 30 * MILLISECOND;
 /// A call waits for a new memo, so the answer is asked for again this often.
 const NUDGE: Micros = 40 * MILLISECOND;
+const LATE_MEMOS_IN_FLIGHT: usize = 128;
 const IDS_PER_REPORT: usize = 512;
 /// A destination that has lost keys is told whose the newest so many are.
 const OWNERS_TOLD_AGAIN: usize = 2048;
@@ -52,6 +53,9 @@ pub(super) struct LedgerSync {
     has_recounted: bool,
     /// Since when the destination has owed word of some memo.
     memos_sent_at: Option<Micros>,
+    /// The memos of keys that are already issued can be a whole backlog, so they take turns, newest first.
+    late_memos: BTreeSet<KeyId>,
+    late_memos_sent: Vec<KeyId>,
 }
 
 impl LedgerSync {
@@ -171,8 +175,18 @@ impl LedgerSync {
         if shared.channel.is_open() && !self.is_level() {
             return;
         }
+        let mut unsent = take(&mut ledger.account(shared.id).unsent_memos);
+        let is_issued = |id: &mut KeyId| ledger.get(shared.id, *id).is_some_and(|it| it.stored.issued.is_some());
+        self.late_memos.extend(unsent.extract_if(.., is_issued));
         let account = ledger.account(shared.id);
-        let unsent = take(&mut account.unsent_memos).into_iter();
+        self.late_memos_sent.retain(|id| account.new_memos.contains_key(id));
+        while self.late_memos_sent.len() < LATE_MEMOS_IN_FLIGHT
+            && let Some(id) = self.late_memos.pop_last()
+        {
+            self.late_memos_sent.extend(account.new_memos.contains_key(&id).then_some(id));
+            unsent.push(id);
+        }
+        let unsent = unsent.into_iter();
         let memos = Vec::from_iter(unsent.filter_map(|id| Some((id, *account.new_memos.get(&id)?))));
         memos.chunks(IDS_PER_REPORT).for_each(|part| shared.send(MemoMessage::Memos(part.to_vec())));
         if account.new_memos.is_empty() {

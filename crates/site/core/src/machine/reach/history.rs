@@ -13,6 +13,8 @@ use crate::{Micros, NodeId, SECOND};
 
 /// Longer than the partner can take to dial again and shake hands, once a peer is back.
 const STEADY_AFTER: Micros = 5 * SECOND;
+/// A cut may be too short for the standby to see, and still leave the active machine's connection waiting for a timeout.
+const GIVEN_WAY_FOR: Micros = 60 * SECOND;
 const WATCH_EVERY: Micros = SECOND;
 
 #[derive(Clone, Copy)]
@@ -25,6 +27,8 @@ enum Unsteady {
 pub(super) struct History {
     round_trips: BTreeMap<NodeId, RoundTrip>,
     unsteady: BTreeMap<MachineId, Unsteady>,
+    /// Until when this machine would not take the node back for each of these.
+    given_way_for: BTreeMap<NodeId, Micros>,
     next_watch: Micros,
 }
 
@@ -46,8 +50,17 @@ impl History {
         }
     }
 
-    pub fn is_steady(&self, machine: MachineId) -> bool {
-        !self.unsteady.contains_key(&machine)
+    pub fn on_given_way(&mut self, now: Micros, node: NodeId) {
+        self.given_way_for.insert(node, now + GIVEN_WAY_FOR);
+    }
+
+    /// It has lost its partner too, so the trouble was its own, and its end will show.
+    pub fn on_cut_off(&mut self) {
+        self.given_way_for.clear();
+    }
+
+    pub fn is_steady(&self, now: Micros, machine: MachineId) -> bool {
+        !self.unsteady.contains_key(&machine) && self.given_way_for.get(&machine.node) <= Some(&now)
     }
 
     /// Whether its silence is older than any trouble that has only just begun.

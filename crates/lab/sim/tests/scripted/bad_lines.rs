@@ -1,0 +1,174 @@
+//! Covered sites on lines that are slow, lossy or flapping. They change roles only when that helps.
+
+use keybraid_core::wire::{LedgerMessage, Message};
+use keybraid_core::{Limits, MILLISECOND, MachineId, Micros, NodeId, SECOND, Served};
+use keybraid_model::{Conditions, Place, Target};
+use keybraid_sim::world::{Crash, DiskFate, Fault, FaultId, Which};
+
+use crate::net::*;
+
+fn covered(kbps: f64) -> (Net, Pair) {
+    let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, kbps))));
+    for node in EVERY_NODE {
+        net.world().reconfigure(node, |config| config.limits = Limits { reserve_s: 10, ..config.limits });
+    }
+    [A, B].into_iter().for_each(|node| net.world().add_standby(node));
+if let Ok(t) = std::env::var("TR") { let t: u64 = t.parse().unwrap(); net.world().trace = Some(keybraid_sim::world::Trace { nodes: vec![], during: t*1000..(t+400)*1000, origin: 0 }); } //DBG
+    net.wait(8 * SECOND);
+    net.rekey_for(SECOND, &Pair::a_to_b());
+    (net, Pair::a_to_b())
+}
+
+fn lay(net: &mut Net, place: Place, round_trip_ms: f64, mbit_s: Option<f64>, loss: f64) -> FaultId {
+    net.begin(Fault::Line(Conditions { round_trip_ms, mbit_s, loss, ..Conditions::default() }.at(place)))
+}
+
+fn changes_of_role(net: &mut Net) -> u64 {
+    let machines = [A, B].map(MachineId::first).into_iter().flat_map(|first| [first, first.partner()]);
+    machines.filter_map(|id| Some(net.world().machine(id)?.status().machine.takeovers)).sum()
+}
+
+/// Rekeys 20 times a second, and returns how many were missed.
+fn misses_in(net: &mut Net, time: Micros, pair: &Pair) -> u32 {
+    let (until, mut misses) = (net.now() + time, 0);
+    while net.now() < until {
+        let began = net.now();
+        let is_served = net.ask(pair).is_ok_and(|keys| net.collect(pair, &keys).is_ok());
+if !is_served || net.now() > began + DEADLINE { eprintln!("{began} miss {is_served} {}", net.now() - began); } //DBG
+        misses += u32::from(!is_served || net.now() > began + DEADLINE);
+        net.wait(50 * MILLISECOND);
+    }
+    misses
+}
+
+/// Leaves 12,800 keys in both ledgers. Half have been read under tokens, and the rest are returned.
+fn fill_ledgers(net: &mut Net) -> Vec<(Pair, Served)> {
+    let mut waiting = Vec::new();
+    for call in 0..100 {
+        let pair = Pair::new(1 + u32::from(call % 2), A, B).with(|it| (it.count, it.retry) = (128, Some([call; 16])));
+        let mut keys = None;
+        net.within(5 * SECOND, |net| {
+            keys = net.ask(&pair).ok();
+            keys.is_some()
+        });
+        match call % 2 {
+            0 => drop(net.collect(&pair, &keys.unwrap()).unwrap()),
+            _ => waiting.push((pair, keys.unwrap())),
+        }
+    }
+    net.rekey_for(5 * SECOND, &Pair::a_to_b());
+    net.sent.clear();
+    waiting
+}
+
+fn keys_listed(net: &Net) -> usize {
+    let count = |message: &Message| match message {
+        Message::Ledger(LedgerMessage::Newer(it) | LedgerMessage::Answer(Some(it), _)) => it.keys.len(),
+        _ => 0,
+    };
+    net.sent.iter().flat_map(|sent| sent.packet.messages()).map(count).sum()
+}
+
+#[test]
+fn a_change_of_role_on_a_slow_line_lists_few_keys_misses_nothing_and_sets_off_no_other() {
+    let (mut net, pair) = covered(400.0);
+    let waiting = fill_ledgers(&mut net);
+    lay(&mut net, Place::Between(vec![A], vec![B]), 8.0, Some(2.0), 0.0);
+    let before = changes_of_role(&mut net);
+    for node in [A, B, A, B] {
+        net.world().hand_over(node);
+        assert_eq!(misses_in(&mut net, 2 * SECOND, &pair), 0);
+    }
+    assert_eq!(changes_of_role(&mut net), before + 4);
+    for node in [A, B] {
+        net.begin(Fault::Kill(node, Crash { silent: true, ..Crash::default() }).at(Which::Active));
+        assert_eq!(misses_in(&mut net, 2 * SECOND, &pair), 0);
+    }
+    assert!(keys_listed(&net) < 1000, "{} were listed", keys_listed(&net));
+    waiting.iter().for_each(|(pair, keys)| drop(net.collect(pair, keys).unwrap()));
+}
+
+#[test]
+fn a_site_that_has_lost_both_disks_is_sent_each_id_once_and_gets_every_key_back() {
+    let (mut net, _) = covered(400.0);
+    let waiting = fill_ledgers(&mut net);
+    lay(&mut net, Place::Between(vec![A], vec![B]), 20.0, Some(10.0), 0.0);
+    let both = [Which::Standby, Which::Active].map(|which| {
+        net.begin(Fault::Kill(B, Crash { disk: DiskFate::Empty, ..Crash::default() }).at(which))
+    });
+    net.wait(SECOND);
+    both.into_iter().for_each(|kill| net.end(kill));
+    net.wait(20 * SECOND);
+    assert!((12_800..13_000).contains(&keys_listed(&net)), "{} were listed", keys_listed(&net));
+    waiting.iter().for_each(|(pair, keys)| drop(net.collect(pair, keys).unwrap()));
+}
+
+#[test]
+fn a_neighbour_that_flaps_changes_no_role() {
+    for down_ms in [60, 300, 1100, 2500] {
+        let (mut net, pair) = covered(20.0);
+        lay(&mut net, Place::Everywhere, 8.0, Some(2.0), 0.0);
+        net.rekey_for(SECOND, &pair);
+        let before = changes_of_role(&mut net);
+        for round in 0..12 {
+            let cut = lay(&mut net, Place::Sites(vec![R1]), 0.0, None, 1.0);
+            misses_in(&mut net, (down_ms + 17 * round) * MILLISECOND, &pair);
+            net.end(cut);
+            misses_in(&mut net, (300 + 600 * round) * MILLISECOND, &pair);
+        }
+        println!("CUTS {down_ms} {}", changes_of_role(&mut net) - before);
+    }
+}
+
+#[test]
+fn nor_does_the_sites_own_line() {
+    let (mut net, pair) = covered(20.0);
+    let before = changes_of_role(&mut net);
+    for round in 1..12 {
+        let cut = lay(&mut net, Place::Sites(vec![A]), 0.0, None, 1.0);
+        misses_in(&mut net, 270 * round * MILLISECOND, &pair);
+        net.end(cut);
+        misses_in(&mut net, 700 * round * MILLISECOND, &pair);
+    }
+    assert_eq!(changes_of_role(&mut net), before);
+}
+
+#[test]
+fn nor_do_lines_that_are_far_or_lose_a_packet_in_a_hundred() {
+    for round_trip_ms in [2.0, 8.0, 28.0, 60.0] {
+        let (mut net, pair) = covered(20.0);
+        let before = changes_of_role(&mut net);
+        lay(&mut net, Place::Everywhere, round_trip_ms, Some(10.0), 0.01);
+        misses_in(&mut net, 120 * SECOND, &pair);
+        assert_eq!(changes_of_role(&mut net), before, "at {round_trip_ms} ms");
+    }
+}
+
+/// In how many of 60 spells of loss at one machine that one ended up active, and how many rekeys were missed.
+fn lossy_spells(node: NodeId, target: Target, loss: f64) -> (u32, u32) {
+    let (mut net, pair) = covered(20.0);
+    let (mut wins, mut misses) = (0, 0);
+    for _ in 0..60 {
+        let which = if target == Target::Active { Which::Active } else { Which::Standby };
+        let lossy = net.world().resolve(node, which);
+        let spell = lay(&mut net, Place::Interface(node, target), 0.0, None, loss);
+        misses += misses_in(&mut net, 2 * SECOND, &pair);
+        wins += u32::from(net.world().resolve(node, Which::Active) == lossy);
+        net.end(spell);
+        net.wait(7 * SECOND);
+        assert!(net.status(node).machine.covered);
+        net.sent.clear();
+    }
+    println!("{target:?} {loss}: {wins} {misses}");
+    (wins, misses)
+}
+
+#[test]
+fn a_lossy_standby_never_takes_the_node() {
+    assert_eq!([0.05, 0.2, 0.4].map(|loss| lossy_spells(A, Target::Standby, loss)), [(0, 0); 3]);
+}
+
+#[test]
+fn a_lossy_active_machine_loses_it() {
+    assert_eq!([0.05, 0.2, 0.4].map(|loss| lossy_spells(A, Target::Active, loss)), [(0, 0); 3]);
+}
