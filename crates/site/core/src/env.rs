@@ -39,6 +39,8 @@ pub(crate) struct Env {
     pub counters: Counters,
     /// The nodes that have been asked for a sign of life since the machine last looked.
     pub probed: BTreeSet<NodeId>,
+    /// The same, by a link. Key can go round those.
+    pub probed_by_links: BTreeSet<NodeId>,
     /// The earliest time at which some part has asked to run again.
     pub wake: Micros,
     pub tenure: Tenure,
@@ -60,6 +62,7 @@ impl Env {
             alarms: BTreeSet::new(),
             counters: Counters::default(),
             probed: BTreeSet::new(),
+ probed_by_links: BTreeSet::new(),
             wake: Micros::MAX,
             tenure: Tenure::at_start(),
             rng,

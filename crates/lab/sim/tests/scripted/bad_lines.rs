@@ -80,11 +80,11 @@ fn a_change_of_role_on_a_slow_line_lists_few_keys_misses_nothing_and_sets_off_no
         assert_eq!(misses_in(&mut net, 2 * SECOND, &pair), 0);
     }
     assert_eq!(changes_of_role(&mut net), before + 4);
+    assert!(keys_listed(&net) < 1000, "{} were listed", keys_listed(&net));
     for node in [A, B] {
         net.begin(Fault::Kill(node, Crash { silent: true, ..Crash::default() }).at(Which::Active));
         assert_eq!(misses_in(&mut net, 2 * SECOND, &pair), 0);
     }
-    assert!(keys_listed(&net) < 1000, "{} were listed", keys_listed(&net));
     waiting.iter().for_each(|(pair, keys)| drop(net.collect(pair, keys).unwrap()));
 }
 

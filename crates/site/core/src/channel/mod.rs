@@ -174,7 +174,10 @@ impl Channel {
     /// Asks the peer for a sign of life and for anything that was lost.
     pub fn probe(&mut self, env: &mut Env) {
         self.last_probe = env.now;
-        env.probed.insert(self.peer);
+        match self.id {
+            ChannelId::Link(_) => env.probed_by_links.insert(self.peer),
+            ChannelId::Stock(_) => env.probed.insert(self.peer),
+        };
         match &mut self.session {
             Some(session) => session.stream.probe(env.now),
             None => self.greet(env),

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use super::disk::{DISK_LAG, TOO_SLOW};
 use crate::{Micros, SECOND, Side};
 
-const LASTING: Micros = SECOND;
-const MOST_DOUBLINGS: u32 = 6;
+const LASTING: Micros = SECOND / 2;
+const MOST_DOUBLINGS: u32 = 7;
 
 #[derive(Default)]
 pub(super) struct Lag {

@@ -22,7 +22,7 @@ use super::messages::ToPartner;
 use super::port::Port;
 use crate::quorum::majority;
 use crate::wire::MachineMessage;
-use crate::{MILLISECOND, Micros, NodeId, Side};
+use crate::{MILLISECOND, Micros, NodeId, SECOND, Side};
 
 /// Repeats make TCP resend a lost segment at once, so that only a broken path stays silent.
 const PING_EVERY: Micros = 10 * MILLISECOND;
@@ -37,6 +37,8 @@ const YIELD_IN_SPLIT: Micros = 70 * MILLISECOND;
 const REST: Micros = 200 * MILLISECOND;
 /// Peers that are further away than this would hold a roll call up.
 const NEAR: Micros = ANSWER_WITHIN / 2;
+/// Key can go round one relay, so its connection is given time to recover, or to be dialled again.
+const RELAY_GRACE: Micros = 3 * SECOND;
 const MOST_CALLED: usize = 24;
 /// The nonce of a ping that says that its sender cannot hear the active machine. Any other is when it was sent.
 pub(super) const UNHEARD: u64 = 1;
@@ -72,8 +74,10 @@ enum Purpose {
 
 #[derive(Default)]
 pub(super) struct Reach {
-    /// The nodes that have been asked for a sign of life and have given none, and since when.
-    doubted: BTreeMap<NodeId, Micros>,
+    /// The nodes that have been asked for a sign of life and have given none, since when, and whether a stock asked.
+    doubted: BTreeMap<NodeId, (Micros, bool)>,
+    /// When a stock with each last waited in vain, at either end.
+    awaited_at: BTreeMap<NodeId, Micros>,
     suspects: BTreeSet<NodeId>,
     call: RollCall,
     rest_until: Micros,
@@ -84,22 +88,33 @@ pub(super) struct Reach {
 impl Reach {
     /// Call on every poll. It may be the other node's active machine that is losing its peers, which
     /// it cannot know while it has nothing to ask them. So its standby is pinged too.
-    pub fn doubt(&mut self, port: &mut Port, directory: &Directory, probed: BTreeSet<NodeId>) {
-        probed.into_iter().for_each(|node| _ = self.doubted.entry(node).or_insert(port.time()));
-        let overdue = self.doubted.extract_if(.., |node, since| {
+    pub fn doubt(&mut self, port: &mut Port, directory: &Directory, [by_stocks, by_links]: [BTreeSet<NodeId>; 2]) {
+        for node in by_stocks.union(&by_links) {
+            self.doubted.entry(*node).or_insert((port.time(), false)).1 |= by_stocks.contains(node);
+        }
+        let overdue = self.doubted.extract_if(.., |node, (since, _)| {
             port.has_waited_until(*since + self.history.round_trip(*node) + port.patience(DOUBT_AFTER))
         });
-        for (node, _) in Vec::from_iter(overdue) {
+        for (node, (_, is_awaited)) in Vec::from_iter(overdue) {
             if directory.is_settling(port.time(), node) {
                 continue;
             }
-            self.suspect(port, node);
+            if !is_awaited {
+                self.suspect(port, node);
+                continue;
+            }
+            self.on_awaited(port, node);
             let first = MachineId::first(node);
             if port.is_paired(node) {
                 let ping = MachineMessage::Ping { nonce: UNHEARD, misses_partner: false };
                 [first, first.partner()].into_iter().for_each(|machine| port.send(machine, None, ping));
             }
         }
+    }
+
+    pub fn on_awaited(&mut self, port: &mut Port, node: NodeId) {
+        self.awaited_at.insert(node, port.time());
+        self.suspect(port, node);
     }
 
     pub fn suspect(&mut self, port: &mut Port, node: NodeId) {
@@ -157,10 +172,19 @@ impl Reach {
                 [&mut *silent, &mut *theirs].into_iter().for_each(|machines| machines.retain(matters));
                 let is_outdone = theirs.len() < silent.len() && theirs.is_subset(silent);
                 if *is_wide || !is_outdone {
-                    (*purpose, self.rest_until) = (Purpose::Done, port.time() + REST);
-if is_outdone { eprintln!("{} {:?} outdone {silent:?}", port.time(), port.me()); } //DBG
-                    silent.iter().filter(|_| is_outdone).for_each(|it| self.history.on_given_way(port.time(), it.node));
-                    return is_outdone;
+                    let (now, lost) = (port.time(), Vec::from_iter(silent.difference(theirs).copied()));
+                    let cannot_wait = |machine: &MachineId| {
+                        self.awaited_at.get(&machine.node).is_some_and(|at| now < at + 2 * REST)
+                            || self.history.is_silent_for(now, *machine, RELAY_GRACE)
+                    };
+                    let gives_way = is_outdone && (lost.len() > 1 || lost.iter().any(cannot_wait));
+                    (*purpose, self.rest_until) = (Purpose::Done, now + if is_outdone { 0 } else { REST });
+if gives_way { eprintln!("{} {:?} outdone {silent:?}", port.time(), port.me()); } //DBG
+                    match gives_way {
+                        true => lost.iter().for_each(|machine| self.history.on_given_way(now, machine.node)),
+                        false => self.suspects.extend(lost.iter().filter(|_| is_outdone).map(|it| it.node)),
+                    }
+                    return gives_way;
                 }
                 (true, sample(port, directory, &self.history, silent.iter().copied()))
             }
@@ -210,11 +234,13 @@ if is_outdone { eprintln!("{} {:?} outdone {silent:?}", port.time(), port.me());
         let Self { call, history, .. } = self;
         if let Purpose::Vote(voters) = &call.purpose
             && !call.is_over
-            && call.silent.iter().all(|machine| history.is_long_gone(now, *machine))
+            && call.silent.iter().all(|machine| history.is_silent_for(now, *machine, SECOND))
             && voters.iter().filter(|voter| !call.silent.contains(voter)).count() >= majority(voters.len())
             && !std::mem::replace(&mut call.has_told_voters, true)
         {
-            voters.iter().for_each(|voter| port.send(*voter, None, MachineMessage::ReachedAll));
+            let least = call.called.iter().map(|machine| history.round_trip(machine.node)).max().unwrap_or(0);
+            let repeats = ((now - call.began + PING_EVERY / 4).saturating_sub(least) / PING_EVERY) as u8;
+            voters.iter().for_each(|voter| port.send(*voter, None, MachineMessage::ReachedAll { repeats }));
         }
         if !call.silent.is_empty() && !port.reached(call.began + ANSWER_WITHIN) {
             if port.is_due(&mut call.next_ping, PING_EVERY) {

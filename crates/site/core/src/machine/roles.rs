@@ -270,7 +270,7 @@ impl Machine {
                 parts.reach.call_for_partner(&parts.port, nonce, machines)
             }
             (State::Active(_), ToPartner::Ping { machines, .. }) => {
-                machines.iter().for_each(|machine| parts.reach.suspect(&mut parts.port, machine.node))
+                machines.iter().for_each(|machine| parts.reach.on_awaited(&mut parts.port, machine.node))
             }
             (_, ToPartner::Silent { nonce, machines }) => parts.reach.on_report(&parts.port, nonce, machines),
             (_, ToPartner::Busy(busy)) => parts.port.out.push(Action::Busy(parts.port.config.id, busy)),

@@ -291,8 +291,8 @@ impl Node {
         self.env.journal.hurry();
     }
 
-    pub(crate) fn take_probed(&mut self) -> BTreeSet<NodeId> {
-        std::mem::take(&mut self.env.probed)
+    pub(crate) fn take_probed(&mut self) -> [BTreeSet<NodeId>; 2] {
+        [&mut self.env.probed, &mut self.env.probed_by_links].map(std::mem::take)
     }
 
     pub(crate) fn set_slack(&mut self, slack: Micros) {

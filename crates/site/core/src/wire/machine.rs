@@ -77,8 +77,8 @@ pub enum MachineMessage {
     /// The sender has begun this incarnation with no vote, since its map gives it no partner. A receiver whose own map
     /// does answers `Replaced`.
     Unpaired(Incarnation),
-    /// To a voter. The sender misses its partner, and every peer that it has pinged since has answered in time.
-    ReachedAll,
+    /// To a voter. The sender misses its partner, and every peer that it has pinged since has answered, after so many repeats.
+    ReachedAll { repeats: u8 },
 }
 
 /// Tells a waiting process that another process of its machine has a role. Each step answers the one before.

@@ -1,6 +1,7 @@
 //! What this machine does for the two of another node, when they have lost each other: tells each that the other
 //! lives, and as their voter hears the better one first.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::YIELD_FOR;
@@ -14,7 +15,8 @@ use crate::wire::MachineMessage;
 pub(in crate::machine) struct Callers {
     /// Each one's last ping that said that it misses its partner.
     pings: BTreeMap<MachineId, (Micros, Line, u64)>,
-    reached_all_at: BTreeMap<MachineId, Micros>,
+    /// When each last reached all its peers, and how many repeats that took.
+    reached_all: BTreeMap<MachineId, (Micros, u8)>,
 }
 
 impl Callers {
@@ -34,14 +36,17 @@ impl Callers {
         }
     }
 
-    pub fn on_reached_all(&mut self, now: Micros, machine: MachineId) {
-        self.reached_all_at.insert(machine, now);
+    pub fn on_reached_all(&mut self, now: Micros, machine: MachineId, repeats: u8) {
+        self.reached_all.insert(machine, (now, repeats));
     }
 
     /// Whether this machine's claim should go unheard for now. It may never learn that it should yield, since word of
-    /// that must cross its bad line. Of two that are both well, the one that has the node keeps it.
+    /// that must cross its bad line. Of two that do equally well, the one that has the node keeps it.
     pub fn has_better_partner(&self, now: Micros, directory: &Directory, machine: MachineId) -> bool {
-        let is_well = |machine| self.reached_all_at.get(&machine).is_some_and(|at| now < at + YIELD_FOR);
-        is_well(machine.partner()) && !(is_well(machine) && directory.holder(machine.node) == machine)
+        let rank = |machine: MachineId| {
+            let (_, repeats) = self.reached_all.get(&machine).filter(|(at, _)| now < at + YIELD_FOR)?;
+            Some((Reverse(*repeats), directory.holder(machine.node) == machine))
+        };
+        rank(machine.partner()) > rank(machine)
     }
 }

@@ -63,9 +63,8 @@ impl History {
         !self.unsteady.contains_key(&machine) && self.given_way_for.get(&machine.node) <= Some(&now)
     }
 
-    /// Whether its silence is older than any trouble that has only just begun.
-    pub fn is_long_gone(&self, now: Micros, machine: MachineId) -> bool {
-        matches!(self.unsteady.get(&machine), Some(Unsteady::SilentSince(at)) if now >= at + WATCH_EVERY)
+    pub fn is_silent_for(&self, now: Micros, machine: MachineId, time: Micros) -> bool {
+        matches!(self.unsteady.get(&machine), Some(Unsteady::SilentSince(at)) if now >= at + time)
     }
 
     /// The peers that are due a ping, to see whether they are steady again.
