@@ -54,6 +54,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 
 - [checker](decisions/checker.md): checking pad from the wire in bounded memory.
 - [judging-shortages](decisions/judging-shortages.md): deciding whether a refusal was justified.
+- [changes-of-role](decisions/changes-of-role.md): when a hand-over or a takeover can help.
+- [comparing-ledgers](decisions/comparing-ledgers.md): sending only what differs.
 - [fault-search](decisions/fault-search.md): the simulator, and the bugs that its search found.
 - [modelling-views](decisions/modelling-views.md): who votes, what the models changed, and the fault budget in the search.
 - [load-generator](decisions/load-generator.md): playing 6,000 applications on two cores.

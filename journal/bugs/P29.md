@@ -1,7 +1,5 @@
 # P29: one slowish disk at a covered site costs three rekeys in ten
 
-**Known issue.** A covered site keeps a disk that is too slow if the other takes about 40 ms or more. At 55 and 110 ms it refuses a third of its calls.
-
 **Found by** a model testing the fix of [L31](L31.md), which caused it. One machine synced in 15 ms and the other in 105 ms, and neither was left behind.
 
 **Cause.** A reply waits for up to two commits, so calls fail from 95 ms on. A disk was left behind only when one commit took 100 ms longer there than at the other.
@@ -14,6 +12,7 @@ A machine that gave way at 95 ms still offered itself until 100 ms, so its partn
 
 **Cost.** A site has no cover while one disk is over the limit.
 
-**Open.** If both take about 40 ms or more, the slower can still cost calls without being left behind. At 55 and 110 ms, a third are refused.
+**Smaller differences.** At 55 and 110 ms a third of the calls were still refused. One such commit looks like two syncs that queue at a shared disk, so the evidence must last:
+once one disk alone has been over 95 ms for half a second of commits, that limit applies by itself. If the other disk then proves no better, the half second doubles.
 
-**Test.** `one_disk_that_is_a_little_too_slow_…` in `crates/lab/sim/tests/scripted/readiness.rs`. The open case is `nor_does_it_if_the_other_disk_takes_half_as_long` in the same file, which is expected to fail.
+**Tests.** `one_disk_that_is_a_little_too_slow_…` and `nor_does_it_if_the_other_disk_takes_half_as_long`, in `crates/lab/sim/tests/scripted/readiness.rs`.

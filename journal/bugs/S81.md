@@ -4,4 +4,6 @@
 
 **Cause.** The active machine gave way as soon as its standby reached one peer that it did not. After each cut, either machine's connection may come back first.
 
-**Fix.** A peer counts for the standby only if it has answered that machine for 5 s since it last missed a roll call. See [changes of role](../decisions/changes-of-role.md).
+**Fix.** A peer counts for the standby only if it has answered that machine for 5 s since it last missed a roll call. One relay alone is given 3 s, since key can go round it. See [changes of role](../decisions/changes-of-role.md).
+
+**Test.** `a_neighbour_that_flaps_changes_no_role`, and the two after it, in `crates/lab/sim/tests/scripted/bad_lines.rs`.

@@ -62,7 +62,7 @@ impl Env {
             alarms: BTreeSet::new(),
             counters: Counters::default(),
             probed: BTreeSet::new(),
- probed_by_links: BTreeSet::new(),
+            probed_by_links: BTreeSet::new(),
             wake: Micros::MAX,
             tenure: Tenure::at_start(),
             rng,

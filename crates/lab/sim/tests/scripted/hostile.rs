@@ -33,7 +33,11 @@ fn claim_in_ledger(net: &mut Net, stock: &Pair, (liar, victim): (NodeId, NodeId)
     let steps = serials.iter().scan(0, |last, serial| Some(serial - std::mem::replace(last, *serial)));
     let keys = steps.map(|step| Listed { step, is_whole: true, ..Listed::default() }).collect();
     let listing = Listing { serials: 0..serials.last().unwrap() + 1, keys };
-    let ledger = [LedgerMessage::Opening(listing.serials.end), LedgerMessage::Newer(listing.clone()), LedgerMessage::Answer(Some(listing), Vec::new())];
+    let ledger = [
+        LedgerMessage::Opening(listing.serials.end),
+        LedgerMessage::Newer(listing.clone()),
+        LedgerMessage::Answer(Some(listing), Vec::new()),
+    ];
     lie(net, (liar, victim), proof, ledger.map(Into::into).into());
     net.wait(SECOND);
 }

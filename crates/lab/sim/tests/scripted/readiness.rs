@@ -87,7 +87,9 @@ fn one_disk_that_is_a_little_too_slow_costs_a_covered_site_no_calls() {
 #[test]
 fn nor_does_it_if_the_other_disk_takes_half_as_long() {
     assert!(refused_with(Which::Standby, 55, 55) <= 3);
-    for (slow, (slow_ms, quick_ms)) in [(110, 55), (110, 85), (160, 70)].map(|ms| [(Which::Standby, ms), (Which::Active, ms)]).concat() {
+    for (slow, (slow_ms, quick_ms)) in
+        [(110, 55), (110, 85), (160, 70)].map(|ms| [(Which::Standby, ms), (Which::Active, ms)]).concat()
+    {
         let refused = refused_with(slow, slow_ms, quick_ms);
         assert!(refused <= 3, "{refused} were refused");
     }

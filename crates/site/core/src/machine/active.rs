@@ -88,7 +88,6 @@ pub(super) struct Active {
 
 impl Active {
     pub fn new(parts: &mut Parts, is_heir: bool) -> Self {
-eprintln!("{} {:?} active {}", parts.port.time(), parts.port.me(), parts.canvass.is_alone()); //DBG
         let numbering = Numbering::new(parts);
         let incarnation = numbering.current;
         parts.life = parts.port.random();
@@ -405,8 +404,15 @@ eprintln!("{} {:?} active {}", parts.port.time(), parts.port.me(), parts.canvass
             Some(_) => self.commit.is_some_and(|it| is_stored_there(it) && !parts.disk.is_durable(it.write)),
             None => parts.disk.busy_since().is_some(),
         };
-        if let Some((since, Commit { began, .. })) = self.own_behind_since.zip(self.commit).filter(|_| !is_behind) {
-            self.lag.note(now, parts.port.machines.side, now - began..=now - began, since.saturating_sub(began));
+        if let Some((since, Commit { began, .. })) =
+            self.own_behind_since.zip(self.commit).filter(|_| !is_behind)
+        {
+            self.lag.note(
+                now,
+                parts.port.machines.side,
+                now - began..=now - began,
+                since.saturating_sub(began),
+            );
         }
         self.own_behind_since = is_behind.then(|| self.own_behind_since.unwrap_or(now));
         // The partner may only have asked longer ago, so both ask again.
@@ -479,7 +485,9 @@ eprintln!("{} {:?} active {}", parts.port.time(), parts.port.me(), parts.canvass
         // Commits that did not wait for the partner may have queued behind one sync of its own, as no other does.
         let lags = self.partner_behind.is_some_and(|(_, began, ended)| {
             let began_there = self.partner_synced.1.clamp(began, ended + DISK_LAG);
-            parts.port.has_waited_until(began_there + parts.port.patience(self.lag.time_allowed(there, ended - began)))
+            parts.port.has_waited_until(
+                began_there + parts.port.patience(self.lag.time_allowed(there, ended - began)),
+            )
         });
         if lags && synced > 0 {
             self.probation_until = now + PROBATION;

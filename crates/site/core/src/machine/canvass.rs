@@ -295,9 +295,12 @@ impl Canvass {
         if self.alone_from.take_if(|from| self.reached > *from).is_some() {
             self.next_ask = 0;
         }
+        let awaits_release =
+            self.is_releasing() && self.answers.values().any(|it| it.tally.granted != [false; 2]);
+        let usual = if awaits_release { ASK_EVERY / 4 } else { ASK_EVERY };
         let period = self
             .wanting_since
-            .map_or(ASK_EVERY, |since| ((port.time() - since) / 4).clamp(RESEND_CLAIM, ASK_EVERY));
+            .map_or(usual, |since| ((port.time() - since) / 4).clamp(RESEND_CLAIM, ASK_EVERY));
         let has_cleared = |voter: &NodeId| {
             self.answers.get(voter).is_some_and(|Answer { at, tally, .. }| {
                 tally.granted == [false; 2] && port.time() + ASK_EVERY / 2 < at + ASK_WHEN_SETTLED

@@ -117,7 +117,9 @@ impl Machine {
             Some(Ok(MachineMessage::Seat(seat))) => self.on_seat(from, seat),
             Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
-            Some(Ok(MachineMessage::ReachedAll { repeats })) => reach.callers.on_reached_all(port.time(), from.machine, repeats),
+            Some(Ok(MachineMessage::ReachedAll { repeats })) => {
+                reach.callers.on_reached_all(port.time(), from.machine, repeats)
+            }
             Some(Ok(MachineMessage::Motion { motion: Motion::Claim { .. }, .. }))
                 if reach.callers.has_better_partner(port.time(), directory, from.machine) => {}
             Some(Ok(motion @ MachineMessage::Motion { .. })) => {

@@ -40,6 +40,7 @@ impl Lag {
     }
 
     fn has_lasted(&self, slower: Side) -> bool {
-        self.spell.is_some_and(|(side, first, last)| side == slower && last - first >= LASTING << self.mistakes)
+        self.spell
+            .is_some_and(|(side, first, last)| side == slower && last - first >= LASTING << self.mistakes)
     }
 }

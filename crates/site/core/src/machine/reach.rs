@@ -88,7 +88,12 @@ pub(super) struct Reach {
 impl Reach {
     /// Call on every poll. It may be the other node's active machine that is losing its peers, which
     /// it cannot know while it has nothing to ask them. So its standby is pinged too.
-    pub fn doubt(&mut self, port: &mut Port, directory: &Directory, [by_stocks, by_links]: [BTreeSet<NodeId>; 2]) {
+    pub fn doubt(
+        &mut self,
+        port: &mut Port,
+        directory: &Directory,
+        [by_stocks, by_links]: [BTreeSet<NodeId>; 2],
+    ) {
         for node in by_stocks.union(&by_links) {
             self.doubted.entry(*node).or_insert((port.time(), false)).1 |= by_stocks.contains(node);
         }
@@ -179,7 +184,6 @@ impl Reach {
                     };
                     let gives_way = is_outdone && (lost.len() > 1 || lost.iter().any(cannot_wait));
                     (*purpose, self.rest_until) = (Purpose::Done, now + if is_outdone { 0 } else { REST });
-if gives_way { eprintln!("{} {:?} outdone {silent:?}", port.time(), port.me()); } //DBG
                     match gives_way {
                         true => lost.iter().for_each(|machine| self.history.on_given_way(now, machine.node)),
                         false => self.suspects.extend(lost.iter().filter(|_| is_outdone).map(|it| it.node)),
@@ -256,7 +260,8 @@ if gives_way { eprintln!("{} {:?} outdone {silent:?}", port.time(), port.me()); 
             if matches!(call.purpose, Purpose::Vote(_)) && !call.has_told_voters {
                 history.on_cut_off();
             } else if matches!(call.purpose, Purpose::Report) {
-                let machines = call.called.iter().copied().filter(|it| !history.is_steady(now, *it)).collect();
+                let machines =
+                    call.called.iter().copied().filter(|it| !history.is_steady(now, *it)).collect();
                 port.tell_partner(None, &ToPartner::Silent { nonce: call.nonce, machines });
             }
         }

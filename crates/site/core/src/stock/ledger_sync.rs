@@ -88,7 +88,12 @@ impl LedgerSync {
     }
 
     /// Takes the next step of the comparison.
-    pub fn compare(&mut self, env: &mut Env, Common { ledger, serials, .. }: &mut Common, shared: &mut Shared) {
+    pub fn compare(
+        &mut self,
+        env: &mut Env,
+        Common { ledger, serials, .. }: &mut Common,
+        shared: &mut Shared,
+    ) {
         let Some(comparison) = &mut self.comparison else { return };
         let unentered = comparison.advance(env, ledger, shared);
         let is_done = comparison.is_done();
@@ -119,7 +124,14 @@ impl LedgerSync {
     }
 
     /// Returns whether this node now owes more keys.
-    pub fn on_answer(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &Shared, listing: Option<Listing>, sums: Vec<Sum>) -> bool {
+    pub fn on_answer(
+        &mut self,
+        env: &mut Env,
+        ledger: &mut Ledger,
+        shared: &Shared,
+        listing: Option<Listing>,
+        sums: Vec<Sum>,
+    ) -> bool {
         let Some(comparison) = &mut self.comparison else { return false };
         comparison.on_answer(shared, listing.as_ref(), sums);
         let (stock, mut owes_more) = (shared.id, false);
@@ -130,7 +142,11 @@ impl LedgerSync {
             }
             if ledger.get(stock, id).is_none() {
                 self.on_unknown(ledger, shared, id);
-            } else if listed.dropped_after_s.filter(|_| shared.channel.leads).is_none_or(|after_s| ledger.on_dropped(env, stock, id, after_s)) {
+            } else if listed
+                .dropped_after_s
+                .filter(|_| shared.channel.leads)
+                .is_none_or(|after_s| ledger.on_dropped(env, stock, id, after_s))
+            {
                 self.on_lacking(ledger, shared, id);
                 owes_more = true;
             }
@@ -142,7 +158,9 @@ impl LedgerSync {
     fn on_lacking(&mut self, ledger: &Ledger, shared: &Shared, id: KeyId) {
         match ledger.get(shared.id, id).map(|held| &held.stored) {
             Some(stored) if stored.key.is_none() => _ = self.lost_by_both.insert(id),
-            Some(stored) if !ledger.expires_soon(shared.id, id) => self.restoring.owe(id, stored.is_handed_over),
+            Some(stored) if !ledger.expires_soon(shared.id, id) => {
+                self.restoring.owe(id, stored.is_handed_over)
+            }
             _ => {}
         }
     }
@@ -176,7 +194,8 @@ impl LedgerSync {
             return;
         }
         let mut unsent = take(&mut ledger.account(shared.id).unsent_memos);
-        let is_issued = |id: &mut KeyId| ledger.get(shared.id, *id).is_some_and(|it| it.stored.issued.is_some());
+        let is_issued =
+            |id: &mut KeyId| ledger.get(shared.id, *id).is_some_and(|it| it.stored.issued.is_some());
         self.late_memos.extend(unsent.extract_if(.., is_issued));
         let account = ledger.account(shared.id);
         self.late_memos_sent.retain(|id| account.new_memos.contains_key(id));
@@ -287,7 +306,9 @@ impl LedgerSync {
 
     pub fn on_recounted(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &Shared) {
         self.recounted_as_of = self.recounting_since.take();
-        take(&mut self.lost_by_both).into_iter().for_each(|id| ledger.finish(env, shared.id, id, Ending::Reported));
+        take(&mut self.lost_by_both)
+            .into_iter()
+            .for_each(|id| ledger.finish(env, shared.id, id, Ending::Reported));
     }
 
     pub fn report_by(&mut self, at: Micros) {

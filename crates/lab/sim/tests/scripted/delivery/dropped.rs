@@ -298,7 +298,9 @@ fn it_is_sent_again_although_the_session_breaks_as_the_source_hears_of_the_drop(
         retry(&mut net, &pair, &keys);
         net.end(cut);
         let is_drop = |message: &Message| match message {
-            Message::Ledger(LedgerMessage::Answer(Some(listing), _)) => listing.keys.iter().any(|key| key.dropped_after_s.is_some()),
+            Message::Ledger(LedgerMessage::Answer(Some(listing), _)) => {
+                listing.keys.iter().any(|key| key.dropped_after_s.is_some())
+            }
             other => matches!(other, Message::Ledger(LedgerMessage::Dropped(_))),
         };
         let until = net.now() + 5 * SECOND;

@@ -28,7 +28,9 @@ impl End {
             (Answer(listing, sums), source) => {
                 let owes_more = self.ledger_sync.on_answer(env, &mut common.ledger, shared, listing, sums);
                 if let Some(source) = source.as_mut().filter(|_| owes_more) {
-                    source.ready.discard_where(env, &mut common.ledger, |id| self.ledger_sync.restoring.owes(id));
+                    source
+                        .ready
+                        .discard_where(env, &mut common.ledger, |id| self.ledger_sync.restoring.owes(id));
                 }
             }
             (Compared, _) => self.ledger_sync.is_peer_in_step = true,

@@ -109,7 +109,10 @@ impl Ledger {
     /// Takes a step if one is due. Returns the stocks in which it has ended keys.
     pub fn sweep(&mut self, env: &mut Env) -> Vec<StockId> {
         let (mut stocks, mut seen, mut ended) = (Vec::new(), 0, 0);
-        if !self.sweeps.has_steps(env) || self.is_finishing_reported(env) || !env.reached(self.sweeps.next_step) {
+        if !self.sweeps.has_steps(env)
+            || self.is_finishing_reported(env)
+            || !env.reached(self.sweeps.next_step)
+        {
             return stocks;
         }
         while ended < ENDED_PER_STEP

@@ -32,9 +32,9 @@ use memos::Memos;
 use pages::Pages;
 use pairs::Pairs;
 use read::ReadKeys;
-pub(crate) use sums::{MAX_PARTS, Sums};
 pub(crate) use retries::Replay;
 use retries::Retries;
+pub(crate) use sums::{MAX_PARTS, Sums};
 pub(crate) use tag::TagKey;
 
 use crate::env::Env;

@@ -26,7 +26,11 @@ pub(crate) struct Sums {
 impl Sums {
     pub fn new(account: &Account) -> Self {
         let keys = account.entries.len();
-        Self { serials: Vec::with_capacity(keys), totals: Vec::with_capacity(keys), pending_below: account.end() }
+        Self {
+            serials: Vec::with_capacity(keys),
+            totals: Vec::with_capacity(keys),
+            pending_below: account.end(),
+        }
     }
 
     pub fn is_whole(&self) -> bool {
@@ -86,7 +90,9 @@ fn digest(serial: u64, stored: &StoredKey, is_source: bool) -> u128 {
     let mut hash = Sha256::new_with_prefix(serial.to_le_bytes());
     hash.update([is_delivered.into(), has_owner.into(), lacking_end]);
     // The two ends may have heard of the tokens in different orders.
-    hash.update(stored.read_under.iter().fold(0, |all, token| all ^ u128::from_le_bytes(*token)).to_le_bytes());
+    hash.update(
+        stored.read_under.iter().fold(0, |all, token| all ^ u128::from_le_bytes(*token)).to_le_bytes(),
+    );
     hash.update([stored.read_under.len() as u8]);
     stored.memo.iter().for_each(|memo| hash.update(encode(memo)));
     u128::from_le_bytes(*hash.finalize().first_chunk().expect("SHA-256 gives 32 bytes"))
