@@ -12,6 +12,8 @@ const MOST_DOUBLINGS: u32 = 7;
 pub(super) struct Lag {
     /// The machine whose disk alone has been too slow for each commit, and the first and last of those.
     spell: Option<(Side, Micros, Micros)>,
+    /// The last commit was too slow at both.
+    were_both_slow: bool,
     /// How often the other disk has then turned out to be no better.
     mistakes: u32,
 }
@@ -19,6 +21,10 @@ pub(super) struct Lag {
 impl Lag {
     /// A commit `took` between these times at the slower machine, where it may have queued, and `other` at its partner.
     pub fn note(&mut self, now: Micros, slower: Side, took: RangeInclusive<Micros>, other: Micros) {
+        // One such commit may have queued behind the sync that a claim takes.
+        if !std::mem::replace(&mut self.were_both_slow, other >= TOO_SLOW) && other >= TOO_SLOW {
+            return;
+        }
         if other >= TOO_SLOW && self.has_lasted(slower) {
             self.mistakes = MOST_DOUBLINGS.min(self.mistakes + 1);
         }
