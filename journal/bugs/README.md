@@ -353,6 +353,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S77](S77.md): one hand-over set off others without end
 - [S78](S78.md): each probe sent the ledger again
 - [S79](S79.md): a lossy standby took the node from a healthy machine
+- [S80](S80.md): one site's restart made another take over
 - [S81](S81.md): a flapping neighbour made a healthy site change roles
 - [S84](S84.md): nodes never connected over a path that drops large packets
 - [S85](S85.md): a host with a final dot matched no certificate
@@ -387,7 +388,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P25](P25.md): a cut of about 5 s and one witness's restart still discarded the reserves
 - [P26](P26.md): one moved slave's dead backlog got another's live keys refused
 - [P27](P27.md): restarting the arbiters one at a time discarded every site's reserves
-- [P29](P29.md) (**open**): one slowish disk at a covered site costs three rekeys in ten
+- [P29](P29.md): one slowish disk at a covered site costs three rekeys in ten
 - [P30](P30.md): A last machine that was being removed refused `dec_keys` as `overloaded`
 - [P31](P31.md): one neighbour's slow disk stopped every pair within a lone node
 - [P32](P32.md): a spur on a node's fastest link marked all its local keys as single-path
@@ -405,6 +406,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P44](P44.md) (**open**): late keys and a small far store throttle their link
 - [P45](P45.md) (**open**): disks within the limit refuse local calls with an `Idempotency-Key` at a node with a standby
 - [P46](P46.md) (**open**): a split between first and second machines can leave sites on both sides
+- [P51](P51.md) (**open**): an active machine that loses some packets can keep the node
 
 ## Checks that judge wrongly
 
