@@ -58,10 +58,15 @@ impl Released {
         Self::signed("format-4", "127.0.44.1").await
     }
 
-    async fn each(test: impl AsyncFn(Self)) {
+    async fn each_before_format_5(test: impl AsyncFn(Self)) {
         test(Self::format_2()).await;
         test(Self::signed("format-3", "127.0.43.1").await).await;
         test(Self::format_4().await).await;
+    }
+
+    async fn each(test: impl AsyncFn(Self)) {
+        Self::each_before_format_5(&test).await;
+        test(Self::signed("format-5", "127.0.45.1").await).await;
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -162,11 +167,14 @@ fn the_data_folders_hold_every_kind_of_record() {
     let (released, mut kinds) = (Released::format_2(), BTreeSet::new());
     for node in NODES {
         let machine = released.path("machines").join(node);
+        let config = keybraid_config::Loaded::read(&machine.join("node.toml")).unwrap().core;
         let key = std::fs::read(machine.join("storage.key")).unwrap();
-        let (_, records) = Store::open(&machine.join("data"), &key, Retention::default()).unwrap();
+        let (_, records) =
+            Store::open_for(Some(&config), &machine.join("data"), &key, Retention::default()).unwrap();
         kinds.extend(records.iter().map(|(name, _)| name[0]));
     }
-    assert!((0..8).all(|kind| kinds.contains(&kind)), "{kinds:?}");
+    // Its stored replies have become keys, and its stocks have gained terms.
+    assert_eq!(Vec::from_iter(kinds), [0, 1, 2, 3, 4, 5, 6, 12]);
 }
 
 #[tokio::test]
@@ -286,7 +294,7 @@ async fn two_exports_that_name_no_machine_are_not_taken_for_one_machines() {
 
 #[test]
 fn a_signed_export_still_verifies() {
-    for released in ["format-3", "format-4"].map(unpack) {
+    for released in ["format-3", "format-4", "format-5"].map(unpack) {
         let [ca, export] =
             ["operator/auditors/eve/ca.pem", "west.jsonl"].map(|name| released.path().join(name));
         let verdict = keybraid(&[
@@ -350,7 +358,7 @@ async fn a_name_that_was_revoked_and_enrolled_again_keeps_its_keys_through_two_s
 
 /// `frank` is revoked at the upgrade, and enrolled again while its site waits. Its first machine then restarts.
 /// Returns the statuses with which the revoked holder's keys are answered.
-async fn enrol_again_during_the_upgrade(counts_were_noted: bool) -> Vec<u16> {
+async fn enrol_again_during_the_upgrade() -> Vec<u16> {
     let released = Released::format_4().await;
     released.run("admin --offline revoke frank").succeeds();
     for machine in &released.machines {
@@ -368,9 +376,11 @@ async fn enrol_again_during_the_upgrade(counts_were_noted: bool) -> Vec<u16> {
     assert!(enrolled.stdout.contains("In force on 4 of 6"), "nor the link simulator: {enrolled:?}");
     // It then starts with the name enrolled.
     drop(east);
-    if !counts_were_noted {
-        std::fs::remove_file(released.path("machines/east/data/revocations-at-upgrade.json")).unwrap();
-    }
+    // The counts must be in the store itself, whatever else could not be written.
+    let beside = files_under(&released.path("machines/east/data")).into_iter();
+    beside
+        .filter(|path| path.ends_with("revocations-at-upgrade.json"))
+        .for_each(|path| std::fs::remove_file(path).unwrap());
     let _east = ["east", "east.standby"].map(|machine| released.start("node", machine));
     until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
 
@@ -391,16 +401,7 @@ async fn enrol_again_during_the_upgrade(counts_were_noted: bool) -> Vec<u16> {
 
 #[tokio::test]
 async fn a_name_that_is_revoked_at_the_upgrade_leaves_no_key_to_its_next_holder() {
-    assert_eq!(enrol_again_during_the_upgrade(true).await, [400; 5]);
-}
-
-#[tokio::test]
-async fn nor_does_it_if_the_first_start_could_not_note_the_revocations() {
-    let statuses = enrol_again_during_the_upgrade(false).await;
-    assert!(statuses.iter().all(|status| [200, 400].contains(status)), "{statuses:?}");
-    open_bug("A43", "was delivered", || {
-        assert_eq!(statuses, [400; 5], "a revoked holder's key was delivered")
-    });
+    assert_eq!(enrol_again_during_the_upgrade().await, [400; 5]);
 }
 
 #[tokio::test]
@@ -459,7 +460,7 @@ async fn the_first_change_gives_the_directory_a_format_and_a_later_one_is_refuse
 /// The release restricted `carol` by a command, and may have retired any link.
 #[tokio::test]
 async fn no_file_loosens_an_earlier_releases_directory_until_one_has_agreed_with_it() {
-    Released::each(async |released| {
+    Released::each_before_format_5(async |released| {
         let (file, exported) = (released.path("network.toml"), released.run("admin --offline export").stdout);
         let apply = |edit: &dyn Fn(&mut Network)| {
             let mut network = Network::parse(&exported, "exported").unwrap();

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Records what a release leaves on disk, for tests/processes/upgrade.rs. Run it once for each release:
 #
-#   make.sh PATH/TO/RELEASED/keybraid format-4
+#   make.sh PATH/TO/RELEASED/keybraid format-5
 #
 # The keys in the result protect nothing. Its certificates, reserves and trail last for 100 years.
 set -euo pipefail
@@ -13,11 +13,12 @@ trap 'jobs -p | xargs -r kill -9; rm -rf "$scratch"' EXIT
 cd "$scratch"
 
 # The map is signed, so the tests cannot move it. These addresses are unlikely to be in use.
-# Give each release its own, so that their tests can run together.
-host=127.0.44.1
+# Each format has its own, so that their tests can run together.
+host=127.0.4${2#format-}.1
+standby_host=${host%.1}.2
 nodes=(west north south east east.standby)
 declare -A pid url=([west]=https://$host:9400 [north]=https://$host:9403 [south]=https://$host:9406
-    [east]=https://$host:9409 [east.standby]=https://127.0.44.2:9400)
+    [east]=https://$host:9409 [east.standby]=https://$standby_host:9400)
 admin() { "$keybraid" admin --dir operator "$@"; }
 start() {
     "$keybraid" node --config "machines/$1/node.toml" "${@:2}" 2>>log &
@@ -29,7 +30,7 @@ stop() {
 }
 # operate MACHINE PATH [CURL OPTION...]
 operate() {
-    curl -sSf --cacert operator/ca.pem --cert operator/operator.pem --key operator/operator.key \
+    curl -sSf --retry 10 --retry-connrefused --cacert operator/ca.pem --cert operator/operator.pem --key operator/operator.key \
         "${@:3}" "${url[$1]}/admin/v1/$2"
 }
 status() { operate "$1" status | jq .status; }
@@ -50,16 +51,16 @@ rekey() {
 openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 36600 -subj /CN=fixture \
     -addext keyUsage=critical,keyCertSign,cRLSign -keyout ca.key -out ca.pem
 # Slow links keep the reserves, and so the archive, small.
-sed -E 's/kbps = [0-9.]+/kbps = 2.0/; s/\["bob"\]/&, standby = true, standby_host = "127.0.44.2"/' \
+sed -E 's/kbps = [0-9.]+/kbps = 2.0/; s/\["bob"\]/&, standby = true, standby_host = "'"$standby_host"'"/' \
     "$here/../../../../examples/small.toml" >network.toml
-"$keybraid" bundle network.toml --dir operator --hosts $host --base-port 9400 \
+"$keybraid" bundle network.toml --dir operator --hosts "$host" --base-port 9400 \
     --ca-cert ca.pem --ca-key ca.key --days 36500
 for node in "${nodes[@]}"; do
     printf '\n[limits]\nreserve_age_s = 3153600000\n\n[audit]\ndays = 36500\n' >>"operator/nodes/$node/node.toml"
 done
 mkdir machines
 cp -r operator/nodes/* machines
-cp -r operator/links/$host machines/links
+cp -r "operator/links/$host" machines/links
 "$keybraid" links --config machines/links/links.toml 2>>log &
 pid[links]=$!
 for node in "${nodes[@]}"; do start "$node"; done

@@ -44,7 +44,7 @@ pub(crate) fn size(value: &impl Serialize) -> usize {
 }
 
 /// Sizes the buffer first, since one that grew would leave copies of key behind.
-pub(crate) fn encode_secret(value: &impl Serialize) -> Secret {
+pub fn encode_secret(value: &impl Serialize) -> Secret {
     let mut bytes = Secret::zeroed(size(value));
     postcard::to_slice(value, bytes.expose_mut()).expect("the buffer was sized to fit");
     bytes

@@ -1,7 +1,6 @@
 //! What every part of a node needs: the time, randomness, the journal and a way to act.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use rand::{CryptoRng, RngCore};
 
@@ -11,7 +10,7 @@ use crate::tenure::Tenure;
 use crate::wire::Packet;
 use crate::{
     Alarm, AlarmKind, AlarmSubject, Config, Counters, Denied, MILLISECOND, Micros, NodeId, Now, Output,
-    Refusal, RequestId, Revocations, SECOND, Secret,
+    Refusal, RequestId, SECOND, Secret,
 };
 
 /// Every request is answered within this long, which keeps the promise of 200 ms.
@@ -25,8 +24,6 @@ pub(crate) const UNISSUED_LIFETIME: Micros = 600 * SECOND;
 
 pub(crate) struct Env {
     pub config: Config,
-    /// As at the upgrade, and so before any change that an upgraded network has made.
-    pub first_revocations: Arc<Revocations>,
     pub now: Micros,
     pub unix_ms: u64,
     pub started_at: Micros,
@@ -50,7 +47,6 @@ pub(crate) struct Env {
 impl Env {
     pub fn new(config: Config, rng: Box<dyn CryptoRng + Send>, now: Now) -> Self {
         Self {
-            first_revocations: config.revocations.clone(),
             config,
             now: now.micros,
             unix_ms: now.unix_ms,

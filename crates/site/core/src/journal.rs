@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding;
 use crate::planted::{self, Bug};
 use crate::wire::{ChannelId, Span, StockId};
-use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, RetryToken, SECOND};
+use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, SECOND};
 
 /// How long a write that nothing waits for may stay in memory. Erasures are among them.
 const LAZY_DELAY: Micros = 400 * MILLISECOND;
@@ -26,7 +26,8 @@ pub(crate) enum Record {
     },
     Key(StockId, KeyId),
     Watermark(StockId),
-    Delivered(RetryToken),
+    /// A number that only earlier formats use.
+    Retired7,
     Taken {
         peer: NodeId,
         device: u8,

@@ -85,6 +85,7 @@ pub mod wire;
 mod witness;
 
 pub use api::*;
+pub use encoding::encode_secret;
 pub use inquiry::{Inquiry, Testimony, Unsettled};
 pub use keybraid_types::{Grade, KeyId, LinkEnds, NodeId, Path, Priority, StockId};
 pub use machine::{Action, Event, Line, Machine, MachineId, Machines, vote};

@@ -76,7 +76,7 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
     // Opening the store records a start and may migrate it, so whatever can refuse a start comes first.
     let ports = Ports::bind(&config)?;
     let is_numbered = crate::number::check(&data, config.core.id)?;
-    let (store, records) = Store::open(&data, &key, config.settings.audit)?;
+    let (store, records) = Store::open_for(Some(&config.core), &data, &key, config.settings.audit)?;
     drop(key);
     if !is_numbered {
         crate::number::note(&data, config.core.id);
@@ -143,8 +143,7 @@ async fn serve(
     );
 
     let (audit, has_new_disk) = (store.audit(), records.is_empty());
-    let last_holders = crate::upgrade::last_holders(data, store.is_upgrade(), &config.core.revocations)?;
-    let (engine, inlets) = Engine::start(config, store, records, last_holders)?;
+    let (engine, inlets) = Engine::start(config, store, records)?;
     let mut engine = tokio::spawn(engine.run());
     tokio::spawn(connect_ahead(inlets.config.clone(), inlets.role.clone(), inlets.peer_events.clone()));
     let (callers, catch_up_callers) = tokio::sync::mpsc::channel(WAITING_CALLERS);

@@ -25,7 +25,6 @@ mod reconfigure;
 mod refill;
 mod refused;
 pub mod skip;
-mod upgrade;
 mod upload;
 
 pub use daemon::{check, run};

@@ -14,6 +14,8 @@ pub enum StoreError {
     Locked(PathBuf),
     #[error("{0} is not a Keybraid store")]
     Foreign(PathBuf),
+    #[error("{0} is from an earlier release: start its node, which converts it")]
+    Unconverted(PathBuf),
     #[error(
         "{path} has format {found}, and this Keybraid reads formats 2 to {supported}: run the release that wrote it"
     )]
@@ -55,6 +57,8 @@ impl StoreError {
 pub enum Failure {
     Sqlite(rusqlite::Error),
     Damage(String),
+    /// It names another.
+    Other(StoreError),
 }
 
 impl From<rusqlite::Error> for Failure {
@@ -68,6 +72,7 @@ impl Failure {
         match self {
             Self::Sqlite(error) => StoreError::sqlite(path)(error),
             Self::Damage(cause) => StoreError::damaged(path, cause),
+            Self::Other(error) => error,
         }
     }
 }

@@ -52,7 +52,6 @@ pub struct Folder {
     pub(crate) refusals: Mutex<Refusals>,
     /// After a failed sync the kernel may drop the data and report success next time, so never retry.
     failure: OnceLock<StoreError>,
-    pub(crate) is_upgrade: bool,
     _lock: File,
 }
 
@@ -125,7 +124,6 @@ impl Folder {
             back: Mutex::new(Back { database, spare, reserve }),
             refusals: Mutex::default(),
             failure: OnceLock::new(),
-            is_upgrade,
             _lock: lock,
         };
         folder.commit(&[], start.iter().map(Stored::from).collect())?;

@@ -5,6 +5,7 @@
 
 pub mod audit;
 pub mod carve;
+pub mod convert;
 mod database;
 mod error;
 mod folder;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
 
-use keybraid_core::{Batch, RecordKey, Secret};
+use keybraid_core::{Batch, Config, RecordKey, Secret};
 
 pub use audit::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery, Retention};
 use audit::{Event, Stored};
@@ -42,18 +43,26 @@ impl Store {
     ///
     /// `identity` is 32 or more secret bytes that are kept outside the folder for the node's life.
     pub fn open(dir: &Path, identity: &[u8], retention: Retention) -> Result<(Self, Records), StoreError> {
-        let (folder, records) = Folder::open(dir, identity, retention, migrate::STEPS)?;
+        Self::open_for(None, dir, identity, retention)
+    }
+
+    /// The same. Given the configuration of the folder's node, it converts an earlier release's folder too.
+    pub fn open_for(
+        node: Option<&Config>,
+        dir: &Path,
+        identity: &[u8],
+        retention: Retention,
+    ) -> Result<(Self, Records), StoreError> {
+        let convert: migrate::Step =
+            &|connection, packs, _| migrate::convert_records(connection, packs, dir, node);
+        let (folder, records) =
+            Folder::open(dir, identity, retention, &[migrate::STEPS, &[convert]].concat())?;
         let folder = Arc::new(folder);
         let shared = folder.clone();
         let fold = move || shared.keep_folding().unwrap_or_else(|error| tracing::error!("{error}"));
         let thread = thread::Builder::new().name("store-fold".into()).spawn(fold);
         let thread = thread.map_err(StoreError::io("start a thread for", dir))?;
         Ok((Self { folder, folding: Some(thread) }, records))
-    }
-
-    /// Whether the folder had a format before 5 when it was opened.
-    pub fn is_upgrade(&self) -> bool {
-        self.folder.is_upgrade
     }
 
     /// Fails if [`open`](Self::open) would refuse this for any folder.

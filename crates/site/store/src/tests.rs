@@ -314,7 +314,7 @@ fn disk_use_levels_off() {
 }
 
 /// Doubles every value, so that a step taken twice or in part would show.
-const DOUBLE: Step = |connection, packs, _| {
+const DOUBLE: Step = &|connection, packs, _| {
     let records = packs.records(connection)?;
     let doubled: Vec<_> = records.iter().map(|(key, value)| (key, value.expose().repeat(2))).collect();
     let changes = doubled.iter().map(|(key, value)| (Bytes::new(key), Some(Bytes::new(value))));
@@ -324,7 +324,7 @@ const DOUBLE: Step = |connection, packs, _| {
 #[test]
 fn a_migration_cut_short_by_a_crash_happens_exactly_once() {
     /// Copies the folder as a crash would leave it, with half of the transaction in the database.
-    const CRASH: Step = |connection, _, _| {
+    const CRASH: Step = &|connection, _, _| {
         connection.cache_flush()?;
         let dir = Path::new(connection.path().unwrap()).parent().unwrap();
         let files = snapshot(dir);
@@ -350,7 +350,7 @@ fn a_migration_cut_short_by_a_crash_happens_exactly_once() {
     assert_eq!(open_with(&dir, &[DOUBLE, CRASH]).unwrap().1, doubled);
     assert_eq!(open_with(&crashed, &[]).unwrap().1, workload.records(), "the old release cannot go on");
     for dir in [&dir, &crashed, &crashed] {
-        assert_eq!(open_with(dir, &[DOUBLE, |_, _, _| Ok(())]).unwrap().1, doubled);
+        assert_eq!(open_with(dir, &[DOUBLE, &|_, _, _| Ok(())]).unwrap().1, doubled);
     }
     assert!(matches!(open_with(&dir, &[]), Err(StoreError::Format { found: 4, supported: 2, .. })));
 }

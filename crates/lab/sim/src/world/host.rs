@@ -369,10 +369,10 @@ impl World {
         self.hosts[host].trail.get_or_insert_default()
     }
 
-    /// Deletes every record of one kind from the disk of a machine that is down.
-    pub fn delete_records(&mut self, machine: MachineId, kind: u8) {
+    /// The disk of a machine that is down.
+    pub fn records_mut(&mut self, machine: MachineId) -> Option<&mut Records> {
         let host = self.host_of(machine);
-        self.hosts[host].records.iter_mut().for_each(|records| records.retain(|name, _| name[0] != kind));
+        self.hosts[host].records.as_mut()
     }
 
     /// One record on the disk of a machine that is down.

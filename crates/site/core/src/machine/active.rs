@@ -271,8 +271,7 @@ impl Active {
             && (is_shared || parts.canvass.is_alone())
             && let Some(stored) = parts.disk.for_node(parts.port.has_partner())
         {
-            let mut env = Env::new(parts.port.config.clone(), (parts.entropy)(), parts.port.now);
-            env.first_revocations = parts.port.first_revocations.clone();
+            let env = Env::new(parts.port.config.clone(), (parts.entropy)(), parts.port.now);
             let mut node = Node::start(env, stored)?;
             node.inherit(std::mem::take(&mut parts.unissued), self.is_heir);
             parts

@@ -34,8 +34,6 @@ pub mod vote;
 mod votes;
 mod waiting;
 
-use std::sync::Arc;
-
 use active::Active;
 pub use api::*;
 use canvass::Canvass;
@@ -52,7 +50,7 @@ use crate::journal::decode;
 use crate::wire::Incarnation;
 use crate::{
     Batch, Config, DamagedRecord, Grade, Input, MachineStatus, Micros, Node, NodeId, NodeStatus, Now,
-    RecordKey, Revocations, Role, Secret, Voters,
+    RecordKey, Role, Secret, Voters,
 };
 
 enum State {
@@ -78,23 +76,10 @@ impl Machine {
         config: Config,
         machines: Machines,
         stored: Vec<(RecordKey, Secret)>,
-        entropy: impl FnMut() -> Box<dyn rand::CryptoRng + Send> + Send + 'static,
-        now: Now,
-    ) -> Result<Self, DamagedRecord> {
-        Self::upgraded_under(config.revocations.clone(), config, machines, stored, entropy, now)
-    }
-
-    /// The same, where any keys from before store format 5 are the last holders' under `revocations`.
-    pub fn upgraded_under(
-        revocations: Arc<Revocations>,
-        config: Config,
-        machines: Machines,
-        stored: Vec<(RecordKey, Secret)>,
         mut entropy: impl FnMut() -> Box<dyn rand::CryptoRng + Send> + Send + 'static,
         now: Now,
     ) -> Result<Self, DamagedRecord> {
         let mut port = Port::new(config, machines, entropy(), now);
-        port.first_revocations = revocations;
         let (directory, reach, votes, calls, replaced, latest_disk) = Default::default();
         let (disk, roll) = Disk::new(stored, &port.config.witnesses)?;
         let canvass = Canvass::new(roll, Roll::of(&port.config.witnesses), disk.position);

@@ -1,7 +1,6 @@
 //! What every part of a machine needs: the time, randomness, its configuration and a way to act.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use rand::{CryptoRng, RngCore};
 
@@ -10,9 +9,7 @@ use super::lateness::Lateness;
 use super::messages::ToPartner;
 use crate::encoding::encode_secret;
 use crate::wire::{MachineMessage, Packet};
-use crate::{
-    Alarm, AlarmKind, AlarmSubject, Config, MILLISECOND, Micros, NodeId, Now, Output, Revocations, Side,
-};
+use crate::{Alarm, AlarmKind, AlarmSubject, Config, MILLISECOND, Micros, NodeId, Now, Output, Side};
 
 const STALL: Micros = 7 * MILLISECOND;
 /// A machine that wakes this late was not running, and gets as long again to read what has come.
@@ -22,8 +19,6 @@ const PAUSE: Micros = 200 * MILLISECOND;
 
 pub(super) struct Port {
     pub config: Config,
-    /// As at the upgrade. A machine may take changes for long before it runs its node.
-    pub first_revocations: Arc<Revocations>,
     pub machines: Machines,
     pub is_expiring: bool,
     pub is_stopping: bool,
@@ -48,7 +43,6 @@ impl Port {
     pub fn new(config: Config, machines: Machines, rng: Box<dyn CryptoRng + Send>, now: Now) -> Self {
         let (out, alarms, lateness) = Default::default();
         Self {
-            first_revocations: config.revocations.clone(),
             config,
             machines,
             is_expiring: false,

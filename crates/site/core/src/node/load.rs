@@ -31,12 +31,12 @@ impl Node {
             | Record::Page(..)
             | Record::Watermark(_)
             | Record::Terms(_)
-            | Record::Visit(_)
-            | Record::Delivered(_) => self.stocks.load(env, record, value)?,
+            | Record::Visit(_) => self.stocks.load(env, record, value)?,
             Record::LostDisk => env.tenure.load_lost_history(env.now, value)?,
             Record::Blind(number) => env.blind.load(number, value)?,
             Record::Debts => self.masters.caps.load(env.now, value)?,
             Record::Position => {}
+            Record::Retired7 => return None,
         }
         Some(())
     }

@@ -83,7 +83,6 @@ impl Slaves {
         }
         let due = (id, arrived + REQUEST_DEADLINE);
         let reply = match (denied, unsure) {
-            (Some(Denied::NotFound), _) => stocks.replay_delivered(env, request).ok_or(Denied::NotFound),
             (Some(denied), _) => {
                 if denied == Denied::WrongPair {
                     self.guesses.on_wrong(env.now, request);

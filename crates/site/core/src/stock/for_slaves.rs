@@ -11,7 +11,6 @@
 
 use super::Stocks;
 use super::context::Common;
-use super::ledger::Replay;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
@@ -156,17 +155,5 @@ impl Stocks {
     pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
         self.common.seeker.on_replied(env, &self.common.ledger, ids, progress);
         self.common.ledger.on_replied(env, ids, progress);
-    }
-
-    /// The reply to this request that release 0.1.0 had stored, if any.
-    pub fn replay_delivered(&mut self, env: &mut Env, request: &CollectRequest) -> Option<Served> {
-        let Replay::Same(mut served) =
-            self.common.ledger.replay(env, (request.retry?, Default::default()), request.ids.len() as u32)
-        else {
-            return None;
-        };
-        served.keys.sort_by_key(|(id, _)| request.ids.iter().position(|asked| asked == id));
-        let is_as_asked = served.keys.iter().map(|(id, _)| id).eq(&request.ids);
-        is_as_asked.then_some(Served { possible_repeat: true, ..served })
     }
 }

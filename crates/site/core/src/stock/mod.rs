@@ -84,10 +84,6 @@ impl Stocks {
                     _ => return None,
                 }
             }
-            Record::Delivered(token) => {
-                ledger.load_delivered(env, token, journal::decode(value)?);
-                env.journal.delete(record);
-            }
             Record::Secrets(ChannelId::Stock(stock))
             | Record::Reserve(ChannelId::Stock(stock), _)
             | Record::Frozen(ChannelId::Stock(stock)) => {

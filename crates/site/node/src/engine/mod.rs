@@ -25,7 +25,7 @@ use keybraid_core::Event as MachineEvent;
 use keybraid_core::wire::{Incarnation, Packet};
 use keybraid_core::{
     Action, Alarm, AlarmKind, Denied, Input, MILLISECOND, Machine, MachineId, Micros, Node, Now, Output,
-    Refusal, Revocations, Role, SECOND,
+    Refusal, Role, SECOND,
 };
 use keybraid_store::{Records, Store};
 use tokio::sync::{mpsc, watch};
@@ -94,17 +94,11 @@ pub struct Inlets {
 }
 
 impl Engine {
-    pub fn start(
-        config: Loaded,
-        store: Store,
-        records: Records,
-        at_upgrade: Revocations,
-    ) -> Result<(Self, Inlets)> {
+    pub fn start(config: Loaded, store: Store, records: Records) -> Result<(Self, Inlets)> {
         let started = Instant::now();
         let entropy = || Box::<SystemEntropy>::default() as _;
         let (core, machines) = (config.core.clone(), config.machines.clone());
-        let mut machine =
-            Machine::upgraded_under(at_upgrade.into(), core, machines, records, entropy, now(started))?;
+        let mut machine = Machine::new(core, machines, records, entropy, now(started))?;
         if config.is_dismissed() {
             machine.handle(now(started), MachineEvent::Dismissed);
         }

@@ -1,9 +1,12 @@
 //! What release 0.1.0 stored for a slave's retry.
 
-use std::sync::Arc;
+use std::hash::BuildHasher;
 
 use keybraid_core::*;
-use rand::SeedableRng;
+use keybraid_sim::world::{Delivery, DiskFate, Request};
+use keybraid_store::convert::Conversion;
+
+use crate::net::*;
 
 /// Written by that release at node 5, for one key and the token `[1; 16]`.
 const RECORD: (&[u8], &[u8]) = (
@@ -13,53 +16,38 @@ const RECORD: (&[u8], &[u8]) = (
       \x06\x83\xbe\xa6\x6b\x89\x1d\x0d\x6f\xce\x48\x1a\xc1\x9f\x00\x00",
 );
 
+pub fn convert(
+    records: &mut std::collections::HashMap<RecordKey, Secret, impl BuildHasher>,
+    node: NodeId,
+    last_holders: Revocations,
+) {
+    for (name, value) in (Conversion { node, last_holders }).changes(&*records).unwrap() {
+        _ = if let Some(value) = value { records.insert(name, value) } else { records.remove(&name) };
+    }
+}
+
 #[test]
 fn a_stored_reply_answers_its_retry_and_is_then_erased() {
-    let mut topology = Topology::default();
-    topology.retired.insert(NodeId(0));
-    let config = Config {
-        id: NodeId(5),
-        topology: Arc::new(topology),
-        moves: Arc::default(),
-        revocations: Default::default(),
-        witnesses: vec![],
-        limits: Limits::default(),
-    };
-    let (rng, at) =
-        (Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0)), |micros| Now { micros, unix_ms: 0 });
-    let mut node =
-        Node::new(config, vec![(RECORD.0.to_vec(), Secret::copy_of(RECORD.1))], rng, at(0)).unwrap();
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 30, ..Limits::default() });
     let (id, key) = (KeyId(uuid::Uuid::from_slice(&RECORD.1[2..18]).unwrap()), &RECORD.1[19..51]);
+    let [source, destination] = [A, B].map(|node| net.kill(node, DiskFate::Kept));
+    let records = net.world().records_mut(B.into()).unwrap();
+    records.insert(RECORD.0.to_vec(), Secret::copy_of(RECORD.1));
+    convert(records, B, Revocations::default());
+    net.end(destination);
+    net.wait(5 * SECOND);
 
-    let (mut replies, mut is_erased, mut outputs) = (Vec::new(), false, Vec::new());
-    for tenth in 0..40 {
-        let now = at(tenth * SECOND / 10);
-        if let Some(token) =
-            [(0, 2), (29, 1), (35, 1)].iter().find_map(|&(due, token)| (due == tenth).then_some(token))
-        {
-            let (master, slave, retry) = ("master-0".into(), "slave-0".into(), Some([token; 16]));
-            node.handle(
-                now,
-                Input::Collect(
-                    RequestId(tenth),
-                    CollectRequest { master, slave, ids: vec![id], retry, ..Default::default() },
-                ),
-            );
-        }
-        node.poll(now, &mut outputs);
-        for output in outputs.drain(..) {
-            match output {
-                Output::Reply(_, reply) => replies.push(reply),
-                Output::Commit(batch) => {
-                    is_erased |= batch.writes.contains(&(RECORD.0.to_vec(), None));
-                    node.handle(now, Input::Synced);
-                }
-                _ => {}
-            }
-        }
-    }
-    let [Err(Denied::NotFound), Ok(served), Err(Denied::NotFound)] = &replies[..] else {
-        panic!("{replies:?}")
+    let mut collect = |retry, revoked| {
+        let (master, slave, ids) = ("master-0".into(), "slave-0".into(), vec![id]);
+        let request = CollectRequest { master, slave, ids, retry, revoked, ..Default::default() };
+        net.call(B, Request::Collect(request), Delivery::Whole).unwrap()
     };
-    assert!(served.keys[0].1.expose() == key && served.possible_repeat && is_erased);
+    for (retry, revoked) in [(None, [0, 0]), (Some([2; 16]), [0, 0]), (Some([1; 16]), [0, 1])] {
+        assert_eq!(collect(retry, revoked).unwrap_err(), Denied::NotFound);
+    }
+    let served = collect(Some([1; 16]), [0, 0]).unwrap();
+    assert!(served.keys[0].1.expose() == key && served.possible_repeat);
+    net.end(source);
+    net.wait(700 * SECOND);
+    assert!(!net.disk_holds(B, key) && !net.disk_holds(A, key));
 }

@@ -1,5 +1,6 @@
 //! A revoked holder's keys stay dead when its name is enrolled again, and no other key is erased.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keybraid_bugs::open_bug;
@@ -87,7 +88,17 @@ fn a_node_that_knows_of_fewer_revocations_erases_nothing() {
 }
 
 /// Format 4 had neither counts in its tags nor records of terms.
-const TERMS_RECORD: u8 = 12;
+fn make_format_4(net: &mut Net, node: NodeId) {
+    const TERMS_RECORD: u8 = 12;
+    net.world().records_mut(node.into()).unwrap().retain(|name, _| name[0] != TERMS_RECORD);
+}
+
+/// As the store does at the next start, where the first pair has these counts.
+fn convert(net: &mut Net, node: NodeId, [master, slave]: Revoked) {
+    let counts = [("master-0".into(), master), ("slave-0".into(), slave)];
+    let last_holders = BTreeMap::from_iter(counts.into_iter().filter(|(_, count)| *count > 0)).into();
+    super::released::convert(net.world().records_mut(node.into()).unwrap(), node, last_holders);
+}
 
 #[test]
 fn keys_that_wait_at_an_upgrade_live_until_the_next_revocation() {
@@ -97,8 +108,9 @@ fn keys_that_wait_at_an_upgrade_live_until_the_next_revocation() {
     let [first, second, third] = [(); 3].map(|()| net.ask(&Pair::a_to_b()).unwrap());
     net.wait(3 * SECOND);
     let down = [A, B].map(|node| net.kill(node, DiskFate::Kept));
-    [A, B].into_iter().for_each(|node| net.world().delete_records(node.into(), TERMS_RECORD));
+    [A, B].into_iter().for_each(|node| make_format_4(&mut net, node));
     let pair = revoke(&mut net, &EVERY_NODE, [2, 1]);
+    [A, B].into_iter().for_each(|node| convert(&mut net, node, [2, 1]));
     down.into_iter().for_each(|down| net.end(down));
     net.wait(10 * SECOND);
     net.collect(&pair, &first).unwrap();
@@ -121,14 +133,18 @@ fn collect_from_a_disk_of_format_4(pair: Pair, at_upgrade: Revoked, later: Revok
     net.restart(&[A], DiskFate::Empty);
     net.wait(10 * SECOND);
     let down = EVERY_NODE.map(|node| net.kill(node, DiskFate::Kept));
-    EVERY_NODE.into_iter().for_each(|node| net.world().delete_records(node.into(), TERMS_RECORD));
+    EVERY_NODE.into_iter().for_each(|node| make_format_4(&mut net, node));
     let copy = net.back_up();
     revoke(&mut net, &EVERY_NODE, at_upgrade);
+    EVERY_NODE.into_iter().for_each(|node| convert(&mut net, node, at_upgrade));
     down.into_iter().for_each(|down| net.end(down));
     net.wait(10 * SECOND);
     revoke(&mut net, &EVERY_NODE, later);
     net.wait(10 * SECOND);
-    net.restart(&[home], copy);
+    let down = net.kill(home, copy);
+    convert(&mut net, home, later);
+    net.wait(SECOND / 10);
+    net.end(down);
     net.wait(10 * SECOND);
     // What it has heard must be on its disk.
     let down = (home != A).then(|| net.kill(A, DiskFate::Kept));
@@ -158,15 +174,17 @@ fn the_counts_of_a_master_node_from_long_before_the_upgrade_kill_no_key() {
     net.ask(&Pair::a_to_b()).unwrap();
     net.wait(3 * SECOND);
     let down = net.kill(A, DiskFate::Kept);
-    net.world().delete_records(A.into(), TERMS_RECORD);
+    make_format_4(&mut net, A);
     let copy = net.back_up();
     net.end(down);
     net.wait(10 * SECOND);
     let keys = net.ask(&Pair::a_to_b()).unwrap();
     net.wait(3 * SECOND);
     let down = [net.kill(A, copy), net.kill(B, DiskFate::Kept)];
-    net.world().delete_records(B.into(), TERMS_RECORD);
+    make_format_4(&mut net, B);
     let pair = revoke(&mut net, &[B], [2, 1]);
+    convert(&mut net, A, [0, 0]);
+    convert(&mut net, B, [2, 1]);
     net.end(down[1]);
     net.wait(10 * SECOND);
     net.end(down[0]);

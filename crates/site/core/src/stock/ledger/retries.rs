@@ -320,17 +320,4 @@ impl Ledger {
         }
         self.retries.await_write(stock, call, env.journal.once_durable(()));
     }
-
-    /// Takes over a slave's reply that release 0.1.0 stored whole, for the rest of its retries.
-    pub fn load_delivered(&mut self, env: &mut Env, token: RetryToken, served: Served) {
-        for (id, key) in served.keys {
-            let Some(stock) = StockId::holding(id, env.me()) else { continue };
-            self.finish(env, stock, id.untagged(), Ending::Collected);
-            let issued = Issued { id, master: "".into(), slave: "".into(), retry: Some(token) };
-            let stored = StoredKey::new(key, &Default::default(), served.single_path);
-            let stored = StoredKey { issued: Some(issued), ..stored };
-            self.retries.remember(stock, &stored);
-            self.retries.finish(env.now, stored, Ending::Collected);
-        }
-    }
 }

@@ -57,7 +57,7 @@ pub(super) struct Terms {
     lower_counts: BTreeMap<AppName, u32>,
     /// A run found its disk to be old, and the ledgers have not been compared since.
     pub is_from_old_disk: bool,
-    /// It is written with the stock's first key, so keys without it are of format 4.
+    /// It is written with the stock's first key.
     stored: Option<Stored>,
 }
 
@@ -142,14 +142,9 @@ impl Ledger {
 
     /// Call once every record has been loaded.
     pub(super) fn settle_terms(&mut self, env: &mut Env) {
-        let counts = Arc::new(env.first_revocations.of_last_holders());
         for (stock, account) in self.accounts.iter_mut().filter(|(_, account)| account.holds_keys()) {
             if let Some(stored) = &account.terms.stored {
                 account.terms.lifetime_s = stored.longest_s;
-            } else {
-                account.terms.upgrade =
-                    Some(Upgrade { last_key: account.complete_to, counts: counts.clone() });
-                env.journal.hurry();
             }
             account.review_terms(env, *stock);
         }
