@@ -163,7 +163,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A40](A40.md): A `replace` that lost a race to `renew` left the old machine in service
 - [A41](A41.md): After a revocation that went ahead and a `pull`, `install-cert` revived the revoked certificate
 - [A42](A42.md): a lost `replace --host` that was held back blocked `revoke` and `sync --force`
-- [A43](A43.md) (**open**): a name that was enrolled again while its site waited after the upgrade kept the revoked holder's keys
+- [A43](A43.md): a name that was enrolled again while its site waited after the upgrade kept the revoked holder's keys
 - [A44](A44.md): after a colleague's renewal and a `pull`, `revoke-cert` left an auditor her access
 - [A45](A45.md): a node that was down serves a revoked application while a later edition is arriving
 - [A46](A46.md): a thief's key comes alive at the next revocation of its name
