@@ -491,6 +491,7 @@ impl Loaded {
     pub fn admit_application(&self, identity: &Identity) -> Result<AppName> {
         self.admit(identity, Role::Application)?;
         let name = self.name_of(identity);
+        self.trust.check_id(identity, name)?;
         let enrolment =
             self.directory.find(name).filter(|found| found.node == self.core.id).with_context(|| {
                 let several = identity.alternative_names.len() > 1;

@@ -128,6 +128,38 @@ async fn constraints_on_uris_and_directory_names_are_applied_and_a_ca_for_server
 }
 
 #[tokio::test]
+async fn a_constrained_ca_certifies_no_id_but_its_own_in_any_field() {
+    let (net, bank) = (Net::start(SMALL).await, Bank::new());
+    let limits = "-addext 'nameConstraints=critical,permitted;DNS:.a.example,excluded;DNS:vault.a.example'";
+    bank.issue("member", "root", "/CN=Member", &format!("{P256} {CA} {limits}"), 200);
+    bank.run(net.dir(), "admin trust-ca @member.pem").succeeds();
+    for id in ["pay.a.example", "vault.a.example", "pay.b.example", "pay@b.example"] {
+        net.run(&format!("admin enrol {id} --node west")).succeeds();
+    }
+    let url = net.app("alice").endpoint.to_string();
+    for (common, alternative, status) in [
+        ("pay.a.example", "DNS:pay.a.example", 200),
+        ("Payments", "DNS:pay.a.example,email:desk@b.example", 200),
+        ("pay.b.example", "DNS:pay.a.example", 401),
+        ("vault.a.example", "DNS:pay.a.example", 401),
+        ("alice", "DNS:x.a.example", 401),
+        ("pay@b.example", "DNS:x.a.example", 401),
+        ("Payments", "email:pay@b.example", 401),
+        ("Payments", "URI:pay.b.example", 401),
+        ("Payments", "URI:alice", 401),
+    ] {
+        let names = format!("-addext subjectAltName={alternative}");
+        let own = bank.caller("one", "member", &format!("/CN={common}"), &names);
+        let app = App::calling(&url, net.layout(), own);
+        assert_eq!(
+            final_status(&app, &keybraid_etsi::Request::status("bob")).await,
+            status,
+            "{common} {alternative}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn renewing_a_ca_with_its_own_key_clears_its_alarms() {
     use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
     let (net, bank, key) = (Net::start(SMALL).await, Bank::new(), KeyPair::generate().unwrap());
