@@ -59,6 +59,20 @@ async fn arbiters_take_the_place_of_voters_with_standbys() {
 }
 
 #[test]
+fn a_list_that_the_operator_set_outlasts_changes_until_it_is_given_up() {
+    let net = Net::prepare(&SMALL.replace("apps =", "standby = true, apps ="), Default::default());
+    let mut settings = net.cluster.settings("west").unwrap();
+    settings.witnesses = vec!["north".into()];
+    std::fs::write(net.layout().node("west").config(), settings.to_text().unwrap()).unwrap();
+    for change in ["add-link north south --kbps 20", "add-node x"] {
+        net.run(&format!("admin --offline {change}")).succeeds();
+        assert_eq!(net.cluster.settings("west").unwrap().witnesses, ["north"], "{change}");
+    }
+    net.run("admin --offline replace-witnesses").succeeds();
+    assert_eq!(net.cluster.settings("west").unwrap().witnesses.len(), 3);
+}
+
+#[test]
 fn a_plan_names_the_fewest_machines_that_stop_a_site() {
     assert!(keybraid(&["plan", "steady"]).succeeds().stdout.contains("No site has a standby"));
     let plan = keybraid(&["plan", "steady", "--standbys"]).succeeds().stdout;

@@ -108,6 +108,9 @@ pub(crate) struct NodeRecord {
     /// It retired with every key that it had issued finished, so what others still hold of its stock is nobody's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub left_no_keys: bool,
+    /// The witnesses that were last chosen for it. Any other list in its settings is the operator's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub chosen_witnesses: Option<Vec<keybraid_core::NodeId>>,
     /// Of its latest standby. The map says whether it still has that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standby: Option<MachineRecord>,

@@ -11,6 +11,10 @@ use crate::exposure::{Hosts, fewest_hosts};
 
 /// Enough that two can fail at once, few enough that noting a write stays cheap.
 const MOST: usize = 5;
+/// A node further off is in another city. This takes in a trunk's next three relays each way.
+const NEAR_KM: f64 = 250.0;
+/// A network whose usual link is long has no cities, and a site there would lose its only voters without standbys.
+const NEAR_LINKS: f64 = 10.0;
 
 /// What the choice needs to know of a node.
 #[derive(Clone, Debug)]
@@ -28,6 +32,8 @@ pub struct Candidates {
     nodes: Vec<Candidate>,
     /// The nodes that have no links, and so exist to vote.
     arbiters: Vec<NodeId>,
+    /// The size of a city.
+    near_km: f64,
 }
 
 impl Network {
@@ -48,9 +54,16 @@ impl Candidates {
             topology.neighbours(*id).is_empty() && !node.has_standby && !node.is_gone
         };
         let arbiters = nodes.iter().zip((0..=u16::MAX).map(NodeId)).filter(is_arbiter).map(|(_, id)| id);
-        Self { arbiters: arbiters.collect(), topology, nodes }
+        let new = Self { arbiters: arbiters.collect(), topology, nodes, near_km: NEAR_KM };
+        let mut lengths =
+            Vec::from_iter(new.topology.links().iter().map(|it| new.km(it.ends.leader, it.ends.follower)));
+        lengths.sort_by(|a, b| b.total_cmp(a));
+        let usual_km = lengths.get(lengths.len() / 2).copied().unwrap_or(0.0);
+        Self { near_km: NEAR_KM.max(NEAR_LINKS * usual_km), ..new }
     }
 
+    /// They are [near](Self::reach_km), even if that leaves fewer.
+    ///
     /// A node without a standby gets those fewest hops away, which a partition is least likely to part
     /// from it. One with a standby gets the nearest that have none, since the others may lose a machine
     /// just when it does. It passes over those that share a host, if it then takes more hosts to stop it.
@@ -99,12 +112,29 @@ impl Candidates {
                 || self.count_paired(&chosen) == 0 && self.count_paired(witnesses) > 0
                 || self.hosts_to_stop(node, &chosen) > self.hosts_to_stop(node, witnesses)
         };
+        let reach_km = self.reach_km(node);
+        let has_far = witnesses.iter().any(|witness| self.km(node, *witness) > reach_km);
         witnesses.iter().any(|witness| self.nodes[witness.index()].is_gone)
-            || !chosen.is_empty() && (witnesses.is_empty() || self.has_standby(node) && has_better_voters())
+            || !chosen.is_empty()
+                && (witnesses.is_empty() || has_far || self.has_standby(node) && has_better_voters())
     }
 
     fn hosts_to_stop(&self, site: NodeId, voters: &[NodeId]) -> usize {
         fewest_hosts(site, voters, |node| &self.nodes[node.index()].hosts, |_| String::new()).len()
+    }
+
+    fn km(&self, a: NodeId, b: NodeId) -> f64 {
+        let [[ax, ay], [bx, by]] = [a, b].map(|node| self.nodes[node.index()].at_km);
+        (ax - bx).hypot(ay - by)
+    }
+
+    /// How far off a node's witnesses may be. One that is alone in its city gets those of the nearest.
+    fn reach_km(&self, node: NodeId) -> f64 {
+        let linked = self.topology.neighbours(node).iter().map(|(peer, _)| peer);
+        let others = linked.chain(self.arbiters.iter().filter(|_| self.has_standby(node)));
+        let there = others.filter(|other| !self.nodes[other.index()].is_gone);
+        let nearest = there.map(|other| self.km(node, *other)).fold(f64::INFINITY, f64::min);
+        if nearest <= self.near_km { self.near_km } else { nearest + self.near_km }
     }
 
     fn has_standby(&self, node: NodeId) -> bool {
@@ -120,25 +150,23 @@ impl Candidates {
         let mut found = Vec::from_iter(linked.take(MOST));
         if !self.arbiters.is_empty() {
             // No hops lead to an arbiter, so distance decides.
-            let [x, y] = self.nodes[node.index()].at_km;
-            let km = |other: &NodeId| {
-                let [other_x, other_y] = self.nodes[other.index()].at_km;
-                (other_x - x).hypot(other_y - y)
-            };
-            found.extend(self.arbiters.iter().filter(|arbiter| accepts(**arbiter)));
+            let (km, reach_km) = (|other: &NodeId| self.km(node, *other), self.reach_km(node));
+            found
+                .extend(self.arbiters.iter().filter(|arbiter| km(arbiter) <= reach_km && accepts(**arbiter)));
             found.sort_by(|a, b| km(a).total_cmp(&km(b)));
             found.truncate(MOST);
         }
         found
     }
 
-    /// Every node that links lead to and that is not gone, nearest first.
+    /// Every near node that links lead to and that is not gone, nearest first.
     fn by_hops(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         let (mut seen, mut frontier) = (BTreeSet::from([node]), VecDeque::from([node]));
+        let reach_km = self.reach_km(node);
         let reached = std::iter::from_fn(move || {
             let next = frontier.pop_front()?;
             let neighbours = self.topology.neighbours(next).iter().map(|(peer, _)| *peer);
-            frontier.extend(neighbours.filter(|peer| seen.insert(*peer)));
+            frontier.extend(neighbours.filter(|peer| self.km(node, *peer) <= reach_km && seen.insert(*peer)));
             Some(next)
         });
         reached.skip(1).filter(|other| !self.nodes[other.index()].is_gone)
@@ -178,6 +206,21 @@ mod tests {
             assert_eq!(Vec::from_iter(chosen.iter().map(|id| id.0)), expected, "{kinds}");
             assert!(!line(kinds).can_improve(NodeId(0), &chosen), "{kinds}");
         }
+    }
+
+    #[test]
+    fn a_node_takes_fewer_witnesses_before_it_takes_one_from_another_city() {
+        let mut candidates = line("srrrrrra");
+        for (far, km) in [(4, 5000.0), (5, 5010.0), (6, 11_000.0), (7, 5000.0)] {
+            candidates.nodes[far].at_km[0] = km;
+        }
+        let cases: [(u16, &[u16]); 4] = [(0, &[1, 2, 3]), (3, &[2, 1, 0]), (4, &[5]), (6, &[5, 4])];
+        for (node, expected) in cases {
+            let chosen = candidates.witnesses(NodeId(node));
+            assert_eq!(Vec::from_iter(chosen.iter().map(|id| id.0)), expected);
+            assert!(!candidates.can_improve(NodeId(node), &chosen));
+        }
+        assert!(candidates.can_improve(NodeId(0), &[1, 2, 3, 4, 5].map(NodeId)));
     }
 
     #[test]

@@ -10,12 +10,13 @@ use crate::inventory::hosts_of;
 
 impl Deployment {
     pub(super) fn choose_witnesses(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> Result<()> {
-        let candidates = self.candidates()?;
+        let candidates = candidates(&self.map)?;
         nodes.into_iter().try_for_each(|node| self.set_witnesses(node, &candidates).map(drop))
     }
 
     /// Records that the nodes named will not come back, and chooses afresh for every node with no
     /// witnesses, one that is gone, or poorer voters than could be had. Returns a line for each.
+    /// With no name, that goes for the operator's own lists too.
     pub fn replace_witnesses(&mut self, gone: &[String]) -> Result<Vec<String>> {
         for name in gone {
             let node = self.node_id(name)?;
@@ -23,11 +24,10 @@ impl Deployment {
             ensure!(!answers, "nothing was changed, since {name:?} answers. Stop it first, or retire it");
             self.map.nodes[node.index()].gone = true;
         }
-        self.improve_witnesses(self.nodes_in_service())
+        self.improve_witnesses(!gone.is_empty())
     }
 
-    /// The same, if the edits so far change which nodes could serve as witnesses. Other edits leave alone a
-    /// list that was chosen by hand.
+    /// The same, if the edits so far change which nodes could serve as witnesses.
     pub fn review_witnesses(&mut self) -> Result<Vec<String>> {
         let shape = |map: &NetworkMap| {
             let node = |node: &MapNode| (node.is_gone(), node.standby.is_some(), hosts_of(node));
@@ -39,15 +39,28 @@ impl Deployment {
         if shape(&self.last_saved_map()?) == shape(&self.map) {
             return Ok(Vec::new());
         }
-        self.improve_witnesses(self.nodes_in_service())
+        self.improve_witnesses(true)
     }
 
-    fn improve_witnesses(&mut self, nodes: Vec<NodeId>) -> Result<Vec<String>> {
-        let (candidates, mut lines) = (self.candidates()?, Vec::new());
-        for node in nodes {
+    /// Even if it `keeps_own` lists, it replaces one that has a witness that is gone.
+    fn improve_witnesses(&mut self, keeps_own: bool) -> Result<Vec<String>> {
+        let (candidates, mut lines) = (candidates(&self.map)?, Vec::new());
+        let saved = self.last_saved_map()?;
+        let (before, was_there) =
+            (self::candidates(&saved)?, |node: &NodeId| node.index() < saved.nodes.len());
+        for node in self.nodes_in_service() {
             let names = self.read_settings(node.into())?.witnesses;
             let witnesses = Vec::from_iter(names.iter().filter_map(|name| self.node_ids.get(name).copied()));
-            if candidates.can_improve(node, &witnesses) {
+            let is_own = match &self.inventory.nodes[node.index()].chosen_witnesses {
+                Some(chosen) => *chosen != witnesses,
+                // Release 0.2.0 kept no record, but would have improved a list of its own already.
+                None => {
+                    witnesses.iter().chain([&node]).all(was_there) && before.can_improve(node, &witnesses)
+                }
+            };
+            let is_kept =
+                keeps_own && is_own && witnesses.iter().all(|it| !self.map.nodes[it.index()].is_gone());
+            if !is_kept && candidates.can_improve(node, &witnesses) {
                 let names = self.set_witnesses(node, &candidates)?;
                 lines.push(format!("The witnesses of {:?} are now {names:?}.", self.name(node)));
             }
@@ -56,18 +69,20 @@ impl Deployment {
     }
 
     fn set_witnesses(&mut self, node: NodeId, candidates: &Candidates) -> Result<Vec<String>> {
-        let names = Vec::from_iter(candidates.witnesses(node).into_iter().map(|id| self.name(id).to_owned()));
+        let chosen = candidates.witnesses(node);
+        let names = Vec::from_iter(chosen.iter().map(|id| self.name(*id).to_owned()));
+        self.inventory.nodes[node.index()].chosen_witnesses = Some(chosen);
         self.settings(node)?.witnesses.clone_from(&names);
         Ok(names)
     }
+}
 
-    fn candidates(&self) -> Result<Candidates> {
-        let candidate = |node: &MapNode| Candidate {
-            at_km: node.at_km,
-            hosts: hosts_of(node),
-            has_standby: node.standby.is_some(),
-            is_gone: node.is_gone(),
-        };
-        Ok(Candidates::new(self.map.topology()?, self.map.nodes.iter().map(candidate).collect()))
-    }
+fn candidates(map: &NetworkMap) -> Result<Candidates> {
+    let candidate = |node: &MapNode| Candidate {
+        at_km: node.at_km,
+        hosts: hosts_of(node),
+        has_standby: node.standby.is_some(),
+        is_gone: node.is_gone(),
+    };
+    Ok(Candidates::new(map.topology()?, map.nodes.iter().map(candidate).collect()))
 }
