@@ -21,8 +21,9 @@ const DRAW_TIME: Duration = Duration::from_millis(500);
 const DRY_DRAW_TIME: Duration = Duration::from_secs(30);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// A key may reach this end after the other has issued it. A refused key is asked for again after
-/// waits that double from the first of these to the last, which is 2.5 s in all.
-const LATE_KEY_WAITS: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_millis(1280);
+/// waits that double from the first of these to the last. A longer one would let a small store overflow.
+const LATE_KEY_WAITS: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_millis(160);
+const LATEST_KEY: Duration = Duration::from_millis(2500);
 /// A device that overstates its batch limit costs a fetch one refusal for this many batches.
 const STEADY_BATCHES: u32 = 4;
 /// How stale the eavesdropping alarm may be while key flows, and while it does not.
@@ -38,6 +39,8 @@ const DRAIN_PERIODS: (Duration, Duration) = (Duration::from_millis(200), Duratio
 /// Refusals are normal between bursts. They are logged once they have lasted this long.
 const QUIET_REFUSALS: Duration = Duration::from_secs(15);
 const LOG_INTERVAL: Duration = Duration::from_secs(30);
+const TLS_NEEDS: &str = ". If every call fails so, check the device's TLS settings. It needs TLS 1.3, or 1.2 with ECDHE \
+    and AES-GCM or ChaCha20: cipher suites with CBC or RSA key exchange are not supported";
 
 /// What tells a device from others. The members are as in [`DeviceState`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -96,16 +99,28 @@ impl Device {
     pub async fn fetch(&mut self, ids: &[DeviceKeyId]) -> Result<Secret, FetchFailure> {
         let outcome =
             timeout(FETCH_TIMEOUT, self.try_fetch(ids)).await.unwrap_or_else(|late| Err(late.into()));
-        let bytes =
-            outcome.inspect_err(|cause| self.give_up("fetch", cause)).map_err(|cause| match cause {
-                ClientError::Api(ApiError {
-                    status: StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND,
-                    ..
-                }) => FetchFailure::Lacking,
-                _ => FetchFailure::Other,
-            })?;
-        self.last_key = Instant::now();
-        Ok(bytes)
+        match outcome.inspect_err(|cause| self.give_up("fetch", cause)) {
+            Ok(bytes) => {
+                self.last_key = Instant::now();
+                Ok(bytes)
+            }
+            Err(ClientError::Api(refusal)) if self.is_about_the_key(refusal.status).await => {
+                Err(FetchFailure::Lacking)
+            }
+            Err(_) => Err(FetchFailure::Other),
+        }
+    }
+
+    /// Devices differ in how they refuse a key that they no longer have. One that shuts this node out refuses its status
+    /// too, and then the other end's backlog is good.
+    async fn is_about_the_key(&mut self, refusal: StatusCode) -> bool {
+        match refusal {
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => {
+                !matches!(self.calls.status().await, Err(ClientError::Api(ApiError { status, .. })) if status == refusal)
+            }
+            StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => false,
+            _ => refusal.is_client_error(),
+        }
     }
 
     /// As of its last status and draw, on a link whose nominal rate is `bytes_per_s`.
@@ -218,7 +233,7 @@ impl Device {
     async fn try_fetch(&mut self, ids: &[DeviceKeyId]) -> Result<Secret, ClientError> {
         let max_keys = self.profile(STATUS_AGE_FETCHING).await?.max_keys;
         let (mut batch_len, mut wait, mut steady_for) = (max_keys, *LATE_KEY_WAITS.start(), 0u32);
-        let (mut found, mut rest) = (HashMap::new(), ids);
+        let (mut found, mut rest, mut waited) = (HashMap::new(), ids, Duration::ZERO);
         while let [first, after @ ..] = rest {
             if found.contains_key(&canonical_id(first)) {
                 rest = after;
@@ -231,6 +246,7 @@ impl Device {
                     found.extend(keys.into_iter().map(|key| (canonical_id(&key.id), key.bytes)));
                     if found.contains_key(&canonical_id(first)) {
                         (steady_for, wait) = (steady_for.saturating_sub(1), *LATE_KEY_WAITS.start());
+                        waited = Duration::ZERO;
                         if steady_for == 0 {
                             batch_len = (2 * batch_len).min(max_keys);
                         }
@@ -244,9 +260,9 @@ impl Device {
             if batch.len() > 1 {
                 batch_len = batch.len() as u32 / 2;
                 steady_for = if found.is_empty() { 0 } else { STEADY_BATCHES };
-            } else if LATE_KEY_WAITS.contains(&wait) {
+            } else if waited < LATEST_KEY {
                 sleep(wait).await;
-                wait *= 2;
+                (waited, wait) = (waited + wait, (2 * wait).min(*LATE_KEY_WAITS.end()));
             } else {
                 return Err(refusal);
             }
@@ -294,7 +310,8 @@ impl Device {
         if is_due {
             self.last_complaints.insert(action, Instant::now());
             let Calls { http, peer, .. } = &self.calls;
-            tracing::warn!(device = %http.endpoint, peer, "device {action} failed: {cause}");
+            let hint = if cause.suggests_a_tls_mismatch() { TLS_NEEDS } else { "" };
+            tracing::warn!(device = %http.endpoint, peer, "device {action} failed: {cause}{hint}");
         }
         is_due
     }

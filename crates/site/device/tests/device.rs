@@ -301,9 +301,26 @@ async fn a_far_end_that_is_late_with_part_of_a_block_is_asked_for_the_rest_in_wh
 }
 
 #[tokio::test]
+async fn a_far_end_that_forbids_a_key_but_not_its_status_lacks_that_key() {
+    for status in [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN] {
+        let answer = move |_, request: HttpRequest| {
+            std::future::ready(match Call::of(&request, &KeyLimits::NODE).map(|call| call.action) {
+                Ok(Action::Status) => keybraid_https::response::json(StatusCode::OK, &Status::default()),
+                _ => response::error(ApiError::new(status, "expired")),
+            })
+        };
+        let site = Site::start(ServeLimits::default(), answer).await;
+        let mut device = Device::new(site.endpoint("a"), "b", DeviceName::default(), DeviceLimits::default());
+        assert_eq!(device.fetch(&["id".into()]).await, Err(FetchFailure::Lacking));
+    }
+}
+
+#[tokio::test]
 async fn a_far_end_that_says_it_has_no_such_key_is_told_from_one_that_fails() {
     for (status, failure) in [
         (StatusCode::BAD_REQUEST, FetchFailure::Lacking),
+        (StatusCode::GONE, FetchFailure::Lacking),
+        (StatusCode::FORBIDDEN, FetchFailure::Other),
         (StatusCode::SERVICE_UNAVAILABLE, FetchFailure::Other),
     ] {
         let refuse = move |_, _| std::future::ready(response::error(ApiError::new(status, "no")));
@@ -369,4 +386,24 @@ async fn a_device_that_hangs_does_not_hold_up_another_on_its_link() {
         "there is no device 2"
     );
     assert!(answers.is_empty());
+}
+
+#[tokio::test]
+async fn a_device_that_shares_no_cipher_suite_is_told_from_one_that_is_down() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    const HANDSHAKE_FAILURE: [u8; 7] = [21, 3, 3, 0, 2, 2, 40];
+    let ca = keybraid_tls::Authority::create("test").unwrap();
+    let own = ca.issue(keybraid_tls::Role::Node, "a", &[]).unwrap().credentials().unwrap();
+    let tls = keybraid_tls::api_client(&own, &ca.trust().unwrap(), keybraid_tls::Role::Device).unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = Endpoint::new(&format!("https://{}", listener.local_addr().unwrap()), tls).unwrap();
+    let refuse = async move {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.read_u8().await.unwrap();
+        socket.write_all(&HANDSHAKE_FAILURE).await.unwrap();
+        socket
+    };
+    let (outcome, _socket) = tokio::join!(endpoint.connect(), refuse);
+    assert!(outcome.err().unwrap().suggests_a_tls_mismatch());
+    assert!(!endpoint.connect().await.err().unwrap().suggests_a_tls_mismatch());
 }

@@ -19,6 +19,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::{AlertDescription as Alert, Error as Tls};
 
 use crate::ApiError;
 pub use reply::Reply;
@@ -49,10 +50,23 @@ impl ClientError {
         self.is_passing() || matches!(self, Self::Malformed(_))
     }
 
+    /// Whether this is how a server acts that shares no TLS version or cipher suite with us. Some just hang up.
+    pub fn suggests_a_tls_mismatch(&self) -> bool {
+        let Self::Io(cause) = self else { return false };
+        match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(Tls::AlertReceived(alert)) => {
+                matches!(
+                    alert,
+                    Alert::HandshakeFailure | Alert::InsufficientSecurity | Alert::ProtocolVersion
+                )
+            }
+            Some(other) => matches!(other, Tls::PeerIncompatible(_)),
+            None => matches!(cause.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset),
+        }
+    }
+
     /// Whether the network failed or damaged something, so that a new connection may do better.
     pub fn is_passing(&self) -> bool {
-        use tokio_rustls::rustls::AlertDescription as Alert;
-        use tokio_rustls::rustls::Error as Tls;
         let Self::Io(cause) = self else { return false };
         match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
             Some(Tls::AlertReceived(alert)) => !matches!(
