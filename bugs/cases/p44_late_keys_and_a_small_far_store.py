@@ -30,7 +30,7 @@ class Late(Devices):
         return super().dec_keys(wanted) if set(wanted) <= set(self.arrived()) else (400, not_here)
 
 
-@bug("P44", "open", "shortage", seconds=35)
+@bug("P44", "fixed", seconds=35)
 def only_the_far_store_is_small(control: bool) -> Faults:
     devices = Late(20)
     if control:

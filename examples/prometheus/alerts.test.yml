@@ -52,6 +52,20 @@ tests:
       - expr: count by (alertname) (max_over_time(ALERTS{severity="page", alertstate="firing"}[1h]))
         eval_time: 4m
         exp_samples: []
+  - name: One of a link's two devices fails, and scrapes are a minute apart
+    interval: 1m
+    input_series:
+      - { series: 'up{job="keybraid",instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_info{instance="a:1",node="a",machine="a"}', values: 1x16 }
+      - { series: 'keybraid_ready{instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_has_applications{instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_link_usable{instance="a:1",peer="b"}', values: 1x16 }
+      - { series: 'keybraid_alarm{instance="a:1",kind="no-key",peer="b",subject="a - b"}', values: 1x16 }
+      - { series: 'keybraid_link_intake_bytes_total{instance="a:1",peer="b"}', values: 0+9000x16 }
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{severity="page", alertstate="firing"}[1h]))
+        eval_time: 10m
+        exp_samples: []
   - name: The only neighbour dies
     interval: 15s
     input_series:

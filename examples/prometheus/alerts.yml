@@ -20,12 +20,14 @@ groups:
         expr: |
           group by (node) (keybraid:machine_out unless on (instance) keybraid:has_applications == 0)
           unless on (node) (keybraid:machine unless keybraid:machine_out)
-      # One of a link's devices may fail while another yields. A dead site has a page of its own.
+      # One of a link's devices may fail while another yields, in the last 45 s or between the last two scrapes.
+      # A dead site has a page of its own.
       - record: keybraid:link_without_key
         expr: |
           group by (node, peer) ((
             keybraid_alarm{kind=~"no-key|peer-down"} and on (instance, peer) keybraid_link_usable
             unless on (instance, peer) increase(keybraid_link_intake_bytes_total[45s]) > 0
+            and on (instance, peer) idelta(keybraid_link_intake_bytes_total[5m]) == 0
           ) * on (instance) group_left (node) keybraid:machine)
           unless on (peer) label_replace(keybraid:site_out, "peer", "$1", "node", "(.*)")
       - record: keybraid:tapped_link
@@ -156,7 +158,7 @@ groups:
       - alert: KeybraidLinkRunsDry
         expr: |
           group by (node, peer) (
-            (predict_linear(keybraid_link_reserve_bytes[2m], 300) < 0 and deriv(keybraid_link_reserve_bytes[2m]) < 0)
+            (predict_linear(keybraid_link_reserve_bytes[150s], 300) < 0 and deriv(keybraid_link_reserve_bytes[150s]) < 0)
             * on (instance) group_left (node) keybraid:machine)
         for: 1m
         labels: { severity: ticket }

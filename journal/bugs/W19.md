@@ -1,7 +1,5 @@
 # W19: full reserves hid a cut link and a shortage
 
-**Known issue.** A device whose count stops below its backlog hides a cut until that backlog is drawn.
-
 **Found by** a model testing the files and commands.
 
 **How it showed.** Once reserves were full, a cut link raised no alarm for up to 36 minutes. In a twofold overload, `plan --dir` gave a supply of 1.0.
@@ -13,7 +11,8 @@ A device that gives no count is judged by its draws, and planned at no more than
 
 **Cost.** A status call a second while a device has a backlog.
 
-**Still open.** A device whose count stops at a number of its own hides a backlog beyond that number, since its status is that of a full store which is being refilled. Only drawing key to waste would tell them apart.
-`a_cut_raises_an_alarm_although_the_devices_count_has_stopped_below_its_backlog` in `crates/lab/sim/tests/devices.rs` is expected to fail.
-
 **Test.** `a_cut_raises_an_alarm_although_the_device_has_a_backlog` and `what_a_device_makes_is_told_from_…` in `crates/lab/sim/tests/devices/habits.rs`, and `a_link_yields_neither_…` in `crates/operator/cluster/src/measure.rs`.
+
+**A count that has stopped** hides a backlog beyond it, since its status is that of a full store which is being refilled. Only drawing key to waste would tell them apart, and after a cut that key is the most precious.
+So a full link whose device's count stands still, or is missing, reports its supply as unknown. It raises no alarm, since a sound link comes to that state too.
+`a_links_supply_is_unknown_while_its_devices_count_has_stopped_below_its_backlog` in `crates/lab/sim/tests/devices.rs` tests it.

@@ -170,3 +170,27 @@ async fn a_machine_does_not_list_a_pair_for_a_call_that_waited_through_its_stall
     let groups = operator.machine_status(active).await.unwrap().refused.groups;
     assert!(groups.iter().all(|group| group.reason != keybraid_core::Refusal::CatchingUp), "{groups:?}");
 }
+
+#[tokio::test]
+async fn reports_after_a_cut_and_a_lost_site_are_true() {
+    let mut net = Net::start(SMALL).await;
+    let has_reserves = async || net.status("west").await.links.iter().all(|link| link.reserve_bytes > 10_000);
+    until("west has reserves", has_reserves).await;
+    for relay in ["north", "south"] {
+        net.run(&format!("fault link-cut west {relay}")).succeeds();
+    }
+    let status = |net: &Net| net.run("status --seconds 1").stdout;
+    until("both cuts show", async || status(&net).contains("2 of 4 links usable, 2 with a failed supply"))
+        .await;
+    net.pair().rekey().await;
+    let plan = net.run("plan --seconds 3");
+    assert!(
+        plan.stdout.contains("only any that is in reserve") && plan.stderr.contains("still holds"),
+        "{plan:?}"
+    );
+
+    net.kill("west");
+    net.run("admin move alice --node east").fails(1, "--stopped");
+    assert!(status(&net).contains("again with --stopped"));
+    assert!(net.run("admin retire-node west").succeeds().stdout.contains("No audit trail was exported"));
+}

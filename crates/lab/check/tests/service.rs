@@ -57,6 +57,8 @@ fn without_the_wire_link_bits_are_labelled_estimates() {
             LinkStatus {
                 frozen_bytes: 0,
                 full: false,
+                is_supply_unknown: false,
+                discarded_bytes: 0,
                 peer,
                 usable,
                 reserve_bytes: 50,

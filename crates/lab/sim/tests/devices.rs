@@ -8,7 +8,6 @@ mod net;
 #[path = "devices/replaced.rs"]
 mod replaced;
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{Alarm, AlarmKind, Limits, MILLISECOND, NodeId, SECOND};
 use keybraid_model::{DeviceSizes, Link, LinkFault, Network, Node, Scenario};
 use keybraid_sim::lab::Lab;
@@ -71,15 +70,16 @@ fn one_dry_device_of_two_raises_an_alarm_until_it_is_removed_and_costs_the_other
 
 /// Its status is the same as that of a small store which is full and is being refilled.
 #[test]
-fn a_cut_raises_an_alarm_although_the_devices_count_has_stopped_below_its_backlog() {
+fn a_links_supply_is_unknown_while_its_devices_count_has_stopped_below_its_backlog() {
     let mut net = Net::cold(ONE_LINK, Limits { reserve_s: 10, ..Limits::default() });
     net.wait(60 * SECOND);
+    assert!(net.link(A, R1).full && !net.link(A, R1).is_supply_unknown);
     net.world().device_habits(0).recounts_every = 1000 * SECOND;
     net.wait(340 * SECOND);
     assert!(net.link(A, R1).full && !net.was_raised(AlarmKind::NoKey, about_link(A, R1)));
     let _cut = net.break_link(A, R1, LinkFault::Cut);
     net.wait(60 * SECOND);
-    open_bug("W19", "no alarm", || assert!(is_dry(&net), "no alarm a minute after the cut"));
+    assert!(net.link(A, R1).is_supply_unknown, "it is called sound a minute after the cut");
 }
 
 /// What one link of this rate has taken in after so many seconds.

@@ -95,7 +95,11 @@ fn links(map: &NetworkMap, first: &Sample, last: &Sample, notes: &mut Vec<String
             links.push(Link::simulated(leader, follower, bytes_per_s / 125.0, 0.0));
         } else {
             let [a, b] = [leader, follower].map(|end| &map.nodes[end.index()].name);
-            notes.push(format!("link {a:?} to {b:?} yields no key, and is left out"));
+            let held = last[&leader].status.links.iter().filter(|link| link.peer == follower);
+            let kb = held.map(|link| link.reserve_bytes + link.working_bytes).sum::<u64>() as f64 / 1000.0;
+            notes.push(format!(
+                "link {a:?} to {b:?} yields no key, and is left out. It still holds {kb:.1} kB"
+            ));
         }
     }
     if unmeasured > 0 {
@@ -148,6 +152,8 @@ mod tests {
             frozen_bytes: 0,
             working_bytes: 0,
             full: false,
+            is_supply_unknown: false,
+            discarded_bytes: 0,
             intake_bytes,
             made_bytes,
             sent_bytes: 0,

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { describe } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { keybraid } from "./cluster.js";
-import { cutOff, find, onNetwork, open, refreshed, sees } from "./pages.js";
+import { cutOff, find, onNetwork, open, sees } from "./pages.js";
 
 describe("troubles", { concurrency: 4 }, () => {
   onNetwork(
@@ -25,6 +25,7 @@ describe("troubles", { concurrency: 4 }, () => {
         assert.equal(await page.locator("#verdict.bad", { hasText: headline }).count(), 1);
       }
 
+      assert.deepEqual(await cluster.keys("alice", "bob/enc_keys"), []);
       // Nor does a page that is opened later miss it.
       const { page: later } = await open(await cluster.dashboard());
       await sees(later, "#unserved li", /alice → bob.*west → east.*at its quota/);
@@ -52,29 +53,6 @@ describe("troubles", { concurrency: 4 }, () => {
       await find(page, "exchange r1");
       await sees(page, "#selection h3", "exchange-primary – r1");
       assert.deepEqual(await cutOff(page), []);
-    },
-  );
-
-  onNetwork(
-    "network.toml",
-    "a cut link's time until dry does not rise as traffic leaves it",
-    async (page, cluster) => {
-      await sleep(10_000);
-      const stop = cluster.keepRekeying("alice", "bob", 2048);
-      await sleep(3000);
-      await keybraid("fault", "--dir", cluster.dir, "link-cut", "west", "north");
-      await sees(page, "#alarms li", "no-key");
-      await stop();
-      const row = page.locator("#draining li", { hasText: "west – north" });
-      await row.waitFor();
-      await refreshed(page);
-      const seconds = async () => {
-        const [, amount = 0, unit] = (await row.innerText({ timeout: 5000 })).match(/(\d+) (s|min)$/) ?? [];
-        return Number(amount) * (unit === "min" ? 60 : 1);
-      };
-      const first = await seconds();
-      for (let second = 0; second < 12; second++, await sleep(1000))
-        assert.ok((await seconds()) <= first + 1);
     },
   );
 

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { describe } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { keybraid } from "./cluster.js";
 import { find, onNetwork, refreshed, sees } from "./pages.js";
 
@@ -13,18 +14,25 @@ describe("truth", { concurrency: 3 }, () => {
     async (page, cluster) => {
       await cluster.insist("alice", "bob/enc_keys");
       await sees(page, "#verdict.good", "no alarms");
+      // Until some key is in the reserves.
+      await sleep(15_000);
       const { start } = cluster.file.nodes.west;
       cluster.kill("west");
       await sees(page, "#alarms", "no-cover");
       cluster.kill("west.standby");
       await sees(page, "#counts", "4 of 5 nodes up");
+      await sees(page, "#alarms", "Start its two machines");
+      assert.equal(await page.locator("#alarms code").count(), 0);
       const west = spawn(start[0], start.slice(1), { stdio: "ignore" });
       try {
         await sees(page, "#verdict.bad", "west is not serving");
         await sees(page, "#alarms", "no-active");
         await sees(page, "#counts", "4 of 5 nodes up");
+        assert.doesNotMatch(await page.locator("#alarms").innerText(), /peer-down|catching-up/);
         const status = await keybraid("status", "--dir", cluster.dir).catch(({ stdout }) => stdout);
         assert.match(status, /take-over --all.*discards its reserves/s);
+        await keybraid("admin", "--dir", cluster.dir, "take-over", "--all");
+        await sees(page, "#verdict", /reserves were discarded.*west/);
       } finally {
         west.kill("SIGKILL");
       }

@@ -30,10 +30,20 @@ pub(crate) fn troubles(nodes: &[NodeView], alarms: &[AlarmView], directory: &Pat
         Trouble { kind, about: about.into(), raised_by: raised_by.into(), advice }
     };
 
-    let uncovered = alarms.iter().filter(|alarm| alarm.kind == AlarmKind::NoCover);
-    let uncovered: HashSet<_> = uncovered.flat_map(|alarm| &alarm.about).collect();
+    let about = |kind: AlarmKind| -> HashSet<_> {
+        alarms.iter().filter(|alarm| alarm.kind == kind).flat_map(|alarm| &alarm.about).collect()
+    };
+    let (uncovered, waiting) = (about(AlarmKind::NoCover), about(AlarmKind::NoActive));
+    // Such a site can neither issue keys nor be heard by its neighbours, and `no-active` says why.
+    let waits = |node: &NodeView| node.state == NodeState::CatchingUp && waiting.contains(&node.name);
+    let explained: HashSet<_> = nodes.iter().filter(|node| waits(node)).map(|node| &node.name).collect();
+    let is_blind = nodes.iter().all(|node| node.version.is_none());
     let states = nodes.iter().filter_map(|node| {
         let (kind, text) = match node.state {
+            _ if waits(node) => return None,
+            NodeState::Unreachable if node.is_heard => ("out-of-sight".into(), OUT_OF_SIGHT),
+            NodeState::Unreachable if is_blind => ("out-of-sight".into(), NONE_ANSWERS),
+            NodeState::Unreachable if node.covered.is_some() => (word(node.state), BOTH_UNREACHABLE),
             NodeState::Unreachable => (word(node.state), UNREACHABLE),
             NodeState::CatchingUp => (word(node.state), CATCHING_UP),
             _ if node.covered == Some(false) && !uncovered.contains(&node.name) => {
@@ -49,7 +59,9 @@ pub(crate) fn troubles(nodes: &[NodeView], alarms: &[AlarmView], directory: &Pat
     // Naming a node is the operator's word that it has stopped, so one that answers is never named.
     let is_gone = |at: &usize| silent.contains(at) && nodes[*at].state == NodeState::Unreachable;
     let silent: Vec<_> = (0..nodes.len()).filter(is_gone).map(|at| &*nodes[at].name).collect();
-    let alarms = alarms.iter().map(|AlarmView { kind, about, raised_by }| {
+    let alarms =
+        alarms.iter().filter(|it| it.kind != AlarmKind::PeerDown || !explained.contains(&it.about[0]));
+    let alarms = alarms.map(|AlarmView { kind, about, raised_by }| {
         let names = if *kind == AlarmKind::NoWitnesses { &silent[..] } else { &[&*raised_by[0]] };
         trouble(word(kind), about, raised_by, advice(*kind), names)
     });
@@ -74,6 +86,10 @@ fn quoted(text: &str) -> String {
 
 const UNREACHABLE: &str =
     "Start what has stopped, or mend the network to it. For a dead machine, run `admin DIR replace NAMES`.";
+const BOTH_UNREACHABLE: &str = "Start its two machines, or mend the network to them. If only one comes back, it waits, \
+    and the next step shows here. If neither will, replace each, as \"Replace a dead machine\" in the manual says.";
+const OUT_OF_SIGHT: &str = "Its neighbours hear it, so it runs. Check your own DNS, route and certificate.";
+const NONE_ANSWERS: &str = "Check your own DNS, route and certificate. If those are sound, start the nodes.";
 const CATCHING_UP: &str =
     "It cannot issue keys yet. If this lasts, start its other machine if it has one, and its witnesses.";
 
@@ -137,7 +153,7 @@ fn advice(kind: AlarmKind) -> &'static str {
             "The node would stop if its active machine failed now. Bring back its other machine, or its witnesses."
         }
         AlarmKind::NoActive => {
-            "It waits for its partner or for a vote, and refuses every call. Start them. If every machine that \
+            "It waits for its partner or for a vote, and refuses every call. Start them, or let them reach it. If every machine that \
              does not answer is off, run `admin DIR take-over --all`. This machine may be behind its partner: \
              that then discards its reserves, and can lose keys between the site's own applications."
         }

@@ -9,15 +9,9 @@ use keybraid_core::{AlarmKind, AlarmSubject, FullQuota, NodeId, Refusal, Role};
 use serde::Serialize;
 
 use crate::advice::{self, Trouble};
-use crate::readings::{Readings, Span, kbps, link_to};
+use crate::readings::{Readings, Span, kbps};
 use crate::routes::{self, Route};
-use crate::{GoingWithout, Source};
-
-/// A pool that loses less than this share of its supply is only fluctuating.
-const MIN_DRAIN_SHARE: f64 = 0.1;
-/// A pool with less than this much of its link's nominal yield is dry: what is left is kept for emergencies.
-const DRY_BELOW_S: f64 = 1.0;
-const STOP_SUPPLY: [AlarmKind; 3] = [AlarmKind::NoKey, AlarmKind::Eavesdropping, AlarmKind::Divergence];
+use crate::{GoingWithout, LinkView, Source, supply};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
@@ -26,6 +20,8 @@ pub struct Overview {
     pub simulated: bool,
     pub totals: Totals,
     pub going_without: GoingWithout,
+    /// Sentences on what has raised no alarm, but may lead to refusals.
+    pub warnings: Vec<String>,
     pub troubles: Vec<Trouble>,
     pub alarms: Vec<AlarmView>,
     /// The certificates behind any `certificate-expiring` alarm.
@@ -75,6 +71,8 @@ pub struct Waits {
 pub enum NodeState {
     Ready,
     Drained,
+    /// It refuses most calls, for want of CPU or a quicker disk.
+    Overloaded,
     CatchingUp,
     Unreachable,
     Retired,
@@ -94,6 +92,10 @@ pub struct NodeView {
     pub state: NodeState,
     /// How many are enrolled there, if that is known.
     pub applications: Option<usize>,
+    /// A neighbour can relay to it, so it runs even if it is unreachable from here.
+    pub is_heard: bool,
+    /// It serves applications, and has links, but none is usable.
+    pub is_cut_off: bool,
     /// Why it is unreachable.
     pub error: Option<String>,
     pub version: Option<String>,
@@ -117,27 +119,6 @@ pub struct MachineView {
     pub error: Option<String>,
     pub version: Option<String>,
     pub takeovers: u64,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct LinkView {
-    pub ends: [String; 2],
-    pub nominal_kbps: f64,
-    /// Both ends answer and can relay over it.
-    pub usable: bool,
-    /// At least one end reports on it. Otherwise its figures are unknown, and given as 0.
-    pub is_measured: bool,
-    /// Reserve and working pool together.
-    pub pool_bytes: u64,
-    pub supply_kbps: f64,
-    pub spent_kbps: f64,
-    /// Present while the pool is draining, and 0 while it is dry. Traffic leaves a link that has lost
-    /// its supply, so for such a link this is an estimate at the fastest that it has drained since.
-    pub dry_in_s: Option<f64>,
-    #[serde(skip)]
-    drain_kbps: f64,
-    pub frozen_bytes: u64,
-    pub alarms: Vec<AlarmKind>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -181,24 +162,25 @@ impl Overview {
             alarms.push(AlarmView { kind: alarm.kind, about, raised_by });
         }
 
-        let earlier_links = earlier.iter().flat_map(|earlier| &earlier.links);
-        let earlier_links: HashMap<_, _> = earlier_links.map(|link| (&link.ends, link)).collect();
         let link = |link: &MapLink| {
             let id =
                 |name| ids.get(name).copied().with_context(|| format!("a link names unknown node {name:?}"));
             let mut ends = [id(&link.ends[0])?, id(&link.ends[1])?];
             ends.sort();
             let alarms = link_alarms.get(&ends).cloned().unwrap_or_default();
-            Ok(LinkView::new(link, ends, alarms, by_node, earlier_links.get(&link.ends).copied()))
+            Ok(LinkView::new(link, ends, alarms, |node| foremost(&by_node[node.index()]).window()))
         };
-        let links: Vec<_> = map.links.iter().map(link).collect::<Result<_>>()?;
+        let mut links: Vec<_> = map.links.iter().map(link).collect::<Result<_>>()?;
         let mut enrolled = HashMap::<&str, usize>::new();
         applications.into_iter().flatten().for_each(|app| *enrolled.entry(&app.node).or_default() += 1);
         let node = |(node, readings): (&MapNode, _)| NodeView {
             applications: applications.map(|_| enrolled.get(&*node.name).copied().unwrap_or(0)),
             ..NodeView::new(node, readings)
         };
-        let nodes: Vec<_> = map.nodes.iter().zip(by_node).map(node).collect();
+        let mut nodes: Vec<_> = map.nodes.iter().zip(by_node).map(node).collect();
+        for link in readings.iter().filter_map(Readings::latest).flat_map(|report| &report.status.links) {
+            nodes.get_mut(link.peer.index()).into_iter().for_each(|peer| peer.is_heard |= link.usable);
+        }
         let mut refused = routes::refused(readings);
         let earlier_routes = earlier.map_or(&[][..], |earlier| &earlier.routes);
         let routes = routes::routes(
@@ -207,6 +189,8 @@ impl Overview {
             &nodes,
             &mut refused,
         );
+        let mut warnings = supply::weigh(&mut nodes, &mut links, &routes);
+        warnings.extend(supply::discards(&links));
         // What a machine did in its last second as the active one is never reported, which is no loss of service.
         let has_taken_over = |(node, both): (&NodeView, &[Readings; 2])| {
             node.covered.is_some() && node.state != NodeState::Unreachable && foremost(both).is_first()
@@ -223,6 +207,7 @@ impl Overview {
             name: map.name.clone(),
             going_without: GoingWithout::new(&nodes, &refused),
             troubles: advice::troubles(&nodes, &alarms, &source.directory()),
+            warnings,
             full_quotas,
             refused,
             expiring,
@@ -250,6 +235,11 @@ fn foremost([first, second]: &[Readings; 2]) -> &Readings {
 }
 
 impl NodeView {
+    /// Only the way to it from here has failed.
+    pub(crate) fn is_out_of_sight(&self) -> bool {
+        self.state == NodeState::Unreachable && self.is_heard
+    }
+
     fn new(node: &MapNode, both: &[Readings; 2]) -> Self {
         let (readings, is_paired) = (foremost(both), node.standby.is_some() && !node.retired);
         let machine = |(side, readings): (_, &Readings)| MachineView {
@@ -273,10 +263,13 @@ impl NodeView {
                 _ if node.retired => NodeState::Retired,
                 None => NodeState::Unreachable,
                 Some(status) if !status.ready => NodeState::CatchingUp,
+                _ if readings.latest().is_some_and(|it| it.refused.is_overloaded) => NodeState::Overloaded,
                 Some(_) if node.drained => NodeState::Drained,
                 Some(_) => NodeState::Ready,
             },
             applications: None,
+            is_heard: false,
+            is_cut_off: false,
             error: readings.error.clone(),
             version: readings.latest().map(|report| report.version.clone()),
             issued_per_s: rate(|report| report.status.counters.keys_issued),
@@ -287,55 +280,6 @@ impl NodeView {
             machines: node.sides().zip(both).filter(|_| is_paired).map(machine).collect(),
             covered: is_paired.then_some(status.is_some() && is_covered),
             uncollected_keys: status.map_or(0, |status| status.uncollected_keys),
-        }
-    }
-}
-
-impl LinkView {
-    fn new(
-        link: &MapLink,
-        [a, b]: [NodeId; 2],
-        alarms: Vec<AlarmKind>,
-        by_node: &[[Readings; 2]],
-        earlier: Option<&Self>,
-    ) -> Self {
-        let sides = [(a, b), (b, a)].map(|(node, peer)| {
-            let span = foremost(&by_node[node.index()]).window()?;
-            Some((span, link_to(span.new, peer)?))
-        });
-        // Each end counts both directions, so one is enough.
-        let (pool_bytes, supply_kbps, spent_kbps) =
-            sides[0].or(sides[1]).map_or((0, 0.0, 0.0), |(span, side)| {
-                (
-                    side.reserve_bytes + side.working_bytes,
-                    span.link_kbps(side.peer, |link| link.intake_bytes),
-                    span.link_kbps(side.peer, |link| link.sent_bytes + link.received_bytes),
-                )
-            });
-        let side = sides[0].or(sides[1]).map(|(_, side)| side);
-        let (pool_kbit, mut drain_kbps) = (kbps(pool_bytes as f64), spent_kbps - supply_kbps);
-        if drain_kbps <= MIN_DRAIN_SHARE * supply_kbps {
-            drain_kbps = 0.0;
-        }
-        let earlier = earlier.filter(|_| alarms.iter().any(|kind| STOP_SUPPLY.contains(kind)));
-        drain_kbps = drain_kbps.max(earlier.map_or(0.0, |earlier| earlier.drain_kbps));
-        let dry_in_s = match side {
-            None => None,
-            Some(_) if pool_kbit < DRY_BELOW_S * link.kbps => Some(0.0),
-            Some(_) => (drain_kbps > 0.0).then(|| pool_kbit / drain_kbps),
-        };
-        Self {
-            ends: link.ends.clone(),
-            nominal_kbps: link.kbps,
-            usable: sides.iter().all(|side| side.is_some_and(|(_, link)| link.usable)),
-            is_measured: side.is_some(),
-            pool_bytes,
-            supply_kbps,
-            spent_kbps,
-            dry_in_s,
-            drain_kbps,
-            frozen_bytes: side.map_or(0, |side| side.frozen_bytes),
-            alarms,
         }
     }
 }

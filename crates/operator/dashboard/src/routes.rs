@@ -34,6 +34,7 @@ pub(crate) fn refused(readings: &[Readings]) -> RefusedPairs {
     let mut all = RefusedPairs::default();
     for StatusReport { refused, .. } in readings.iter().filter_map(Readings::latest) {
         all.pairs += refused.pairs;
+        all.is_overloaded |= refused.is_overloaded;
         all.groups.extend_from_slice(&refused.groups);
         all.shut_out.extend_from_slice(&refused.shut_out);
     }
@@ -62,7 +63,9 @@ pub(crate) fn routes<'a>(
     nodes: &[NodeView],
     refused: &mut RefusedPairs,
 ) -> Vec<Route> {
-    let is_down = |id: NodeId| nodes.get(id.index()).is_some_and(|node| node.state.is_down());
+    let is_down = |id: NodeId| {
+        nodes.get(id.index()).is_some_and(|node| node.state.is_down() && !node.is_out_of_sight())
+    };
     let reasons: HashMap<_, _> =
         refused.groups.iter().map(|group| ((group.nodes, group.priority), group.reason)).collect();
     refused.groups.truncate(MAX_GROUPS);
@@ -159,7 +162,7 @@ mod tests {
             ago_s: 0.0,
         };
         let groups = vec![group(&["alice"]), group(&["alice", "anna"]), group(&["ada"])];
-        let all = without_repeats(RefusedPairs { pairs: 4, groups, shut_out: Vec::new() });
+        let all = without_repeats(RefusedPairs { pairs: 4, groups, ..Default::default() });
         assert_eq!((all.pairs, all.groups.len()), (3, 2));
     }
 

@@ -37,13 +37,18 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
 
     let links = overview.links.iter();
     let shown =
-        links.filter(|link| all_links || !link.usable || !link.alarms.is_empty() || link.dry_in_s.is_some());
+        links.filter(|link| all_links || !link.usable || !link.alarms.is_empty() || link.trend.is_some());
     for (index, link) in shown.enumerate() {
         if index == 0 {
             writeln!(out, "\nLINK\tSTATE\tPOOL KB\tSUPPLY KBIT/S\tSPENT KBIT/S\tDRY IN")?;
         }
-        let state = link.alarms.first().map_or(if link.usable { "up" } else { "down" }.into(), word);
-        let dry = link.dry_in_s.map_or("-".into(), |seconds| format!("{seconds:.0} s"));
+        let up = if link.is_supply_unknown { "full, supply unknown" } else { "up" };
+        let state = link.alarms.first().map_or(if link.usable { up } else { "down" }.into(), word);
+        let dry = match (link.dry_in_s, link.trend) {
+            (Some(seconds), _) => format!("{seconds:.0} s"),
+            (None, Some(trend)) => format!("unknown ({})", word(trend)),
+            (None, None) => "-".into(),
+        };
         let (ends, pool) = (printable(&link.ends.join(" - ")), kilobytes(link.pool_bytes));
         let pool = if link.is_measured { format!("{pool:.1}") } else { "?".into() };
         writeln!(out, "{ends}\t{state}\t{pool}\t{:.1}\t{:.1}\t{dry}", link.supply_kbps, link.spent_kbps)?;
@@ -91,9 +96,11 @@ fn going_without(GoingWithout { count, wants, .. }: &GoingWithout, out: &mut imp
     if !wants.is_empty() {
         writeln!(out, "\nGOING WITHOUT ({count})\tWHY")?;
     }
-    wants.iter().try_for_each(|Want { who, why, detail, .. }| {
-        writeln!(out, "{}\t{why}\t{}", printable(who), printable(detail))
-    })
+    for Want { who, why, detail, others, .. } in wants {
+        writeln!(out, "{}\t{why}\t{}", printable(who), printable(detail))?;
+        others.iter().try_for_each(|pair| writeln!(out, "  {}\t\t", printable(pair)))?;
+    }
+    Ok(())
 }
 
 /// Each piece once, and a few for each kind of trouble.
@@ -112,15 +119,23 @@ fn advice(Overview { troubles, nodes, .. }: &Overview, out: &mut impl Write) -> 
 }
 
 fn summary(overview: &Overview, out: &mut impl Write) -> io::Result<()> {
-    let Overview { name, totals, nodes, links, going_without, .. } = overview;
-    going_without.headline.iter().try_for_each(|line| writeln!(out, "{}", printable(line)))?;
+    let Overview { name, totals, nodes, links, going_without, warnings, .. } = overview;
+    going_without
+        .headline
+        .iter()
+        .chain(warnings)
+        .try_for_each(|line| writeln!(out, "{}", printable(line)))?;
     let count = |states: &[NodeState]| nodes.iter().filter(|node| states.contains(&node.state)).count();
     let (ready, all) =
         (count(&[NodeState::Ready, NodeState::Drained]), nodes.len() - count(&[NodeState::Retired]));
-    let usable = links.iter().filter(|link| link.usable).count();
+    let usable = links.iter().filter(|link| link.is_sound()).count();
+    let on_reserve = match links.iter().filter(|link| link.usable).count() - usable {
+        0 => String::new(),
+        failed => format!(", {failed} with a failed supply and some key left"),
+    };
     writeln!(
         out,
-        "{}\t{ready} of {all} nodes ready, {usable} of {} links usable",
+        "{}\t{ready} of {all} nodes ready, {usable} of {} links usable{on_reserve}",
         printable(name),
         links.len()
     )?;

@@ -23,6 +23,8 @@ pub struct Want {
     pub who: String,
     pub why: &'static str,
     pub detail: String,
+    /// The other pairs that `who` stands for, as far as their node names them.
+    pub others: Vec<String>,
     #[serde(flatten)]
     pub place: Place,
 }
@@ -37,6 +39,8 @@ pub enum Place {
 impl GoingWithout {
     pub(crate) fn new(nodes: &[NodeView], refused: &RefusedPairs) -> Self {
         let name = |id: NodeId| nodes.get(id.index()).map_or("?", |node| &node.name);
+        let is_blind =
+            nodes.iter().all(|node| matches!(node.state, NodeState::Unreachable | NodeState::Retired));
         let stranded: Vec<_> = nodes.iter().filter(|node| node.strands_applications()).collect();
         let sites = stranded.iter().map(|node| Want {
             who: format!(
@@ -45,13 +49,20 @@ impl GoingWithout {
                     .map_or("Any applications".into(), |enrolled| count(enrolled, "application")),
                 node.name
             ),
-            why: if node.state == NodeState::Unreachable { "node down" } else { "node not serving" },
+            why: match node.state {
+                _ if node.is_cut_off => "no usable link",
+                NodeState::Unreachable if is_blind => "unknown",
+                NodeState::Unreachable => "node down",
+                _ => "node not serving",
+            },
+            others: Vec::new(),
             detail: String::new(),
             place: Place::Node { node: node.name.clone() },
         });
         let shut_out = refused.shut_out.iter().map(|ShutOut { application, node, why, ago_s }| Want {
             who: format!("{application} at {}", name(*node)),
             why: "gets 401",
+            others: Vec::new(),
             detail: format!("{why} · {ago_s:.0} s ago"),
             place: Place::Node { node: name(*node).into() },
         });
@@ -62,6 +73,7 @@ impl GoingWithout {
                     pairs => format!("{} and {} more", first_named(group), pairs - 1),
                 },
                 why: in_words(group.reason),
+                others: group.named.iter().skip(1).map(|pair| pair.join(" → ")).collect(),
                 detail: format!(
                     "{} → {} · {} · {:.0} s ago",
                     name(from),
@@ -80,11 +92,11 @@ impl GoingWithout {
             [(stranded.len(), "node"), (refused.pairs, "pair"), (refused.shut_out.len(), "application")];
         let counts =
             counts.into_iter().filter(|(number, _)| *number > 0).map(|(number, noun)| count(number, noun));
-        let is_silent = |node: &NodeView| matches!(node.state, NodeState::Unreachable | NodeState::Retired);
-        let headline = if nodes.iter().all(is_silent) {
-            vec!["No node answers: nobody gets keys".into()]
+        let headline = if is_blind {
+            vec!["No node answers here: whether anyone gets keys is unknown".into()]
         } else {
-            [of_sites(&stranded), of_pairs(refused), of_shut_out(&refused.shut_out)]
+            let (cut_off, down): (Vec<&NodeView>, Vec<_>) = stranded.iter().partition(|node| node.is_cut_off);
+            [of_sites(&down), of_cut_off(&cut_off), of_pairs(refused), of_shut_out(&refused.shut_out)]
                 .into_iter()
                 .flatten()
                 .collect()
@@ -94,10 +106,14 @@ impl GoingWithout {
 }
 
 impl NodeView {
-    /// None of its machines serves, and it is not known to be a mere relay. It cannot say whom it fails.
+    /// None of its machines serves or none of its links is usable, and it is not known to be a mere relay.
     fn strands_applications(&self) -> bool {
-        matches!(self.state, NodeState::Unreachable | NodeState::CatchingUp) && self.applications != Some(0)
+        self.is_cut_off || self.state.is_down() && !self.is_out_of_sight() && self.applications != Some(0)
     }
+}
+
+fn of_cut_off(sites: &[&NodeView]) -> Option<String> {
+    Some(format!("{} without a usable link", subject(&sites.first()?.name, sites.len(), "more site")))
 }
 
 fn of_sites(stranded: &[&NodeView]) -> Option<String> {

@@ -5,7 +5,7 @@ mod support;
 use std::time::Duration;
 
 use keybraid_core::{AlarmKind, NodeId, Refusal, Side};
-use keybraid_dashboard::{NodeState, Overview, Watcher, status_table};
+use keybraid_dashboard::{NodeState, Overview, Trend, Watcher, status_table};
 use keybraid_model::LinkFault;
 use support::Ring;
 use tokio::time::{Instant, sleep};
@@ -28,13 +28,13 @@ async fn totals_count_each_link_once_at_a_thousand_nodes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cut_link_has_one_alarm_and_a_time_until_dry() {
+async fn a_cut_link_has_one_alarm_and_no_forecast_while_traffic_can_leave_it() {
     let ring = Ring::new(5);
     ring.state.lock().unwrap().fault = Some(LinkFault::Cut);
     let overview = measure(&ring).await;
     assert_eq!(
-        (overview.links[0].dry_in_s, &overview.links[0].alarms[..]),
-        (Some(30.0), &[AlarmKind::NoKey][..])
+        (overview.links[0].trend, overview.links[0].dry_in_s, &overview.links[0].alarms[..]),
+        (Some(Trend::Draining), None, &[AlarmKind::NoKey][..])
     );
     assert_eq!(overview.alarms.len(), 1);
     assert_eq!(overview.alarms[0].raised_by, ["n0", "n1"]);
@@ -87,7 +87,8 @@ async fn the_table_shows_trouble_and_keeps_names_as_text() {
     let text = String::from_utf8(text).unwrap();
     let words = text.split(' ').filter(|word| !word.is_empty()).collect::<Vec<_>>().join(" ");
     assert!(words.contains("keys 400/s issued, 40/s refused (shortage)\n"), "{text}");
-    assert!(words.contains("zürich\\t\\u{1b}[2J - n1 no-key 30.0 0.0 8.0 30 s\n"), "{text}");
+    assert!(words.contains("zürich\\t\\u{1b}[2J - n1 no-key 30.0 0.0 8.0 unknown (draining)\n"), "{text}");
+    assert!(words.contains("3 of 4 links usable, 1 with a failed supply"), "{text}");
     assert!(!text.contains(['\t', '\x1b']) && !words.contains("n1 - n2"), "{text}");
 }
 
@@ -140,4 +141,13 @@ async fn the_advice_calls_no_witness_gone_that_answers() {
     ring.state.lock().unwrap().dead = Some(NodeId(2));
     let advice = Vec::from_iter(measure(&ring).await.troubles.into_iter().flat_map(|trouble| trouble.advice));
     assert!(advice.iter().any(|part| part.ends_with(" replace-witnesses n2")), "{advice:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_its_neighbours_hear_is_not_called_down() {
+    let ring = Ring::new(4);
+    ring.state.lock().unwrap().hidden = Some(NodeId(2));
+    let overview = measure(&ring).await;
+    assert!(overview.going_without.wants.is_empty() && overview.routes.iter().all(|it| it.hurt.is_none()));
+    assert!(!overview.is_healthy() && !overview.troubles[0].advice.concat().contains("replace"));
 }

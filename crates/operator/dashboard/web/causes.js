@@ -11,13 +11,19 @@ const SHORTAGE_KINDS = ["shortage", "single-path", "no-key"];
 const involves = ({ about, raised_by }, name) =>
   about.includes(name) || raised_by.some((machine) => format.nodeOf(machine) === name);
 
-/** The node at an end of the most pairs that are short, if that is at least a third of them. */
-function hub(/** @type {Trouble[]} */ alarms) {
+/**
+ * Of the nodes that have no link with key to spare, the one at an end of the most pairs that are short, if that is at
+ * least a third of them.
+ * @param {Trouble[]} alarms @param {LinkView[]} links
+ */
+function hub(alarms, links) {
   const pairs = alarms
     .filter(({ kind }) => kind === "shortage")
     .flatMap(({ about, raised_by }) => raised_by.map((machine) => [about[0], format.nodeOf(machine)]));
   const counts = new Map(pairs.flat().map((name) => [name, 0]));
   for (const name of pairs.flat()) counts.set(name, (counts.get(name) ?? 0) + 1);
+  for (const { ends } of links.filter(({ usable, trend }) => usable && !trend))
+    for (const name of ends) counts.delete(name);
   // Between the two ends of one pair, its failed links decide.
   const failed = alarms.filter(({ kind }) => kind === "no-key").flatMap(({ about }) => about);
   const failedAt = (/** @type {string} */ name) => failed.filter((end) => end === name).length;
@@ -49,7 +55,7 @@ export function causes(overview) {
     );
   }
 
-  for (let name = hub(left); name !== undefined; name = hub(left)) {
+  for (let name = hub(left, overview.links); name !== undefined; name = hub(left, overview.links)) {
     const at = name;
     const links = overview.links.filter(({ ends }) => ends.includes(at));
     const failed = links.filter(format.isBroken).length;

@@ -63,8 +63,7 @@ export const nodeOf = (machine) => machine.replace(/\.standby$/, "");
 /** @param {number} seconds */
 export const urgency = (seconds) => (seconds < 15 ? "bad" : seconds < 60 ? "warn" : "muted");
 
-/** Traffic moves when links fail, so a failed link's pool may last longer or less long. @param {LinkView} link */
-export function dryIn({ dry_in_s, alarms }) {
-  if (!dry_in_s) return dry_in_s === null ? "–" : "dry";
-  return `${alarms.length ? "about " : ""}${duration(Math.max(dry_in_s, 1))}`;
+/** @param {LinkView} link */
+export function dryIn({ dry_in_s, trend }) {
+  return dry_in_s ? `about ${duration(Math.max(dry_in_s, 1))}` : (trend ?? "–");
 }

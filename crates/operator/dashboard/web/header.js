@@ -3,6 +3,8 @@
 import { byId } from "./dom.js";
 import * as format from "./format.js";
 
+const MAX_WARNINGS = 2;
+
 /** @param {string} text @param {string} tone @param {string} title */
 function showVerdict(text, tone, title) {
   const verdict = byId("verdict");
@@ -14,11 +16,17 @@ function showVerdict(text, tone, title) {
 
 /** @param {Overview} overview @param {Cause[]} causes */
 export function showHeader(overview, causes) {
-  const { name, totals, links } = overview;
+  const { name, totals, links, warnings } = overview;
   const going = overview.going_without.headline;
   const flow = totals.issued_kbps > 0 ? "Keys are flowing" : "No requests";
   const alarms = causes.reduce((sum, cause) => sum + cause.alarms.length, 0);
+  const warned = [
+    ...warnings.slice(0, MAX_WARNINGS),
+    ...(warnings.length > MAX_WARNINGS ? [`${warnings.length - MAX_WARNINGS} more, in \`status\``] : []),
+    ...(alarms ? [format.count(alarms, "alarm")] : []),
+  ].join(" · ");
   if (going.length) showVerdict(going.join(" · "), "bad", `Going without · ${name}`);
+  else if (warnings.length) showVerdict(warned, "warn", `(${alarms + warnings.length}) ${name}`);
   else if (alarms) showVerdict(`${flow}, ${format.count(alarms, "alarm")}`, "warn", `(${alarms}) ${name}`);
   else showVerdict(`${flow}, no alarms`, "good", name);
 
@@ -28,7 +36,7 @@ export function showHeader(overview, causes) {
   const working = links.filter((link) => !format.isBroken(link)).length;
   const health = [
     `${serving.toLocaleString("en")} of ${format.count(nodes.length, "node")} up`,
-    `${working.toLocaleString("en")} of ${format.count(links.length, "link")} healthy`,
+    `${working.toLocaleString("en")} of ${format.count(links.length, "link")} up`,
   ];
   // Demand is measured only for calls that get as far as asking for key.
   const refusals = format.refusedPerS(totals);

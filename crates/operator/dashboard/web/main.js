@@ -93,9 +93,10 @@ async function render() {
   if (!overview || turn !== renders) return;
   const route = pair ? pair.first.find(isFollowed) : followed === undefined ? routes.first[0] : undefined;
   if (followed === undefined) followed = route;
+  if (route && followed?.names) route.hurt = hurtOf(overview, route, followed.names);
   const gathered = causes(overview);
   showHeader(overview, gathered);
-  showUnserved(overview, actions);
+  showUnserved(overview, followed ?? null, actions);
   showAlarms(overview, gathered, opened, actions);
   showDraining(overview, actions);
   const application =
@@ -104,6 +105,22 @@ async function render() {
   showPair(overview, followed ?? null, route, actions);
   map.update(overview, choice.subject, route);
   document.body.classList.remove("stale");
+}
+
+/**
+ * A route is hurt if any of its pairs is. This is the word for one of them.
+ * @param {Overview} overview @param {Route} route @param {string[]} names
+ */
+function hurtOf({ nodes, refused, going_without }, { from, to, hurt }, names) {
+  if ([from, to].some((id) => format.isDown(nodes[id]))) return hurt;
+  // There is one of these for each group, in the same order.
+  const wants = going_without.wants.filter((want) => !("node" in want));
+  const own = refused.groups.findIndex(({ named }) =>
+    named.some(([a, b]) => a === names[0] && b === names[1]),
+  );
+  if (own >= 0) return wants[own].why;
+  const alike = refused.groups.filter((group) => group.nodes[0] === from && group.nodes[1] === to);
+  return alike.some(({ pairs, named }) => pairs > named.length) ? "unknown" : null;
 }
 
 /** @param {Route} route */

@@ -7,6 +7,8 @@ import * as format from "./format.js";
 const RAMP = ["#ff7a59", "#f5b942", "#b5d96b", "#38d6c0", "#3f9fe8"];
 const MARGIN = { side: 44, top: 34, bottom: 66 };
 const LABEL_CELL = { width: 8, height: 12 };
+/** In pixels, in the bold type of a selected node. */
+const WIDE_LETTER = 8;
 /** A press that moves further than this is a drag, not a click. */
 const DRAG_PIXELS = 4;
 /** More troubled nodes than this are not enlarged, since they would hide one another. */
@@ -196,6 +198,7 @@ export class NetworkMap {
 
   /** @param {Point[]} pixels @param {number} size */
   #drawNodes(pixels, size) {
+    const width = this.#box.clientWidth;
     const busiest = Math.max(1, ...this.#nodes.map(({ view }) => view.issued_per_s));
     const ends = [this.#route?.from, this.#route?.to];
     const ailing = this.#nodes.map(
@@ -232,10 +235,17 @@ export class NetworkMap {
     // The most notable nodes are labelled first, and a label is left out if its space is taken.
     const taken = new Set();
     for (const { view, id, radius, rank, label } of marks.sort((a, b) => b.rank - a.rank)) {
-      const cells = rank || size > 0.5 ? labelCells(pixels[id], view.name) : undefined;
+      // A label moves inwards from the map's edge, while its node is in view.
+      const [[x, y], half] = [pixels[id], (view.name.length * WIDE_LETTER) / 2 + 4];
+      const centre = x > 0 && x < width ? Math.min(Math.max(x, half), width - half) : x;
+      const cells = rank || size > 0.5 ? labelCells([centre, y], view.name) : undefined;
       const fits = cells?.every((cell) => !taken.has(cell));
       if (fits) for (const cell of cells ?? []) taken.add(cell);
-      setAttributes(label, { y: -Math.round(radius + 4 + rank), display: fits ? "inline" : "none" });
+      setAttributes(label, {
+        x: Math.round(centre - x),
+        y: -Math.round(radius + 4 + rank),
+        display: fits ? "inline" : "none",
+      });
     }
   }
 
@@ -262,7 +272,8 @@ export class NetworkMap {
     const total = paths.reduce((sum, [, bytes]) => sum + bytes, 0);
     const lines = paths.flatMap(([path, bytes]) => {
       const points = path.flatMap((id) => pixels[id] ?? []).join(" ");
-      const width = 3 + size * (2 + (5 * bytes) / total);
+      // It lies under the links, and is wider than any.
+      const width = 5 + size * (6 + (5 * bytes) / total);
       const isDown = (/** @type {number} */ id) => id in this.#nodes && format.isDown(this.#nodes[id].view);
       if (this.#route?.hurt || path.some(isDown)) return [svg("polyline", { class: "hurt", points })];
       const isIdle = (this.#route?.demand_kbps ?? 0) < IDLE_KBPS;

@@ -34,8 +34,12 @@ async function applicationsNamed({ nodes }, text) {
   );
   if (!master || !slave) return [];
   const [from, to] = [master, slave].map(({ node }) => nodes.findIndex(({ name }) => name === node));
-  const followed = { from, to, grade: { priority: master.priority ?? "normal" } };
-  return [{ name: format.pair([master.name, slave.name]), followed }];
+  const grade = {
+    priority: master.priority ?? "normal",
+    shielded: Boolean(master.shielded || slave.shielded),
+  };
+  const followed = { from, to, grade, names: [master.name, slave.name] };
+  return [{ name: format.pair(followed.names), followed }];
 }
 
 /** @param {() => Overview | undefined} latest @param {Actions} actions */

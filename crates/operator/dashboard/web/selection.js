@@ -15,7 +15,8 @@ const FAULTS = [
 /** @param {string} name @param {string} state @param {string} tone */
 const title = (name, state, tone) => html("h3", "", name, html("small", tone, state));
 /** @param {LinkView} link */
-const stateOf = (link) => link.alarms.join(", ") || (link.usable ? "up" : "down");
+const stateOf = (link) =>
+  link.alarms.join(", ") || (!link.usable ? "down" : link.is_supply_unknown ? "full, supply unknown" : "up");
 
 /** @param {Overview} overview @param {Choice} choice @param {Routes} routes @param {Actions} actions */
 export function showSelection(overview, { subject, application }, routes, actions) {

@@ -3,10 +3,12 @@
 import { bar, button, byId, heading, hint, html, keyed, list, MAX_ROWS, show, span } from "./dom.js";
 import * as format from "./format.js";
 
-/** @param {Overview} overview @param {Actions} actions */
-export function showUnserved({ going_without: { count, wants } }, actions) {
+/** @param {Overview} overview @param {Followed | null} followed @param {Actions} actions */
+export function showUnserved({ going_without: { count, wants } }, followed, actions) {
   const rows = wants.slice(0, MAX_ROWS).map((want) => {
     const who = html("span", "", want.who, html("small", "", want.detail));
+    if (!("node" in want) && want.from === followed?.from && want.to === followed.to)
+      who.append(...want.others.map((pair) => html("small", "", pair)));
     const [key, choose] =
       "node" in want
         ? [want.who, () => actions.reveal([want.node])]
@@ -77,25 +79,23 @@ function facts(overview, kind) {
 }
 
 /** @param {Overview} overview @param {Actions} actions */
-export function showDraining({ links }, actions) {
-  const draining = links.flatMap((link) =>
-    link.dry_in_s === null ? [] : [{ link, seconds: link.dry_in_s }],
-  );
-  const dry = draining.filter(({ seconds }) => seconds === 0).length;
+export function showDraining({ links, refused }, actions) {
+  const draining = links.filter(({ trend }) => trend);
+  const dry = draining.filter(({ trend }) => trend === "dry").length;
+  const rank = (/** @type {LinkView} */ link) => link.dry_in_s ?? Number.MAX_VALUE;
   // A failed link comes first, since many pools of a busy network are always near empty.
-  draining.sort(
-    (a, b) => Number(format.isBroken(b.link)) - Number(format.isBroken(a.link)) || a.seconds - b.seconds,
-  );
-  const rows = draining.slice(0, MAX_ROWS).map(({ link, seconds }) => {
-    const cells = [span(format.subject(link.ends)), bar(seconds / 300, format.urgency(seconds))];
-    const left = span(format.dryIn(link), seconds ? "" : "bad");
+  draining.sort((a, b) => Number(format.isBroken(b)) - Number(format.isBroken(a)) || rank(a) - rank(b));
+  const rows = draining.slice(0, MAX_ROWS).map((link) => {
+    const gauge = link.dry_in_s ? [bar(link.dry_in_s / 300, format.urgency(link.dry_in_s))] : [];
+    const left = span(format.dryIn(link), link.trend === "draining" ? "" : "bad");
     return keyed(
       link.ends,
-      button(() => actions.reveal(link.ends), "", ...cells, left),
+      button(() => actions.reveal(link.ends), "", span(format.subject(link.ends)), ...gauge, left),
     );
   });
+  const isShort = refused.groups.some(({ reason }) => reason === "shortage");
   show(byId("draining"), [
     heading("Time until dry", dry ? `${draining.length}, ${dry} dry` : String(draining.length)),
-    list("all", rows, "No pool is draining."),
+    list("all", rows, isShort ? "Which links are short is unknown." : "No pool is draining."),
   ]);
 }

@@ -24,7 +24,7 @@ interface Totals {
 interface NodeView {
   name: string;
   at_km: Point;
-  state: "ready" | "drained" | "catching-up" | "unreachable" | "retired";
+  state: "ready" | "drained" | "overloaded" | "catching-up" | "unreachable" | "retired";
   error: string | null;
   issued_per_s: number;
   refused_per_s: number;
@@ -45,6 +45,8 @@ interface LinkView {
   pool_bytes: number;
   supply_kbps: number;
   spent_kbps: number;
+  is_supply_unknown: boolean;
+  trend: "dry" | "short" | "draining" | null;
   dry_in_s: number | null;
   frozen_bytes: number;
   alarms: string[];
@@ -57,7 +59,7 @@ interface Trouble {
   advice: string[];
 }
 
-type Want = { who: string; why: string; detail: string } & (
+type Want = { who: string; why: string; detail: string; others: string[] } & (
   | { node: string }
   | { from: number; to: number; priority: string }
 );
@@ -75,6 +77,7 @@ interface Application {
   name: string;
   node: string;
   priority?: string;
+  shielded?: boolean;
 }
 
 interface Overview {
@@ -82,6 +85,7 @@ interface Overview {
   simulated: boolean;
   totals: Totals;
   going_without: { headline: string[]; count: string; wants: Want[] };
+  warnings: string[];
   troubles: Trouble[];
   refused: { pairs: number; groups: RefusedGroup[] };
   expiring: string[];
@@ -124,6 +128,8 @@ interface Followed {
   to: number;
   grade: { priority: string; shielded?: boolean };
   paths?: Route["paths"];
+  /** The master and the slave, if it is one pair of applications. */
+  names?: string[];
 }
 
 /** Alarms that come from one fault. `about` is empty if they are about many places. */

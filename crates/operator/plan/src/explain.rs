@@ -31,8 +31,12 @@ pub(crate) fn explain(phase: &Phase, flow: &Flow, solution: &Solution) -> Vec<St
 
 fn no_route(network: &Network, traffic: &[&Traffic]) -> Vec<String> {
     let causes = [
-        (false, "no chain of working links joins", "Add a link, or remove that traffic."),
-        (true, "no two paths with no relay in common join", "Add a link, or do not shield that traffic."),
+        (false, "no chain of working links joins", "Repair or add a link, or remove that traffic."),
+        (
+            true,
+            "no two paths with no relay in common join",
+            "Repair or add a link, or do not shield that traffic.",
+        ),
     ];
     let mut sentences = Vec::new();
     for (shielded, cause, remedy) in causes {
@@ -40,8 +44,11 @@ fn no_route(network: &Network, traffic: &[&Traffic]) -> Vec<String> {
             traffic.iter().copied().filter(|traffic| traffic.shielded == shielded).collect();
         let ends = |t: &&Traffic| format!("{} to {}", network.node(t.from).name, network.node(t.to).name);
         if !stranded.is_empty() {
-            let (pairs, ends) = (pair_count(&stranded), list(stranded.iter().map(ends)));
-            sentences.extend([format!("{pairs} can get no key, because {cause} {ends}."), remedy.into()]);
+            let (pairs, ends) =
+                (pair_count(&stranded), list(BTreeSet::from_iter(stranded.iter().map(ends)).into_iter()));
+            let want =
+                format!("{pairs} can get no fresh key, only any that is in reserve, because {cause} {ends}.");
+            sentences.extend([want, remedy.into()]);
         }
     }
     sentences

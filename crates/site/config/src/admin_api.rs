@@ -172,8 +172,7 @@ pub struct StatusReport {
 }
 
 /// The pairs that are going without. One counts from a 503 until it has been served and 15 s have
-/// passed with no other, or until it has not asked for 10 minutes. Where the other machine may have
-/// served it, 15 s are enough, or twice the time between its refusals.
+/// passed with no other, or until it has been silent for twice the time between its refusals, from 30 s to 10 minutes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RefusedPairs {
     pub pairs: usize,
@@ -181,6 +180,9 @@ pub struct RefusedPairs {
     pub groups: Vec<RefusedGroup>,
     #[serde(default)]
     pub shut_out: Vec<ShutOut>,
+    /// The machine is refusing most calls as `overloaded`.
+    #[serde(default)]
+    pub is_overloaded: bool,
 }
 
 /// An enrolled application that keeps getting 401.

@@ -108,6 +108,13 @@ pub struct LinkStatus {
     /// and only if they count what they hold.
     #[serde(default)]
     pub made_bytes: Option<u64>,
+    /// It is full, and a device's count stands still or is missing. So the little that it draws may come from a backlog
+    /// that hides a cut. Only the leader says so.
+    #[serde(default)]
+    pub is_supply_unknown: bool,
+    /// The reserve that this end has lately given up, since nothing could show it to be unspent.
+    #[serde(default)]
+    pub discarded_bytes: u64,
     /// Pad that this end has sent under since it started.
     pub sent_bytes: u64,
     /// Pad that the other end has sent under since this node started.

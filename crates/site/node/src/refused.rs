@@ -10,17 +10,21 @@ use keybraid_core::{AppName, AuditEntry, AuditEvent, NodeId, Priority, Refusal};
 
 /// A pair that is refused only now and then must not come and go.
 const AFTER_SERVICE: Duration = Duration::from_secs(15);
-/// A pair that has not asked for this long has stopped asking.
-const WITHOUT_SERVICE: Duration = Duration::from_secs(600);
+/// A pair has stopped asking once it has been silent for twice the time between its refusals, within these limits.
+const LEAST_SILENCE: Duration = Duration::from_secs(30);
+const MOST_SILENCE: Duration = Duration::from_secs(600);
 /// A client may be served by one machine while the other still holds the call that it will refuse.
 const CALL_LASTS: Duration = Duration::from_millis(250);
 /// The calls that waited in a stalled machine's sockets have been answered by then.
 const AFTER_STALL: Duration = Duration::from_secs(1);
+/// Overload is judged by about this many calls, and ends after this long without a refusal for it.
+const OVERLOAD_CALLS: f64 = 16.0;
+const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// More are not remembered until some of these have gone.
 const MAX_PAIRS: usize = 10_000;
 const MAX_GROUPS: usize = 64;
-const MAX_NAMED: usize = 4;
+const MAX_NAMED: usize = 256;
 
 /// One application's side of a pair. A master's success says nothing of what its slave gets.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -41,12 +45,18 @@ pub struct Cause {
 struct Entry {
     cause: Cause,
     refused_at: Instant,
+    /// The longest time between two of its refusals since it was served.
+    gap: Duration,
     is_served: bool,
 }
 
 impl Entry {
     fn is_listed(&self, now: Instant) -> bool {
-        now < self.refused_at + if self.is_served { AFTER_SERVICE } else { WITHOUT_SERVICE }
+        self.is_remembered(now) && now < self.refused_at + LEAST_SILENCE.max(2 * self.gap)
+    }
+
+    fn is_remembered(&self, now: Instant) -> bool {
+        now < self.refused_at + if self.is_served { AFTER_SERVICE } else { MOST_SILENCE }
     }
 }
 
@@ -56,12 +66,32 @@ pub struct Refused {
     /// Keeps a node that refuses nobody off the lock.
     has_entries: AtomicBool,
     woke_at: Mutex<Option<Instant>>,
+    overload: Mutex<Overload>,
 }
 
 #[derive(Default)]
 struct State {
     entries: HashMap<Asker, Entry>,
     swept_at: Option<Instant>,
+}
+
+/// The share of calls that are refused as `overloaded`, and when the last was. A slow disk may leave a node able to serve
+/// only a few.
+#[derive(Default)]
+struct Overload {
+    share: f64,
+    refused_at: Option<Instant>,
+}
+
+impl Overload {
+    fn note(&mut self, now: Instant, is_overloaded: bool) {
+        self.share = self.share_at(now) + (f64::from(is_overloaded) - self.share_at(now)) / OVERLOAD_CALLS;
+        self.refused_at = is_overloaded.then_some(now).or(self.refused_at);
+    }
+
+    fn share_at(&self, now: Instant) -> f64 {
+        if self.refused_at.is_some_and(|at| now < at + OVERLOAD_LASTS) { self.share } else { 0.0 }
+    }
 }
 
 impl Refused {
@@ -77,20 +107,24 @@ impl Refused {
         {
             return;
         }
+        self.overload.lock().expect("no holder panics").note(now, cause.reason == Refusal::Overloaded);
         self.edit(now, |entries| {
             let unserved = entries.get(&asker).filter(|entry| !entry.is_served);
             // Refused calls count against a cap, so retries would hide what they were first refused for.
             let cause =
                 unserved.filter(|_| cause.reason == Refusal::RateLimit).map_or(cause, |entry| entry.cause);
+            let gap = unserved.map_or(Duration::ZERO, |it| it.gap.max(now.duration_since(it.refused_at)));
             if entries.len() < MAX_PAIRS || entries.contains_key(&asker) {
-                entries.insert(asker, Entry { cause, refused_at: now, is_served: false });
+                entries.insert(asker, Entry { cause, refused_at: now, gap, is_served: false });
             }
         });
     }
 
     pub fn note_service(&self, asker: &Asker) {
         if self.has_entries.load(Ordering::Relaxed) {
-            self.edit(Instant::now(), |entries| entries.get_mut(asker).map(|entry| entry.is_served = true));
+            let now = Instant::now();
+            self.overload.lock().expect("no holder panics").note(now, false);
+            self.edit(now, |entries| entries.get_mut(asker).map(|entry| entry.is_served = true));
         }
     }
 
@@ -134,21 +168,29 @@ impl Refused {
                 });
                 group.pairs += 1;
                 group.ago_s = group.ago_s.min(now.duration_since(entry.refused_at).as_secs_f64());
-                // The first by name, so that the same ones are named each time.
-                group
-                    .named
-                    .insert(group.named.partition_point(|pair| *pair < asker.pair), asker.pair.clone());
-                group.named.truncate(MAX_NAMED);
+                group.named.push(asker.pair.clone());
             }
         });
+        for group in groups.values_mut().take(MAX_GROUPS) {
+            // The first by name, so that the same ones are named each time.
+            group.named.sort_unstable();
+            group.named.truncate(MAX_NAMED);
+        }
         let pairs = groups.values().map(|group| group.pairs).sum();
-        RefusedPairs { pairs, groups: groups.into_values().take(MAX_GROUPS).collect(), shut_out: Vec::new() }
+        let is_overloaded = self.overload.lock().expect("no holder panics").share_at(now) > 0.5;
+        RefusedPairs {
+            pairs,
+            is_overloaded,
+            groups: groups.into_values().take(MAX_GROUPS).collect(),
+            shut_out: Vec::new(),
+        }
     }
 
     fn edit<T>(&self, now: Instant, edit: impl FnOnce(&mut HashMap<Asker, Entry>) -> T) -> T {
         let State { entries, swept_at } = &mut *self.state.lock().expect("no holder panics");
         if swept_at.is_none_or(|at| now >= at + SWEEP_INTERVAL) {
-            entries.retain(|_, entry| entry.is_listed(now));
+            let is_full = entries.len() >= MAX_PAIRS;
+            entries.retain(|_, entry| if is_full { entry.is_listed(now) } else { entry.is_remembered(now) });
             *swept_at = Some(now);
         }
         let outcome = edit(entries);
@@ -196,8 +238,15 @@ mod tests {
             )
         };
         assert_eq!(listed(10), ["served", "switched", "waiting"]);
-        assert_eq!(listed(590), ["waiting"]);
-        assert!(listed(610).is_empty());
+        assert_eq!(listed(25), ["waiting"]);
+        assert!(listed(35).is_empty(), "one refusal is no lasting want");
+        refused.note_refusal(
+            start + Duration::from_secs(300),
+            master("waiting"),
+            shortage(Priority::Normal, 1),
+        );
+        assert_eq!(listed(890), ["waiting"]);
+        assert!(listed(910).is_empty());
     }
 
     #[test]
@@ -240,6 +289,22 @@ mod tests {
     }
 
     #[test]
+    fn a_machine_is_overloaded_only_while_that_costs_most_calls() {
+        let is_overloaded = |refused_of_ten, reason, after_s| {
+            let (refused, cause) = (Refused::default(), Cause { reason, ..shortage(Priority::Normal, 1) });
+            for call in 0..100 {
+                match call % 10 < refused_of_ten {
+                    true => refused.note_refusal(Instant::now(), master("alice"), cause),
+                    false => refused.note_service(&master("alice")),
+                }
+            }
+            refused.report(Instant::now() + Duration::from_secs(after_s), HERE, |_| Some(HERE)).is_overloaded
+        };
+        assert!(is_overloaded(8, Refusal::Overloaded, 0) && !is_overloaded(8, Refusal::Overloaded, 3));
+        assert!(!is_overloaded(3, Refusal::Overloaded, 0) && !is_overloaded(10, Refusal::Shortage, 0));
+    }
+
+    #[test]
     fn retries_that_meet_a_cap_do_not_hide_a_shortage() {
         let (refused, now, short) = (Refused::default(), Instant::now(), shortage(Priority::Normal, 1));
         let reason_after = |cause| {
@@ -257,11 +322,15 @@ mod tests {
         let (refused, now) = (Refused::default(), Instant::now());
         refused.note_refusal(now, master("ledger"), shortage(Priority::Critical, 999));
         for n in 0..2 * MAX_PAIRS {
-            refused.note_refusal(now, master(&n.to_string()), shortage(Priority::Bulk, n as u16 % 500));
+            refused.note_refusal(
+                now,
+                master(&n.to_string()),
+                shortage(Priority::Bulk, if n < 300 { 0 } else { 1 + n as u16 % 500 }),
+            );
         }
         let report = refused.report(now, HERE, |_| Some(HERE));
         assert_eq!((report.pairs, report.groups.len()), (MAX_PAIRS, MAX_GROUPS));
         assert_eq!(report.groups[0].named, [master("ledger").pair]);
-        assert_eq!((report.groups[1].pairs, report.groups[1].named.len()), (20, MAX_NAMED));
+        assert_eq!((report.groups[1].pairs, report.groups[1].named.len()), (300, MAX_NAMED));
     }
 }

@@ -21,6 +21,8 @@ pub struct State {
     pub started: Instant,
     pub calls: usize,
     pub dead: Option<NodeId>,
+    /// Its neighbours hear it, and the dashboard does not.
+    pub hidden: Option<NodeId>,
     pub paused: Option<NodeId>,
     /// It answers, and cannot issue keys, since it hears neither of the next two nodes.
     pub waiting: Option<NodeId>,
@@ -36,6 +38,7 @@ impl Ring {
             started: Instant::now(),
             calls: 0,
             dead: None,
+            hidden: None,
             paused: None,
             waiting: None,
             active: None,
@@ -56,8 +59,10 @@ impl Ring {
         let link = |peer| LinkStatus {
             frozen_bytes: 0,
             full: false,
+            is_supply_unknown: false,
+            discarded_bytes: 0,
             peer,
-            usable: true,
+            usable: ![state.dead, state.paused].contains(&Some(peer)),
             reserve_bytes: 29_000,
             working_bytes: 1000,
             intake_bytes: if cut == Some(LinkEnds::new(id, peer)) { 0 } else { total(1000.0) },
@@ -148,7 +153,9 @@ impl Source for Ring {
         }
         let mut state = self.state.lock().unwrap();
         state.calls += 1;
-        if state.dead == Some(node) || (node.0, side, state.active) == (0, Side::First, Some(Side::Second)) {
+        if [state.dead, state.hidden].contains(&Some(node))
+            || (node.0, side, state.active) == (0, Side::First, Some(Side::Second))
+        {
             bail!("connection refused");
         }
         if (side, state.active) == (Side::Second, Some(Side::First)) {

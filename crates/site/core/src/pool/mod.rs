@@ -48,6 +48,9 @@ pub(crate) enum Ruling {
     DiscardFrozen,
 }
 
+/// Long enough for an operator who was paged to see it.
+const DISCARD_SHOWN_FOR: Micros = 600 * crate::SECOND;
+
 type Grant<Label> = Vec<(Span, Shelved<Label>)>;
 
 /// The part of a pool that a new session empties.
@@ -85,12 +88,14 @@ pub(crate) struct Pool<Label> {
     has_compared: bool,
     /// This follower's disk is old, so what the leader cannot vouch for must go.
     is_rolled_back: bool,
+    /// How much of the reserve has been given up in doubt, and when last.
+    given_up: (u64, Micros),
 }
 
 impl<Label: Serialize + DeserializeOwned> Pool<Label> {
     pub fn new(channel: ChannelId) -> Self {
         let (working, reserve, grants) = (WorkingPool::default(), Reserve::new(channel), Grants::new());
-        Self { working, reserve, grants, has_compared: false, is_rolled_back: false }
+        Self { working, reserve, grants, has_compared: false, is_rolled_back: false, given_up: (0, 0) }
     }
 
     /// Returns `None` if the record is damaged.
@@ -163,9 +168,9 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
     pub fn apply(&mut self, env: &mut Env, channel: &mut Channel, ruling: Ruling) {
         match ruling {
             Ruling::RolledBack | Ruling::Unwitnessed | Ruling::Abandoned if channel.leads => {
-                self.discard(env, channel, self.reserve.usable.spans());
+                self.give_up(env, channel, self.reserve.usable.spans());
                 if ruling != Ruling::Unwitnessed {
-                    self.discard(env, channel, self.reserve.frozen.spans());
+                    self.give_up(env, channel, self.reserve.frozen.spans());
                 }
                 // A second copy of this node may have spent what this run has begun to grant.
                 self.discard(env, channel, self.grants.spans.iter().copied().collect());
@@ -177,7 +182,7 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
             Ruling::Vouched => self.thaw(env, channel, self.reserve.frozen_since_start()),
             Ruling::Unvouched if !planted::has(Bug::ThawUnvouched) => self.reserve.list_frozen(env),
             Ruling::Unvouched | Ruling::Thaw => self.thaw(env, channel, self.reserve.frozen.spans()),
-            Ruling::DiscardFrozen => self.discard(env, channel, self.reserve.frozen.spans()),
+            Ruling::DiscardFrozen => self.give_up(env, channel, self.reserve.frozen.spans()),
         }
     }
 
@@ -269,7 +274,7 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
     /// Sends what was waiting for the disk, the witnesses or the peer.
     pub fn advance(&mut self, env: &mut Env, channel: &mut Channel) {
         if self.has_compared && std::mem::take(&mut self.is_rolled_back) {
-            self.discard(env, channel, self.reserve.frozen.spans());
+            self.give_up(env, channel, self.reserve.frozen.spans());
         }
         while let Some(grant) = env.journal.release_next(&mut self.grants.erasing) {
             channel.send(Message::Pool(PoolMessage::Grant(grant.iter().map(|(span, _)| *span).collect())));
@@ -304,6 +309,18 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
                 self.working.take(&[span]);
             }
         }
+    }
+
+    fn give_up(&mut self, env: &mut Env, channel: &mut Channel, spans: Vec<Span>) {
+        if let bytes @ 1.. = spans.iter().map(|span| u64::from(span.len)).sum::<u64>() {
+            self.given_up = (self.lately_discarded(env.now) + bytes, env.now);
+        }
+        self.discard(env, channel, spans);
+    }
+
+    pub fn lately_discarded(&self, now: Micros) -> u64 {
+        let (bytes, at) = self.given_up;
+        if now < at + DISCARD_SHOWN_FOR { bytes } else { 0 }
     }
 
     pub fn discard(&mut self, env: &mut Env, channel: &mut Channel, spans: Vec<Span>) {

@@ -58,8 +58,11 @@ impl Api {
         Ok(match path {
             METRICS_PATH => (StatusCode::OK, metrics::render(&self.status().await?)),
             HEALTH_PATH => self.status().await.map(|_| (StatusCode::OK, "running\n".into()))?,
-            READY_PATH if self.status().await?.status.ready => (StatusCode::OK, "ready\n".into()),
-            READY_PATH => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()),
+            READY_PATH => match self.status().await? {
+                it if !it.status.ready => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()),
+                it if it.refused.is_overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded\n".into()),
+                _ => (StatusCode::OK, "ready\n".into()),
+            },
             SERVING_PATH if self.status().await?.status.machine.is_serving => {
                 (StatusCode::OK, "serving\n".into())
             }

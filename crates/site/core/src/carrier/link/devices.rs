@@ -16,6 +16,10 @@ const REPEATS_PART: f64 = 4.0;
 const REPEATS_ALARM_S: u64 = 5;
 /// The far store must hold a block that is under way and the next, with room to spare.
 const BLOCKS_PER_FAR_STORE: u64 = 3;
+/// A far end waits this long for a late key, so this much of the link's rate may be on its way there.
+const MOST_AHEAD: Micros = 3 * SECOND;
+/// Once drawing ahead has overrun the far store, it stops for this long, and twice as long each time.
+const AHEAD_PAUSE: Micros = 300 * SECOND;
 /// Any amount of useless key may have piled up in a device, so each block of it throws away this many times more
 /// than the last.
 pub(super) const FLUSH_GROWTH: u32 = 8;
@@ -46,6 +50,10 @@ pub(super) struct Device {
     pub told: Option<FarStore>,
     /// From when the far end lacks a block until one is good.
     flush: Option<Flush>,
+    /// The block under way holds keys that were drawn ahead.
+    has_drawn_ahead: bool,
+    /// How often that has overrun the far store, and when last.
+    overruns: Option<(u32, Micros)>,
 }
 
 /// The far end has dropped some of this end's backlog, which is thrown away as it is drawn.
@@ -72,11 +80,27 @@ impl Device {
         self.state.draw_every.into_iter().chain(self.far.draw_every).min()
     }
 
-    /// The most that one block may hold, if the far store is the smaller.
+    /// The most that one draw may take, if the far store is the smaller.
     pub fn block_limit(&self) -> Option<u32> {
         let (near, far) = (self.state.store_bytes, self.far.store_bytes);
         let limit = u32::try_from(far / BLOCKS_PER_FAR_STORE).unwrap_or(u32::MAX).max(HEADER_BYTES);
         (far > 0 && (near == 0 || far < near)).then_some(limit)
+    }
+
+    /// Whether more may be drawn for a small far store, while a block is under way and the next is waiting. Keys that
+    /// reach it late take no room until then, so they may follow at the link's rate. If it is only slow, they overrun it.
+    pub fn may_draw_ahead(&self, now: Micros, bytes_per_s: u32) -> bool {
+        let under_way = self.last_block.map_or(0, |began| (now - began).min(MOST_AHEAD));
+        self.overruns.is_none_or(|(count, at)| now >= at + (AHEAD_PAUSE << count.min(6)))
+            && (bytes_in(&self.gathered) as u64) < u64::from(bytes_per_s) * under_way / SECOND
+    }
+
+    /// Takes what has been gathered, for a block.
+    pub fn begin_block(&mut self, now: Micros) -> Vec<DeviceKey> {
+        self.has_drawn_ahead =
+            self.block_limit().is_some_and(|limit| bytes_in(&self.gathered) > limit as usize);
+        self.last_block = Some(now);
+        std::mem::take(&mut self.gathered)
     }
 
     /// The far end could not fetch a block. If its store is small, it has dropped the keys that were drawn meanwhile.
@@ -89,6 +113,9 @@ impl Device {
     /// The far end has dropped some of a block, and so perhaps the keys behind it. A smaller store has dropped
     /// all that it could not hold. Of another nobody knows how much, so it starts with a few seconds of the link's rate.
     pub fn on_lacking(&mut self, now: Micros, bytes_per_s: u32) {
+        if self.has_drawn_ahead {
+            self.overruns = Some((self.overruns.map_or(0, |(count, _)| count + 1), now));
+        }
         let overflow =
             self.block_limit().and(self.state.stored_bytes).filter(|near| *near > self.far.store_bytes);
         let (began, last) = self.flush.take().map_or((now, bytes_per_s.into()), |it| (it.began, it.guess));
@@ -150,6 +177,8 @@ impl Devices {
             far: FarStore::default(),
             told: None,
             flush: None,
+            has_drawn_ahead: false,
+            overruns: None,
         });
         let drawn = bytes_in(&keys) as u64;
         let made = match (device.state.stored_bytes, state.stored_bytes) {
@@ -185,6 +214,12 @@ impl Devices {
             .values()
             .all(|device| device.state.stored_bytes.is_some())
             .then_some(self.most_made_bytes)
+    }
+
+    pub fn may_hide_a_cut(&self) -> bool {
+        self.by_number
+            .values()
+            .any(|device| device.state.stored_bytes.is_none() || device.tally.is_on_trust())
     }
 
     pub fn get(&mut self, number: u8) -> Option<&mut Device> {

@@ -132,6 +132,8 @@ impl Link {
             full: self.was_full,
             intake_bytes: self.intake_bytes,
             made_bytes: self.intake.devices.made_bytes().filter(|_| self.leads()),
+            is_supply_unknown: self.leads() && self.was_full && self.intake.devices.may_hide_a_cut(),
+            discarded_bytes: self.pool.lately_discarded(now),
             sent_bytes: self.sent_bytes,
             received_bytes: self.received_bytes,
         }

@@ -14,6 +14,11 @@ pub(super) struct Tally {
 }
 
 impl Tally {
+    /// Whether key has been drawn since the count last moved.
+    pub fn is_on_trust(&self) -> bool {
+        self.unseen > 0
+    }
+
     /// `before` and `after` are what the store was thought to hold after the last draw and after this one. Returns the
     /// bytes that were made in between, less any that were wrongly trusted.
     pub fn on_drawn(&mut self, before: u64, after: u64, drawn: u64) -> i64 {

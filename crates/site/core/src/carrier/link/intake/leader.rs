@@ -144,9 +144,11 @@ impl Intake {
         let (mut limit, mut is_flushing) = (u32::MAX, false);
         for device in self.devices.all() {
             let is_busy = self.leading.contains_key(&device.state.number);
-            if device.has_block()
-                && (is_full || device.block_limit().is_some() || device.is_backed_up(max_bytes))
-            {
+            let has_enough = match device.block_limit() {
+                Some(_) => !device.may_draw_ahead(env.now, self.spec.bytes_per_s),
+                None => device.is_backed_up(max_bytes),
+            };
+            if device.has_block() && (is_full || has_enough) {
                 others.insert(device.state.number, None);
                 continue;
             }
@@ -211,8 +213,7 @@ impl Intake {
         {
             return false;
         }
-        device.last_block = Some(env.now);
-        let keys = std::mem::take(&mut device.gathered);
+        let keys = device.begin_block(env.now);
         self.leading.insert(number, Leading::Recording(env.journal.once_durable((kind, naming, keys))));
         true
     }

@@ -1,0 +1,203 @@
+//! Each link's key, and the sites that are running out.
+//!
+//! Traffic moves between a site's links, and is shipped in lumps, so one link's drain says nothing of when it will be dry.
+//! Only a site that has lost every link's supply gets a forecast, from what its applications ask for.
+
+use std::collections::{HashMap, HashSet};
+
+use keybraid_config::MapLink;
+use keybraid_core::{AlarmKind, NodeId, Refusal};
+use keybraid_model::first_few;
+use serde::Serialize;
+
+use crate::readings::{Span, kbps, link_to};
+use crate::wants::in_words;
+use crate::{NodeView, Route};
+
+/// A pool that loses less than this share of its supply is only fluctuating.
+const MIN_DRAIN_SHARE: f64 = 0.1;
+/// Key comes and goes in blocks, so a link that spends all of its supply may seem to spend only this share.
+const SPENT_SHARE: f64 = 0.6;
+/// A pool with less than this much of its link's nominal yield is dry: what is left is kept for emergencies.
+const DRY_BELOW_S: f64 = 1.0;
+const STOP_SUPPLY: [AlarmKind; 3] = [AlarmKind::NoKey, AlarmKind::Eavesdropping, AlarmKind::Divergence];
+const MAX_NAMED: usize = 3;
+/// Demand fades, and less than this is what is left of pairs that have stopped.
+const LEAST_DEMAND_KBPS: f64 = 0.01;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct LinkView {
+    pub ends: [String; 2],
+    #[serde(skip)]
+    ids: [NodeId; 2],
+    pub nominal_kbps: f64,
+    /// Each end that answers can relay over it, and it has key or a supply.
+    pub usable: bool,
+    /// At least one end reports on it. Otherwise its figures are unknown, and given as 0.
+    pub is_measured: bool,
+    /// Reserve and working pool together.
+    pub pool_bytes: u64,
+    pub supply_kbps: f64,
+    /// It is full, and its devices do not show whether they still make key.
+    pub is_supply_unknown: bool,
+    /// Given up in the last ten minutes.
+    pub discarded_bytes: u64,
+    pub spent_kbps: f64,
+    /// `None` while its supply keeps up.
+    pub trend: Option<Trend>,
+    /// 0 while it is dry. Otherwise it is known only if it serves a site that has no supply left.
+    pub dry_in_s: Option<f64>,
+    #[serde(skip)]
+    is_full: bool,
+    pub frozen_bytes: u64,
+    pub alarms: Vec<AlarmKind>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Trend {
+    Dry,
+    /// It spends what it gets, and pairs that need it are refused.
+    Short,
+    /// It spends more than it gets, or its supply has failed.
+    Draining,
+}
+
+impl LinkView {
+    /// `window` gives a node's recent reports.
+    pub(crate) fn new<'a>(
+        link: &MapLink,
+        ids @ [a, b]: [NodeId; 2],
+        alarms: Vec<AlarmKind>,
+        window: impl Fn(NodeId) -> Option<Span<'a>>,
+    ) -> Self {
+        let sides = [(a, b), (b, a)].map(|(node, peer)| {
+            let span = window(node)?;
+            Some((span, link_to(span.new, peer)?))
+        });
+        // Each end counts both directions, so one is enough.
+        let (pool_bytes, supply_kbps, spent_kbps) =
+            sides[0].or(sides[1]).map_or((0, 0.0, 0.0), |(span, side)| {
+                (
+                    side.reserve_bytes + side.working_bytes,
+                    span.link_kbps(side.peer, |link| link.intake_bytes),
+                    span.link_kbps(side.peer, |link| link.sent_bytes + link.received_bytes),
+                )
+            });
+        let side = sides[0].or(sides[1]).map(|(_, side)| side);
+        let has_failed = alarms.iter().any(|kind| STOP_SUPPLY.contains(kind));
+        let is_dry = side.is_some() && kbps(pool_bytes as f64) < DRY_BELOW_S * link.kbps;
+        let is_full = side.is_some_and(|side| side.full);
+        let is_draining = has_failed || !is_full && spent_kbps > (1.0 + MIN_DRAIN_SHARE) * supply_kbps;
+        let relays = side.is_some() && sides.iter().flatten().all(|(_, side)| side.usable);
+        Self {
+            ends: link.ends.clone(),
+            ids,
+            nominal_kbps: link.kbps,
+            usable: relays && !(has_failed && is_dry),
+            is_measured: side.is_some(),
+            pool_bytes,
+            supply_kbps,
+            is_supply_unknown: sides.iter().flatten().any(|(_, side)| side.is_supply_unknown),
+            discarded_bytes: sides.iter().flatten().map(|(_, side)| side.discarded_bytes).max().unwrap_or(0),
+            spent_kbps,
+            trend: if is_dry { Some(Trend::Dry) } else { is_draining.then_some(Trend::Draining) },
+            dry_in_s: is_dry.then_some(0.0),
+            is_full,
+            frozen_bytes: side.map_or(0, |side| side.frozen_bytes),
+            alarms,
+        }
+    }
+
+    /// It is usable, and no alarm says that its supply has failed.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.usable && !self.alarms.iter().any(|kind| STOP_SUPPLY.contains(kind))
+    }
+}
+
+/// Adds what only the traffic and a site's other links can show. Returns a sentence for each site that lives on its reserves.
+pub(crate) fn weigh(nodes: &mut [NodeView], links: &mut [LinkView], routes: &[Route]) -> Vec<String> {
+    mark_short(links, routes);
+    let mut links_at = HashMap::<_, Vec<_>>::new();
+    for (place, link) in links.iter().enumerate() {
+        link.ids.iter().for_each(|end| links_at.entry(end.index()).or_default().push(place));
+    }
+    let (loads, mut warnings) = (loads(routes), Vec::new());
+    for (id, node) in
+        nodes.iter_mut().enumerate().filter(|(_, it)| it.applications != Some(0) && !it.state.is_down())
+    {
+        let Some(places) = links_at.get(&id) else { continue };
+        let usable = || places.iter().map(|place| &links[*place]).filter(|link| link.usable);
+        node.is_cut_off = usable().next().is_none();
+        let Load { demand_kbps, stock_bytes } = loads.get(&id).copied().unwrap_or_default();
+        // Only a link that falls behind shows all that it can give.
+        let gives = |link: &LinkView| match link.trend {
+            None | Some(Trend::Dry) => link.nominal_kbps.max(link.supply_kbps),
+            Some(_) => link.supply_kbps,
+        };
+        let supply_kbps: f64 = usable().map(gives).sum();
+        if node.is_cut_off || demand_kbps <= supply_kbps.max(LEAST_DEMAND_KBPS) {
+            continue;
+        }
+        warnings.push(format!("{} needs more key than its links supply", node.name));
+        if usable().all(|link| !link.is_sound() && link.supply_kbps == 0.0) {
+            let held = stock_bytes + usable().map(|link| link.pool_bytes).sum::<u64>();
+            let seconds = kbps(held as f64) / demand_kbps;
+            for place in places {
+                let link = &mut links[*place];
+                link.dry_in_s =
+                    link.dry_in_s.map(|other| other.min(seconds)).or(link.usable.then_some(seconds));
+            }
+        }
+    }
+    warnings
+}
+
+/// A sentence on the reserves that have lately been given up.
+pub(crate) fn discards(links: &[LinkView]) -> Option<String> {
+    let emptied = Vec::from_iter(links.iter().filter(|link| link.discarded_bytes > 0));
+    let kb = emptied.iter().map(|link| link.discarded_bytes).reduce(|a, b| a + b)? as f64 / 1000.0;
+    let names = first_few(&Vec::from_iter(emptied.iter().map(|link| link.ends.join(" - "))), MAX_NAMED);
+    Some(format!("{kb:.0} kB of reserves were discarded in the last ten minutes, on {names}"))
+}
+
+fn mark_short(links: &mut [LinkView], routes: &[Route]) {
+    let short = || routes.iter().filter(|route| route.hurt == Some(in_words(Refusal::Shortage)));
+    let ends: HashSet<_> = short().flat_map(|route| [route.from, route.to]).collect();
+    let hops = short().flat_map(|route| &route.paths).flat_map(|(path, _)| path.windows(2));
+    let hops: HashSet<_> = hops.map(|hop| [hop[0].min(hop[1]), hop[0].max(hop[1])]).collect();
+    for link in links.iter_mut().filter(|it| it.is_sound() && !it.is_full && it.trend != Some(Trend::Dry)) {
+        let is_needed = hops.contains(&link.ids) || link.ids.iter().any(|end| ends.contains(end));
+        if is_needed && link.spent_kbps >= SPENT_SHARE * link.supply_kbps {
+            link.trend = Some(Trend::Short);
+        }
+    }
+}
+
+/// What a node's links are asked to carry, and what they have carried ahead of need.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    demand_kbps: f64,
+    stock_bytes: u64,
+}
+
+/// By node number.
+fn loads(routes: &[Route]) -> HashMap<usize, Load> {
+    let mut loads = HashMap::<_, Load>::new();
+    for route in routes.iter().filter(|route| route.from != route.to) {
+        for end in [route.from, route.to] {
+            let load = loads.entry(end.index()).or_default();
+            load.demand_kbps += route.demand_kbps;
+            load.stock_bytes += route.stock_bytes;
+        }
+        let total: f64 = route.paths.iter().map(|(_, bytes)| f64::from(*bytes)).sum();
+        for (path, bytes) in &route.paths {
+            for relay in path.iter().filter(|node| ![route.from, route.to].contains(node)) {
+                // In by one link, and out by another.
+                loads.entry(relay.index()).or_default().demand_kbps +=
+                    2.0 * route.demand_kbps * f64::from(*bytes) / total.max(1.0);
+            }
+        }
+    }
+    loads
+}
