@@ -175,6 +175,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A52](A52.md): a change made while a node starts ends its wait for the one that it missed
 - [A53](A53.md): a starting node's wait ends if it asks for files while its neighbours are replacing them
 - [A54](A54.md): a node in its first minute stops serving while a change arrives
+- [A55](A55.md): a constrained CA certified another member's name
 - [A56](A56.md): the trail did not say who was given control, or how a setting changed
 - [A57](A57.md): a revoked application was served while DNS was down
 - [A58](A58.md): a file that could not be replaced left a change half made
@@ -200,7 +201,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W16](W16.md): the alert rules give false, missing and double pages
 - [W17](W17.md): `quota` for a pair that had collected every key
 - [W18](W18.md): a collected key was recorded as expired
-- [W19](W19.md) (**open**): full reserves hid a cut link and a shortage
+- [W19](W19.md): full reserves hid a cut link and a shortage
 - [W20](W20.md): settings that cannot work were taken
 - [W21](W21.md): Slips with certificates, advice and `audit verify`
 - [W22](W22.md): slips in files, `drill`, `plan` and `up`
@@ -230,7 +231,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W47](W47.md): a standby listed a served pair as going without
 - [W48](W48.md): `status` stayed at 0 for a pair at one node
 - [W49](W49.md): two moves of one master at once gave it two homes, and its IDs went back
-- [W50](W50.md) (**open**): a node whose every sync outlasted a call said that it was ready
+- [W50](W50.md): a node whose every sync outlasted a call said that it was ready
 - [W51](W51.md): A revocation that went ahead was reported as missing from every node
 - [W52](W52.md): a count that was seldom refreshed hid a cut link
 - [W53](W53.md): `node --check` refused a node that had missed a retirement
@@ -270,6 +271,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W88](W88.md): after a lost disk, a retry got the keys of an attempt that had been refused
 - [W89](W89.md): a retry gets new keys if the slave's node has erased the first for a revocation that the master's has not heard of
 - [W91](W91.md): a slave got a final 400 for a key that it could collect later
+- [W92](W92.md): wrong reports after a cut or a lost site
+- [W93](W93.md): two false pages
+- [W94](W94.md): the dashboard misled
 
 ## Limits of the design
 
@@ -355,9 +359,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S79](S79.md): a lossy standby took the node from a healthy machine
 - [S80](S80.md): one site's restart made another take over
 - [S81](S81.md): a flapping neighbour made a healthy site change roles
+- [S82](S82.md): far nodes became a city's voters
+- [S83](S83.md): a device that forbade expired keys stopped its link
 - [S84](S84.md): nodes never connected over a path that drops large packets
 - [S85](S85.md): a host with a final dot matched no certificate
 - [S86](S86.md): the reserve file held no space where zeros are free
+- [S87](S87.md): a device with old cipher suites gave no key, and nothing said why
 
 ## Not served in 200 ms, or not refused at once
 
@@ -403,7 +410,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P41](P41.md): a slow device's link stayed down long after its far end was back
 - [P42](P42.md): a dropped key was sent again over and over
 - [P43](P43.md) (**open**): stopping every machine for an upgrade discarded reserves
-- [P44](P44.md) (**open**): late keys and a small far store throttle their link
+- [P44](P44.md): late keys and a small far store throttle their link
 - [P45](P45.md) (**open**): disks within the limit refuse local calls with an `Idempotency-Key` at a node with a standby
 - [P46](P46.md) (**open**): a split between first and second machines can leave sites on both sides
 - [P51](P51.md) (**open**): an active machine that loses some packets can keep the node
