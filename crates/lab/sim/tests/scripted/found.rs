@@ -242,3 +242,27 @@ fn a_copys_key_outlives_the_return_of_an_original_that_was_cut_off() {
     let denial = net.call(B, pair.collection(&keys), Delivery::Whole).unwrap().err();
     open_bug("L88", "Some(NotFound)", || assert_eq!(denial, None, "its master has the key"));
 }
+
+/// The original sleeps through the call's deadline and ends its keys, which its copy has given to a retry.
+#[test]
+fn a_key_that_a_copy_gave_to_a_retry_outlives_the_return_of_the_original() {
+    let pair = Pair::a_to_b().with(|request| request.retry = Some([1; 16]));
+    let denial = (200..3000).step_by(200).find_map(|copied_after| {
+        let (mut net, request) = (Net::warm(), Request::Issue(pair.request.clone()));
+        net.rekey_for(SECOND, &Pair::a_to_b());
+        net.world().call(A, request.clone(), Delivery::Unread);
+        net.wait(copied_after);
+        let [cut, pause] =
+            [Fault::Cut(A, Cut::OriginalFromEveryone), Fault::Pause(A)].map(|it| net.begin(it));
+        let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: false });
+        net.wait(SECOND);
+        let retry = net.world().call_copy(A, request, Delivery::Whole);
+        let keys = net.finish_asking(&pair, retry).unwrap().unwrap();
+        for fault in [pause, copy, cut] {
+            net.end(fault);
+            net.wait(SECOND);
+        }
+        net.call(B, pair.collection(&keys), Delivery::Whole).unwrap().err()
+    });
+    open_bug("L89", "Some(NotFound)", || assert_eq!(denial, None, "its master has the key"));
+}
