@@ -120,6 +120,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L86](L86.md): a key with a borrowed ID is erased when its source goes back to a disk with a later lease
 - [L87](L87.md): the operator's own DNS made a running site look dead
 - [L88](L88.md) (**open**): an original that was cut off erases the keys that its copy issued
+- [L89](L89.md) (**open**): an original that was cut off ends keys that its copy gave to a retry
 
 ## A revocation does not hold, or one caller stops a node
 
