@@ -69,7 +69,7 @@ Before views, 6 of the first 6,000 new seeds failed. Counting from 5 × 2⁴⁰:
 | 1465 | L88 |
 | 2347 | [L89](../bugs/L89.md) |
 | 2270, 4085 | A 400 for a key within one node, whose call was under way as the machine was copied. They look like L89. |
-| 5360 | A lost key, from a site with a standby whose cut-off original came back. The cause was not found. |
+| 5360 | A lost key, from a site with a standby. Its cut-off original came back and renumbered before it had compared ledgers, as in L88. |
 | 2828 | New keys for a retry, 70 ms after its master was revoked. The cause was not found. |
 
 At `0ff237d5`, 2347 and 5360 still fail, while 2270, 4085 and 2828 pass, perhaps only because their runs have changed.
