@@ -8,6 +8,7 @@
 The directory records the list that it chose, and leaves any other alone until one of its witnesses is gone.
 
 **What failed.** With 250 km alone, 4 of the first 2,000 seeds of the fault search missed a rekey in a takeover. Their nodes are scattered and form no cities, so the limit only thinned their voters. It is now at least ten times the median link.
+Keeping an empty list as the operator's own lost a key with a disk, in `a_site_with_no_voters_gives_its_keys_shares_while_its_standby_is_removed`, so such a list is still filled.
 
 **Limit.** Distance is read from `at_km`, so a network that gives none counts as one city.
 

@@ -42,7 +42,7 @@ impl Deployment {
         self.improve_witnesses(true)
     }
 
-    /// Even if it `keeps_own` lists, it replaces one that has a witness that is gone.
+    /// Even if it `keeps_own` lists, it replaces one that is empty or has a witness that is gone.
     fn improve_witnesses(&mut self, keeps_own: bool) -> Result<Vec<String>> {
         let (candidates, mut lines) = (candidates(&self.map)?, Vec::new());
         let saved = self.last_saved_map()?;
@@ -58,8 +58,10 @@ impl Deployment {
                     witnesses.iter().chain([&node]).all(was_there) && before.can_improve(node, &witnesses)
                 }
             };
-            let is_kept =
-                keeps_own && is_own && witnesses.iter().all(|it| !self.map.nodes[it.index()].is_gone());
+            let is_kept = keeps_own
+                && is_own
+                && !witnesses.is_empty()
+                && witnesses.iter().all(|it| !self.map.nodes[it.index()].is_gone());
             if !is_kept && candidates.can_improve(node, &witnesses) {
                 let names = self.set_witnesses(node, &candidates)?;
                 lines.push(format!("The witnesses of {:?} are now {names:?}.", self.name(node)));
