@@ -1,9 +1,10 @@
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use keybraid_config::admin_api::AUDIT_PATH;
 use keybraid_core::{AlarmSubject, AuditEvent, LinkEnds, NodeId};
-use keybraid_drill::{Drill, DrillReport, Settings};
+use keybraid_drill::{Drill, DrillReport, Rehearsal, RehearsalStep, Settings};
 use keybraid_etsi::Request;
 use keybraid_model::{LinkFault, Network, Scenario};
 use keybraid_store::{AuditPage, AuditQuery};
@@ -15,13 +16,10 @@ const CUT_S: f64 = 20.0;
 const KILL_S: f64 = 40.0;
 const DURATION_S: f64 = 60.0;
 const ROW_S: f64 = 4.0;
-/// The part of the load that one core carries, two, and so on, with room for a takeover, and for a virtual machine whose
-/// host is busy. The 60 nodes need half a core to idle on.
-const LOADS: [f64; 7] = [0.01, 0.02, 0.1, 0.2, 0.35, 0.5, 0.7];
 
 /// Run Tidewater on real processes, cut its busiest link, and kill a machine at its busiest site. It takes 90 s
 ///
-/// With fewer than eight cores, the pairs rekey less often.
+/// It first measures what this machine can carry, and has the pairs rekey less often if it must.
 #[derive(clap::Args)]
 pub struct Args {
     /// Give a second machine to every node that is not relay_only [default: only to the busiest]
@@ -36,25 +34,32 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if args.standbys {
         steady.network.add_standbys();
     }
-    let cores = std::thread::available_parallelism()?.get();
-    let load = load_for(cores);
     let scenario =
         Scenario { name: "demo".into(), head_start_s: HEAD_START_S, duration_s: DURATION_S, ..steady };
-    let caveat = (load < 1.0).then(|| {
-        let (percent, every_s) = (100.0 * load, 1.0 / load);
-        format!("This run is at {percent:.0}% of the full load, a rekey every {every_s:.1} s, since it has only {cores} of eight cores.")
-    });
-    let outcome = until_interrupted(show(scenario.with_load(load)?, caveat.as_deref()))?;
+    let (outcome, choice) = until_interrupted(show(scenario))?;
     println!("\n{outcome}");
-    caveat.inspect(|caveat| println!("{caveat}"));
+    println!("{choice}");
     Ok(outcome.report.exit_code())
 }
 
-fn load_for(cores: usize) -> f64 {
-    LOADS.get(cores - 1).copied().unwrap_or(1.0)
+/// Prints what was tried, and returns a sentence on what was chosen.
+fn show_rehearsal(rehearsal: &Rehearsal, pairs: usize) -> String {
+    for step @ RehearsalStep { rekeys_per_s, prompt } in &rehearsal.steps {
+        let (percent, verdict) = (100.0 * prompt, if step.is_carried() { "" } else { ", which is too few" });
+        println!(
+            "{rekeys_per_s:>9.0} rekeys/s: {percent:5.1}% within {} ms{verdict}",
+            RehearsalStep::PROMPT_MS
+        );
+    }
+    let (percent, rekeys_per_s) = (100.0 * rehearsal.load, rehearsal.load * pairs as f64);
+    let reason = match rehearsal.steps.iter().any(RehearsalStep::is_carried) {
+        true => "which leaves this machine some slack",
+        false => "the least there is, since this machine is too busy or slow to carry any with slack",
+    };
+    format!("This run is at {percent}% of the full load, {rekeys_per_s:.0} rekeys a second, {reason}.")
 }
 
-async fn show(scenario: Scenario, caveat: Option<&str>) -> Result<DrillReport> {
+async fn show(scenario: Scenario) -> Result<(DrillReport, String)> {
     let (network, pairs) = (scenario.network.clone(), scenario.pairs());
     let (site, site_pairs) = busiest_site(&scenario);
     println!(
@@ -65,19 +70,21 @@ async fn show(scenario: Scenario, caveat: Option<&str>) -> Result<DrillReport> {
         network.links.len(),
         pairs.len()
     );
-    caveat.inspect(|caveat| println!("{caveat}\n"));
     println!(
-        "Starting a process for each node, and connecting {} applications over mutual TLS...",
+        "Starting a process for each node, connecting {} applications over mutual TLS, and measuring what this\n\
+         machine can carry while the empty pools fill...",
         2 * pairs.len()
     );
-    let settings = Settings { program: std::env::current_exe()?, ..Settings::default() };
+    let settings = Settings { program: std::env::current_exe()?, rehearses: true, ..Settings::default() };
     let mut drill = Drill::start(scenario, settings).await?;
-    println!("Watch the network, or cut more links, at {}", super::dashboard::spawn(drill.dir())?);
-    println!("The pools start empty, and fill for {HEAD_START_S} s before the first rekey.\n");
+    let choice = show_rehearsal(drill.rehearsal.as_ref().expect("it was asked for"), pairs.len());
+    println!("{choice}\n");
+    println!("Watch the network, or cut more links, at {}\n", super::dashboard::spawn(drill.dir())?);
 
-    let mut table = Table::start(&network, &drill);
+    drill.run_until(0.0).await?;
+    let (mut table, at_start) = (Table::start(&network, &drill), pad_carried(&drill));
     table.follow(&mut drill, CUT_S).await?;
-    let (link, bytes) = busiest_link(&drill).context("no node has given its status")?;
+    let (link, bytes) = busiest_link(&drill, &at_start).context("no node has given its status")?;
     let [a, b] = [link.leader, link.follower].map(|end| network.node(end).name.as_str());
     println!(
         "\nThe busiest link is {a}-{b}, which has carried {:.0} kbit/s. Cutting it now.\n",
@@ -123,7 +130,7 @@ async fn show(scenario: Scenario, caveat: Option<&str>) -> Result<DrillReport> {
         let names: Vec<_> = path.iter().map(|node| network.node(*node).name.as_str()).collect();
         println!("    {}", names.join(" -> "));
     }
-    drill.finish().await
+    Ok((drill.finish().await?, choice))
 }
 
 /// The node at which most pairs have an end, and how many do.
@@ -133,11 +140,15 @@ fn busiest_site(scenario: &Scenario) -> (NodeId, usize) {
     scenario.network.node_ids().map(count).max_by_key(|(_, count)| *count).expect("a network has a node")
 }
 
-/// The link that has carried the most pad, and how many bytes that was.
-fn busiest_link(drill: &Drill) -> Option<(LinkEnds, u64)> {
-    links(drill)
-        .map(|(ends, link)| (ends, link.sent_bytes + link.received_bytes))
-        .max_by_key(|(_, bytes)| *bytes)
+/// The link that has carried the most pad since `before`, and how many bytes that was.
+fn busiest_link(drill: &Drill, before: &BTreeMap<LinkEnds, u64>) -> Option<(LinkEnds, u64)> {
+    let since =
+        |(ends, bytes): (LinkEnds, u64)| (ends, bytes.saturating_sub(*before.get(&ends).unwrap_or(&0)));
+    pad_carried(drill).into_iter().map(since).max_by_key(|(_, bytes)| *bytes)
+}
+
+fn pad_carried(drill: &Drill) -> BTreeMap<LinkEnds, u64> {
+    links(drill).map(|(ends, link)| (ends, link.sent_bytes + link.received_bytes)).collect()
 }
 
 /// Each link as its leader sees it.
@@ -167,7 +178,12 @@ struct Table<'a> {
 impl<'a> Table<'a> {
     fn start(network: &'a Network, drill: &Drill) -> Self {
         println!("   time   rekeys/s   missed   link key spent   left in all links   left in the cut link");
-        Self { network, cut: None, alarms: Vec::new(), last: (drill.now_s(), 0, 0) }
+        Self {
+            network,
+            cut: None,
+            alarms: Vec::new(),
+            last: (drill.now_s(), 0, pad_carried(drill).values().sum()),
+        }
     }
 
     async fn follow(&mut self, drill: &mut Drill, until_s: f64) -> Result<()> {
@@ -180,7 +196,7 @@ impl<'a> Table<'a> {
     }
 
     fn print_row(&mut self, drill: &Drill) {
-        let spent = links(drill).map(|(_, link)| link.sent_bytes + link.received_bytes).sum::<u64>();
+        let spent = pad_carried(drill).values().sum::<u64>();
         let left = |wanted: Option<LinkEnds>| {
             let links = links(drill).filter(|(ends, _)| wanted.is_none_or(|wanted| wanted == *ends));
             kbit(links.map(|(_, link)| link.reserve_bytes + link.working_bytes).sum())
@@ -212,15 +228,5 @@ impl<'a> Table<'a> {
                 self.alarms.push(*alarm);
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn two_cores_get_a_fiftieth_of_the_load_and_eight_get_all() {
-        assert_eq!([1, 2, 7, 8, 32].map(load_for), [0.01, 0.02, 0.7, 1.0, 1.0]);
     }
 }

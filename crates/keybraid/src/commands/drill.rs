@@ -43,6 +43,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         history: args.run.history,
         proxy: args.proxy || !(args.no_proxy || scenario.faults.is_empty() && scenario.lines.is_empty()),
         conduct: args.conduct.into(),
+        rehearses: false,
         pins: args.pin,
     };
     let (progress, end_s) = (Progress::new(&scenario)?, scenario.duration_s);

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use keybraid_check::{Options, Rekey, RekeyCounts, ViolationKind};
+use keybraid_check::{Options, Rekey, RekeyCounts, Violation, ViolationKind};
 use keybraid_cluster::{LoadKit, Operator};
 use keybraid_core::{MachineId, NodeId, NodeStatus};
 use keybraid_model::Scenario;
@@ -19,11 +19,11 @@ use crate::load::{COLLECTION_PATIENCE_S, Generator};
 use crate::recorder::{RECORD_PERIOD_S, Recorder};
 use crate::resources::Machine;
 use crate::rig::Rig;
-use crate::{Conduct, DrillReport, Resources};
+use crate::{Conduct, DrillReport, Rehearsal, Resources};
 
 const SAMPLE_PERIOD_S: f64 = 10.0;
 /// Between the last connection and time 0, for the pairs' tasks to start.
-const SETTLE: Duration = Duration::from_millis(250);
+pub(crate) const SETTLE: Duration = Duration::from_millis(250);
 /// A fault that is later than this gets a note.
 const FAULT_TOLERANCE_S: f64 = 0.2;
 
@@ -37,6 +37,8 @@ pub struct Settings {
     /// Puts the proxy between the nodes. Partitions, lines, corruption and the checks of pad all need it.
     pub proxy: bool,
     pub conduct: Conduct,
+    /// Lowers the load to what a [`Rehearsal`] finds that this machine can carry.
+    pub rehearses: bool,
     /// Machines, by name, that run on these cores only.
     pub pins: Vec<(String, Vec<usize>)>,
 }
@@ -54,22 +56,18 @@ pub struct Drill {
     next_sample_s: f64,
     machine: Option<Machine>,
     resources: Option<Resources>,
+    pub rehearsal: Option<Rehearsal>,
     rig: Rig,
 }
 
 impl Drill {
     /// Starts the cluster, and returns during the head start, once every application has connected.
-    pub async fn start(scenario: Scenario, settings: Settings) -> Result<Self> {
+    pub async fn start(mut scenario: Scenario, settings: Settings) -> Result<Self> {
         let options = Options { wire: settings.proxy, solve: true };
         let mut recorder = Recorder::new(&scenario, options, settings.history.as_deref())?;
         let (journal, began) = (Journal::default(), Instant::now());
         let rig = Rig::start(&scenario, &settings, &journal).await?;
         let ready_s = began.elapsed().as_secs_f64();
-        if rig.folder.is_in_memory() {
-            recorder
-                .checker
-                .note("The nodes' data was on tmpfs, so syncs cost nothing. Set TMPDIR to a disk.");
-        }
 
         Injector::lay_standing_lines(&scenario, &rig).await?;
         rig.start_links().await?;
@@ -85,13 +83,30 @@ impl Drill {
             journal.clone(),
             proxy_files,
         )?;
-        generator.connect().await?.into_iter().for_each(|trouble| recorder.checker.note(trouble));
+        let troubles = generator.connect().await?;
+        let mut rehearsal = None;
+        if settings.rehearses {
+            let held =
+                rehearsal.insert(Rehearsal::hold(&scenario, &mut generator, &journal, planned_zero).await?);
+            scenario = scenario.with_load(held.load)?;
+            generator.reschedule(&scenario.pairs());
+            recorder = Recorder::new(&scenario, options, settings.history.as_deref())?;
+            for Violation { kind, detail, .. } in &held.violations {
+                recorder.checker.violation(0.0, *kind, format!("in the rehearsal, {detail}"));
+            }
+        }
+        if rig.folder.is_in_memory() {
+            recorder
+                .checker
+                .note("The nodes' data was on tmpfs, so syncs cost nothing. Set TMPDIR to a disk.");
+        }
+        troubles.into_iter().for_each(|trouble| recorder.checker.note(trouble));
         let clock = Clock::starting_at(planned_zero.max(Instant::now() + SETTLE));
         if clock.time_of(planned_zero) < -2.0 * SETTLE.as_secs_f64() {
             let longer_s = -clock.time_of(planned_zero);
             recorder
                 .checker
-                .note(format!("Connecting the applications made the head start {longer_s:.1} s longer."));
+                .note(format!("Getting the applications ready made the head start {longer_s:.1} s longer."));
         }
         generator.start(clock, scenario.duration_s);
 
@@ -110,6 +125,7 @@ impl Drill {
             next_sample_s,
             machine,
             resources,
+            rehearsal,
             rig,
         })
     }

@@ -40,6 +40,18 @@ impl Journal {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).push(event);
     }
 
+    /// Takes only what the pairs have told.
+    pub fn take_news(&self) -> Vec<News> {
+        let (mut events, mut news) = (self.0.lock().unwrap_or_else(PoisonError::into_inner), Vec::new());
+        for event in std::mem::take(&mut *events) {
+            match event {
+                Event::Pair(told) => news.push(told),
+                other => events.push(other),
+            }
+        }
+        news
+    }
+
     pub fn take(&self) -> Vec<Event> {
         let mut events = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let next = Vec::with_capacity(events.len());

@@ -30,8 +30,9 @@ impl CallTimes {
         Timed(self, Instant::now())
     }
 
+    /// Of the calls since the last report.
     pub fn report(&self) -> CallReport {
-        let [made, slow, longest_us] = [&self.made, &self.slow, &self.longest_us].map(|n| n.load(Relaxed));
+        let [made, slow, longest_us] = [&self.made, &self.slow, &self.longest_us].map(|n| n.swap(0, Relaxed));
         CallReport { made, slow, longest_ms: longest_us as f64 / 1e3 }
     }
 }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use keybraid_cluster::LoadKit;
 use keybraid_config::MapNode;
 use keybraid_core::NodeId;
@@ -180,6 +181,27 @@ impl Generator {
             .map(|error| format!("{} pairs could not connect ahead of time: {error}.", errors.len()));
         let cold = "The limit on open files left some applications one connection, so each of their switches of machine began with a handshake.";
         Ok(failed.into_iter().chain(self.lacks_spares.then(|| cold.into())).collect())
+    }
+
+    /// Gives the same pairs other times to ask at.
+    pub fn reschedule(&mut self, pairs: &[Pair]) {
+        self.waiting.iter_mut().zip(pairs).for_each(|(task, pair)| task.pair = *pair);
+    }
+
+    /// Plays these schedules to their end, and keeps the connections.
+    pub async fn rehearse(&mut self, pairs: &[Pair], clock: Clock) -> Result<()> {
+        self.reschedule(pairs);
+        let play = |(mut task, workers): (PairTask, &Workers)| {
+            workers.spawn(async move {
+                task.run(clock, None).await;
+                task
+            })
+        };
+        self.waiting =
+            try_join_all(self.waiting.drain(..).zip(self.workers.iter().cycle()).map(play)).await?;
+        // The run's own report leaves these calls out.
+        self.calls();
+        Ok(())
     }
 
     pub fn start(&mut self, clock: Clock, end_s: f64) {

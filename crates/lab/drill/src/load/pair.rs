@@ -29,7 +29,7 @@ const PROBE_PATIENCE: Duration = Duration::from_millis(20);
 const INSIST_EVERY: Duration = Duration::from_millis(250);
 
 pub(super) struct PairTask {
-    pair: Pair,
+    pub pair: Pair,
     conduct: Conduct,
     /// A call borrows it, so that hanging up keeps a handshake that is under way.
     master: Mutex<Application>,
