@@ -52,6 +52,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 
 ## Testing and review
 
+- [lines-in-the-laboratory](decisions/lines-in-the-laboratory.md): modelling TCP over poor lines, and what a long turn costs.
 - [checker](decisions/checker.md): checking pad from the wire in bounded memory.
 - [judging-shortages](decisions/judging-shortages.md): deciding whether a refusal was justified.
 - [changes-of-role](decisions/changes-of-role.md): when a hand-over or a takeover can help.

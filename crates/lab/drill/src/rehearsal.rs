@@ -38,7 +38,7 @@ pub struct RehearsalStep {
 }
 
 impl RehearsalStep {
-    pub const PROMPT_MS: f64 = LATE_MS / 4.0;
+    pub const PROMPT_MS: f64 = LATE_MS / 8.0;
 
     fn of(news: &[News]) -> Self {
         let rekeys = news.iter().filter_map(|news| match news {
@@ -95,16 +95,13 @@ impl Rehearsal {
 }
 
 async fn climb(mut play: impl AsyncFnMut(f64) -> Result<RehearsalStep>) -> Result<(f64, Vec<RehearsalStep>)> {
-    let (mut chosen, mut steps) = (LOADS[0], Vec::new());
-    for &load in &LOADS[1..] {
-        let step = play(SLACK * load).await?;
+    let (mut chosen, mut steps) = (0, Vec::new());
+    while chosen + 1 < LOADS.len() && steps.iter().all(RehearsalStep::is_carried) {
+        let step = play(SLACK * LOADS[chosen + 1]).await?;
         steps.push(step);
-        if !step.is_carried() {
-            break;
-        }
-        chosen = load;
+        chosen += usize::from(step.is_carried());
     }
-    Ok((chosen, steps))
+    Ok((LOADS[chosen], steps))
 }
 
 #[cfg(test)]
@@ -131,7 +128,7 @@ mod tests {
     fn it_takes_at_most_half_of_what_was_carried_and_stops_at_the_first_slow_step() {
         for (capacity, expected) in [(0.01, (0.005, 1)), (0.3, (0.1, 4)), (1.9, (0.5, 6)), (2.0, (1.0, 6))] {
             let play = async |load| {
-                Ok(step(ended(Outcome::Served, if load > capacity { 60.0 } else { 40.0 }, None)))
+                Ok(step(ended(Outcome::Served, if load > capacity { 30.0 } else { 20.0 }, None)))
             };
             let (load, steps) = climb(play).now_or_never().unwrap().unwrap();
             assert_eq!((load, steps.len()), expected);
