@@ -14,5 +14,14 @@ The second try was dropped, and the limit halved.
 
 **Limit.** Work that begins after the head start is not foreseen, beyond the slack.
 
-**Test.** Those in `crates/lab/drill/src/rehearsal.rs` cover the choice. The runs below were made once each, on a shared 32-core machine where builds kept most cores busy.
+**Test.** Those in `crates/lab/drill/src/rehearsal.rs` cover the choice. The runs below were made once each, on a shared 32-core machine where builds kept most cores busy. All had the limit of 50 ms, so the limit of 25 ms has yet to be shown.
 
+| Cores | Sync | Second try | Load chosen | Missed | Longest wait, ms |
+|---|---|---|---|---|---|
+| 2 | In memory | No | 0.5% | 0 | 77 |
+| 4 | In memory | No | 25% | 0 | 85 |
+| 4, up to a third taken | 3 ms | No | 10% | 0 | 145 |
+| 2 | 3 ms | Yes | 2% | 0 | 138 |
+| 4 | 0.5 ms | Yes | 10% | 0 | 119 |
+| 2 | In memory | Yes | 10% | **1** | 220 |
+| 4, up to a third taken | 3 ms | Yes | 25% | **4** | 257 |
