@@ -366,6 +366,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S85](S85.md): a host with a final dot matched no certificate
 - [S86](S86.md): the reserve file held no space where zeros are free
 - [S87](S87.md): a device with old cipher suites gave no key, and nothing said why
+- [S88](S88.md) (**open**): some far pairs never get a key
 
 ## Not served in 200 ms, or not refused at once
 
@@ -414,6 +415,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P44](P44.md): late keys and a small far store throttle their link
 - [P45](P45.md) (**open**): disks within the limit refuse local calls with an `Idempotency-Key` at a node with a standby
 - [P46](P46.md) (**open**): a split between first and second machines can leave sites on both sides
+- [P50](P50.md): `demo` had no slack
 - [P51](P51.md) (**open**): an active machine that loses some packets can keep the node
 
 ## Checks that judge wrongly
