@@ -173,3 +173,21 @@ fn a_lossy_active_machine_loses_it() {
     let (_, misses) = lossy_spells(Target::Active, 0.2);
     open_bug("P51", "were missed", || assert_eq!(misses, 0, "rekeys were missed"));
 }
+
+/// An idle machine asks its standby for few answers, so it is the last to know.
+#[test]
+fn a_lossy_standby_does_not_take_an_idle_node_even_for_a_moment() {
+    let takeovers = [0.2, 0.3, 0.4, 0.5].map(|loss| {
+        let (mut net, _) = covered(20.0);
+        for round in 0..200 {
+            let spell = lay(&mut net, Place::Interface(A, Target::Standby), 0.0, None, loss);
+            net.wait(SECOND);
+            net.end(spell);
+            net.within(10 * SECOND, |net| net.status(A).machine.covered);
+            net.wait((500 + round) * MILLISECOND);
+            net.sent.clear();
+        }
+        changes_of_role(&mut net)
+    });
+    assert_eq!(takeovers, [0; 4]);
+}

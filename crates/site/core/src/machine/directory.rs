@@ -108,6 +108,11 @@ impl Directory {
         self.peers.get(&node).and_then(|peer| peer.holder).map_or(node.into(), |holder| holder.line.machine)
     }
 
+    /// Whether it is connected, and runs its node as far as it has said.
+    pub fn is_held_by(&self, machine: MachineId) -> bool {
+        self.peers.get(&machine.node).and_then(|peer| peer.holder).is_some_and(|it| it.line.machine == machine)
+    }
+
     /// Each node begins with the one after it, so that the first few differ.
     pub fn connected_holders(&self, me: NodeId) -> impl Iterator<Item = MachineId> {
         self.peers

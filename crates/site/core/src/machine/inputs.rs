@@ -121,7 +121,7 @@ impl Machine {
                 reach.callers.on_reached_all(port.time(), from.machine, repeats)
             }
             Some(Ok(MachineMessage::Motion { motion: Motion::Claim { .. }, .. }))
-                if reach.callers.has_better_partner(port.time(), directory, from.machine) => {}
+                if reach.callers.puts_off_claim(port, directory, from.machine) => {}
             Some(Ok(motion @ MachineMessage::Motion { .. })) => {
                 votes.iter_mut().for_each(|votes| votes.decide(port, from, motion))
             }
@@ -140,12 +140,12 @@ impl Machine {
                 reach.on_pong(port.time(), from.machine, nonce, partner_lives)
             }
             Some(Ok(MachineMessage::Missed)) => {
-                let has_session = match &mut self.state {
-                    State::Active(active) => active.ask_follower(),
+                let has_role = match &mut self.state {
+                    State::Active(active) => active.ask_follower() || canvass.is_alone(),
                     State::Following(following) => following.is_covered,
                     State::Waiting(_) => false,
                 };
-                if has_session {
+                if has_role {
                     self.parts.miss_partner();
                 }
             }

@@ -15,6 +15,10 @@ use super::votes::Votes;
 use crate::planted::{self, Bug};
 use crate::stock::Unissued;
 use crate::wire::{Incarnation, Position};
+use crate::{Micros, SECOND};
+
+/// A machine that is well, and has still not won by then, stops holding up its partner's claim.
+const PREFERRED_FOR: Micros = SECOND / 2;
 
 pub(super) type Entropy = Box<dyn FnMut() -> Box<dyn CryptoRng + Send> + Send>;
 
@@ -54,6 +58,9 @@ impl Parts {
         let since = canvass.want(port.time());
         let may_claim = (is_rash || disk.has_worked_since(since)) && !reach.should_yield(port);
         canvass.claim(port, directory, may_claim, disk.position == Position::default());
+        if reach.has_stale_success(port) && port.time() < since + PREFERRED_FOR {
+            reach.miss_partner(port, directory, &canvass.roll().voters);
+        }
     }
 
     /// Call on every poll while the partner is silent. What a claim must first show is then known in time.

@@ -139,8 +139,7 @@ impl Reach {
 
     /// Call on every poll while the partner is silent. Returns whether that begins a roll call.
     pub fn miss_partner(&mut self, port: &mut Port, directory: &Directory, voters: &[NodeId]) -> bool {
-        let is_stale =
-            self.call.has_told_voters && port.time() >= self.call.began + port.patience(YIELD_FOR / 2);
+        let is_stale = self.has_stale_success(port);
         let has_asked =
             matches!(self.call.purpose, Purpose::Vote(_)) && port.time() < self.rest_until && !is_stale;
         if !has_asked {
@@ -150,6 +149,11 @@ impl Reach {
             self.rest_until = port.time() + port.patience(REST);
         }
         !has_asked
+    }
+
+    /// Whether the voters are about to forget that everyone has answered this machine.
+    pub fn has_stale_success(&self, port: &Port) -> bool {
+        self.call.has_told_voters && (YIELD_FOR / 2..REST).contains(&(port.time() - self.call.began))
     }
 
     pub fn should_yield(&self, port: &mut Port) -> bool {
