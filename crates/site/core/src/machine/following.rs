@@ -100,7 +100,11 @@ impl Following {
         let (now, beat) = (parts.port.time(), if lead.beat == 0 { IDLE_BEAT } else { lead.beat.min(SECOND) });
         (self.beat_due, self.is_ready, self.is_covered) = (now + beat, lead.is_ready, lead.is_covered);
         (self.has_hung, self.is_rejoining) = (lead.has_hung, lead.is_rejoining);
-        parts.port.lateness.on_message(now, self.transit.delay(now, lead.sent_at));
+        let late = self.transit.delay(now, lead.sent_at);
+        // Old beats that trickle in over a bad line must not put a takeover off.
+        if parts.port.lateness.on_message(now, late) && self.is_covered {
+            self.beat_due = self.beat_due.saturating_sub(late);
+        }
         self.owes_answer |= !lead.needs_no_answer;
         self.known_moves = lead.moves;
         parts.learn_of(lead.incarnation);

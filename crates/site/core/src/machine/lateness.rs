@@ -47,13 +47,16 @@ impl Lateness {
     }
 
     /// A message from the partner has come this `late`. If this machine has been idle since it was due, the line held it up.
-    pub fn on_message(&mut self, now: Micros, late: Micros) {
+    /// Returns whether it did.
+    pub fn on_message(&mut self, now: Micros, late: Micros) -> bool {
         if late > READ_WITHIN {
             self.checks_until = now + MEMORY;
         }
-        if self.rested_until < now.saturating_sub(late) + READ_WITHIN {
+        let was_held_up = self.rested_until >= now.saturating_sub(late) + READ_WITHIN;
+        if !was_held_up {
             self.note(now, late);
         }
+        was_held_up
     }
 
     pub fn next_check(&self, now: Micros) -> Micros {
