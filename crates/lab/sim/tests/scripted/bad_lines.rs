@@ -32,8 +32,11 @@ fn changes_of_role(net: &mut Net) -> u64 {
 fn misses_in(net: &mut Net, time: Micros, pair: &Pair) -> u32 {
     let (until, mut misses) = (net.now() + time, 0);
     while net.now() < until {
-        let began = net.now();
-        let is_served = net.ask(pair).is_ok_and(|keys| net.collect(pair, &keys).is_ok());
+        let (began, call) = (net.now(), net.begin_asking(pair));
+        // A client that turns to the other machine gives that one a whole deadline too.
+        while !net.answers.contains_key(&call) && net.step(began + DEADLINE) {}
+        let is_served =
+            net.finish_asking(pair, call).unwrap().is_ok_and(|keys| net.collect(pair, &keys).is_ok());
         misses += u32::from(!is_served || net.now() > began + DEADLINE);
         net.wait(50 * MILLISECOND);
     }

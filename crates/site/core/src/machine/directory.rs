@@ -110,7 +110,10 @@ impl Directory {
 
     /// Whether it is connected, and runs its node as far as it has said.
     pub fn is_held_by(&self, machine: MachineId) -> bool {
-        self.peers.get(&machine.node).and_then(|peer| peer.holder).is_some_and(|it| it.line.machine == machine)
+        self.peers
+            .get(&machine.node)
+            .and_then(|peer| peer.holder)
+            .is_some_and(|it| it.line.machine == machine)
     }
 
     /// Each node begins with the one after it, so that the first few differ.

@@ -120,6 +120,9 @@ impl Machine {
             Some(Ok(MachineMessage::ReachedAll { repeats })) => {
                 reach.callers.on_reached_all(port.time(), from.machine, repeats)
             }
+            Some(Ok(MachineMessage::PartnerRevoked)) => {
+                reach.callers.on_partner_revoked(port.time(), from.machine)
+            }
             Some(Ok(MachineMessage::Motion { motion: Motion::Claim { .. }, .. }))
                 if reach.callers.puts_off_claim(port, directory, from.machine) => {}
             Some(Ok(motion @ MachineMessage::Motion { .. })) => {

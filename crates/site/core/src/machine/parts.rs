@@ -14,7 +14,7 @@ use super::vote::Stance;
 use super::votes::Votes;
 use crate::planted::{self, Bug};
 use crate::stock::Unissued;
-use crate::wire::{Incarnation, Position};
+use crate::wire::{Incarnation, MachineMessage, Position};
 use crate::{Micros, SECOND};
 
 /// A machine that is well, and has still not won by then, stops holding up its partner's claim.
@@ -54,6 +54,9 @@ impl Parts {
         let is_rash = planted::has(Bug::ClaimUnfit);
         if (port.is_stopping || disk.has_taken(port, DISK_LAG)) && !is_rash {
             return canvass.take(port, directory, Stance::Watching);
+        }
+        for voter in canvass.roll().voters.iter().filter(|_| canvass.is_last_resort) {
+            directory.tell_first_machine(port, *voter, MachineMessage::PartnerRevoked);
         }
         let since = canvass.want(port.time());
         let may_claim = (is_rash || disk.has_worked_since(since)) && !reach.should_yield(port);

@@ -79,6 +79,8 @@ pub enum MachineMessage {
     Unpaired(Incarnation),
     /// To a voter. The sender misses its partner, and every peer that it has pinged since has answered, after so many repeats.
     ReachedAll { repeats: u8 },
+    /// To a voter, ahead of a claim. The sender's partner must not win, however well it is.
+    PartnerRevoked,
 }
 
 /// Tells a waiting process that another process of its machine has a role. Each step answers the one before.

@@ -5,11 +5,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::{ANSWER_WITHIN, YIELD_FOR};
-use crate::{Micros, SECOND};
 use crate::machine::api::{Line, MachineId};
 use crate::machine::directory::Directory;
 use crate::machine::port::Port;
 use crate::wire::MachineMessage;
+use crate::{Micros, SECOND};
 
 /// For an active machine to show that it is well. A standby claims later than this after its first ping.
 const PARTNERS_TURN: Micros = ANSWER_WITHIN * 2 / 3;
@@ -22,6 +22,8 @@ pub(in crate::machine) struct Callers {
     pings: BTreeMap<MachineId, (Micros, Line, u64)>,
     /// When each was told that it is missed, or began a roll call, if it has not shown since that it is well.
     missed_at: BTreeMap<MachineId, Micros>,
+    /// Until when each is heard at once, since it has said that its partner is revoked.
+    urgent_until: BTreeMap<MachineId, Micros>,
     /// When each last reached all its peers, and how many repeats that took.
     reached_all: BTreeMap<MachineId, (Micros, u8)>,
 }
@@ -33,12 +35,12 @@ impl Callers {
             self.pings.insert(from.machine, (port.time(), from, nonce));
             self.begin_turn(port.time(), from.machine);
         }
-        let partner = self.pings.get(&from.machine.partner()).copied().filter(|(at, ..)| port.time() < at + YIELD_FOR);
+        let partner =
+            self.pings.get(&from.machine.partner()).copied().filter(|(at, ..)| port.time() < at + YIELD_FOR);
         if misses_partner && partner.is_none() && port.is_paired(from.machine.node) {
             self.tell_missed(port, from.machine.partner());
         }
-        for (line, nonce) in
-            [(from, nonce)].into_iter().chain(partner.map(|(_, line, nonce)| (line, nonce)))
+        for (line, nonce) in [(from, nonce)].into_iter().chain(partner.map(|(_, line, nonce)| (line, nonce)))
         {
             port.answer(line, MachineMessage::Pong { nonce, partner_lives: partner.is_some() });
         }
@@ -49,12 +51,17 @@ impl Callers {
         self.missed_at.remove(&machine);
     }
 
+    pub fn on_partner_revoked(&mut self, now: Micros, machine: MachineId) {
+        self.urgent_until.insert(machine, now + MISSED_FOR);
+    }
+
     /// Whether this machine's claim should go unheard for now. It may never learn that it should yield, since word of
     /// that must cross its bad line. Of two that do equally well, the one that has the node keeps it.
     pub fn puts_off_claim(&mut self, port: &mut Port, directory: &Directory, machine: MachineId) -> bool {
         let (now, partner) = (port.time(), machine.partner());
         let rank = |machine| Some((Reverse(self.repeats(now, machine)?), directory.is_held_by(machine)));
         match rank(partner) {
+            _ if self.urgent_until.get(&machine) > Some(&now) => false,
             None => directory.is_held_by(partner) && now < self.tell_missed(port, partner) + PARTNERS_TURN,
             partners => partners > rank(machine),
         }
