@@ -31,6 +31,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 ## The node
 
 - [core-layers](decisions/core-layers.md): splitting the core into layers.
+- [seams](decisions/seams.md): a file for each protocol, converting old stores once, and one table of calls.
 - [design-pass](decisions/design-pass.md): an earlier reordering of the core's files.
 - [growing-formats](decisions/growing-formats.md): messages and records that can gain fields.
 - [daemon](decisions/daemon.md): driving the core, and connecting ahead.

@@ -16,6 +16,7 @@ fn request() -> IssueRequest {
         retry: None,
         max_bits_per_s: None,
         waited: 0,
+        queued: 0,
         revoked: Default::default(),
         slave_accepts_single_path: false,
     }

@@ -53,6 +53,7 @@ fn local_request() -> IssueRequest {
         refuse_single_path: false,
         max_bits_per_s: None,
         waited: 0,
+        queued: 0,
         revoked: [0; 2],
         slave_accepts_single_path: false,
         retry: None,

@@ -82,6 +82,7 @@ fn issue(shielded: bool) -> IssueRequest {
         refuse_single_path,
         max_bits_per_s: None,
         waited: 0,
+        queued: 0,
         revoked: [0; 2],
         slave_accepts_single_path: false,
         retry: None,

@@ -219,12 +219,14 @@ pub struct IssueRequest {
     pub retry: Option<RetryToken>,
     /// The most that the master may ask for, over all of its pairs.
     pub max_bits_per_s: Option<NonZeroU32>,
-    /// How much of its time has gone, if its machine has had to keep it or pass it on again.
+    /// How much more than `queued` has gone, if its machine has had to keep it or pass it on again.
     pub waited: Micros,
     /// As the machine that admitted the caller knew them.
     pub revoked: Revoked,
     /// The slave may have such a key even by a reply that cannot say so.
     pub slave_accepts_single_path: bool,
+    /// How much of its time had gone before its machine was given it.
+    pub queued: Micros,
 }
 
 impl IssueRequest {
@@ -249,6 +251,15 @@ pub struct CollectRequest {
     pub is_blind: bool,
     /// Whatever interface it has called by.
     pub master_accepts_single_path: bool,
+    /// How much of its time had gone before its machine was given it.
+    pub queued: Micros,
+}
+
+impl CollectRequest {
+    /// What counts against its deadline. Its key is spent already, so it always has time for a commit.
+    pub(crate) fn time_spent(&self) -> Micros {
+        self.queued.min(150 * MILLISECOND)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

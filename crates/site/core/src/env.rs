@@ -91,6 +91,14 @@ impl Env {
         self.now >= at
     }
 
+    /// Also returns the earliest time at which `work` has asked to run again.
+    pub fn with_timer<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> (T, Micros) {
+        let others = std::mem::replace(&mut self.wake, Micros::MAX);
+        let outcome = (work(self), self.wake);
+        self.wake_at(others);
+        outcome
+    }
+
     /// Asks for the node to be polled at this time.
     pub fn wake_at(&mut self, at: Micros) {
         self.wake = self.wake.min(at);

@@ -16,7 +16,7 @@
 //! let mut node = Node::new(config, Vec::<(RecordKey, Secret)>::new(), rng, now)?;
 //! let request = IssueRequest {
 //!     master: "alice".into(), slave: "bob".into(), slave_node: id, grade: Grade::default(),
-//!     count: 1, key_bytes: 32, refuse_single_path: false, retry: None, max_bits_per_s: None, waited: 0,
+//!     count: 1, key_bytes: 32, refuse_single_path: false, retry: None, max_bits_per_s: None, waited: 0, queued: 0,
 //!     revoked: [0; 2], slave_accepts_single_path: false,
 //! };
 //! node.handle(now, Input::Issue(RequestId(1), request));
@@ -81,6 +81,7 @@ mod tenure;
 mod topology;
 mod tuning;
 pub mod view;
+mod waiting;
 pub mod wire;
 mod witness;
 
@@ -95,4 +96,5 @@ pub use revocations::Revocations;
 pub use status::*;
 pub use topology::{LinkSpec, Topology};
 pub use tuning::Tuning;
+pub use waiting::{WaitTotals, WaitingFor, Waits};
 pub use wire::Side;

@@ -172,4 +172,7 @@ pub struct Counters {
     /// Handed over, and erased with no sign that the slave had them, since their pair held too many.
     #[serde(default)]
     pub unconfirmed_keys_dropped: u64,
+    /// What calls have waited for.
+    #[serde(default)]
+    pub waits: crate::Waits,
 }

@@ -1,7 +1,7 @@
 //! A status report in Prometheus's text format.
 
 use keybraid_config::admin_api::{StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
-use keybraid_core::{AlarmSubject, LinkEnds, LinkStatus, Refusal, Role, StockStatus};
+use keybraid_core::{AlarmSubject, LinkEnds, LinkStatus, Refusal, Role, StockStatus, WaitTotals};
 use num_traits::AsPrimitive;
 use prometheus::TextEncoder;
 use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
@@ -86,6 +86,16 @@ pub fn render(report: &StatusReport) -> String {
     for reason in REFUSALS {
         page.sample(&[("reason", &word(reason))], *counters.refusals.get(&reason).unwrap_or(&0));
     }
+
+    let mut per_wait = |family, help, value: fn(&WaitTotals) -> f64| {
+        page.family(family, help);
+        counters.waits.iter().for_each(|(what, totals)| page.sample(&[("for", &word(what))], value(totals)));
+    };
+    per_wait("call_waits_total", "Times that a call waited, by what for.", |it| it.count as f64);
+    per_wait("call_wait_seconds_total", "The time that those waits took.", |it| it.micros as f64 / 1e6);
+    per_wait("call_waits_overdue_total", "Those that ended in a refusal at the call's deadline.", |it| {
+        it.overdue as f64
+    });
 
     let mut per_link = |family, help, value: fn(&LinkStatus) -> u64| {
         page.family(family, help);

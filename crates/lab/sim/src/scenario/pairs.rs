@@ -124,6 +124,7 @@ impl PairState {
                     refuse_single_path: false,
                     max_bits_per_s: None,
                     waited: 0,
+                    queued: 0,
                     revoked: [0; 2],
                     slave_accepts_single_path: false,
                     retry: self

@@ -252,6 +252,7 @@ fn draw_pair(
         refuse_single_path,
         max_bits_per_s: None,
         waited: 0,
+        queued: 0,
         revoked: [0; 2],
         slave_accepts_single_path: false,
         retry: None,

@@ -69,6 +69,7 @@ pub(super) fn light_pair(index: usize, ring: &[NodeId], rng: &mut impl Rng) -> H
         refuse_single_path: false,
         max_bits_per_s: None,
         waited: 0,
+        queued: 0,
         revoked: [0; 2],
         slave_accepts_single_path: false,
         retry: None,

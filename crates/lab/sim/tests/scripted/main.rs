@@ -31,4 +31,5 @@ mod supply;
 mod tampering;
 mod trail;
 mod voters;
+mod waits;
 mod witnesses;

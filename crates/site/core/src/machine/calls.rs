@@ -2,7 +2,7 @@
 //!
 //! Only this machine has their connections, so it owns their deadline, and the node hears of any keys that miss it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use super::api::Action;
@@ -22,10 +22,11 @@ const STORED_WITHIN: Micros = 2 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Calls {
-    /// Oldest first, each with when it came.
+    /// Each with when it came to the site.
     unanswered: BTreeMap<RequestId, (Micros, Call)>,
+    oldest_first: BTreeSet<(Micros, RequestId)>,
     /// Only slaves' calls are left up to this one.
-    spared_to: Option<RequestId>,
+    spared_to: Option<(Micros, RequestId)>,
     /// Evidence of reading that may be on no disk yet, each with when it came.
     read: VecDeque<(Micros, Call)>,
     serving_since: Micros,
@@ -36,12 +37,23 @@ pub(super) struct Calls {
 impl Calls {
     pub fn note(&mut self, now: Micros, call: &Call) {
         match call {
-            Call::Issue(id, _) | Call::Collect(id, _) => _ = self.unanswered.insert(*id, (now, call.clone())),
+            Call::Issue(id, request) => self.enter(*id, now.saturating_sub(request.queued), call),
+            Call::Collect(id, request) => self.enter(*id, now.saturating_sub(request.time_spent()), call),
             Call::Replied { progress: Progress::Read | Progress::ReadUnder(_), .. } => {
                 self.read.push_back((now, call.clone()))
             }
             Call::Replied { .. } | Call::Expect { .. } => {}
         }
+    }
+
+    fn enter(&mut self, id: RequestId, came: Micros, call: &Call) {
+        self.unanswered.insert(id, (came, call.clone()));
+        self.oldest_first.insert((came, id));
+    }
+
+    /// Returns whether it was there.
+    fn remove(&mut self, id: RequestId) -> bool {
+        self.unanswered.remove(&id).is_some_and(|(came, _)| self.oldest_first.remove(&(came, id)))
     }
 
     pub fn forget_stored(&mut self, now: Micros, has_been_serving: bool) {
@@ -59,14 +71,17 @@ impl Calls {
     pub fn unanswered(&self, now: Micros) -> impl Iterator<Item = Call> {
         let read = self.read.iter().map(|(_, call)| call.clone());
         read.chain(self.unanswered.values().map(move |(came, call)| match call.clone() {
-            Call::Issue(id, request) => Call::Issue(id, IssueRequest { waited: now - came, ..request }),
+            Call::Issue(id, request) => Call::Issue(
+                id,
+                IssueRequest { waited: (now - came).saturating_sub(request.queued), ..request },
+            ),
             other => other,
         }))
     }
 
     /// Returns what the node must be told if the keys have come too late for the caller.
     pub fn answer(&mut self, port: &mut Port, id: RequestId, reply: Result<Served, Denied>) -> Option<Call> {
-        if self.unanswered.remove(&id).is_none() {
+        if !self.remove(id) {
             return Call::unsent(&reply);
         }
         port.out.push(Action::Node(Output::Reply(id, reply)));
@@ -78,16 +93,16 @@ impl Calls {
         let is_starved = !is_hopeless && port.lateness.round_trip() >= STARVED_SLACK;
         while is_starved
             && let after = self.spared_to.map_or(Unbounded, Excluded)
-            && let Some((&id, (came, call))) = self.unanswered.range((after, Unbounded)).next()
+            && let Some(&(came, id)) = self.oldest_first.range((after, Unbounded)).next()
             && port.reached(came + DEADLINE)
         {
-            self.spared_to = Some(id);
-            if matches!(call, Call::Issue(..)) {
+            self.spared_to = Some((came, id));
+            if matches!(self.unanswered[&id], (_, Call::Issue(..))) {
                 self.refuse(port, id, Refusal::Overloaded);
             }
         }
         let on_time_since = if is_starved { port.stalled_at } else { 0 };
-        while let Some((&id, &(came, _))) = self.unanswered.first_key_value()
+        while let Some(&(came, id)) = self.oldest_first.first()
             && let deadline = (came.max(on_time_since) + DEADLINE).min(came + STARVED_SLAVES_DEADLINE)
             && (is_hopeless || port.reached(deadline))
         {
@@ -96,7 +111,7 @@ impl Calls {
     }
 
     fn refuse(&mut self, port: &mut Port, id: RequestId, refusal: Refusal) {
-        self.unanswered.remove(&id);
+        self.remove(id);
         *self.refused.entry(refusal).or_default() += 1;
         port.out.push(Action::Node(Output::Reply(id, Err(Denied::Refused(refusal)))));
     }

@@ -34,7 +34,7 @@ impl Node {
             | Record::Visit(_) => self.stocks.load(env, record, value)?,
             Record::LostDisk => env.tenure.load_lost_history(env.now, value)?,
             Record::Blind(number) => env.blind.load(number, value)?,
-            Record::Debts => self.masters.caps.load(env.now, value)?,
+            Record::Debts => self.service.caps.load(env.now, value)?,
             Record::Position => {}
             Record::Retired7 => return None,
         }

@@ -11,7 +11,7 @@ use crate::env::{Env, REQUEST_DEADLINE};
 use crate::generations::Generations;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
-use crate::service::{Masters, Slaves};
+use crate::service::Service;
 use crate::stock::{Stocks, Unissued};
 use crate::wire::StockId;
 use crate::witness::{NotesForOthers, Witnesses};
@@ -32,8 +32,7 @@ pub struct Node {
     env: Env,
     carrier: Carrier,
     stocks: Stocks,
-    masters: Masters,
-    slaves: Slaves,
+    service: Service,
     witnesses: Witnesses,
     notes_for_others: NotesForOthers,
     /// As they are stored, and as they were on the disk that this run started from.
@@ -66,8 +65,7 @@ impl Node {
         let mut node = Self {
             carrier: Carrier::new(&mut env),
             stocks: Stocks::new(env.now),
-            masters: Masters::default(),
-            slaves: Slaves::default(),
+            service: Service::new(),
             witnesses: Witnesses::new(&mut env, witness_run),
             notes_for_others: NotesForOthers::new(witness_run, env.now),
             generations: Generations::default(),
@@ -84,7 +82,7 @@ impl Node {
                 .ok_or(DamagedRecord(key))?;
         }
         node.stocks.on_loaded(&mut node.env);
-        node.masters.caps.follow_moves(&mut node.env);
+        node.service.caps.follow_moves(&mut node.env);
         node.first_generations = node.follow_links();
         Ok(node)
     }
@@ -114,10 +112,13 @@ impl Node {
             }
             Input::Issue(id, request) => {
                 self.has_masters = true;
-                self.masters.submit(env.now, id, request)
+                self.service.issue(env, id, request)
             }
-            Input::Collect(id, request) => self.slaves.submit(env, stocks, id, request),
-            Input::Replied { ids, progress } => stocks.on_replied(env, &ids, progress),
+            Input::Collect(id, request) => self.service.collect(env, stocks, id, request),
+            Input::Replied { ids, progress } => {
+                self.service.news.of_replies = true;
+                stocks.on_replied(env, &ids, progress)
+            }
             Input::Expect { node, grade } if node != env.me() => {
                 stocks.expect(env, StockId { source: env.me(), destination: node, grade });
             }
@@ -131,7 +132,7 @@ impl Node {
                 assert_eq!(config.id, env.me(), "a node keeps its number");
                 let before = std::mem::replace(&mut env.config, config);
                 stocks.on_reconfigured(env, &before);
-                self.masters.caps.follow_moves(env);
+                self.service.caps.follow_moves(env);
                 if before.witnesses != env.config.witnesses {
                     env.config.witnesses.iter().for_each(|it| self.witnesses.on_connected(env, *it));
                 }
@@ -152,11 +153,11 @@ impl Node {
         if self.env.now >= self.next_tick {
             self.tick();
         }
+        self.service.news.of_this_node |= self.progress;
         if std::mem::take(&mut self.progress) || timer {
             self.review_waiting();
         }
-        self.masters.advance(&mut self.env, &mut self.stocks);
-        self.slaves.advance(&mut self.env, &mut self.stocks);
+        self.service.advance(&mut self.env, &mut self.stocks);
         self.witnesses.call_roll(&mut self.env);
         self.move_key();
         self.commit(out);
@@ -166,7 +167,7 @@ impl Node {
     /// Ends the run. Commit the batch after any that is outstanding: it holds the writes that
     /// nothing was waiting for, such as erasures.
     pub(crate) fn stop(mut self, has_heir: bool) -> (Batch, Unissued) {
-        self.masters.stop(&mut self.env, &mut self.stocks);
+        self.service.stop(&mut self.env, &mut self.stocks);
         let unissued = self.stocks.stop(&mut self.env, has_heir);
         (self.env.journal.into_batch(), unissued)
     }
@@ -249,7 +250,7 @@ impl Node {
             roster: roster.cloned(),
             ceiling: Some(noted.max(self.stocks.ceiling_of(home))),
             is_leased: self.is_ready(),
-            debt: self.masters.caps.debt(&self.env, application),
+            debt: self.service.caps.debt(&self.env, application),
             sole_copies: self.stocks.common.ledger.sole_copies(&self.env, application),
             ..Testimony::of_configuration(&self.env.config.moves, application)
         }
@@ -355,7 +356,7 @@ impl Node {
 
     /// Runs the layers in turn, until none has more for another.
     fn move_key(&mut self) {
-        let Self { env, carrier, stocks, masters, .. } = self;
+        let Self { env, carrier, stocks, service, .. } = self;
         for round in 0.. {
             // No time passes in here, so no deadline could end a retry that keeps failing at once.
             debug_assert!(round < MAX_ROUNDS, "the stocks and the carrier never settle");
@@ -369,7 +370,7 @@ impl Node {
             if !stocks.advance(env, carrier) {
                 break;
             }
-            masters.answer(env, stocks);
+            service.answer(env, stocks);
         }
         carrier.each_link(|link| link.flush(env));
     }

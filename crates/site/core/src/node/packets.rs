@@ -19,6 +19,7 @@ impl Node {
                 carrier.on_envelope(env, from, envelope, bytes)
             }
             Ok(Packet::Sealed(envelope)) if let Some(stock) = stock_of(envelope.channel) => {
+                self.service.news.from_peers = true;
                 stocks.on_envelope(env, carrier, stock, envelope, bytes)
             }
             Ok(Packet::Hello(hello)) if let Some(stock) = stock_of(hello.channel) => {
@@ -44,7 +45,10 @@ impl Node {
             WitnessMessage::AskKept { nonce, wants_tokens } => {
                 return self.stocks.common.ledger.on_asked_what_is_kept(env, from, nonce, wants_tokens);
             }
-            WitnessMessage::Kept { nonce, kept } => return self.stocks.on_kept(env, from, nonce, kept),
+            WitnessMessage::Kept { nonce, kept } => {
+                self.service.news.from_peers = true;
+                return self.stocks.on_kept(env, from, nonce, kept);
+            }
             WitnessMessage::Ask { run } => self.notes_for_others.answer(env, from, run),
             WitnessMessage::Record { run, note, witness_run, roster } => {
                 self.notes_for_others.record(env, (from, run), note, roster, witness_run)

@@ -1,11 +1,169 @@
 //! The third layer: serves applications from the stocks.
+//!
+//! A [`Call`] has one deadline. Each look takes it as far as it can go, and leaves it in the [`Table`] under what it
+//! waits for. A master's call that needs key waits in its stock instead, which decides whose turn it is.
 
+mod call;
 mod caps;
 mod collect;
-mod deferred;
 mod guesses;
 mod issue;
 mod replies;
+mod table;
 
-pub(crate) use collect::Slaves;
-pub(crate) use issue::Masters;
+use std::collections::VecDeque;
+
+use call::{Call, Caller, Reply, Stage, Step};
+use caps::Caps;
+use guesses::Guesses;
+use table::Table;
+
+use crate::env::{Env, REQUEST_DEADLINE};
+use crate::journal::Pending;
+use crate::stock::{Order, StockEvent, Stocks};
+use crate::waiting::{News, Wait};
+use crate::{
+    CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, Output, RequestId, WaitingFor,
+};
+
+/// A master's call that has queued for so long takes no key, which could hardly reach it in time.
+const LONGEST_QUEUE: Micros = 170 * MILLISECOND;
+/// How often to see whether a late reply may still wait.
+const LATE_LOOK_EVERY: Micros = 10 * MILLISECOND;
+
+pub(crate) struct Service {
+    arrived: Vec<Order>,
+    table: Table<Call>,
+    pub news: News,
+    /// The orders that would have needed shares or memos but for the partner, until it has stored their keys.
+    covered: VecDeque<(Pending, Order, Vec<KeyId>)>,
+    pub caps: Caps,
+    guesses: Guesses,
+}
+
+impl Service {
+    pub fn new() -> Self {
+        let (arrived, news, covered, caps, guesses) = Default::default();
+        Self { arrived, table: Table::new(), news, covered, caps, guesses }
+    }
+
+    pub fn issue(&mut self, env: &mut Env, id: RequestId, request: IssueRequest) {
+        let (arrived, mut wait) = (env.now, Wait::default());
+        if request.queued >= LONGEST_QUEUE {
+            let refusal = wait.give_up(&mut env.counters.waits, arrived, WaitingFor::Processor);
+            return env.refuse(id, refusal);
+        }
+        let deadline =
+            arrived + REQUEST_DEADLINE.saturating_sub(request.queued.saturating_add(request.waited));
+        self.arrived.push(Order { id, request, arrived, deadline, wait, is_charged: false, share_of: None });
+    }
+
+    pub fn collect(&mut self, env: &mut Env, stocks: &mut Stocks, id: RequestId, request: CollectRequest) {
+        if request.is_blind && env.blind.add(&mut env.journal, (request.slave.clone(), request.revoked[1])) {
+            stocks.on_blind_caller();
+        }
+        let deadline = env.now + REQUEST_DEADLINE - request.time_spent();
+        self.look(env, stocks, Call::new(id, deadline, Stage::Collect(request, env.now)));
+    }
+
+    pub fn advance(&mut self, env: &mut Env, stocks: &mut Stocks) {
+        self.review_cover(env, stocks);
+        for call in self.table.take_due(env, std::mem::take(&mut self.news)) {
+            self.look(env, stocks, call);
+        }
+        let mut arrived = std::mem::take(&mut self.arrived);
+        arrived.drain(..).for_each(|order| self.look(env, stocks, order.into()));
+        self.arrived = arrived;
+        self.answer(env, stocks);
+        self.caps.store(env);
+    }
+
+    /// The run is ending, and its successor gets the calls afresh.
+    pub fn stop(self, env: &mut Env, stocks: &mut Stocks) {
+        for call in self.table.into_calls() {
+            if let Stage::Reply(reply @ Reply { to: Caller::Master, .. }) = call.stage {
+                reply.withdraw(env, stocks);
+            }
+        }
+    }
+
+    /// Takes back the orders that the stocks have filled or refused.
+    pub fn answer(&mut self, env: &mut Env, stocks: &mut Stocks) {
+        while let Some(event) = stocks.next_event() {
+            match event {
+                StockEvent::Filled(mut order, ids, served) => {
+                    order.wait.end(&mut env.counters.waits, env.now);
+                    let Order { id, deadline, ref request, .. } = order;
+                    if !env.tenure.is_alone() && (request.retry.is_some() || request.slave_node == env.me()) {
+                        self.covered.push_back((served.hold(()), order, ids.clone()));
+                    }
+                    let reply = Reply { ids, served, to: Caller::Master };
+                    self.look(env, stocks, Call::new(id, deadline, Stage::Reply(reply)));
+                }
+                StockEvent::Refused(id, mut wait, refusal) => {
+                    wait.end(&mut env.counters.waits, env.now);
+                    env.refuse(id, refusal);
+                }
+                StockEvent::Outdated(order) => self.start_again(env, stocks, order),
+            }
+        }
+    }
+
+    fn look(&mut self, env: &mut Env, stocks: &mut Stocks, mut call: Call) {
+        let (step, timer) = env.with_timer(|env| match call.stage {
+            Stage::Issue(order, commit) => issue::look(env, stocks, &mut self.caps, order, commit),
+            Stage::Collect(request, arrived) => {
+                collect::look(env, stocks, &mut self.guesses, request, arrived)
+            }
+            Stage::Reply(reply) => reply.look(env, stocks, call.deadline),
+        });
+        match step {
+            Step::Wait(what, stage) => return self.keep(env, stocks, Call { stage, ..call }, what, timer),
+            Step::GoOn(stage) => return self.look(env, stocks, Call { stage, ..call }),
+            Step::Answer(Err(Denied::Refused(refusal))) => env.refuse(call.id, refusal),
+            Step::Answer(answer) => env.out.push(Output::Reply(call.id, answer)),
+            Step::Ordered => {}
+        }
+        call.wait.end(&mut env.counters.waits, env.now);
+    }
+
+    /// Keeps the call for another look, by `timer` at the latest. Without time or room, it is refused.
+    fn keep(&mut self, env: &mut Env, stocks: &mut Stocks, mut call: Call, what: WaitingFor, timer: Micros) {
+        let (last_look, has_room) = match &call.stage {
+            Stage::Reply(reply) if reply.may_be_late(env) => {
+                (call.deadline.max(env.now + LATE_LOOK_EVERY), true)
+            }
+            Stage::Reply(_) => (call.deadline, true),
+            _ => (call.deadline, self.table.has_room(what)),
+        };
+        if env.now < last_look && has_room {
+            call.wait.go_on(&mut env.counters.waits, env.now, what);
+            return self.table.push(env, what, call, timer.min(last_look));
+        }
+        if let Stage::Reply(reply) = &call.stage {
+            reply.withdraw(env, stocks);
+        }
+        let refusal = call.wait.give_up(&mut env.counters.waits, env.now, what);
+        env.refuse(call.id, refusal);
+    }
+
+    /// A commit that was under way as this machine became alone ends with only its own disk.
+    fn review_cover(&mut self, env: &mut Env, stocks: &mut Stocks) {
+        while let Some((_, order, ids)) =
+            self.covered.pop_front_if(|(commit, ..)| env.tenure.is_alone() || env.journal.is_done(commit))
+        {
+            if env.tenure.is_alone()
+                && stocks.on_cover_lost(env, &order.request, &ids)
+                && self.table.remove(WaitingFor::Commit, |call| call.id == order.id).is_some()
+            {
+                self.start_again(env, stocks, order);
+            }
+        }
+    }
+
+    /// It pauses first, so that its deadline ends one that keeps coming back.
+    fn start_again(&mut self, env: &mut Env, stocks: &mut Stocks, mut order: Order) {
+        order.wait.end(&mut env.counters.waits, env.now);
+        self.keep(env, stocks, order.into(), WaitingFor::EarlierAttempt, env.now + MILLISECOND);
+    }
+}

@@ -1,64 +1,38 @@
-//! Sends keys once their audit entries are durable. Each waits for the next commit, so they leave in order.
+//! Sends keys once their audit entries are durable. Each waits for the next commit, so a pair's leave in order.
 
-use crate::env::Env;
-use crate::journal::Pending;
+use super::call::{Caller, Reply, Stage, Step};
+use crate::env::{Env, STARVED_SLACK};
 use crate::stock::Stocks;
-use crate::{KeyId, Micros, Progress, Refusal, RequestId, Served};
+use crate::{Micros, Progress, WaitingFor};
 
-struct Held {
-    id: RequestId,
-    deadline: Micros,
-    ids: Vec<KeyId>,
-    served: Pending<Served>,
-}
-
-#[derive(Default)]
-pub(super) struct Replies {
-    held: Vec<Held>,
-}
-
-impl Replies {
-    pub fn hold(
-        &mut self,
-        env: &mut Env,
-        (id, deadline): (RequestId, Micros),
-        ids: Vec<KeyId>,
-        served: Pending<Served>,
-    ) {
-        env.wake_at(deadline);
-        self.held.push(Held { id, deadline, ids, served });
-    }
-
-    /// Returns those that may leave now, and refuses those that are out of time.
-    pub fn take_ready(
-        &mut self,
-        env: &mut Env,
-        stocks: &mut Stocks,
-        may_be_late: bool,
-    ) -> Vec<(RequestId, Served)> {
-        let mut ready = Vec::new();
-        let is_settled =
-            |held: &mut Held| env.journal.is_done(&held.served) || !may_be_late && env.reached(held.deadline);
-        for Held { id, ids, served, .. } in Vec::from_iter(self.held.extract_if(.., is_settled)) {
-            match env.journal.release(served) {
-                Ok(served) => ready.push((id, served)),
-                Err(_) => {
-                    stocks.on_replied(env, &ids, Progress::Unsent);
-                    stocks.common.ledger.on_refused_unseen(env, &ids);
-                    env.refuse(id, Refusal::Overloaded);
-                }
+impl Reply {
+    pub fn look(mut self, env: &mut Env, stocks: &mut Stocks, deadline: Micros) -> Step {
+        if let Caller::UncheckedSlave(made_at) = self.to {
+            match stocks.may_be_delivered_by_copy(env, &self.ids, made_at) {
+                None if env.now < deadline => return Step::Wait(WaitingFor::Answer, Stage::Reply(self)),
+                verdict => self.to = Caller::Slave { is_repeat: verdict.unwrap_or(true) },
             }
         }
-        ready
+        let mut served = match env.journal.release(self.served) {
+            Ok(served) => served,
+            Err(served) => return Step::Wait(WaitingFor::Commit, Stage::Reply(Self { served, ..self })),
+        };
+        if let Caller::Slave { is_repeat } = self.to {
+            served.possible_repeat |= is_repeat;
+        } else {
+            env.counters.keys_issued += served.keys.len() as u64;
+            env.counters.single_path_keys += if served.single_path { served.keys.len() as u64 } else { 0 };
+        }
+        Step::Answer(Ok(served))
     }
 
-    /// Returns whether the call was still waiting for its reply, which will now not leave.
-    pub fn cancel(&mut self, id: RequestId) -> bool {
-        self.held.extract_if(.., |held| held.id == id).count() > 0
+    /// A slave's key is spent already, so a machine that is short of CPU answers it late rather than refuse it.
+    pub fn may_be_late(&self, env: &Env) -> bool {
+        !matches!(self.to, Caller::Master) && env.slack >= STARVED_SLACK && !env.journal.has_hung(env.now)
     }
 
-    /// The run is ending, and its successor gets the calls afresh.
-    pub fn withdraw(self, env: &mut Env, stocks: &mut Stocks) {
-        self.held.iter().for_each(|held| stocks.on_replied(env, &held.ids, Progress::Unsent));
+    pub fn withdraw(&self, env: &mut Env, stocks: &mut Stocks) {
+        stocks.on_replied(env, &self.ids, Progress::Unsent);
+        stocks.common.ledger.on_refused_unseen(env, &self.ids);
     }
 }

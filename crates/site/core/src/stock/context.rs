@@ -1,5 +1,7 @@
 //! What a stock can reach beyond its own state.
 
+use std::collections::VecDeque;
+
 use super::forwarding::Seeker;
 use super::keepers::{Keepers, Taken};
 use super::ledger::{Ending, Ledger};
@@ -9,14 +11,15 @@ use crate::carrier::Carrier;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::serials::Serials;
+use crate::waiting::Wait;
 use crate::wire::Memo;
-use crate::{KeyId, Refusal, RequestId, Served};
+use crate::{KeyId, Refusal, RequestId, Served, WaitingFor};
 
 /// How an order ended. Each gets exactly one.
 pub(crate) enum StockEvent {
     /// With the keys' untagged IDs, in case they must be withdrawn unseen.
     Filled(Order, Vec<KeyId>, Pending<Served>),
-    Refused(RequestId, Refusal),
+    Refused(RequestId, Wait, Refusal),
     /// Things have changed while it waited, so it must be considered again.
     Outdated(Order),
 }
@@ -28,7 +31,7 @@ pub(crate) struct Common {
     pub(super) seeker: Seeker,
     pub(super) keepers: Keepers,
     pub(super) queues: Queues,
-    pub events: Vec<StockEvent>,
+    pub events: VecDeque<StockEvent>,
 }
 
 impl Common {
@@ -68,7 +71,7 @@ impl Common {
     }
 
     /// With bound keys of its own stock.
-    pub fn fill(&mut self, env: &mut Env, order: Order, ids: Vec<KeyId>) {
+    pub fn fill(&mut self, env: &mut Env, mut order: Order, ids: Vec<KeyId>) {
         let (stock, call) = (order.request.stock_at(env.me()), order.request.call());
         if let Some(number) = order.share_of {
             let is_marked = |id: &KeyId| self.ledger.get(stock, *id).is_some_and(|it| it.stored.single_path);
@@ -80,7 +83,10 @@ impl Common {
             ids.iter().for_each(|&id| self.ledger.send_memo(stock, id, Memo { id, call, shares: 0 }));
         }
         match needs_memos || self.queues.has_any_of(&order.request) {
-            true => self.queues.push(order, ids.clone(), vec![(stock, ids)]),
+            true => {
+                order.wait.go_on(&mut env.counters.waits, env.now, WaitingFor::Answer);
+                self.queues.push(order, ids.clone(), vec![(stock, ids)])
+            }
             false => self.issue(env, order, ids),
         }
     }
@@ -88,7 +94,7 @@ impl Common {
     pub(super) fn issue(&mut self, env: &mut Env, order: Order, ids: Vec<KeyId>) {
         let served = self.ledger.issue(env, &order.request, &ids);
         ids.iter().for_each(|id| self.ledger.tell_owner(env.now, order.request.stock_at(env.me()), *id));
-        self.events.push(StockEvent::Filled(order, ids, served));
+        self.events.push_back(StockEvent::Filled(order, ids, served));
     }
 
     pub(super) fn discard(&mut self, env: &mut Env, taken: impl IntoIterator<Item = Taken>) {
@@ -102,14 +108,14 @@ impl Common {
             Some(number) => self.keepers.on_refused(number, refusal),
             None => {
                 self.abandon(order);
-                self.events.push(StockEvent::Refused(order.id, refusal));
+                self.events.push_back(StockEvent::Refused(order.id, order.wait, refusal));
             }
         }
     }
 
     pub fn put_back(&mut self, order: Order) {
         self.abandon(&order);
-        self.events.push(StockEvent::Outdated(order));
+        self.events.push_back(StockEvent::Outdated(order));
     }
 
     fn abandon(&mut self, order: &Order) {

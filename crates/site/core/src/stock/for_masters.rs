@@ -4,7 +4,7 @@ use super::ledger::{Ledger, Replay, StoredKey, TagKey};
 use super::{Order, Stocks};
 use crate::env::Env;
 use crate::wire::StockId;
-use crate::{IssueRequest, KeyId, Refusal};
+use crate::{IssueRequest, KeyId, Refusal, WaitingFor};
 
 pub(crate) enum Quota {
     HasRoom,
@@ -55,34 +55,38 @@ impl Stocks {
         let Some(call) = request.call() else { return Replay::New };
         let issued = self.common.ledger.unfinished_of(call);
         if issued.is_some_and(|(stock, ids)| self.awaits_word_of(env, request, stock, &ids)) {
-            return Replay::Lost;
+            return Replay::Wait(WaitingFor::Recovery);
         }
         let ledger = &mut self.common.ledger;
         if ledger.review_issued(env, request) {
-            return Replay::Lost;
+            return Replay::Wait(WaitingFor::Recovery);
         }
         let replay = ledger.replay(env, call, request.count);
         if !matches!(replay, Replay::New) {
             return replay;
         }
         if ledger.review_unissued(env, request) {
-            return Replay::Lost;
+            return Replay::Wait(WaitingFor::Recovery);
         }
         let Some((stock, ids)) = ledger.recalled(env, request) else {
             // The stock that new keys would come from serves nobody before its ledgers have been compared.
-            return if ledger.awaits_memos_of(env, request) { Replay::Lost } else { Replay::New };
+            return if ledger.awaits_memos_of(env, request) {
+                Replay::Wait(WaitingFor::Recovery)
+            } else {
+                Replay::New
+            };
         };
         // These may be a refused attempt's, and the last attempt's still on their way.
         ledger.on_servable(env, request);
         if ledger.awaits_memos_of(env, request) {
-            Replay::Lost
+            Replay::Wait(WaitingFor::Recovery)
         } else if ids.len() < request.count as usize {
             Replay::Gone
         } else if self.awaits_word_of(env, request, stock, &ids) {
-            Replay::Lost
+            Replay::Wait(WaitingFor::Recovery)
         } else {
             self.common.ledger.issue_again(env, request, call, (stock, ids));
-            Replay::Unsettled
+            Replay::Wait(WaitingFor::EarlierAttempt)
         }
     }
 

@@ -15,7 +15,7 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::wire::{KeyClaim, StockId};
-use crate::{CollectRequest, Denied, KeyId, Micros, Progress, Refusal, Served};
+use crate::{CollectRequest, Denied, KeyId, Micros, Progress, Refusal, Served, WaitingFor};
 
 /// Whether a slave can have a key.
 pub(crate) enum Finding {
@@ -23,7 +23,7 @@ pub(crate) enum Finding {
     /// The slave has been sent it, and there is no evidence yet that it read that reply.
     Unconfirmed,
     /// It may be here soon, or turn out to be finished.
-    Unsure(Refusal),
+    Unsure(WaitingFor),
     Denied(Denied),
 }
 
@@ -40,8 +40,9 @@ impl Stocks {
         }
         let may_come = self.may_be_bound_unheard(env, inbound, id.untagged(), asked_at);
         match self.seek_at_former_homes(env, claim) {
-            Denied::NotFound if may_come => Finding::Unsure(Refusal::CatchingUp),
-            Denied::Refused(refusal) => Finding::Unsure(refusal),
+            Denied::NotFound if may_come => Finding::Unsure(WaitingFor::Recovery),
+            Denied::Refused(Refusal::PeerUnreachable) => Finding::Unsure(WaitingFor::Peer),
+            Denied::Refused(_) => Finding::Unsure(WaitingFor::Recovery),
             denied => Finding::Denied(denied),
         }
     }
@@ -85,13 +86,13 @@ impl Stocks {
         }
         if !is_whole || may_be_stale {
             self.ask_for(env, place, untagged, !request.refuse_single_path);
-            return Finding::Unsure(Refusal::CatchingUp);
+            return Finding::Unsure(WaitingFor::Recovery);
         }
         // No holder sends a key over one path for a pair that refuses that.
         if place.is_for_guests() && !request.refuse_single_path && !request.is_blind {
             let tell = |env: &mut Env, to, ask| self.table.activate(env, to).tell(env, ask);
             match self.common.seeker.may_be_marked(env, tell, untagged) {
-                None => return Finding::Unsure(Refusal::CatchingUp),
+                None => return Finding::Unsure(WaitingFor::Recovery),
                 Some(true) => self.common.ledger.mark_single_path(env, place, untagged),
                 Some(false) => {}
             }

@@ -142,8 +142,8 @@ impl Stocks {
         self.common.ledger.highest_serial(source).map_or(0, serials::lease_end)
     }
 
-    pub fn take_events(&mut self) -> impl Iterator<Item = StockEvent> {
-        self.common.events.drain(..)
+    pub fn next_event(&mut self) -> Option<StockEvent> {
+        self.common.events.pop_front()
     }
 
     /// A request is likely to follow.

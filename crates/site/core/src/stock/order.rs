@@ -1,5 +1,6 @@
 //! An `enc_keys` request that the stock layer is to fill or refuse by its deadline.
 
+use crate::waiting::Wait;
 use crate::{IssueRequest, Micros, RequestId};
 
 pub(crate) struct Order {
@@ -7,6 +8,9 @@ pub(crate) struct Order {
     pub request: IssueRequest,
     pub arrived: Micros,
     pub deadline: Micros,
+    pub wait: Wait,
+    /// It has been counted against its master's rate.
+    pub is_charged: bool,
     /// Its keys are only shares, for the order that [`keepers`](super::keepers) has under this number.
     pub share_of: Option<u64>,
 }

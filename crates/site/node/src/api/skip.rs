@@ -27,7 +27,9 @@ async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> R
     let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
     let (peer, ask) = match Request::parse(request.path(), request.query())? {
         Request::Capabilities => {
-            keys.note_blind(&caller).await.map_err(|denied| api_error(denied.into()))?;
+            keys.note_blind(&caller, std::time::Instant::now() - request.turn.waited)
+                .await
+                .map_err(|denied| api_error(denied.into()))?;
             return Ok(capabilities(&caller, keys.peers(&caller)));
         }
         Request::Entropy { bytes } => return entropy(bytes),

@@ -120,6 +120,7 @@ mod tests {
             retry: None,
             max_bits_per_s: None,
             waited: 0,
+            queued: 0,
             slave_accepts_single_path: false,
             revoked: Default::default(),
         };

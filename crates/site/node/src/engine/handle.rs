@@ -28,13 +28,23 @@ pub enum KeyRequest {
     Collect(CollectRequest),
 }
 
+impl KeyRequest {
+    pub(super) fn after_queueing(self, queued: Duration) -> Self {
+        let queued = queued.as_micros() as u64;
+        match self {
+            Self::Issue(request) => Self::Issue(IssueRequest { queued, ..request }),
+            Self::Collect(request) => Self::Collect(CollectRequest { queued, ..request }),
+        }
+    }
+}
+
 /// Keys come with a receipt, which tells the core how far their reply gets.
 pub type Answer = Result<(Served, Option<Receipt>), Denied>;
 
 pub(super) enum Event {
     Input(Input),
     Machine(keybraid_core::Event),
-    Call(KeyRequest, oneshot::Sender<Answer>),
+    Call(KeyRequest, Instant, oneshot::Sender<Answer>),
     StockBytes(NodeId, Grade, oneshot::Sender<Option<u64>>),
     Doubt(Doubt, oneshot::Sender<bool>),
     Status(oneshot::Sender<StatusReport>),
@@ -76,8 +86,9 @@ impl EngineHandle {
         self.send(Event::Machine(event));
     }
 
-    pub async fn call(&self, call: KeyRequest) -> Answer {
-        let answer = self.ask(|sender| Event::Call(call, sender)).await;
+    /// Its deadline counts from when it `came` to this machine.
+    pub async fn call(&self, call: KeyRequest, came: Instant) -> Answer {
+        let answer = self.ask(|sender| Event::Call(call, came, sender)).await;
         answer.unwrap_or(Err(Denied::Refused(Refusal::CatchingUp)))
     }
 
@@ -149,7 +160,7 @@ mod tests {
     #[tokio::test]
     async fn a_call_that_outlives_the_engine_is_sent_to_the_other_machine() {
         let engine = EngineHandle { events: mpsc::unbounded_channel().0, busy_nodes: Arc::default() };
-        let answer = engine.call(KeyRequest::Collect(CollectRequest::default())).await;
+        let answer = engine.call(KeyRequest::Collect(CollectRequest::default()), Instant::now()).await;
         assert_eq!(answer.err(), Some(Denied::Refused(Refusal::CatchingUp)));
     }
 }

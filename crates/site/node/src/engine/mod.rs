@@ -220,17 +220,19 @@ impl Engine {
         match event {
             Event::Input(input) => self.give(now, input),
             Event::Machine(event) => self.machine.handle(now, event),
-            Event::Call(_, caller) if now.micros < self.leaves_until => {
+            Event::Call(.., caller) if now.micros < self.leaves_until => {
                 drop(caller.send(Err(Denied::Refused(Refusal::CatchingUp))))
             }
-            Event::Call(call, caller) => {
+            Event::Call(call, came, caller) => {
                 // One of two passes calls on to the end, so that nobody is refused.
                 let limit = if self.stop_at.is_some() && !self.has_partner() {
                     0
                 } else {
                     self.config.borrow().settings.server.requests_in_flight
                 };
-                if let Some(input) = self.calls.start(now.micros, call, caller, limit) {
+                if let Some(input) =
+                    self.calls.start(now.micros, call.after_queueing(came.elapsed()), caller, limit)
+                {
                     self.give(now, input);
                 }
             }

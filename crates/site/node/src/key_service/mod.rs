@@ -100,7 +100,7 @@ impl KeyService {
     }
 
     /// The caller uses an interface whose replies cannot mark a key. It must get no answer until that is stored.
-    pub async fn note_blind(&self, caller: &AppName) -> Result<(), Denied> {
+    pub async fn note_blind(&self, caller: &AppName, came: Instant) -> Result<(), Denied> {
         let config: Arc<Loaded> = self.config.borrow().clone();
         let revoked = config.core.revocations.of("", caller);
         let holder = (caller.clone(), revoked[1]);
@@ -111,7 +111,7 @@ impl KeyService {
         }
         let request =
             CollectRequest { slave: caller.clone(), revoked, is_blind: true, ..CollectRequest::default() };
-        self.engine.call(KeyRequest::Collect(request)).await?;
+        self.engine.call(KeyRequest::Collect(request), came).await?;
         self.noted_blind.lock().expect("no holder panics").insert(holder);
         Ok(())
     }
@@ -169,6 +169,7 @@ impl KeyService {
     async fn decide(&self, config: &Loaded, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
         let retry = call.retry_token();
         let Call { caller, peer, ask, shows_marks, mut turn, .. } = call;
+        let came = Instant::now() - turn.waited;
         let own = config.directory.find(&caller).filter(|own| own.node == config.core.id);
         // It has only just been admitted.
         let own = own.ok_or(Rejection::Refused(Refusal::CatchingUp))?;
@@ -223,6 +224,7 @@ impl KeyService {
                 retry,
                 max_bits_per_s: config.directory.max_bits_per_s(own),
                 waited: 0,
+                queued: 0,
                 slave_accepts_single_path: other.accept_single_path,
                 revoked,
             }),
@@ -243,6 +245,7 @@ impl KeyService {
                 refuse_single_path,
                 is_blind: would_be_misled,
                 master_accepts_single_path: other.accept_single_path,
+                queued: 0,
             }),
         };
         let has_partner = config.has_standby(own.node);
@@ -266,11 +269,11 @@ impl KeyService {
             Err(Denied::Refused(Refusal::Overloaded))
         } else if !is_slave
             && would_be_misled
-            && let Err(denied) = self.note_blind(&asker.pair[0]).await
+            && let Err(denied) = self.note_blind(&asker.pair[0], came).await
         {
             Err(denied)
         } else {
-            self.engine.call(request).await
+            self.engine.call(request, came).await
         };
         if let Err(Denied::Refused(reason)) = answer {
             let cause = Cause { priority: ends[0].priority, nodes: ends.map(|end| end.node), reason };

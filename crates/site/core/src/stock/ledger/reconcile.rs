@@ -178,6 +178,7 @@ mod tests {
                 retry: None,
                 max_bits_per_s: None,
                 waited: 0,
+                queued: 0,
                 revoked: [0; 2],
                 slave_accepts_single_path: false,
             };

@@ -9,7 +9,9 @@ use super::{Ending, Issued, Ledger, Promise, State, StoredKey};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::{Memo, StockId};
-use crate::{AuditEvent, Grade, History, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served};
+use crate::{
+    AuditEvent, Grade, History, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served, WaitingFor,
+};
 
 /// A token outlives its keys by this long.
 const STRAYS_WITHIN: Micros = 3 * SECOND;
@@ -81,11 +83,9 @@ struct Review {
 pub(crate) enum Replay {
     /// No request with this token is remembered.
     New,
-    /// The first attempt is still waiting for keys, or for the disk.
-    Unsettled,
-    /// Its keys, or word of them, may have been lost with a disk and be on their way back. Or they are ending.
-    Lost,
-    Same(Served),
+    Wait(WaitingFor),
+    /// With the writes that tie them to the token.
+    Same(Served, Pending),
     /// Some of the keys were collected too long ago.
     Gone,
 }
@@ -165,19 +165,19 @@ impl Ledger {
     pub fn replay(&mut self, env: &mut Env, call: Call, count: u32) -> Replay {
         let Some(reply) = self.retries.replies.get(&call) else { return Replay::New };
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
-            return Replay::Unsettled;
+            return Replay::Wait(WaitingFor::EarlierAttempt);
         }
         // Keys that their master may have had already gain nothing by waiting.
         let is_unseen = env.tenure.is_alone() && self.retries.unseen.contains_key(&call);
         if is_unseen && reply.ids.iter().any(|id| self.awaits_memos(reply.stock, &[id.untagged()])) {
-            return Replay::Unsettled;
+            return Replay::Wait(WaitingFor::EarlierAttempt);
         }
         let mut served = Served::default();
         for &id in &reply.ids {
             let held = self.get(reply.stock, id.untagged()).map(|entry| &entry.stored);
             if let Some(stored) = held.or_else(|| self.retries.finished.get(&id)) {
                 if stored.promise == Promise::Withdrawn {
-                    return Replay::Lost;
+                    return Replay::Wait(WaitingFor::Recovery);
                 }
                 served.keys.extend(stored.key.clone().map(|key| (id, key)));
                 served.single_path |= stored.single_path;
@@ -193,18 +193,15 @@ impl Ledger {
             .iter()
             .any(|id| self.expires_soon(stock, *id) || self.get(stock, *id).is_some_and(ends_soon))
         {
-            return Replay::Lost;
+            return Replay::Wait(WaitingFor::Recovery);
         }
         waiting.retain(|id| self.get(stock, *id).is_some_and(|held| held.stored.promise != Promise::Renewed));
-        if waiting.is_empty() {
-            return Replay::Same(served);
-        }
         for id in waiting {
             self.get_mut(stock, id).into_iter().for_each(|held| held.stored.promise = Promise::Renewed);
             self.store_alone(env, stock, id);
+            self.retries.await_write(stock, call, env.journal.once_durable(()));
         }
-        self.retries.await_write(stock, call, env.journal.once_durable(()));
-        Replay::Unsettled
+        Replay::Same(served, self.retries.reply(stock, call).stored.hold(()))
     }
 
     /// A retry is being sent the call's keys.

@@ -28,7 +28,7 @@ use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::StockId;
 use crate::{
     AlarmKind, AlarmSubject, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, NodeId, Refusal,
-    SECOND, StockStatus,
+    SECOND, StockStatus, WaitingFor,
 };
 
 /// How often an overdue answer is asked for again.
@@ -195,7 +195,7 @@ impl Source {
         if is_answering(&shared.channel, now) {
             self.serve_waiting(cx.env, cx.common);
         }
-        self.refuse_overdue(cx.env, cx.common, shared);
+        self.review_waits(cx.env, cx.common, shared);
         if self.waiting.is_empty() {
             self.one_path_since = None;
         }
@@ -233,7 +233,7 @@ impl Source {
     fn serve_waiting(&mut self, env: &mut Env, common: &mut Common) {
         let expects_two_paths = self.supply.second_path.is_found() && !self.is_pressed(env);
         for _ in 0..self.waiting.len() {
-            let Some((order, rank)) = self.waiting.pop_front() else { break };
+            let Some((mut order, rank)) = self.waiting.pop_front() else { break };
             let (request, now) = (&order.request, env.now);
             if !self.check.covers(env, order.arrived) && !planted::has(Bug::SkipCheck) {
                 self.waiting.push_back((order, rank));
@@ -268,6 +268,7 @@ impl Source {
                 Some(_) => self.ready.offer(Offer { key_bytes: request.key_bytes, keys, rank }),
                 None => self.on_served(now, request, rank),
             }
+            order.wait.end(&mut env.counters.waits, now);
             common.fill(env, order, ids);
         }
     }
@@ -291,34 +292,49 @@ impl Source {
         true
     }
 
-    fn refuse_overdue(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared) {
+    /// Notes what each order is waiting for, and refuses those whose time is up.
+    fn review_waits(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared) {
         for _ in 0..self.waiting.len() {
-            let Some((order, rank)) = self.waiting.pop_front_if(|(order, _)| env.reached(order.deadline))
-            else {
-                self.waiting.rotate_left(1);
+            let Some((mut order, rank)) = self.waiting.pop_front() else { break };
+            let what = self.awaited_by(env, common, shared, &order);
+            if !env.reached(order.deadline) {
+                order.wait.go_on(&mut env.counters.waits, env.now, what);
+                self.waiting.push_back((order, rank));
                 continue;
+            }
+            // One that came late has had too little time here to show what is wrong.
+            let what = match order.request {
+                IssueRequest { queued, .. } if queued.max(env.slack) >= STARVED_SLACK => {
+                    WaitingFor::Processor
+                }
+                IssueRequest { waited: 1.., .. } if what != WaitingFor::Disk => WaitingFor::Takeover,
+                _ => what,
             };
-            let refusal = if env.slack >= STARVED_SLACK || env.journal.is_stalled(env.now) {
-                Refusal::Overloaded
-            } else if order.request.waited > 0 {
-                // It has had too little time here to show what is wrong.
-                Refusal::CatchingUp
-            } else if shared.channel.liveness.last_sign() <= order.arrived {
+            if what == WaitingFor::Peer {
                 shared.channel.liveness.suspect(env.now);
-                Refusal::PeerUnreachable
-            } else if !has_serials(common) {
-                Refusal::CatchingUp
-            } else if self.ready.is_binding() {
-                // The destination answers, but has not stored the key.
-                Refusal::Overloaded
-            } else {
-                Refusal::Shortage
-            };
+            }
+            let refusal = order.wait.give_up(&mut env.counters.waits, env.now, what);
             // Unless a link has declined it, its key was only held up, and other requests need not yield.
             match self.supply.declines {
                 0 => self.turn_away(env, common, &order, refusal),
                 _ => self.refuse(env, common, (order, rank), refusal),
             }
+        }
+    }
+
+    fn awaited_by(&self, env: &Env, common: &Common, shared: &Shared, order: &Order) -> WaitingFor {
+        if env.journal.is_stalled(env.now) {
+            WaitingFor::Disk
+        } else if shared.channel.liveness.last_sign() <= order.arrived {
+            WaitingFor::Peer
+        } else if !has_serials(common) {
+            WaitingFor::Witnesses
+        } else if self.ready.is_binding() {
+            WaitingFor::Bind
+        } else if shared.channel.is_open() && !self.check.covers(env, order.arrived) {
+            WaitingFor::Answer
+        } else {
+            WaitingFor::Key
         }
     }
 

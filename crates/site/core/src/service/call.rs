@@ -1,0 +1,65 @@
+//! A call, and the stages that it passes through.
+
+use crate::journal::Pending;
+use crate::stock::Order;
+use crate::waiting::Wait;
+use crate::{CollectRequest, Denied, KeyId, Micros, Refusal, RequestId, Served, WaitingFor};
+
+pub(super) struct Call {
+    pub id: RequestId,
+    /// It counts from the call's arrival at the site, and never changes.
+    pub deadline: Micros,
+    pub wait: Wait,
+    pub stage: Stage,
+}
+
+pub(super) enum Stage {
+    /// `enc_keys`, until the stocks take it. A retry has the commit that was begun for it.
+    Issue(Order, Option<Pending>),
+    /// `dec_keys`, with when it reached this run.
+    Collect(CollectRequest, Micros),
+    Reply(Reply),
+}
+
+/// Keys that have been taken for a call. They leave once their audit entries are durable.
+pub(super) struct Reply {
+    pub ids: Vec<KeyId>,
+    pub served: Pending<Served>,
+    pub to: Caller,
+}
+
+pub(super) enum Caller {
+    Master,
+    /// No copy of this node may have delivered the keys by then, or the reply is marked as a possible repeat.
+    UncheckedSlave(Micros),
+    Slave {
+        is_repeat: bool,
+    },
+}
+
+/// What a look at a call has found.
+pub(super) enum Step {
+    Wait(WaitingFor, Stage),
+    GoOn(Stage),
+    Answer(Result<Served, Denied>),
+    /// The stocks have it, until they end it with an event.
+    Ordered,
+}
+
+impl Step {
+    pub fn refuse(refusal: Refusal) -> Self {
+        Self::Answer(Err(Denied::Refused(refusal)))
+    }
+}
+
+impl Call {
+    pub fn new(id: RequestId, deadline: Micros, stage: Stage) -> Self {
+        Self { id, deadline, wait: Wait::default(), stage }
+    }
+}
+
+impl From<Order> for Call {
+    fn from(order: Order) -> Self {
+        Self::new(order.id, order.deadline, Stage::Issue(order, None))
+    }
+}

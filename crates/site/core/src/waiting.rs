@@ -1,0 +1,109 @@
+//! What a call can wait for. Its refusal and its metrics follow from that.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Micros, Refusal};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitingFor {
+    /// The commit that its reply rests on.
+    Commit,
+    /// The end of a sync that has stalled. It takes no key meanwhile.
+    Disk,
+    /// Its turn on a machine that is short of CPU.
+    Processor,
+    /// A machine that serves, after a start or a change of roles.
+    Takeover,
+    /// A lease of serial numbers, or word that no copy of this node has a later one.
+    Witnesses,
+    /// Another attempt of the same call, which may be its own last one.
+    EarlierAttempt,
+    /// Keys or word of them that this node lacks, and another may have.
+    Recovery,
+    /// A sign that the slave has read an earlier reply.
+    Evidence,
+    /// The other node's answer: which keys have been collected, that it has stored a token, or whether a copy of this node has served.
+    Answer,
+    /// Any sign of life from the other node, or from a former home of the slave.
+    Peer,
+    /// Both nodes' storing of key that has arrived.
+    Bind,
+    /// Key from the links.
+    Key,
+}
+
+impl WaitingFor {
+    /// For a call whose time runs out in this wait.
+    pub fn refusal(self) -> Refusal {
+        use WaitingFor::*;
+        match self {
+            Commit | Disk | Processor | EarlierAttempt | Answer | Bind => Refusal::Overloaded,
+            Takeover | Witnesses | Recovery | Evidence => Refusal::CatchingUp,
+            Peer => Refusal::PeerUnreachable,
+            Key => Refusal::Shortage,
+        }
+    }
+}
+
+/// The waits of one kind that have ended.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct WaitTotals {
+    pub count: u64,
+    pub micros: Micros,
+    /// Those that ended with the call's time.
+    pub overdue: u64,
+}
+
+pub type Waits = std::collections::BTreeMap<WaitingFor, WaitTotals>;
+
+/// What one call is waiting for, if anything, and since when.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Wait(Option<(WaitingFor, Micros)>);
+
+impl Wait {
+    pub fn go_on(&mut self, waits: &mut Waits, now: Micros, what: WaitingFor) {
+        if self.0.is_none_or(|(present, _)| present != what) {
+            self.end(waits, now);
+            self.0 = Some((what, now));
+        }
+    }
+
+    pub fn end(&mut self, waits: &mut Waits, now: Micros) {
+        if let Some((what, since)) = self.0.take() {
+            let totals = waits.entry(what).or_default();
+            totals.count += 1;
+            totals.micros += now - since;
+        }
+    }
+
+    /// Its time is up.
+    pub fn give_up(&mut self, waits: &mut Waits, now: Micros, what: WaitingFor) -> Refusal {
+        self.go_on(waits, now, what);
+        self.end(waits, now);
+        waits.entry(what).or_default().overdue += 1;
+        what.refusal()
+    }
+}
+
+/// What has happened since the waiting calls were last looked at.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct News {
+    /// A sync has ended, a witness has spoken, or the roles or the configuration have changed.
+    pub of_this_node: bool,
+    /// The other end of some stock has spoken.
+    pub from_peers: bool,
+    /// A reply has been written, read or dropped.
+    pub of_replies: bool,
+}
+
+impl News {
+    pub fn concerns(self, what: WaitingFor) -> bool {
+        use WaitingFor::*;
+        match what {
+            Commit | Disk | Processor | Takeover | Witnesses => self.of_this_node,
+            Evidence => self.of_replies,
+            EarlierAttempt | Recovery | Answer | Peer | Bind | Key => self.of_this_node || self.from_peers,
+        }
+    }
+}
