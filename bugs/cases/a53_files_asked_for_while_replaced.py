@@ -9,12 +9,6 @@ import socket
 import threading
 import time
 from contextlib import suppress
-from datetime import UTC, datetime, timedelta
-from pathlib import Path
-
-from cryptography import x509
-from cryptography.hazmat.primitives.hashes import SHA256
-from cryptography.hazmat.primitives.serialization import Encoding
 
 from bugs.rig import (
     Faults,
@@ -26,10 +20,9 @@ from bugs.rig import (
     must,
     now,
     run,
-    scratch,
     stage,
 )
-from bugs.rig.certificates import Cert
+from bugs.rig.certificates import large_crl
 
 CROSSINGS_S = 0.7, 0.6, 0.8, 0.9, 1.0
 
@@ -77,14 +70,6 @@ class Lines:
                     threading.Thread(target=self.carry, args=ends, daemon=True).start()
 
         threading.Thread(target=accept, daemon=True).start()
-
-
-def large_crl() -> Path:
-    ca, today, file = Cert("CN=outside", is_ca=True), datetime.now(UTC), scratch() / "crl.pem"
-    entries = [x509.RevokedCertificateBuilder(x509.random_serial_number(), today).build() for _ in range(10_000)]
-    builder = x509.CertificateRevocationListBuilder(ca.name, today, today + timedelta(days=7), [], entries)
-    file.write_bytes(ca.file.read_bytes() + builder.sign(ca.key, SHA256()).public_bytes(Encoding.PEM))
-    return file
 
 
 @bug("A53", "fixed", "may not pair", seconds=40, root=True, programs=["cc"])

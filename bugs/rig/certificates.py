@@ -43,6 +43,15 @@ class Cert:
         return file
 
 
+def large_crl() -> Path:
+    """It makes each later edition about 760 kB."""
+    ca, today, file = Cert("CN=outside", is_ca=True), datetime.now(UTC), scratch() / "crl.pem"
+    entries = [x509.RevokedCertificateBuilder(x509.random_serial_number(), today).build() for _ in range(10_000)]
+    builder = x509.CertificateRevocationListBuilder(ca.name, today, today + timedelta(days=7), [], entries)
+    file.write_bytes(ca.file.read_bytes() + builder.sign(ca.key, SHA256()).public_bytes(Encoding.PEM))
+    return file
+
+
 class OpensslCa:
     def __init__(self, name: str) -> None:
         self.folder = scratch()
