@@ -68,13 +68,13 @@ class Lines:
         """Call it before the bundles are installed."""
         bundles = {it.name: Machine(it, [], it) for it in sorted(net.dir.glob("nodes/*"))}
         self.lines = {frozenset(ends): Line() for ends in itertools.combinations(bundles, 2)}
-        for name, bundle in bundles.items():
+        for name, own in bundles.items():
             dial = {}
             for other in bundles.keys() - {name}:
                 listener, line = socket.create_server(("127.0.0.1", 0)), self.lines[frozenset((name, other))]
                 threading.Thread(target=line.serve, args=(listener, bundles[other].address("peer")), daemon=True).start()
                 dial[json.dumps(other)] = f'"127.0.0.1:{listener.getsockname()[1]}"'
-            bundle.set("dial", **dial)
+            own.set("dial", **dial)
 
     def of(self, *names: str) -> list[Line]:
         """Those between these machines and the rest."""
