@@ -121,6 +121,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L87](L87.md): the operator's own DNS made a running site look dead
 - [L88](L88.md) (**open**): an original that was cut off erases the keys that its copy issued
 - [L89](L89.md) (**open**): an original that was cut off ends keys that its copy gave to a retry
+- [L90](L90.md) (**open**): `replace` takes a serving machine for dead if its partner is silent too
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -181,6 +182,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A57](A57.md): a revoked application was served while DNS was down
 - [A58](A58.md): a file that could not be replaced left a change half made
 - [A59](A59.md): `audit verify` passed an export by anyone
+- [A60](A60.md) (**open**): a node two steps from the holder serves a revoked application
+- [A61](A61.md) (**open**): an edition from release 0.2.0 holds up no start
 
 ## Wrong answers
 
@@ -275,6 +278,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W92](W92.md): wrong reports after a cut or a lost site
 - [W93](W93.md): two false pages
 - [W94](W94.md): the dashboard misled
+- [W95](W95.md) (**open**): `sync` reports success while nodes wait for a lost edition
 
 ## Limits of the design
 
@@ -367,6 +371,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S86](S86.md): the reserve file held no space where zeros are free
 - [S87](S87.md): a device with old cipher suites gave no key, and nothing said why
 - [S88](S88.md) (**open**): some far pairs never get a key
+- [S89](S89.md) (**open**): a node never starts serving on lines that break within each piece
 
 ## Not served in 200 ms, or not refused at once
 
