@@ -76,6 +76,11 @@ impl<T> Pending<T> {
         Pending { value, commit: self.commit, needs_witnesses: self.needs_witnesses }
     }
 
+    /// Gives up the wait, for a caller that is undoing what it meant to do.
+    pub fn cancel(self) -> T {
+        self.value
+    }
+
     /// Waits for `other`'s writes as well.
     pub fn and<U>(self, other: &Pending<U>) -> Self {
         let needs_witnesses = self.needs_witnesses || other.needs_witnesses;

@@ -1,6 +1,5 @@
 //! Bugs that the fault search found, each cut down to its cause.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Priority, Refusal, Role, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request};
@@ -240,7 +239,7 @@ fn a_copys_key_outlives_the_return_of_an_original_that_was_cut_off() {
     net.end(apart);
     net.wait(5 * SECOND);
     let denial = net.call(B, pair.collection(&keys), Delivery::Whole).unwrap().err();
-    open_bug("L88", "Some(NotFound)", || assert_eq!(denial, None, "its master has the key"));
+    assert_eq!(denial, None, "its master has the key");
 }
 
 /// The original sleeps through the call's deadline and ends its keys, which its copy has given to a retry.
@@ -264,5 +263,5 @@ fn a_key_that_a_copy_gave_to_a_retry_outlives_the_return_of_the_original() {
         }
         net.call(B, pair.collection(&keys), Delivery::Whole).unwrap().err()
     });
-    open_bug("L89", "Some(NotFound)", || assert_eq!(denial, None, "its master has the key"));
+    assert_eq!(denial, None, "its master has the key");
 }

@@ -409,6 +409,6 @@ impl Node {
         witnesses.advance(env, &mut stocks.common.serials);
         self.notes_for_others.advance(env);
         carrier.each_link(|link| link.on_progress());
-        stocks.on_progress();
+        stocks.on_progress(env);
     }
 }

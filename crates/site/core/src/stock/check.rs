@@ -17,6 +17,8 @@ pub(crate) struct Check {
     asked_at: Option<Micros>,
     answered_as_of: Option<Micros>,
     is_needed_with_follower: bool,
+    /// The ceiling of the last rival that a source has heard of, and when it did.
+    rival: Option<(u64, Micros)>,
 }
 
 impl Check {
@@ -45,6 +47,21 @@ impl Check {
             shared.send(CheckMessage::Check(env.now));
             env.wake_at(env.now + ASK_AGAIN_AFTER);
         }
+    }
+
+    /// Whether the destination has been in this session since the last rival was heard of. If not, it is asked.
+    ///
+    /// A source must bind nothing until then. Its listing would call that rival's keys finished, as they are lower.
+    pub fn outlasts_rival(&mut self, env: &mut Env, shared: &mut Shared, ceiling: u64) -> bool {
+        if ceiling == 0 {
+            return true;
+        }
+        self.rival.take_if(|(known, _)| *known != ceiling);
+        let (_, heard_at) = *self.rival.get_or_insert((ceiling, env.now));
+        if !shared.channel.liveness.is_suspect(env.now) {
+            self.ask(env, shared, heard_at);
+        }
+        self.covers(env, heard_at)
     }
 
     pub fn on_answer(&mut self, asked_at: Micros) {

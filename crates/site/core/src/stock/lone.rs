@@ -123,7 +123,11 @@ impl Stocks {
                 Outcome::Straggler(keeper) => self.common.keepers.on_slow(env.now, keeper),
                 Outcome::Stored | Outcome::Overdue | Outcome::Uncovered => {}
             }
-            self.common.discard(env, waiting.taken);
+            match waiting.order.request.retry {
+                Some(_) => (waiting.taken.into_iter())
+                    .for_each(|(stock, ids)| self.common.ledger.discard_once_witnessed(env, stock, ids)),
+                None => self.common.discard(env, waiting.taken),
+            }
             self.common.put_back(waiting.order);
         }
         has_sent_memos || has_stepped || has_settled

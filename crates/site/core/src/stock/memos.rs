@@ -75,9 +75,14 @@ impl Queues {
         settled
     }
 
-    /// Ends the run. Returns the keys that it had taken.
+    /// Ends the run. Returns the keys that it had taken, but for those that a retry could get.
     pub fn stop(&mut self) -> Vec<Taken> {
-        std::mem::take(&mut self.0).into_values().flatten().flat_map(|it| it.taken).collect()
+        std::mem::take(&mut self.0)
+            .into_values()
+            .flatten()
+            .filter(|it| it.order.request.retry.is_none())
+            .flat_map(|it| it.taken)
+            .collect()
     }
 }
 

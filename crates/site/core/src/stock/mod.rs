@@ -203,7 +203,8 @@ impl Stocks {
     }
 
     /// A sync has finished, a witness has answered or a timer is due.
-    pub fn on_progress(&mut self) {
+    pub fn on_progress(&mut self, env: &mut Env) {
+        self.common.ledger.on_rivals_ceiling(env, self.common.serials.rivals_ceiling);
         self.table.activate_waiting();
     }
 
@@ -248,6 +249,7 @@ impl Stocks {
     pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
         if matches!(ruling, Ruling::RolledBack) {
             self.common.ledger.on_old_disk(env);
+            self.common.ledger.keep_what_was_given_up(env);
             env.tenure.note_lost_history(&mut env.journal, env.now);
         }
         self.table.each(|end| {

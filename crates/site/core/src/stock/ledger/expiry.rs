@@ -37,6 +37,9 @@ pub(super) struct Sweeps {
     /// Keys that their destinations have [dropped](super::dropped), after all of their lifetimes.
     expired: BTreeSet<(StockId, KeyId)>,
     withdrawn: VecDeque<Pending<(StockId, KeyId)>>,
+    /// Likewise the keys that were taken for a call with a token, and never issued.
+    unused: VecDeque<Pending<(StockId, KeyId)>>,
+    rivals_ceiling: u64,
     /// Keys that were due when the latest sweep began end after a commit made since. A machine that has been replaced
     /// can finish none, and its successor may have delivered them.
     begun_at: Micros,
@@ -52,12 +55,39 @@ impl Sweeps {
 
     fn has_steps(&self, env: &Env) -> bool {
         !self.expired.is_empty()
-            || self.withdrawn.front().is_some_and(|first| env.journal.is_done(first))
+            || self
+                .withdrawn
+                .front()
+                .into_iter()
+                .chain(self.unused.front())
+                .any(|first| env.journal.is_done(first))
             || !self.places.is_empty() && env.journal.is_done(&self.commit)
     }
 }
 
 impl Ledger {
+    /// Ends keys that were taken for a call with a token, once the witnesses have shown that no copy of this node has
+    /// given them to a retry.
+    pub fn discard_once_witnessed(&mut self, env: &mut Env, stock: StockId, ids: Vec<KeyId>) {
+        self.sweeps.unused.extend(ids.into_iter().map(|id| env.journal.once_witnessed((stock, id))));
+    }
+
+    pub fn on_rivals_ceiling(&mut self, env: &mut Env, ceiling: u64) {
+        if std::mem::replace(&mut self.sweeps.rivals_ceiling, ceiling) != ceiling {
+            self.keep_what_was_given_up(env);
+        }
+    }
+
+    /// Another run may have given these keys to a retry, so they stay until they expire.
+    pub fn keep_what_was_given_up(&mut self, env: &mut Env) {
+        self.sweeps.unused.clear();
+        for (stock, untagged) in std::mem::take(&mut self.sweeps.withdrawn).into_iter().map(Pending::cancel) {
+            let Some(held) = self.get_mut(stock, untagged) else { continue };
+            held.stored.promise = Promise::Renewed;
+            self.store_alone(env, stock, untagged);
+        }
+    }
+
     /// Runs about once a second.
     pub fn expire(&mut self, env: &mut Env) {
         self.begin_sweeps(env);
@@ -129,6 +159,19 @@ impl Ledger {
         {
             self.end(env, stock, untagged);
             stocks.push(stock);
+            ended += 1;
+        }
+        while ended < ENDED_PER_STEP
+            && let Some((stock, untagged)) = env.journal.release_next(&mut self.sweeps.unused)
+        {
+            // Its memo may have come back meanwhile.
+            if self
+                .get(stock, untagged)
+                .is_some_and(|it| it.stored.issued.is_none() && it.stored.memo.is_none())
+            {
+                self.finish(env, stock, untagged, Ending::Unused);
+                stocks.push(stock);
+            }
             ended += 1;
         }
         while seen < SEEN_PER_STEP

@@ -187,6 +187,8 @@ impl Source {
     /// `is_in_step` means that this session has compared ledgers, so keys may be bound.
     pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) {
         let now = cx.env.now;
+        let is_in_step =
+            is_in_step && self.check.outlasts_rival(cx.env, shared, cx.common.serials.rivals_ceiling);
         self.ready.advance(cx.env);
         self.supply.demand.forget_given_up(now);
         if let Some(arrived) = self.waiting.iter().map(|(order, _)| order.arrived).max() {
