@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
-use keybraid_core::{MachineId, NodeStatus, Role};
+use keybraid_config::admin_api::StatusReport;
+use keybraid_core::Role;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Departure;
@@ -19,25 +20,12 @@ impl Departure {
     /// Fails if another machine hears it. If none can say, the operator must at least have had the time to dial it.
     pub(super) async fn check_is_dead(&self) -> Result<()> {
         let (operator, deadline) = (&self.former, Instant::now() + NOTICED_WITHIN);
-        // Neighbours hear a node, and cannot tell its machines apart.
-        let others: Vec<MachineId> = match self.survivor {
-            Some(partner) => vec![partner],
-            None => ever_linked_to(&operator.map, self.machine.node)
-                .flat_map(|it| operator.machines_of(it))
-                .collect(),
-        };
         loop {
-            let ask = async |other: &MachineId| {
-                let report = operator.machine_status(*other).await.ok()?;
-                Some((self.is_heard_in(&report.status)?, report.name))
-            };
-            match join_all(others.iter().map(ask)).await.into_iter().flatten().max() {
+            match self.is_heard().await {
                 Some((false, _)) => return Ok(()),
                 Some((true, _)) if Instant::now() < deadline => sleep(ASK_EVERY).await,
-                Some((true, other)) => {
-                    bail!(
-                        "it does not answer here, but {other:?} hears it. Mend the way to it, or switch it off"
-                    )
+                Some((true, word)) => {
+                    bail!("it does not answer here, but {word}. Mend the way to it, or switch it off")
                 }
                 None => break,
             }
@@ -50,11 +38,24 @@ impl Departure {
         Ok(())
     }
 
-    /// `None` if that machine cannot tell.
-    fn is_heard_in(&self, status: &NodeStatus) -> Option<bool> {
-        match self.survivor {
-            Some(_) => Some(status.machine.role == Role::Active && status.machine.covered),
-            None => status.links.iter().find(|link| link.peer == self.machine.node).map(|link| link.usable),
+    /// With who hears it. `None` if no machine that can tell answers.
+    async fn is_heard(&self) -> Option<(bool, String)> {
+        let (operator, node) = (&self.former, self.machine.node);
+        if let Some(partner) = self.survivor
+            && let Ok(StatusReport { name, status, .. }) = operator.machine_status(partner).await
+            && let role @ (Role::Active | Role::Standby | Role::CatchingUp) = status.machine.role
+        {
+            // One that still follows it is given the time to take over, and is then asked again.
+            return Some((role == Role::Active && status.machine.covered, format!("{name:?} hears it")));
         }
+        // Neighbours hear whichever of a node's machines is active.
+        let whom = if self.survivor.is_some() { "it or its partner" } else { "it" };
+        let ask = async |neighbour| {
+            let StatusReport { name, status, .. } = operator.machine_status(neighbour).await.ok()?;
+            let link = status.links.iter().find(|link| link.peer == node)?;
+            Some((link.usable, format!("{name:?} hears {whom}")))
+        };
+        let neighbours = ever_linked_to(&operator.map, node).flat_map(|it| operator.machines_of(it));
+        join_all(neighbours.map(ask)).await.into_iter().flatten().max()
     }
 }
