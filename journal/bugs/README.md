@@ -121,7 +121,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L87](L87.md): the operator's own DNS made a running site look dead
 - [L88](L88.md): an original that was cut off erases the keys that its copy issued
 - [L89](L89.md): an original that was cut off ends keys that its copy gave to a retry
-- [L90](L90.md) (**open**): `replace` takes a serving machine for dead if its partner is silent too
+- [L90](L90.md): `replace` took a serving machine for dead if its partner could not tell
 
 ## A revocation does not hold, or one caller stops a node
 
