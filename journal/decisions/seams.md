@@ -31,3 +31,12 @@ Two things could not be converted, and stay in the core. The tags of format 4's 
 - Looking at a call also repeats its questions to other nodes, so calls that wait for those have a timer of 10 ms too.
 - News is not sorted by peer. So a queue rests for 4 µs for each of its calls, up to 2 ms, which keeps the worst case at that of the old poll.
 - Orders that need key stay in their stock's queue, where the rules for fair shares are. They use the same enum.
+
+With the table, none of 3,000 fresh seeds failed. Its cost in CPU was not measured.
+
+[P3](../bugs/P3.md)'s script, on a machine that was itself overloaded, had 0 to 9 of 320 calls refused as `overloaded` in 8 runs of the release, and 2 to 23 in 10 runs with the table.
+The shorter deadline was the first guess, but without it 5 runs gave 0 to 16. The cause was not found, and those builds differ from the release in other ways too.
+
+## Not done
+
+A key's life is still spread over several fields, and all peers share one ledger.
