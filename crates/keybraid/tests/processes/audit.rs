@@ -356,6 +356,7 @@ async fn a_returning_machine_copies_the_entries_that_it_missed_whatever_their_da
         key_bits: 256,
         paths: Vec::new(),
         path_bits: Vec::new(),
+        hybrid: false,
     });
     let key = fs::read(first.join("storage.key")).unwrap();
     let (store, _) = Store::open(&first.join("data"), &key, Retention::default()).unwrap();

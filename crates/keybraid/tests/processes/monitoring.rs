@@ -59,6 +59,7 @@ async fn the_trail_says_who_got_a_key_and_shows_a_lost_disk() {
     let path_bits = found[0]["path_bits"].as_array().unwrap();
     assert_eq!(path_bits.iter().map(|bits| bits.as_u64().unwrap()).sum::<u64>(), 256);
     assert_eq!(found[0]["path_bits"], found[1]["path_bits"]);
+    assert_eq!([&found[0]["hybrid"], &found[1]["hybrid"]], [true, true]);
     assert_eq!(entries(&net, "--node west --master alice --slave bob --since 1h").len(), 2);
     assert_eq!(entries(&net, "--master bob").len() + entries(&net, "--until 2020-01-01T00:00:00Z").len(), 0);
     audit(&net, "query --since yesterday").fails(2, "neither a UTC time");

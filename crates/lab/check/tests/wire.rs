@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ViolationKind::*;
 use keybraid_check::report::LinkBitsSource;
 use keybraid_check::{Checker, Digest, Options, Outcome, Rekey, Report, ViolationKind};
+use keybraid_core::hybrid::Mixer;
 use keybraid_core::wire::*;
 use keybraid_core::{Grade, KeyId, LinkEnds, NodeId};
 use keybraid_model::{Link, Network, Node, Scenario, Traffic};
@@ -20,6 +21,8 @@ const LOWER: &[u16] = &[0, 2, 3];
 struct Script {
     checker: Checker,
     stock: StockId,
+    /// The one that keys are cut from.
+    block: BlockId,
     next_pad: BTreeMap<LinkEnds, u32>,
     at_s: f64,
 }
@@ -64,7 +67,7 @@ impl Script {
             grade: Grade { shielded, ..Grade::default() },
         };
         let checker = Checker::new(&scenario, Options { wire: true, solve: true });
-        let mut script = Self { checker, stock, next_pad: BTreeMap::new(), at_s: 0.0 };
+        let mut script = Self { checker, stock, block: 7, next_pad: BTreeMap::new(), at_s: 0.0 };
         for (a, b) in all() {
             script.checker.link_generated(0.0, ends(a, b), u64::from(BLOCK_BYTES) + 50);
             script.checker.link_key(ends(a, b), Uuid::from_u128(1), &link_block(ends(a, b)), false);
@@ -93,6 +96,10 @@ impl Script {
         self.send(from, to, ChannelId::Link(ends(from, to)), message);
     }
 
+    fn manifest(&self) -> Manifest {
+        Manifest { stock: self.stock, run: 1, lanes: 2, check_bytes: CHECK_BYTES as u8, has_secret: false }
+    }
+
     /// `bytes` under the link's next pad.
     fn frame(&mut self, (block, lane): (BlockId, u8), path: &[u16], hop: usize, bytes: &[u8]) -> Frame {
         let link = ends(path[hop], path[hop + 1]);
@@ -103,13 +110,7 @@ impl Script {
             generations: Vec::new(),
             ticket: Ticket { block, lane },
             path: path.iter().copied().map(NodeId).collect(),
-            manifest: Manifest {
-                stock: self.stock,
-                run: 1,
-                lanes: 2,
-                check_bytes: CHECK_BYTES as u8,
-                has_secret: false,
-            },
+            manifest: self.manifest(),
             pad: vec![pad],
             ciphertext: bytes
                 .iter()
@@ -130,22 +131,29 @@ impl Script {
         }
     }
 
-    /// Ships block 7 in two lanes of 36 bytes, and returns the block.
+    /// Ships a block in two lanes of 36 bytes, and returns it.
     fn ship(&mut self, first: &[u16], second: &[u16]) -> Vec<u8> {
+        let paths = [first, second].map(|path| path.iter().copied().map(NodeId).collect()).into();
+        let waybill = Waybill { manifest: self.manifest(), paths, mixer: Mixer([7; _]) };
+        let packet = Packet::Hybrid(HybridMessage::Waybill(waybill.clone()));
+        self.checker.packet(self.at_s, NodeId(0), NodeId(3), &packet.encode());
+        self.block = waybill.block();
         let lanes = [noise(7, 36), noise(8, 36)];
-        self.relay((7, 0), first, &lanes[0]);
-        self.relay((7, 1), second, &lanes[1]);
-        match self.stock.grade.shielded {
+        self.relay((self.block, 0), first, &lanes[0]);
+        self.relay((self.block, 1), second, &lanes[1]);
+        let mut block: Vec<u8> = match self.stock.grade.shielded {
             true => lanes[0].iter().zip(&lanes[1]).map(|(a, b)| a ^ b).collect(),
             false => lanes.concat(),
-        }
+        };
+        waybill.mix(self.block, &mut block[waybill.manifest.check_value_bytes()..]);
+        block
     }
 
-    /// Binds these ranges of block 7 as key `number`.
+    /// Binds these ranges of the block as key `number`.
     fn bind(&mut self, number: u128, ranges: &[(u32, u32)]) {
-        let spans = ranges.iter().map(|&(offset, len)| Span { block: 7, offset, len }).collect();
+        let spans = ranges.iter().map(|&(offset, len)| Span { block: self.block, offset, len }).collect();
         let keys = vec![KeySpans { id: id(number), spans, single_path: false, paths: None }];
-        let binding = Binding { secret: 0, hidden_tag_key: [0; 16], keys };
+        let binding = Binding { secret: 0, hidden_tag_key: [0; 16], keys, mixing: Mixing::Mixed };
         self.send(0, 3, ChannelId::Stock(self.stock), Message::Binding(BindingMessage::Bind(binding)));
     }
 

@@ -83,6 +83,7 @@ pub fn entry_of(key: u8) -> AuditEntry {
         key_bits: 256,
         paths: vec![[NodeId(0), NodeId(1)].into()],
         path_bits: vec![8],
+        hybrid: true,
     }
 }
 

@@ -113,6 +113,10 @@ fn advice(kind: AlarmKind) -> &'static str {
             "A message failed authentication. Renew and revoke the certificates of the nodes involved, and \
              examine their machines."
         }
+        AlarmKind::BadPath => {
+            "A shipment that crossed this link was altered, and dropped. Drain the relays that these alarms name, \
+             one at a time, and examine the one at which they stop."
+        }
         AlarmKind::PeerDown => {
             "Its neighbours do not hear it. Mend the network between them. Their logs name a bad certificate."
         }

@@ -336,6 +336,8 @@ pub enum AlarmKind {
     RepeatedIds,
     /// Keys that are shared with this node have one copy, until the one that lost its disk has been sent them again.
     OneCopy,
+    /// This link is on a path of a shipment that failed its check value here.
+    BadPath,
 }
 
 /// A record's name in the store. It holds no secret.
@@ -363,6 +365,9 @@ pub struct AuditEntry {
     /// How many of its bits took each of them. Release 0.1.0 did not record that.
     #[serde(default)]
     pub path_bits: Vec<u32>,
+    /// No relay or keeper could read the key without breaking ML-KEM and X25519.
+    #[serde(default)]
+    pub hybrid: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -65,6 +65,15 @@ impl Env {
         }
     }
 
+    /// For node 0, alone on its map.
+    #[cfg(test)]
+    pub fn for_tests() -> Self {
+        let (topology, moves, revocations, witnesses, limits) = Default::default();
+        let config = Config { id: NodeId(0), topology, moves, revocations, witnesses, limits };
+        let rng: rand_chacha::ChaCha8Rng = rand::SeedableRng::seed_from_u64(1);
+        Self::new(config, Box::new(rng), Now { micros: 0, unix_ms: 0 })
+    }
+
     pub fn me(&self) -> NodeId {
         self.config.id
     }

@@ -60,6 +60,7 @@ mod env;
 mod generations;
 #[cfg(test)]
 mod golden;
+pub mod hybrid;
 mod inquiry;
 mod journal;
 mod levels;

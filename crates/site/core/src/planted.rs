@@ -11,6 +11,8 @@ pub enum Bug {
     TrustOldDisk,
     /// Accept a message without checking its tag, and a shipment without its check value.
     SkipAuthentication,
+    /// Mix no stream into any key.
+    SkipMixing,
     /// Now and then give a key the ID of the one before.
     RepeatId,
     /// Hand a key to whichever application names its ID.

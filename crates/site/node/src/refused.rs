@@ -211,7 +211,17 @@ mod tests {
 
     fn key(master: &str, event: AuditEvent) -> AuditEntry {
         let (id, master, slave) = (Default::default(), master.into(), "bob".into());
-        AuditEntry { unix_ms: 0, event, id, master, slave, key_bits: 256, paths: vec![], path_bits: vec![] }
+        AuditEntry {
+            unix_ms: 0,
+            event,
+            id,
+            master,
+            slave,
+            key_bits: 256,
+            paths: vec![],
+            path_bits: vec![],
+            hybrid: true,
+        }
     }
 
     fn shortage(priority: Priority, to: u16) -> Cause {

@@ -59,6 +59,7 @@ fn batch(commit: u64, rekeys: u64, life: u64) -> Outcome<Batch> {
             key_bits: 256,
             paths: vec![[1, 2, 3, 4].map(NodeId).into(), [1, 5, 6, 7, 4].map(NodeId).into()],
             path_bits: vec![248, 8],
+            hybrid: true,
         });
     }
     Ok(batch)

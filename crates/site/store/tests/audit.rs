@@ -32,6 +32,7 @@ fn entry(index: u64, start_ms: u64) -> AuditEntry {
         key_bits: 256,
         paths: vec![[NodeId(1), NodeId(2)].into(), [NodeId(1), NodeId(3), NodeId(2)].into()],
         path_bits: vec![248, 8],
+        hybrid: false,
     }
 }
 

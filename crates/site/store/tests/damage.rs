@@ -28,6 +28,7 @@ fn fill(store: &Store, blocks: u64, start_ms: u64) -> Vec<AuditEntry> {
         key_bits: 256,
         paths: vec![],
         path_bits: vec![],
+        hybrid: false,
     };
     let entries = Vec::from_iter((0..blocks * 10).map(entry));
     for block in entries.chunks(10) {

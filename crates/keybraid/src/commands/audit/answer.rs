@@ -129,7 +129,7 @@ impl<Out: Write> Answer<Out> {
     }
 
     fn print_key(&mut self, node: &str, names: &[String], number: u64, entry: AuditEntry) -> Result<()> {
-        let AuditEntry { unix_ms, event, id, master, slave, key_bits, paths, path_bits } = entry;
+        let AuditEntry { unix_ms, event, id, master, slave, key_bits, paths, path_bits, hybrid } = entry;
         let name = |id: &NodeId| names.get(id.index()).cloned().unwrap_or_else(|| format!("#{}", id.0));
         let paths: Vec<Vec<_>> = paths.iter().map(|path| path.iter().map(name).collect()).collect();
         let time = time_of(unix_ms);
@@ -137,7 +137,8 @@ impl<Out: Write> Answer<Out> {
             if event == AuditEvent::Lost && !self.has_every_trail { "unknown".into() } else { word(event) };
         let line = if self.json {
             let entry = json!({ "time": time, "node": node, "number": number, "event": event, "id": id,
-                "master": master, "slave": slave, "key_bits": key_bits, "paths": paths, "path_bits": path_bits });
+                "master": master, "slave": slave, "key_bits": key_bits, "paths": paths, "path_bits": path_bits,
+                "hybrid": hybrid });
             entry.to_string()
         } else {
             let pair = if master.is_empty() { String::new() } else { format!("{master} -> {slave}  ") };

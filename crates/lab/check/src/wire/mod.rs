@@ -1,4 +1,4 @@
-//! Reads the traffic between nodes as someone who holds every link's key. It decrypts each frame
+//! Reads the traffic between nodes as someone who holds every link's key, and has broken TLS. It decrypts each frame
 //! and cuts each key itself, so it takes no node's word for which pad or paths were used.
 
 mod block;
@@ -7,8 +7,8 @@ mod shipment;
 mod stock;
 
 use keybraid_core::wire::{
-    BindingMessage, Body, ChannelId, Confirmation, LedgerMessage, LinkMessage, MemoMessage, Message, Packet,
-    PoolMessage, RelayMessage, RestoringMessage, RunId, ShippingMessage,
+    BindingMessage, Body, ChannelId, Confirmation, HybridMessage, LedgerMessage, LinkMessage, MemoMessage,
+    Message, Packet, PoolMessage, RelayMessage, RestoringMessage, RunId, ShippingMessage,
 };
 use keybraid_core::{LinkEnds, NodeId};
 use rustc_hash::FxHashMap;
@@ -55,6 +55,7 @@ impl Wire {
                 report(link.offer(offer));
                 link.release_block(offer.block);
             }
+            Packet::Hybrid(HybridMessage::Waybill(waybill)) => self.stocks.announced(waybill),
             Packet::Sealed(envelope) => {
                 let Body::Stream(segment) = &envelope.body else { return };
                 for message in &segment.messages {
@@ -97,13 +98,14 @@ impl Wire {
                 self.stocks.note_shares(stock.destination, memos)
             }
             (ChannelId::Stock(stock), Message::Binding(BindingMessage::Bind(binding))) => {
-                binding.keys.iter().for_each(|cut| report(self.stocks.bind(stock, cut)));
+                let streams = binding.mixing.streams();
+                binding.keys.iter().for_each(|cut| report(self.stocks.bind(stock, cut, streams.as_ref())));
             }
             (ChannelId::Stock(stock), Message::Binding(BindingMessage::Renumber(moves))) => {
                 moves.iter().for_each(|&ids| report(self.stocks.renumber(stock, ids)))
             }
             (ChannelId::Stock(stock), Message::Restoring(RestoringMessage::Restore(binding, _))) => {
-                binding.keys.iter().for_each(|cut| report(self.stocks.cut(stock, cut).map(drop)));
+                binding.keys.iter().for_each(|cut| report(self.stocks.cut(stock, cut, None).map(drop)));
             }
             (_, Message::Pool(PoolMessage::Discard(spans))) => match channel {
                 ChannelId::Link(_) => self.link(ends).discard(spans),

@@ -1,6 +1,6 @@
-//! Rebuilds one block of end-to-end key from its decrypted frames.
+//! Rebuilds one block of end-to-end key from its decrypted frames and its waybill.
 
-use keybraid_core::wire::{Frame, HMAC_SECRET_BYTES, Manifest};
+use keybraid_core::wire::{Frame, HMAC_SECRET_BYTES, Manifest, Waybill};
 use keybraid_core::{LinkEnds, NodeId, Path};
 
 use super::Breach;
@@ -9,6 +9,8 @@ use crate::ViolationKind as Kind;
 
 pub(crate) struct Shipment {
     manifest: Manifest,
+    /// Taken when the block is put together.
+    pub waybill: Option<Waybill>,
     lanes: Vec<Option<Lane>>,
     /// Present once it has become stock.
     pub block: Option<KnownBytes>,
@@ -26,7 +28,7 @@ struct Lane {
 
 impl Shipment {
     pub fn new(manifest: Manifest) -> Self {
-        Self { manifest, lanes: (0..manifest.lanes).map(|_| None).collect(), block: None }
+        Self { manifest, waybill: None, lanes: (0..manifest.lanes).map(|_| None).collect(), block: None }
     }
 
     pub fn carried(&mut self, from: NodeId, to: NodeId, frame: &Frame, bytes: Vec<u8>) -> Result<(), Breach> {
@@ -66,6 +68,7 @@ impl Shipment {
         if self.block.is_some() || !self.lanes.iter().all(|lane| lane.as_ref().is_some_and(is_whole)) {
             return None;
         }
+        let waybill = self.waybill.take()?;
         let mut joined: Vec<u8> = Vec::new();
         for lane in self.lanes.iter_mut().flatten() {
             let bytes = std::mem::take(&mut lane.bytes);
@@ -75,6 +78,7 @@ impl Shipment {
             joined[start..].iter_mut().zip(bytes).for_each(|(sum, share)| *sum ^= share);
             lane.range = (start as u32, end as u32);
         }
+        waybill.mix(waybill.block(), joined.get_mut(self.manifest.check_value_bytes()..).unwrap_or_default());
         let header = u32::from(check_bytes) + if has_secret { HMAC_SECRET_BYTES } else { 0 };
         self.block = Some(KnownBytes::new(joined, header));
         Some((self.pad_under((0, header)), self.pad_under((header, u32::MAX))))

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_core::wire::{BlockId, Frame, KeySpans, Memo, Span, StockId};
+use keybraid_core::hybrid::KeyStreams;
+use keybraid_core::wire::{BlockId, Frame, KeySpans, Manifest, Memo, Span, StockId, Waybill};
 use keybraid_core::{KeyId, NodeId, Path};
 use rustc_hash::FxHashMap;
 
@@ -73,9 +74,16 @@ impl CutKey {
 
 impl Stocks {
     pub fn carried(&mut self, from: NodeId, to: NodeId, frame: &Frame, bytes: Vec<u8>) -> Result<(), Breach> {
-        let shipments = &mut self.stocks.entry(frame.manifest.stock).or_default().shipments;
-        let shipment = shipments.entry(frame.ticket.block).or_insert_with(|| Shipment::new(frame.manifest));
-        shipment.carried(from, to, frame, bytes)
+        self.shipment(frame.manifest, frame.ticket.block).carried(from, to, frame, bytes)
+    }
+
+    pub fn announced(&mut self, waybill: &Waybill) {
+        self.shipment(waybill.manifest, waybill.block()).waybill = Some(waybill.clone());
+    }
+
+    fn shipment(&mut self, manifest: Manifest, block: BlockId) -> &mut Shipment {
+        let shipments = &mut self.stocks.entry(manifest.stock).or_default().shipments;
+        shipments.entry(block).or_insert_with(|| Shipment::new(manifest))
     }
 
     pub fn arrived(&mut self, stock: StockId, block: BlockId) {
@@ -85,8 +93,13 @@ impl Stocks {
         }
     }
 
-    pub fn bind(&mut self, stock: StockId, cut: &KeySpans) -> Result<(), Breach> {
-        match self.cut(stock, cut)?.and_then(|key| self.bound.insert(cut.id, key)) {
+    pub fn bind(
+        &mut self,
+        stock: StockId,
+        cut: &KeySpans,
+        streams: Option<&KeyStreams>,
+    ) -> Result<(), Breach> {
+        match self.cut(stock, cut, streams)?.and_then(|key| self.bound.insert(cut.id, key)) {
             Some(_) => Err((Kind::RepeatedId, format!("bound two keys to {}", cut.id))),
             None => Ok(()),
         }
@@ -109,7 +122,12 @@ impl Stocks {
     }
 
     /// Uses up a key's bytes. Returns `None` if it was sent before.
-    pub fn cut(&mut self, id: StockId, cut: &KeySpans) -> Result<Option<CutKey>, Breach> {
+    pub fn cut(
+        &mut self,
+        id: StockId,
+        cut: &KeySpans,
+        streams: Option<&KeyStreams>,
+    ) -> Result<Option<CutKey>, Breach> {
         let Stock { shipments, seen } = self.stocks.entry(id).or_default();
         let (mut paths, message) = (Vec::with_capacity(2), (cut.id, &cut.spans));
         self.bytes.clear();
@@ -151,6 +169,7 @@ impl Stocks {
                 format!("sent all shares of {} over one relay or link", cut.id),
             ));
         }
+        streams.into_iter().for_each(|streams| streams.mix(cut.id, &mut self.bytes));
         Ok(Some(CutKey::new(id, &self.bytes, paths)))
     }
 

@@ -165,6 +165,7 @@ impl Coverage {
                 AlarmKind::Quota => Reached::AlarmQuota,
                 AlarmKind::RepeatedIds
                 | AlarmKind::OneCopy
+                | AlarmKind::BadPath
                 | AlarmKind::ConfigConflict
                 | AlarmKind::ConfigBehind
                 | AlarmKind::CertificateExpiring => {

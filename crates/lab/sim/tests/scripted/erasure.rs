@@ -8,7 +8,7 @@ use keybraid_sim::world::DiskFate;
 use crate::net::*;
 
 /// The bytes of link key that `span` names, from the device's own record.
-fn pad(net: &Net, span: Span) -> Vec<u8> {
+pub fn pad(net: &Net, span: Span) -> Vec<u8> {
     let mut messages = net.sent.iter().flat_map(|sent| sent.packet.messages());
     let offer = messages.find_map(|message| match message {
         Message::Link(LinkMessage::Offer(offer)) if offer.block == span.block => Some(offer),

@@ -11,6 +11,7 @@ mod far_news;
 mod found;
 mod frozen;
 mod hostile;
+mod hybrid;
 mod keepers;
 mod leases;
 mod leaving;

@@ -26,6 +26,7 @@ impl Node {
                 stocks.on_hello(env, stock, &hello)
             }
             Ok(Packet::Booked { ticket, levels }) => stocks.on_booked(env, carrier, ticket, &levels),
+            Ok(Packet::Hybrid(message)) => stocks.on_hybrid_message(env, from, message),
             Ok(Packet::Witness(message)) => self.on_witness_message(from, message),
             Ok(Packet::Machine(_) | Packet::Editions(_)) | Err(Unreadable::UnknownKind) => {}
             packet => {

@@ -1,16 +1,11 @@
-use rand::SeedableRng;
-
 use super::*;
-use crate::{Config, LinkEnds, MAX_MESSAGE_BYTES, NodeId, Now, encoding};
+use crate::{LinkEnds, MAX_MESSAGE_BYTES, NodeId, encoding};
 
 /// A device that gives one key at a time makes pieces of 28 bytes.
 #[test]
 fn a_reserve_of_the_smallest_pieces_can_be_listed_in_one_message() {
     const LIMIT: u64 = 16 << 20;
-    let (topology, moves, revocations, witnesses, limits) = Default::default();
-    let config = Config { id: NodeId(0), topology, moves, revocations, witnesses, limits };
-    let rng = Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0));
-    let mut env = Env::new(config, rng, Now { micros: 0, unix_ms: 0 });
+    let mut env = Env::for_tests();
     let id = ChannelId::Link(LinkEnds::new(NodeId(0), NodeId(1)));
     let (mut channel, mut pool) = (Channel::new(&mut env, id), Pool::<()>::new(id));
     let (span, count) = (|block| Span { block, offset: 4, len: 28 }, LIMIT / 28);

@@ -8,12 +8,7 @@ use crate::env::Env;
 use crate::wire::{Binding, BindingMessage, LedgerMessage};
 
 pub(super) fn on_bind(env: &mut Env, common: &mut Common, shared: &mut Shared, binding: Binding) {
-    let tag_key = shared.tag_key(&binding);
-    let keys = binding.keys_with_paths().map(|(key, paths)| {
-        let stored = shared.take_key(tag_key.as_ref(), key);
-        (key.id, stored.map(|stored| StoredKey { paths, ..stored }))
-    });
-    let keys = keys.collect();
+    let keys = shared.take_keys(&binding);
     enter(env, common, shared, keys);
 }
 

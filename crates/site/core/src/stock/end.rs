@@ -25,10 +25,10 @@ use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::{
-    Envelope, ForwardingMessage, KeyClaim, Manifest, Message, PoolMessage, ShippingMessage, StockId,
-    TermsMessage, Ticket,
+    Envelope, ForwardingMessage, KeyClaim, Message, PoolMessage, ShippingMessage, StockId, TermsMessage,
+    Ticket,
 };
-use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND, Secret, StockStatus};
+use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND, StockStatus};
 
 /// A stock that has been idle this long is dropped, with its key.
 const IDLE_LIMIT: Micros = 3600 * SECOND;
@@ -151,12 +151,6 @@ impl End {
         }
     }
 
-    pub fn on_lane(&mut self, env: &mut Env, ticket: Ticket, manifest: Manifest, bytes: Secret) {
-        if self.landing.on_lane(env, &mut self.shared.channel, ticket, manifest, bytes).is_err() {
-            self.on_bad_frame(env);
-        }
-    }
-
     pub fn on_envelope(&mut self, cx: &mut Context, envelope: Envelope, sealed: &[u8]) {
         let was_open = self.shared.channel.is_open();
         match self.shared.channel.on_envelope(cx.env, envelope, sealed) {
@@ -235,6 +229,7 @@ impl End {
             || !self.shared.unsent.is_empty()
             || self.ledger_sync.restoring.owes_any()
             || self.ledger_sync.is_waiting()
+            || self.landing.lacks_waybills()
             || self.source.as_deref().is_some_and(Source::is_waiting)
     }
 
@@ -286,6 +281,7 @@ impl End {
 
     pub fn advance(&mut self, cx: &mut Context) {
         let shared = &mut self.shared;
+        self.landing.ask_for_waybills(cx.env, &shared.channel);
         for payload in self.landing.take_from(shared.channel.peer_run()) {
             let (span, key) = payload.key();
             // A second block of the same name is a relay's, and must not replace the first, whichever

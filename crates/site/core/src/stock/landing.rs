@@ -1,18 +1,27 @@
-//! Shipments on their way in: waits for both lanes, and then for a session with their sender.
+//! Shipments on their way in: waits for both lanes and the waybill, and then for a session with their sender.
 
 use std::collections::BTreeMap;
 
-use super::payload::{Payload, Spoilt};
+use super::payload::Payload;
 use super::shipping::ARRIVAL_TIMEOUT;
 use crate::channel::Channel;
 use crate::env::Env;
-use crate::wire::{BlockId, Manifest, RunId, Ticket};
-use crate::{Micros, Secret};
+use crate::wire::{BlockId, HybridMessage, Packet, RunId, Ticket, Waybill};
+use crate::{MILLISECOND, Micros, Path, Secret};
 
-struct Half {
-    lane: u8,
-    bytes: Secret,
+/// A waybill leaves with its lanes and has less far to go, so one that is this far behind is probably lost.
+const ASK_AFTER: Micros = 5 * MILLISECOND;
+/// Beyond this many shipments, a waybill that comes before its lanes is dropped. It is asked for again if they come.
+const MAX_EXPECTED: usize = 256;
+
+/// A shipment that took these paths is not what its sender packed.
+pub(super) struct Spoilt(pub Vec<Path>);
+
+struct Parts {
+    lanes: [Option<Secret>; 2],
+    waybill: Option<Waybill>,
     at: Micros,
+    ask_at: Micros,
 }
 
 struct Whole {
@@ -23,7 +32,7 @@ struct Whole {
 
 #[derive(Default)]
 pub(super) struct Landing {
-    halves: BTreeMap<BlockId, Half>,
+    parts: BTreeMap<BlockId, Parts>,
     whole: Vec<Whole>,
 }
 
@@ -33,27 +42,78 @@ impl Landing {
         env: &mut Env,
         channel: &mut Channel,
         ticket: Ticket,
-        manifest: Manifest,
         bytes: Secret,
     ) -> Result<(), Spoilt> {
-        let (first, second) = if manifest.lanes <= 1 {
-            (bytes, None)
-        } else if let Some(other) = self.halves.remove(&ticket.block).filter(|half| half.lane != ticket.lane)
-        {
-            if ticket.lane == 0 { (bytes, Some(other.bytes)) } else { (other.bytes, Some(bytes)) }
-        } else {
-            self.halves.insert(ticket.block, Half { lane: ticket.lane, bytes, at: env.now });
+        if let Some(lane) = self.parts_of(env.now, ticket.block).lanes.get_mut(usize::from(ticket.lane)) {
+            *lane = Some(bytes);
+        }
+        self.open_if_whole(env, channel, ticket.block)
+    }
+
+    pub fn on_waybill(
+        &mut self,
+        env: &mut Env,
+        channel: &mut Channel,
+        waybill: Waybill,
+    ) -> Result<(), Spoilt> {
+        let block = waybill.block();
+        // This only bounds memory. The sender's map may have nodes that this one lacks.
+        let nodes = env.config.topology.node_slots();
+        let is_possible =
+            matches!(waybill.paths.len(), 1 | 2) && waybill.paths.iter().all(|path| path.len() <= 2 * nodes);
+        if is_possible && (self.parts.len() < MAX_EXPECTED || self.parts.contains_key(&block)) {
+            self.parts_of(env.now, block).waybill = Some(waybill);
+        }
+        self.open_if_whole(env, channel, block)
+    }
+
+    fn parts_of(&mut self, now: Micros, block: BlockId) -> &mut Parts {
+        let none = || Parts { lanes: [None, None], waybill: None, at: now, ask_at: now + ASK_AFTER };
+        self.parts.entry(block).or_insert_with(none)
+    }
+
+    fn open_if_whole(&mut self, env: &mut Env, channel: &mut Channel, block: BlockId) -> Result<(), Spoilt> {
+        let is_whole = |_: &BlockId, Parts { lanes, waybill, .. }: &mut Parts| {
+            waybill.as_ref().is_some_and(|it| lanes.iter().take(it.paths.len()).all(Option::is_some))
+        };
+        let Some((_, Parts { lanes: [Some(first), second], waybill: Some(waybill), .. })) =
+            self.parts.extract_if(block..=block, is_whole).next()
+        else {
             return Ok(());
         };
-        let payload = Payload::open(ticket.block, manifest, first, second)?;
+        let second = second.filter(|_| waybill.paths.len() > 1);
+        let Some(payload) = Payload::open(block, &waybill, first, second) else {
+            return Err(Spoilt(waybill.paths));
+        };
+        let from_run = waybill.manifest.run;
         if let Some(secret) = payload.secret() {
-            channel.install_secret(env, ticket.block, secret);
-            if channel.peer_run() != Some(manifest.run) {
+            channel.install_secret(env, block, secret);
+            if channel.peer_run() != Some(from_run) {
                 channel.send_hello(env, false);
             }
         }
-        self.whole.push(Whole { payload, from_run: manifest.run, at: env.now });
+        self.whole.push(Whole { payload, from_run, at: env.now });
         Ok(())
+    }
+
+    pub fn lacks_waybills(&self) -> bool {
+        self.parts.values().any(|parts| parts.waybill.is_none())
+    }
+
+    /// Each wait is longer than the last, since a relay can make up a lane that has no waybill.
+    pub fn ask_for_waybills(&mut self, env: &mut Env, channel: &Channel) {
+        for (&block, parts) in self.parts.iter_mut().filter(|(_, parts)| parts.waybill.is_none()) {
+            if env.now >= parts.ask_at {
+                parts.ask_at = env.now + ASK_AFTER + (env.now - parts.at) / 2;
+                for (lane, _) in (0..).zip(&parts.lanes).filter(|(_, bytes)| bytes.is_some()) {
+                    env.send(
+                        channel.peer,
+                        &Packet::Hybrid(HybridMessage::AskWaybill(Ticket { block, lane })),
+                    );
+                }
+            }
+            env.wake_at(parts.ask_at);
+        }
     }
 
     /// The payloads that this run of the peer sent.
@@ -62,7 +122,7 @@ impl Landing {
     }
 
     pub fn expire(&mut self, now: Micros) {
-        self.halves.retain(|_, half| now < half.at + ARRIVAL_TIMEOUT);
+        self.parts.retain(|_, parts| now < parts.at + ARRIVAL_TIMEOUT);
         self.whole.retain(|whole| now < whole.at + ARRIVAL_TIMEOUT);
     }
 }

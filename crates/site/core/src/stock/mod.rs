@@ -5,6 +5,7 @@
 //! [`ledger_sync`]. Applications' calls come in by [`for_masters`] and [`for_slaves`]. This file finds
 //! the stock that each other input is for.
 
+mod bad_paths;
 mod check;
 mod context;
 mod destination;
@@ -44,7 +45,7 @@ use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::serials::{self, Serials};
-use crate::wire::{ChannelId, Envelope, Hello, StockId, Ticket};
+use crate::wire::{ChannelId, Envelope, Hello, HybridMessage, StockId, Ticket};
 use crate::{Config, KeyId, Micros, Moves, NodeId, StockStatus};
 
 /// Bound keys that nobody has had, each with its destination.
@@ -54,6 +55,7 @@ pub(crate) struct Stocks {
     table: Table,
     pub common: Common,
     one_copy_since: one_copy::OneCopySince,
+    bad_paths: bad_paths::BadPaths,
 }
 
 impl Stocks {
@@ -62,7 +64,7 @@ impl Stocks {
         let (table, seeker, events, one_copy_since) = Default::default();
         let (keepers, queues) = Default::default();
         let common = Common { ledger, serials, seeker, keepers, queues, events };
-        Self { table, common, one_copy_since }
+        Self { table, common, bad_paths: Default::default(), one_copy_since }
     }
 
     /// Returns `None` if the record is damaged.
@@ -173,6 +175,22 @@ impl Stocks {
         }
     }
 
+    pub fn on_hybrid_message(&mut self, env: &mut Env, from: NodeId, message: HybridMessage) {
+        match message {
+            HybridMessage::Waybill(waybill) => {
+                let stock = waybill.manifest.stock;
+                if stock.peer_of(env.me()) == Some(from) {
+                    self.table.activate(env, stock).on_waybill(env, &mut self.bad_paths, waybill);
+                }
+            }
+            HybridMessage::AskWaybill(ticket) => {
+                if let Some(end) = self.table.activate_shipper(ticket) {
+                    end.shared.shipping.on_asked_for_waybill(env, &end.shared.channel, from, ticket);
+                }
+            }
+        }
+    }
+
     pub fn on_carrier_event(&mut self, env: &mut Env, carrier: &mut Carrier, event: CarrierEvent) {
         match event {
             CarrierEvent::Declined { ticket, is_down } => {
@@ -187,7 +205,7 @@ impl Stocks {
             }
             CarrierEvent::Landed(ticket, manifest, bytes) => {
                 if manifest.stock.peer_of(env.me()).is_some() {
-                    self.table.activate(env, manifest.stock).on_lane(env, ticket, manifest, bytes);
+                    self.table.activate(env, manifest.stock).on_lane(env, &mut self.bad_paths, ticket, bytes);
                 }
             }
         }
@@ -275,6 +293,7 @@ impl Stocks {
         }
         self.table.each(|end| end.tick(env, &self.common.ledger));
         self.review_copies(env);
+        self.bad_paths.tick(env);
     }
 
     pub fn expire(&mut self, env: &mut Env) {

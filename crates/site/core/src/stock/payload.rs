@@ -3,22 +3,22 @@
 //! ```text
 //! check value | receipt, if shielded | HMAC secret, now and then | key
 //! ```
+//!
+//! All that follows the check value is [mixed](crate::hybrid), and the check value is keyed, from the waybill's mixer.
 
-use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
 use crate::Secret;
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::wire::{BlockId, HMAC_SECRET_BYTES, Manifest, Receipt, Span, StockId};
+use crate::wire::{BlockId, HMAC_SECRET_BYTES, Manifest, Receipt, Span, StockId, Waybill};
 
-const KEY_BYTES_PER_CHECK_BYTE: u32 = 128;
-const MAX_CHECK_BYTES: u32 = 8;
+/// An altered shipment passes once in 2³².
+const CHECK_BYTES: u8 = 4;
+/// A wrong secret costs far more than a wrong key.
+const FULL_CHECK_BYTES: u8 = 8;
 /// A full check value and a receipt, since a shielded key's relays are not trusted.
 const SHIELDED_CHECK_BYTES: u8 = 16;
-
-/// The lanes do not make up the payload that their manifest describes.
-pub(super) struct Spoilt;
 
 pub(super) struct Payload {
     id: BlockId,
@@ -26,17 +26,17 @@ pub(super) struct Payload {
     bytes: Secret,
 }
 
-/// The most that a payload adds to its key.
+/// What a payload adds to its key.
 pub(super) fn overhead(stock: StockId, has_secret: bool) -> u32 {
-    u32::from(check_bytes(stock, u32::MAX, has_secret)) + if has_secret { HMAC_SECRET_BYTES } else { 0 }
+    u32::from(check_bytes(stock, has_secret)) + if has_secret { HMAC_SECRET_BYTES } else { 0 }
 }
 
-/// How many bytes the check value and the receipt take together. A wrong secret costs far more than a wrong key.
-pub(super) fn check_bytes(stock: StockId, key_bytes: u32, has_secret: bool) -> u8 {
+/// How many bytes the check value and the receipt take together.
+pub(super) fn check_bytes(stock: StockId, has_secret: bool) -> u8 {
     match stock.grade.shielded {
         true => SHIELDED_CHECK_BYTES,
-        false if has_secret => MAX_CHECK_BYTES as u8,
-        false => (key_bytes / KEY_BYTES_PER_CHECK_BYTE).clamp(1, MAX_CHECK_BYTES) as u8,
+        false if has_secret => FULL_CHECK_BYTES,
+        false => CHECK_BYTES,
     }
 }
 
@@ -46,23 +46,24 @@ impl Manifest {
     }
 
     /// The part of `check_bytes` that is not the receipt.
-    fn check_value_bytes(&self) -> usize {
-        if self.stock.grade.shielded { MAX_CHECK_BYTES as usize } else { self.check_bytes.into() }
+    pub fn check_value_bytes(&self) -> usize {
+        if self.stock.grade.shielded { FULL_CHECK_BYTES.into() } else { self.check_bytes.into() }
     }
 }
 
 impl Payload {
-    /// Draws the receipt and the secret, and puts them before `key` under a check value.
-    pub fn pack(env: &mut Env, id: BlockId, manifest: Manifest, key: &Secret) -> Self {
+    /// Draws the receipt and the secret, and puts them before `key`.
+    pub fn new(env: &mut Env, id: BlockId, manifest: Manifest, key: &Secret) -> Self {
         let header = env.random_secret(manifest.header_bytes() as usize);
-        let mut payload = Self { id, manifest, bytes: Secret::concat(&[header.expose(), key.expose()]) };
-        let (digest, len) = (payload.digest(), manifest.check_value_bytes());
-        payload.bytes.expose_mut()[..len].copy_from_slice(&digest[..len]);
-        payload
+        Self { id, manifest, bytes: Secret::concat(&[header.expose(), key.expose()]) }
     }
 
-    /// A plain payload is cut after `first_bytes`. A shielded one is the XOR of its lanes.
-    pub fn into_lanes(mut self, env: &mut Env, first_bytes: u32) -> [Secret; 2] {
+    /// Mixes it, adds the check value and makes the lanes. A plain payload is cut after `first_bytes`. A shielded one is
+    /// the XOR of its lanes.
+    pub fn pack(mut self, env: &mut Env, waybill: &Waybill, first_bytes: u32) -> [Secret; 2] {
+        let (check_value, text) = self.bytes.expose_mut().split_at_mut(self.manifest.check_value_bytes());
+        waybill.mix(self.id, text);
+        check_value.copy_from_slice(&waybill.check_value(self.id, text).as_ref()[..check_value.len()]);
         if self.manifest.stock.grade.shielded {
             let mask = env.random_secret(self.bytes.len());
             self.bytes.xor(mask.expose());
@@ -72,31 +73,29 @@ impl Payload {
         [Secret::copy_of(first), Secret::copy_of(second)]
     }
 
-    /// Joins the lanes and verifies the check value.
-    pub fn open(
-        id: BlockId,
-        manifest: Manifest,
-        first: Secret,
-        second: Option<Secret>,
-    ) -> Result<Self, Spoilt> {
-        let (shielded, mut bytes) = (manifest.stock.grade.shielded, first);
+    /// Undoes [`pack`](Self::pack). `None` if the lanes are not what that made.
+    pub fn open(id: BlockId, waybill: &Waybill, first: Secret, second: Option<Secret>) -> Option<Self> {
+        let (manifest, mut bytes) = (waybill.manifest, first);
         match second {
             None => {}
-            Some(second) if !shielded => bytes = Secret::concat(&[bytes.expose(), second.expose()]),
+            Some(second) if !manifest.stock.grade.shielded => {
+                bytes = Secret::concat(&[bytes.expose(), second.expose()])
+            }
             Some(second) if second.len() == bytes.len() => bytes.xor(second.expose()),
-            Some(_) => return Err(Spoilt),
+            Some(_) => return None,
         }
-        let has_enough_check = match shielded {
-            true => manifest.check_bytes == SHIELDED_CHECK_BYTES,
-            false => manifest.check_bytes > 0,
-        };
-        if !has_enough_check || bytes.len() < manifest.header_bytes() as usize {
-            return Err(Spoilt);
+        if manifest.check_bytes != check_bytes(manifest.stock, manifest.has_secret)
+            || bytes.len() < manifest.header_bytes() as usize
+        {
+            return None;
         }
-        let (payload, len) = (Self { id, manifest, bytes }, manifest.check_value_bytes());
-        let check_value = &payload.bytes.expose()[..len];
-        let matches = payload.digest().get(..len).is_some_and(|expected| expected.ct_eq(check_value).into());
-        if matches || planted::has(Bug::SkipAuthentication) { Ok(payload) } else { Err(Spoilt) }
+        let (check_value, text) = bytes.expose_mut().split_at_mut(manifest.check_value_bytes());
+        let matches = waybill.check_value(id, text).as_ref()[..check_value.len()].ct_eq(check_value);
+        if !bool::from(matches) && !planted::has(Bug::SkipAuthentication) {
+            return None;
+        }
+        waybill.mix(id, text);
+        Some(Self { id, manifest, bytes })
     }
 
     pub fn receipt(&self) -> Receipt {
@@ -116,10 +115,52 @@ impl Payload {
         let key = Secret::copy_of(&self.bytes.expose()[offset as usize..]);
         (Span { block: self.id, offset, len: key.len() as u32 }, key)
     }
+}
 
-    /// Catches a fault in a relay or in pad. It stops only a forger who cannot read the payload.
-    fn digest(&self) -> [u8; 32] {
-        let rest = &self.bytes.expose()[self.manifest.check_value_bytes()..];
-        Sha256::new().chain_update(self.id.to_le_bytes()).chain_update(rest).finalize().into()
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hybrid::Mixer;
+    use crate::{Grade, NodeId};
+
+    /// One key of 32 bytes, of which a plain shipment's second lane has one.
+    fn packed(env: &mut Env, shielded: bool, has_secret: bool) -> (Waybill, [Secret; 2]) {
+        let grade = Grade { shielded, ..Grade::default() };
+        let stock = StockId { source: NodeId(0), destination: NodeId(1), grade };
+        let manifest =
+            Manifest { stock, run: 1, lanes: 2, check_bytes: check_bytes(stock, has_secret), has_secret };
+        let waybill = Waybill { manifest, paths: Vec::new(), mixer: Mixer::random(env) };
+        let payload = Payload::new(env, waybill.block(), manifest, &Secret::copy_of(&[7; 32]));
+        let lanes = payload.pack(env, &waybill, manifest.header_bytes() + 31);
+        (waybill, lanes)
+    }
+
+    fn open(waybill: &Waybill, [first, second]: [Secret; 2]) -> Option<Secret> {
+        Some(Payload::open(waybill.block(), waybill, first, Some(second))?.key().1)
+    }
+
+    #[test]
+    fn a_payload_opens_only_as_it_was_packed() {
+        let env = &mut Env::for_tests();
+        for (shielded, has_secret) in [(false, false), (false, true), (true, false), (true, true)] {
+            let (waybill, lanes) = packed(env, shielded, has_secret);
+            assert_eq!(open(&waybill, lanes.clone()).unwrap().expose(), [7; 32]);
+            for (lane, at) in (0..2).flat_map(|lane| (0..lanes[lane].len()).map(move |at| (lane, at))) {
+                let (mut flipped, mut shortened) = (lanes.clone(), lanes.clone());
+                flipped[lane].expose_mut()[at] ^= 1;
+                shortened[lane] = Secret::copy_of(&lanes[lane].expose()[..at]);
+                assert_eq!((open(&waybill, flipped), open(&waybill, shortened)), (None, None));
+            }
+        }
+    }
+
+    /// With one byte of check value about 1,000 would pass, and with two about four.
+    #[test]
+    fn no_shipment_passes_that_a_relay_has_packed_itself() {
+        let env = &mut Env::for_tests();
+        let (waybill, _) = packed(env, false, false);
+        let passed = (0..1 << 18).filter_map(|_| open(&waybill, packed(env, false, false).1));
+        assert_eq!(passed.count(), 0);
+        assert!(waybill.manifest.check_bytes >= 4);
     }
 }

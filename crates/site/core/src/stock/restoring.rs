@@ -19,7 +19,7 @@ use super::shipping::{Contents, Purpose, Resent, Shipment, is_settling};
 use crate::carrier::Carrier;
 use crate::env::Env;
 use crate::policy::{self, Query, Route, Size, THIN_LANE};
-use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, RestoringMessage, Span, StockId};
+use crate::wire::{Binding, Claim, KeySpans, Message, Mixing, PoolMessage, RestoringMessage, Span, StockId};
 use crate::{
     AuditEntry, AuditEvent, KeyId, MILLISECOND, MIN_KEY_BYTES, Micros, Priority, RetryToken, SECOND, Secret,
 };
@@ -177,7 +177,8 @@ impl Restoring {
                 let tag_key = ledger.get(shared.id, key.id).map_or(&blank, |own| &own.stored.tag_key);
                 let single_path = stored.single_path || took_one_path;
                 let cut = KeySpans { id: key.id, spans, single_path, paths: Some(stored.paths.clone()) };
-                if let Some(binding) = shared.binding(vec![cut], tag_key) {
+                let mixing = if stored.is_hybrid { Mixing::Mixed } else { Mixing::Unmixed };
+                if let Some(binding) = shared.binding(vec![cut], tag_key, mixing) {
                     shared.send(RestoringMessage::Restore(binding, stored.read_under.clone()));
                 }
             }
@@ -197,24 +198,18 @@ impl Restoring {
         binding: Binding,
         read_under: Vec<RetryToken>,
     ) {
-        let tag_key = shared.tag_key(&binding);
-        for (key, paths) in binding.keys_with_paths() {
-            let is_awaited = ledger.get(shared.id, key.id).is_some_and(|held| held.stored.key.is_none());
-            let takes_one_path = self.asked.remove(&key.id).unwrap_or(false);
-            let read_under = read_under.clone();
-            match shared.take_key(tag_key.as_ref(), key).map(|stored| StoredKey {
-                paths,
-                read_under,
-                ..stored
-            }) {
-                Some(stored) if !is_awaited => seeker.admit(env, ledger, shared.channel.peer, key.id, stored),
+        for (id, stored) in shared.take_keys(&binding) {
+            let is_awaited = ledger.get(shared.id, id).is_some_and(|held| held.stored.key.is_none());
+            let takes_one_path = self.asked.remove(&id).unwrap_or(false);
+            match stored.map(|stored| StoredKey { read_under: read_under.clone(), ..stored }) {
+                Some(stored) if !is_awaited => seeker.admit(env, ledger, shared.channel.peer, id, stored),
                 None if !is_awaited => {}
                 Some(stored) => {
-                    ledger.restore(env, shared.id, key.id, stored);
+                    ledger.restore(env, shared.id, id, stored);
                     env.journal.hurry();
                 }
                 // Its tag key was hidden under a secret that this node no longer holds, so ask again.
-                None => self.ask_for(shared, key.id, takes_one_path),
+                None => self.ask_for(shared, id, takes_one_path),
             }
         }
     }
@@ -265,7 +260,7 @@ impl Restoring {
             self.guests_paid_at =
                 self.guests_paid_at.max(cx.env.now) + Micros::from(key.bytes) * MICROS_PER_GUEST_BYTE;
         }
-        note_paths(cx.env, ledger, shared.id, &contents, &route);
+        note_paths(cx.env, ledger, shared, &contents, &route);
         let bytes = contents.key.len() as u32;
         shared.ship(cx.env, cx.carrier, route, contents);
         Some(bytes)
@@ -349,8 +344,8 @@ fn copy<'a>(ledger: &'a Ledger, shared: &Shared, untagged: KeyId) -> Option<(Sto
     within(shared.id).or_else(|| within(ledger.locate_own(source?, untagged)?))
 }
 
-/// Further relays are about to see these keys, whether or not the shipment arrives.
-fn note_paths(env: &mut Env, ledger: &Ledger, stock: StockId, contents: &Contents, route: &Route) {
+/// Further relays are about to carry these keys, whether or not the shipment arrives.
+fn note_paths(env: &mut Env, ledger: &Ledger, shared: &Shared, contents: &Contents, route: &Route) {
     let Purpose::Restore(keys) = &contents.purpose else { return };
     for key in keys {
         let (head_bits, tail_bits) = (8 * key.head_bytes, 8 * key.tail_bytes);
@@ -365,12 +360,16 @@ fn note_paths(env: &mut Env, ledger: &Ledger, stock: StockId, contents: &Content
             unix_ms: env.unix_ms,
             event: AuditEvent::Resent,
             // No application knows a share's own ID.
-            id: ledger.get(stock, key.id).and_then(|held| held.stored.memo).map_or(key.id, |memo| memo.id),
+            id: ledger
+                .get(shared.id, key.id)
+                .and_then(|held| held.stored.memo)
+                .map_or(key.id, |memo| memo.id),
             master: "".into(),
             slave: "".into(),
             key_bits: head_bits + tail_bits,
             paths: [&route.first].into_iter().chain(&route.second).cloned().collect(),
             path_bits,
+            hybrid: copy(ledger, shared, key.id).is_some_and(|(_, stored)| stored.is_hybrid),
         });
     }
 }

@@ -11,8 +11,8 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::policy::Route;
 use crate::pool::Pool;
-use crate::wire::{Binding, ChannelId, KeySpans, Message, StockId, TermsMessage};
-use crate::{MILLISECOND, MIN_KEY_BYTES, Micros, SECOND};
+use crate::wire::{Binding, ChannelId, KeySpans, Message, Mixing, StockId, TermsMessage};
+use crate::{KeyId, MILLISECOND, MIN_KEY_BYTES, Micros, SECOND};
 
 /// How long the source bears silence while issued keys are uncollected.
 const SOURCE_PATIENCE: Micros = 2800 * MILLISECOND;
@@ -61,23 +61,29 @@ impl Shared {
     }
 
     /// Hides `tag_key` for the other node. `None` without a session.
-    pub fn binding(&self, keys: Vec<KeySpans>, tag_key: &TagKey) -> Option<Binding> {
+    pub fn binding(&self, keys: Vec<KeySpans>, tag_key: &TagKey, mixing: Mixing) -> Option<Binding> {
         let secret = self.channel.secret_in_use()?;
         let hidden_tag_key = self.channel.mask(secret, keys.first()?.id.0.as_bytes(), tag_key.0)?;
-        Some(Binding { secret, hidden_tag_key, keys })
+        Some(Binding { secret, hidden_tag_key, keys, mixing })
     }
 
     /// `None` if the secret that hides it is no longer held.
-    pub fn tag_key(&self, binding: &Binding) -> Option<TagKey> {
+    fn tag_key(&self, binding: &Binding) -> Option<TagKey> {
         let first = binding.keys.first()?.id;
         self.channel.mask(binding.secret, first.0.as_bytes(), binding.hidden_tag_key).map(TagKey)
     }
 
-    /// Spends the key's bytes, even if it then turns out to be of no use.
-    pub fn take_key(&mut self, tag_key: Option<&TagKey>, key: &KeySpans) -> Option<StoredKey> {
-        let bytes = self.pool.working.take(&key.spans)?.into_stored();
-        let tag_key = tag_key.filter(|_| bytes.len() >= MIN_KEY_BYTES as usize)?;
-        Some(StoredKey::new(bytes, tag_key, key.single_path))
+    /// Spends each key's bytes, even if it then turns out to be of no use.
+    pub fn take_keys(&mut self, binding: &Binding) -> Vec<(KeyId, Option<StoredKey>)> {
+        let (tag_key, streams) = (self.tag_key(binding), binding.mixing.streams());
+        let is_hybrid = !matches!(binding.mixing, Mixing::Unmixed);
+        let mut take = |key: &KeySpans, paths| {
+            let mut bytes = self.pool.working.take(&key.spans)?.into_stored();
+            let tag_key = tag_key.as_ref().filter(|_| bytes.len() >= MIN_KEY_BYTES as usize)?;
+            streams.iter().for_each(|streams| streams.mix(key.id, bytes.expose_mut()));
+            Some(StoredKey { paths, is_hybrid, ..StoredKey::new(bytes, tag_key, key.single_path) })
+        };
+        binding.keys_with_paths().map(|(key, paths)| (key.id, take(key, paths))).collect()
     }
 
     /// Whether the destination has lately said that it holds none of the source's secrets.

@@ -5,10 +5,13 @@ use super::payload::{self, Payload};
 use crate::carrier::Carrier;
 use crate::channel::Channel;
 use crate::env::Env;
+use crate::hybrid::Mixer;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::policy::Route;
-use crate::wire::{BlockId, Booking, Claim, Manifest, Receipt, RunId, Span, StockId, Ticket};
+use crate::wire::{
+    BlockId, Booking, Claim, HybridMessage, Manifest, Packet, Receipt, RunId, Span, StockId, Ticket, Waybill,
+};
 use crate::{KeyId, MILLISECOND, Micros, NodeId, Path, SECOND, Secret};
 
 const MAX_LIVE: usize = 32;
@@ -77,12 +80,14 @@ struct Lane {
     silent: Option<NodeId>,
     /// That relay itself answers, and the destination does not.
     awaits_last: bool,
+    /// The destination has it, and lacked only the waybill.
+    has_landed: bool,
 }
 
 pub(super) struct Shipment {
     pub block: BlockId,
     pub contents: Contents,
-    manifest: Manifest,
+    waybill: Waybill,
     receipt: Receipt,
     lanes: Vec<Lane>,
     started: Micros,
@@ -103,16 +108,25 @@ impl Shipment {
             stock,
             run,
             lanes: 1 + u8::from(second_path.is_some()),
-            check_bytes: payload::check_bytes(stock, contents.key.len() as u32, contents.has_secret),
+            check_bytes: payload::check_bytes(stock, contents.has_secret),
             has_secret: contents.has_secret,
         };
         let total = manifest.header_bytes() + contents.key.len() as u32;
-        let lane =
-            |path, bytes, claim| Lane { path, bytes, claim, booked: false, silent: None, awaits_last: false };
+        let lane = |path, bytes, claim| Lane {
+            path,
+            bytes,
+            claim,
+            booked: false,
+            silent: None,
+            awaits_last: false,
+            has_landed: false,
+        };
         let mut lanes = vec![lane(route.first, total - contents.second_bytes, route.claim)];
         let second_bytes = if shielded { total } else { contents.second_bytes };
         lanes.extend(second_path.map(|path| lane(path, second_bytes, route.second_claim)));
-        let (block, started) = (env.random(), env.now);
+        let paths = lanes.iter().map(|lane| lane.path.clone()).collect();
+        let waybill = Waybill { manifest, paths, mixer: Mixer::random(env) };
+        let (block, started) = (waybill.block(), env.now);
         let recorded = match contents.purpose {
             Purpose::Restore(_) => env.journal.once_durable(()),
             Purpose::Working | Purpose::Reserve => Pending::default(),
@@ -120,7 +134,7 @@ impl Shipment {
         Self {
             block,
             contents,
-            manifest,
+            waybill,
             receipt: None,
             lanes,
             started,
@@ -132,15 +146,19 @@ impl Shipment {
 
     /// Where in its block the key lies.
     pub fn span(&self) -> Span {
-        Span { block: self.block, offset: self.manifest.header_bytes(), len: self.contents.key.len() as u32 }
+        Span {
+            block: self.block,
+            offset: self.waybill.manifest.header_bytes(),
+            len: self.contents.key.len() as u32,
+        }
     }
 
     pub fn lot(&self) -> Lot {
         let mut second = self.span();
         let first = second.split_front(second.len - self.contents.second_bytes);
-        let paths = self.lanes.iter().map(|lane| lane.path.clone()).collect();
+        let paths = self.waybill.paths.clone();
         let pretend = planted::has(Bug::UnmarkedSinglePath);
-        Lot { first, second, paths, mixed: self.manifest.stock.grade.shielded || pretend }
+        Lot { first, second, paths, mixed: self.waybill.manifest.stock.grade.shielded || pretend }
     }
 
     /// In nodes.
@@ -153,17 +171,22 @@ impl Shipment {
         (0..self.lanes.len() as u8).map(move |lane| Ticket { block, lane })
     }
 
+    fn send_waybill(&self, env: &mut Env, channel: &Channel) {
+        env.send(channel.peer, &Packet::Hybrid(HybridMessage::Waybill(self.waybill.clone())));
+    }
+
     /// Returns its paths, with the bytes on each.
     fn launch(&mut self, env: &mut Env, carrier: &mut Carrier, channel: &mut Channel) -> Vec<(Path, u32)> {
         self.launched = true;
-        let payload = Payload::pack(env, self.block, self.manifest, &self.contents.key);
+        let payload = Payload::new(env, self.block, self.waybill.manifest, &self.contents.key);
         if let Some(secret) = payload.secret() {
             channel.install_secret(env, self.block, secret);
         }
         self.receipt = payload.receipt();
-        let shares = payload.into_lanes(env, self.lanes[0].bytes);
+        let shares = payload.pack(env, &self.waybill, self.lanes[0].bytes);
+        self.send_waybill(env, channel);
         for ((ticket, lane), share) in self.tickets().zip(&self.lanes).zip(shares) {
-            carrier.launch(env, ticket, lane.path.clone(), self.manifest, share);
+            carrier.launch(env, ticket, lane.path.clone(), self.waybill.manifest, share);
         }
         self.lanes.iter().map(|lane| (lane.path.clone(), lane.bytes)).collect()
     }
@@ -223,15 +246,17 @@ impl Shipping {
 
     /// Whether a shipment that left since then has stalled, and the destination is not to blame.
     pub fn is_held_up_on_the_way(&self, since: Micros) -> bool {
+        let is_on_its_way = |shipment: &Shipment| shipment.lanes.iter().any(|lane| !lane.has_landed);
         !self.is_destination_away()
-            && self.shipments.iter().any(|shipment| shipment.stalled && shipment.started >= since)
+            && self.shipments.iter().any(|it| it.stalled && it.started >= since && is_on_its_way(it))
     }
 
     /// The relays of shipments that have lately stalled. One of them is probably at fault.
     pub fn suspects(&self, now: Micros) -> Vec<NodeId> {
         let stalled = self.recently_stalled(now);
         let lanes = stalled
-            .flat_map(|shipment| shipment.lanes.iter().filter(|lane| shipment.launched || !lane.booked));
+            .flat_map(|shipment| shipment.lanes.iter().filter(|lane| shipment.launched || !lane.booked))
+            .filter(|lane| !lane.has_landed);
         match self.silent_relays().next() {
             Some(_) => self.silent_relays().collect(),
             None => lanes.flat_map(|lane| lane.path.iter().copied()).collect(),
@@ -314,6 +339,18 @@ impl Shipping {
             (lane.booked, lane.silent) = (true, None);
             carrier.on_booked(&lane.path, levels, env.now);
             self.launch_ready(env, carrier, channel);
+        }
+    }
+
+    /// Every relay knows the ticket, so only the stock's other end is answered.
+    pub fn on_asked_for_waybill(&mut self, env: &mut Env, channel: &Channel, from: NodeId, ticket: Ticket) {
+        if from == channel.peer
+            && let Some(shipment) =
+                self.shipments.iter_mut().find(|it| it.block == ticket.block && it.launched)
+            && let Some(lane) = shipment.lanes.get_mut(usize::from(ticket.lane))
+        {
+            lane.has_landed = true;
+            shipment.send_waybill(env, channel);
         }
     }
 

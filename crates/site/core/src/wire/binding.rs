@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::spans::{SecretId, Span};
+use crate::hybrid::{KeyStreams, Mixer};
 use crate::{KeyId, Path};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +26,18 @@ pub struct Binding {
     /// Makes the tags in these keys' IDs.
     pub hidden_tag_key: [u8; 16],
     pub keys: Vec<KeySpans>,
+    pub mixing: Mixing,
+}
+
+/// Whether a binding's keys are [hybrid](crate::hybrid).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Mixing {
+    /// They already have their IDs, so their bytes cannot change, and relays or keepers have seen those.
+    Unmixed,
+    /// They already have their IDs, and are hybrid.
+    Mixed,
+    /// They are new. Each is its spans mixed with its stream, so it is hybrid however those were shipped or stored.
+    With(Mixer),
 }
 
 /// The paths that a key took, with its bytes on each.
@@ -38,6 +51,13 @@ pub struct KeySpans {
     pub single_path: bool,
     /// The paths that it first took, for the audit trail. `None` if they are those of the key before.
     pub paths: Option<Shares>,
+}
+
+impl Mixing {
+    /// What is still to be mixed in.
+    pub fn streams(&self) -> Option<KeyStreams> {
+        if let Self::With(mixer) = self { Some(mixer.key_streams()) } else { None }
+    }
 }
 
 impl Binding {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::channel::{Body, Envelope, Hello};
 use super::editions::EditionsMessage;
+use super::hybrid::HybridMessage;
 use super::link::{Naming, Offer, Recorded};
 use super::machine::MachineMessage;
 use super::message::Message;
@@ -41,6 +42,7 @@ pub enum Packet {
     /// Like [`LinkMessage::Name`](super::LinkMessage::Name) and its answer, for a seed.
     SeedNamed(Naming),
     SeedRecorded(Recorded),
+    Hybrid(HybridMessage),
 }
 
 impl Packet {

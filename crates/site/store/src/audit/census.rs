@@ -134,8 +134,17 @@ mod tests {
         let mut census = Census::new(period_ms);
         for &(node, unix_ms, event, id, slave) in entries {
             let (master, slave, paths) = ("alice".into(), slave.into(), vec![[NodeId(0), NodeId(1)].into()]);
-            let entry =
-                AuditEntry { unix_ms, event, id, master, slave, key_bits: 8, paths, path_bits: vec![] };
+            let entry = AuditEntry {
+                unix_ms,
+                event,
+                id,
+                master,
+                slave,
+                key_bits: 8,
+                paths,
+                path_bits: vec![],
+                hybrid: true,
+            };
             census.add(node, entry);
         }
         census

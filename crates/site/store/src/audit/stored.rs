@@ -19,6 +19,8 @@ pub enum Stored<'a, Paths = Cow<'a, [Path]>, Bits = Cow<'a, [u32]>> {
     Event(Cow<'a, Event>),
     /// With the bits on each path.
     SharedKey(Key<'a, Paths>, Bits),
+    /// The same, of a key that is hybrid.
+    HybridKey(Key<'a, Paths>, Bits),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,10 +36,23 @@ pub struct Key<'a, Paths> {
 
 impl<'a> From<&'a AuditEntry> for Stored<'a> {
     fn from(entry: &'a AuditEntry) -> Self {
-        let &AuditEntry { unix_ms, event, id, ref master, ref slave, key_bits, ref paths, ref path_bits } =
-            entry;
+        let &AuditEntry {
+            unix_ms,
+            event,
+            id,
+            ref master,
+            ref slave,
+            key_bits,
+            ref paths,
+            ref path_bits,
+            hybrid,
+        } = entry;
         let key = Key { unix_ms, event, id, master, slave, key_bits, paths: paths.into() };
-        if path_bits.is_empty() { Self::Key(key) } else { Self::SharedKey(key, path_bits.into()) }
+        match hybrid {
+            true => Self::HybridKey(key, path_bits.into()),
+            false if path_bits.is_empty() => Self::Key(key),
+            false => Self::SharedKey(key, path_bits.into()),
+        }
     }
 }
 
@@ -55,16 +70,27 @@ impl<'a> From<&'a Entry> for Stored<'a> {
 
 impl From<Stored<'_>> for Entry {
     fn from(stored: Stored) -> Self {
+        let hybrid = matches!(stored, Stored::HybridKey(..));
         let (Key { unix_ms, event, id, master, slave, key_bits, paths }, path_bits) = match stored {
             Stored::Key(key) => (key, Vec::new()),
-            Stored::SharedKey(key, path_bits) => (key, path_bits.into()),
+            Stored::SharedKey(key, path_bits) | Stored::HybridKey(key, path_bits) => (key, path_bits.into()),
             Stored::Created(unix_ms) => return Self::Created { unix_ms },
             Stored::Restarted(unix_ms) => return Self::Restarted { unix_ms },
             Stored::RolledBack(unix_ms) => return Self::RolledBack { unix_ms },
             Stored::Event(event) => return Self::Event(event.into_owned()),
         };
         let (master, slave) = (master.into(), slave.into());
-        Self::Key(AuditEntry { unix_ms, event, id, master, slave, key_bits, paths: paths.into(), path_bits })
+        Self::Key(AuditEntry {
+            unix_ms,
+            event,
+            id,
+            master,
+            slave,
+            key_bits,
+            paths: paths.into(),
+            path_bits,
+            hybrid,
+        })
     }
 }
 
@@ -82,7 +108,7 @@ impl<'a> Encoded<'a> {
         type Skimmed<'a> = Stored<'a, Vec<Skipped<Vec<Skipped<NodeId>>>>, Vec<Skipped<u32>>>;
         let (stored, rest): (Skimmed, _) = postcard::take_from_bytes(bytes)?;
         let (unix_ms, is_gap) = match stored {
-            Stored::Key(key) | Stored::SharedKey(key, _) => (key.unix_ms, false),
+            Stored::Key(key) | Stored::SharedKey(key, _) | Stored::HybridKey(key, _) => (key.unix_ms, false),
             Stored::Event(event) => (event.unix_ms, false),
             Stored::Created(unix_ms) | Stored::Restarted(unix_ms) | Stored::RolledBack(unix_ms) => {
                 (unix_ms, true)

@@ -265,7 +265,7 @@ impl Ledger {
                 && !may_be_behind
             {
                 env.counters.keys_expired += 1;
-                issued.audit(env, AuditEvent::Expired, &Secret::zeroed(key_bytes), &stored.paths);
+                issued.audit(env, AuditEvent::Expired, key_bytes, stored);
             }
             self.finish(env, stock, untagged, Ending::Expired);
         }

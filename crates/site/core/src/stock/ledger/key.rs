@@ -32,6 +32,8 @@ pub(crate) struct StoredKey {
     pub is_in_reply: bool,
     pub dropped: Option<Dropped>,
     pub promise: Promise,
+    /// No relay or keeper has had its bytes [unmixed](crate::hybrid).
+    pub is_hybrid: bool,
 }
 
 /// What a source owes the master of a key that it has issued under a token.
@@ -47,7 +49,7 @@ pub(crate) enum Promise {
 
 impl StoredKey {
     pub fn new(key: Secret, tag_key: &TagKey, single_path: bool) -> Self {
-        Self { key: Some(key), tag_key: tag_key.clone(), single_path, ..Self::default() }
+        Self { key: Some(key), tag_key: tag_key.clone(), single_path, is_hybrid: true, ..Self::default() }
     }
 
     pub fn is_share(&self) -> bool {
@@ -101,10 +103,11 @@ impl Issued {
         (self.master.clone(), self.slave.clone())
     }
 
-    pub fn audit(&self, env: &mut Env, event: AuditEvent, key: &Secret, paths: &[(Path, u32)]) {
+    pub fn audit(&self, env: &mut Env, event: AuditEvent, key_bytes: usize, stored: &StoredKey) {
+        let paths = &stored.paths;
         if event == AuditEvent::Issued
             && (self.id.origin().is_some_and(|(_, grade)| grade.shielded)
-                || 2 * most_seen(paths) <= key.len() as u32)
+                || 2 * most_seen(paths) <= key_bytes as u32)
         {
             env.counters.spread_keys += 1;
         }
@@ -114,9 +117,10 @@ impl Issued {
             id: self.id,
             master: self.master.clone(),
             slave: self.slave.clone(),
-            key_bits: 8 * key.len() as u32,
+            key_bits: 8 * key_bytes as u32,
             paths: paths.iter().map(|(path, _)| path.clone()).collect(),
             path_bits: paths.iter().map(|(_, bytes)| 8 * bytes).collect(),
+            hybrid: stored.is_hybrid,
         });
     }
 }

@@ -1,7 +1,7 @@
 //! Stores a stock's keys many to a record, since most of what a key costs on a disk is its record.
 //!
 //! A **page** holds the keys whose serials differ only in their last bits, as they were bound, and then their
-//! owners, which are in replies and which have been dropped.
+//! owners, which are in replies, which have been dropped and which are hybrid.
 //! A key of which more must be stored gets a record of its own, which counts in place of any copy in its page.
 
 use serde::{Deserialize, Serialize};
@@ -97,7 +97,7 @@ impl Ledger {
         for (stock, page) in self.pages.changed.drain(..) {
             let [first, last] = [0, PAGE_KEYS - 1].map(|place| id_at(stock, page * PAGE_KEYS + place));
             let (mut lines, mut origin, mut owners, mut last_pair) = (Vec::new(), None, Vec::new(), None);
-            let (mut in_replies, mut drops) = (0u64, Vec::new());
+            let (mut in_replies, mut drops, mut hybrid) = (0u64, Vec::new(), 0u64);
             for (id, held) in self.accounts[&stock].entries.range(first..=last) {
                 let HeldKey { stored, has_own_record, .. } = &**held;
                 if *has_own_record {
@@ -106,6 +106,7 @@ impl Ledger {
                 let is_new = origin.replace((&stored.tag_key.0, &stored.paths)) != origin;
                 let place = (id.serial() % PAGE_KEYS) as u8;
                 in_replies |= u64::from(stored.is_in_reply) << place;
+                hybrid |= u64::from(stored.is_hybrid) << place;
                 drops.extend(stored.dropped.map(|dropped| (place, dropped)));
                 if let Some(Issued { id, master, slave, .. }) = stored.issued.clone() {
                     let StoredKey { revoked, refuses_single_path, .. } = *stored;
@@ -122,7 +123,9 @@ impl Ledger {
             }
             match lines.is_empty() {
                 true => env.journal.delete(Record::Page(stock, page)),
-                false => env.journal.put(Record::Page(stock, page), &(lines, owners, in_replies, drops)),
+                false => {
+                    env.journal.put(Record::Page(stock, page), &(lines, owners, in_replies, drops, hybrid))
+                }
             }
         }
     }
@@ -130,7 +133,8 @@ impl Ledger {
     /// Returns `None` if it is damaged. Keys' own records come first.
     pub fn load_page(&mut self, env: &Env, stock: StockId, page: u64, value: &[u8]) -> Option<()> {
         let (lines, rest) = postcard::take_from_bytes::<Vec<Line>>(value).ok()?;
-        let (owners, in_replies, drops): (Vec<Owner>, u64, Vec<(u8, Dropped)>) = journal::decode(rest)?;
+        let (owners, in_replies, drops, hybrid): (Vec<Owner>, u64, Vec<(u8, Dropped)>, u64) =
+            journal::decode(rest)?;
         let (mut owners, mut drops) = (owners.into_iter().peekable(), drops.into_iter().peekable());
         let (mut origin, mut pair) = (None, None);
         for line in lines {
@@ -139,6 +143,7 @@ impl Ledger {
             let untagged = id_at(stock, page.checked_mul(PAGE_KEYS)? + u64::from(line.place) % PAGE_KEYS);
             let mut stored = StoredKey::new(Secret::copy_of(line.key), &tag_key, line.single_path);
             stored.is_in_reply = in_replies >> (untagged.serial() % PAGE_KEYS) & 1 == 1;
+            stored.is_hybrid = hybrid >> (untagged.serial() % PAGE_KEYS) & 1 == 1;
             if let Some((_, dropped)) = drops.next_if(|(place, _)| *place == line.place) {
                 (stored.key, stored.dropped) = (None, Some(dropped));
             }
@@ -161,27 +166,16 @@ pub(super) mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
-    use rand::SeedableRng;
 
     use super::super::Ending;
     use super::*;
     use crate::stock::Stocks;
-    use crate::{Config, Grade, NodeId, Now, Priority, RecordKey, journal};
+    use crate::{Grade, NodeId, Priority, RecordKey, journal};
 
     const GRADE: Grade = Grade { priority: Priority::Normal, shielded: false };
     const STOCK: StockId = StockId { source: NodeId(0), destination: NodeId(0), grade: GRADE };
 
     type Disk = BTreeMap<RecordKey, Secret>;
-
-    pub fn env() -> Env {
-        let (topology, moves, revocations, witnesses, limits) = Default::default();
-        let rng = Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(1));
-        Env::new(
-            Config { id: NodeId(0), topology, moves, revocations, witnesses, limits },
-            rng,
-            Now { micros: 0, unix_ms: 0 },
-        )
-    }
 
     fn bind(ledger: &mut Ledger, env: &mut Env, serials: std::ops::Range<u64>) {
         let tag_key = TagKey::random(env);
@@ -215,7 +209,7 @@ pub(super) mod tests {
 
     #[test]
     fn many_keys_share_a_record() {
-        let (mut env, mut ledger, mut disk) = (env(), Ledger::default(), Disk::new());
+        let (mut env, mut ledger, mut disk) = (Env::for_tests(), Ledger::default(), Disk::new());
         bind(&mut ledger, &mut env, 0..640);
         commit(&mut env, &mut disk);
         assert_eq!(disk.len(), 11);
@@ -227,7 +221,7 @@ pub(super) mod tests {
 
         #[test]
         fn the_disk_holds_just_the_keys_that_the_ledger_does(steps in prop::collection::vec((0..8u8, 0..40u64), 1..60)) {
-            let (mut env, mut ledger, mut disk) = (env(), Ledger::default(), Disk::new());
+            let (mut env, mut ledger, mut disk) = (Env::for_tests(), Ledger::default(), Disk::new());
             let (mut next, mut gone) = (50, Vec::new());
             for (step, number) in steps {
                 let id = id_at(STOCK, next - 1 - number);

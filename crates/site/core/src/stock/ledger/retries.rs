@@ -309,7 +309,7 @@ impl Ledger {
             let id = stored.tag_key.id_for(untagged, master, slave, *revoked);
             let issued = Issued { id, master: master.clone(), slave: slave.clone(), retry: *retry };
             let key = stored.key.as_ref().expect("it is whole");
-            issued.audit(env, AuditEvent::Issued, key, &stored.paths);
+            issued.audit(env, AuditEvent::Issued, key.len(), stored);
             (stored.issued, stored.revoked) = (Some(issued), *revoked);
             stored.refuses_single_path = request.refuse_single_path;
             self.retries.remember(stock, stored);

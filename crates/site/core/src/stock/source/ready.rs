@@ -13,12 +13,13 @@ use std::sync::Arc;
 
 use super::shares::Rank;
 use crate::env::Env;
+use crate::hybrid::Mixer;
 use crate::journal::Pending;
 use crate::stock::context::{Common, Context};
 use crate::stock::ledger::{Ending, Ledger, ReadyKey, StoredKey, TagKey};
 use crate::stock::lots::CutKey;
 use crate::stock::shared::Shared;
-use crate::wire::{BindingMessage, KeySpans, Shares, StockId};
+use crate::wire::{BindingMessage, KeySpans, Mixing, Shares, StockId};
 use crate::{KeyId, Micros, NodeId};
 
 /// Keys that are not yet durable at both nodes.
@@ -97,6 +98,8 @@ impl ReadyKeys {
         keys: Vec<CutKey>,
     ) {
         let (stock, tag_key) = (self.stock, TagKey::random(env));
+        let mixer = Mixer::random(env);
+        let streams = mixer.key_streams();
         let (mut stored, mut sent, mut ready) = (Vec::new(), Vec::new(), Vec::new());
         let mut last_paths = Shares::default();
         for CutKey { spans, paths, single_path } in keys {
@@ -105,12 +108,14 @@ impl ReadyKeys {
             let id = KeyId::new(common.serials.take(), stock.source, stock.grade);
             let new_paths = (*paths != *last_paths).then(|| Arc::from(paths));
             last_paths = new_paths.clone().unwrap_or(last_paths);
-            let key = StoredKey::new(bytes.into_stored(), &tag_key, single_path);
+            let mut bytes = bytes.into_stored();
+            streams.mix(id, bytes.expose_mut());
+            let key = StoredKey::new(bytes, &tag_key, single_path);
             stored.push((id, StoredKey { paths: last_paths.clone(), ..key }));
             sent.push(KeySpans { id, spans, single_path, paths: new_paths });
             ready.push(ReadyKey { id, single_path, bound_at: env.now });
         }
-        if let Some(binding) = shared.binding(sent, &tag_key) {
+        if let Some(binding) = shared.binding(sent, &tag_key, Mixing::With(mixer)) {
             shared.send(BindingMessage::Bind(binding));
             let ids = ready.iter().map(|key| key.id).collect();
             self.binding.push_back(Bind {

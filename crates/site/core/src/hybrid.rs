@@ -1,0 +1,147 @@
+//! Hides key from the nodes that carry or keep it.
+//!
+//! A **mixer** is 32 random bytes that go straight from one node to another, under TLS with X25519MLKEM768, and never by
+//! a relay. Key is **mixed** with a stream from a mixer before any relay or keeper has it. So they must break ML-KEM and
+//! X25519 to read it. A mixer is computed from no key, so whoever has every mixer still needs the pad.
+//!
+//! HKDF-SHA-256 expands a mixer into a key for each use. Streams are AES-256-CTR, and check values HMAC-SHA-256.
+
+use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
+use aws_lc_rs::{hkdf, hmac};
+use serde::{Deserialize, Serialize};
+use zeroize::ZeroizeOnDrop;
+
+use crate::env::Env;
+use crate::planted::{self, Bug};
+use crate::wire::{BlockId, Waybill};
+use crate::{KeyId, encoding};
+
+#[derive(Clone, Serialize, Deserialize, ZeroizeOnDrop)]
+pub struct Mixer(pub [u8; 32]);
+
+/// What a mixer is expanded for. Each number is part of the protocol.
+#[derive(Clone, Copy)]
+enum Use {
+    Name = 0,
+    ShipmentStream = 1,
+    CheckValue = 2,
+    KeyStreams = 3,
+}
+
+/// The length of a name, in the form that HKDF takes.
+struct NameLength;
+
+impl hkdf::KeyType for NameLength {
+    fn len(&self) -> usize {
+        size_of::<BlockId>()
+    }
+}
+
+impl Mixer {
+    pub(crate) fn random(env: &mut Env) -> Self {
+        let mut mixer = Self([0; _]);
+        mixer.0.copy_from_slice(env.random_secret(size_of::<Self>()).expose());
+        mixer
+    }
+
+    pub fn key_streams(&self) -> KeyStreams {
+        KeyStreams(self.stream(Use::KeyStreams, &[]))
+    }
+
+    fn stream(&self, purpose: Use, context: &[u8]) -> Stream {
+        let key = self.expand(purpose, context, &AES_256, |output| UnboundCipherKey::from(output));
+        Stream(EncryptingKey::ctr(key).expect("AES has a counter mode"))
+    }
+
+    /// It gives nothing of the mixer away, and no other mixer or `context` has it.
+    fn name(&self, context: &[u8]) -> BlockId {
+        let mut name = [0; _];
+        self.expand(Use::Name, context, NameLength, |output| output.fill(&mut name)).expect("it is as long");
+        BlockId::from_le_bytes(name)
+    }
+
+    fn expand<Kind: hkdf::KeyType, T>(
+        &self,
+        purpose: Use,
+        context: &[u8],
+        kind: Kind,
+        take: impl FnOnce(hkdf::Okm<Kind>) -> T,
+    ) -> T {
+        let mixer = hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, &self.0);
+        let info: [&[u8]; 3] = [b"keybraid hybrid", &[purpose as u8], context];
+        take(mixer.expand(&info, kind).expect("HKDF can give this much"))
+    }
+}
+
+impl std::fmt::Debug for Mixer {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Mixer")
+    }
+}
+
+struct Stream(EncryptingKey);
+
+impl Stream {
+    fn mix(&self, first_counter: [u8; 16], bytes: &mut [u8]) {
+        if !planted::has(Bug::SkipMixing) {
+            let start = EncryptionContext::Iv128(first_counter.into());
+            self.0.less_safe_encrypt(bytes, start).expect("counter mode takes any length");
+        }
+    }
+}
+
+/// One mixer's stream for each key.
+pub struct KeyStreams(Stream);
+
+impl KeyStreams {
+    /// XORs the stream in. An untagged ID ends in 43 zeros, so no key's counters reach another's.
+    pub fn mix(&self, id: KeyId, key: &mut [u8]) {
+        self.0.mix(id.untagged().0.into_bytes(), key);
+    }
+}
+
+impl Waybill {
+    /// The shipment's name. Lanes carry that under each link's HMAC, so a waybill that has been altered matches none.
+    pub fn block(&self) -> BlockId {
+        self.mixer.name(&encoding::encode(&(&self.manifest, &self.paths)))
+    }
+
+    /// XORs the stream into all that follows the check value. Doing it again undoes it.
+    pub fn mix(&self, block: BlockId, text: &mut [u8]) {
+        self.mixer.stream(Use::ShipmentStream, &block.to_le_bytes()).mix([0; _], text);
+    }
+
+    /// Of the manifest, and the mixed text. A shipment carries its first bytes.
+    pub(crate) fn check_value(&self, block: BlockId, mixed: &[u8]) -> hmac::Tag {
+        let key = self.mixer.expand(Use::CheckValue, &block.to_le_bytes(), hmac::HMAC_SHA256, |it| it.into());
+        let mut mac = hmac::Context::with_key(&key);
+        mac.update(&encoding::encode(&self.manifest));
+        mac.update(mixed);
+        mac.sign()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Manifest;
+    use crate::{Grade, NodeId, StockId};
+
+    /// The expected values were computed with OpenSSL, through Python's `cryptography`.
+    #[test]
+    fn names_streams_and_check_values_match_another_implementation() {
+        let stock = StockId { source: NodeId(1), destination: NodeId(2), grade: Grade::default() };
+        let waybill = Waybill {
+            manifest: Manifest { stock, run: 3, lanes: 1, check_bytes: 4, has_secret: false },
+            paths: vec![[NodeId(1), NodeId(2)].into()],
+            mixer: Mixer(std::array::from_fn(|at| at as u8)),
+        };
+        let (block, mut text, mut key) = (waybill.block(), [0; 20], [0; 20]);
+        waybill.mix(block, &mut text);
+        waybill.mixer.key_streams().mix(KeyId(uuid::Uuid::from_u128(5 << 64 | 77)), &mut key);
+        assert_eq!(hex::encode(block.to_le_bytes()), "2bb0183c25ac11b5");
+        assert_eq!(hex::encode(text), "43448e98194adee382ed6f6d78c7888b2b0229cc");
+        assert_eq!(hex::encode(&waybill.check_value(block, &text).as_ref()[..8]), "b2b69ef3fb802e50");
+        assert_eq!(hex::encode(key), "0a420ce9b981693b379a738a84daeb004a19b59a");
+    }
+}
