@@ -47,8 +47,9 @@ fn a_killed_renewal_renews_every_certificate_or_none() {
 
         let after = contents(dir);
         let keys = before.keys().filter(|path| path.extension() == Some("key".as_ref()));
-        let keys: Vec<_> =
-            keys.filter(|key| !key.ends_with("storage.key") && !key.ends_with("authority.key")).collect();
+        let keys: Vec<_> = keys
+            .filter(|key| !["storage.key", "mask.key", "authority.key"].iter().any(|it| key.ends_with(it)))
+            .collect();
         let renewed = keys.iter().filter(|key| before[**key] != after[**key]).count();
         assert!(after == before || renewed == keys.len(), "{renewed} of {} after {watched}", keys.len());
         for key in keys {

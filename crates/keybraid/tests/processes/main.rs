@@ -23,6 +23,7 @@ mod exit_codes;
 mod harness;
 mod held_back;
 mod hosts;
+mod hybrid;
 mod last_copies;
 mod monitoring;
 mod moves;

@@ -116,8 +116,8 @@ async fn any_name_works_and_stays_inside_the_directory() {
         files_under(&up.dir).into_iter().filter(|file| file.extension() == Some("key".as_ref())).collect();
     assert_eq!(
         keys.len(),
-        10,
-        "the CA's, the operator's, the simulator's, 3 applications' and 2 for each node"
+        12,
+        "the CA's, the operator's, the simulator's, 3 applications' and 3 for each node"
     );
     for key in keys {
         assert_eq!(key.metadata().unwrap().permissions().mode() & 0o077, 0, "others can read {key:?}");

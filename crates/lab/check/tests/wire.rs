@@ -134,7 +134,7 @@ impl Script {
     /// Ships a block in two lanes of 36 bytes, and returns it.
     fn ship(&mut self, first: &[u16], second: &[u16]) -> Vec<u8> {
         let paths = [first, second].map(|path| path.iter().copied().map(NodeId).collect()).into();
-        let waybill = Waybill { manifest: self.manifest(), paths, mixer: Mixer([7; _]) };
+        let waybill = Waybill { manifest: self.manifest(), paths, mixer: Mixer(Box::new([7; _])) };
         let packet = Packet::Hybrid(HybridMessage::Waybill(waybill.clone()));
         self.checker.packet(self.at_s, NodeId(0), NodeId(3), &packet.encode());
         self.block = waybill.block();

@@ -26,6 +26,7 @@ const MOST_EVENTS: u32 = 20_000;
 pub fn start(id: MachineId) -> Machine {
     let witnesses = vec![if id.node == PAIRED { WITNESS } else { PAIRED }];
     let config = Config {
+        own_mask: None,
         id: id.node,
         topology: Arc::default(),
         witnesses,

@@ -210,6 +210,10 @@ impl Bundle {
         self.folder.join(STORAGE_KEY)
     }
 
+    pub fn mask_key(&self) -> PathBuf {
+        self.folder.join(keybraid_config::MASK_FILE)
+    }
+
     /// The program and arguments that start it.
     pub fn start_command(&self, program: &Path) -> Vec<PathBuf> {
         vec![program.into(), self.command.into(), "--config".into(), self.config()]

@@ -16,6 +16,7 @@ use super::files::{Device, Files};
 use super::folder::{Folder, Replacement};
 use super::index::DirectoryIndex;
 use super::map::{MapLink, MapNode, NetworkMap, STANDBY_SUFFIX, check_numbers_are_kept};
+use super::mask::{MASK_FILE, own_mask};
 use super::piece::{Piece, PieceText};
 use super::revocations::Revocations;
 use super::settings::{DeviceSettings, NodeSettings};
@@ -149,7 +150,7 @@ impl Loaded {
         let is_spared = files.replacements.iter().all(|file| folder.join(&file.path) != storage_key);
         ensure!(is_spared, "{}: the change would overwrite the storage key", storage_key.display());
         let uses = [&settings.map, &settings.directory, &settings.ca, &settings.cert, &settings.key];
-        for name in [EDITION_FILE, ASIDE_FILE, AWAITED_FILE, SharedFile::Records.name()] {
+        for name in [EDITION_FILE, ASIDE_FILE, AWAITED_FILE, MASK_FILE, SharedFile::Records.name()] {
             let is_used = uses.iter().any(|path| folder.join(path) == folder.join(name))
                 || update.device_files.contains_key(name);
             ensure!(!is_used, "{}: the node keeps {name} for its own use", settings_path.display());
@@ -164,6 +165,7 @@ impl Loaded {
                 revocations: Arc::default(),
                 witnesses,
                 limits: settings.limits,
+                own_mask: own_mask(&folder.join(MASK_FILE))?,
             },
             revision: Revision {
                 map: files.digest(&settings.map),

@@ -41,6 +41,8 @@ pub struct Config {
     /// The nodes that vouch for this one's disk, and vote on which of its machines serves.
     pub witnesses: Vec<NodeId>,
     pub limits: Limits,
+    /// Hides keys within this node from their keepers while no other node can hold a mask. It must outlive the disk.
+    pub own_mask: Option<crate::hybrid::Mixer>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -69,7 +69,8 @@ impl Env {
     #[cfg(test)]
     pub fn for_tests() -> Self {
         let (topology, moves, revocations, witnesses, limits) = Default::default();
-        let config = Config { id: NodeId(0), topology, moves, revocations, witnesses, limits };
+        let config =
+            Config { id: NodeId(0), topology, moves, revocations, witnesses, limits, own_mask: None };
         let rng: rand_chacha::ChaCha8Rng = rand::SeedableRng::seed_from_u64(1);
         Self::new(config, Box::new(rng), Now { micros: 0, unix_ms: 0 })
     }

@@ -9,15 +9,16 @@
 use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use aws_lc_rs::{hkdf, hmac};
 use serde::{Deserialize, Serialize};
-use zeroize::ZeroizeOnDrop;
+use zeroize::Zeroize;
 
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::wire::{BlockId, Waybill};
+use crate::wire::{BlockId, MaskName, Waybill};
 use crate::{KeyId, encoding};
 
-#[derive(Clone, Serialize, Deserialize, ZeroizeOnDrop)]
-pub struct Mixer(pub [u8; 32]);
+/// On the heap, so that moves leave no copies.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Mixer(pub Box<[u8; 32]>);
 
 /// What a mixer is expanded for. Each number is part of the protocol.
 #[derive(Clone, Copy)]
@@ -29,19 +30,28 @@ enum Use {
 }
 
 /// The length of a name, in the form that HKDF takes.
-struct NameLength;
+struct NameLength(usize);
 
 impl hkdf::KeyType for NameLength {
     fn len(&self) -> usize {
-        size_of::<BlockId>()
+        self.0
     }
 }
 
 impl Mixer {
     pub(crate) fn random(env: &mut Env) -> Self {
-        let mut mixer = Self([0; _]);
-        mixer.0.copy_from_slice(env.random_secret(size_of::<Self>()).expose());
+        let mut mixer = Self(Box::default());
+        mixer.0.copy_from_slice(env.random_secret(32).expose());
         mixer
+    }
+
+    /// From a secret of any length or form, for the use that `label` names.
+    pub fn extract(label: &str, secret: &[u8]) -> Self {
+        Self(crate::mac::mac(label.as_bytes(), &[secret]).into())
+    }
+
+    pub fn mask_name(&self) -> MaskName {
+        self.name(&[])
     }
 
     pub fn key_streams(&self) -> KeyStreams {
@@ -54,10 +64,10 @@ impl Mixer {
     }
 
     /// It gives nothing of the mixer away, and no other mixer or `context` has it.
-    fn name(&self, context: &[u8]) -> BlockId {
+    fn name<const BYTES: usize>(&self, context: &[u8]) -> [u8; BYTES] {
         let mut name = [0; _];
-        self.expand(Use::Name, context, NameLength, |output| output.fill(&mut name)).expect("it is as long");
-        BlockId::from_le_bytes(name)
+        self.expand(Use::Name, context, NameLength(BYTES), |it| it.fill(&mut name)).expect("it is as long");
+        name
     }
 
     fn expand<Kind: hkdf::KeyType, T>(
@@ -67,9 +77,15 @@ impl Mixer {
         kind: Kind,
         take: impl FnOnce(hkdf::Okm<Kind>) -> T,
     ) -> T {
-        let mixer = hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, &self.0);
+        let mixer = hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, &*self.0);
         let info: [&[u8]; 3] = [b"keybraid hybrid", &[purpose as u8], context];
         take(mixer.expand(&info, kind).expect("HKDF can give this much"))
+    }
+}
+
+impl Drop for Mixer {
+    fn drop(&mut self) {
+        self.0.zeroize();
     }
 }
 
@@ -103,7 +119,7 @@ impl KeyStreams {
 impl Waybill {
     /// The shipment's name. Lanes carry that under each link's HMAC, so a waybill that has been altered matches none.
     pub fn block(&self) -> BlockId {
-        self.mixer.name(&encoding::encode(&(&self.manifest, &self.paths)))
+        BlockId::from_le_bytes(self.mixer.name(&encoding::encode(&(&self.manifest, &self.paths))))
     }
 
     /// XORs the stream into all that follows the check value. Doing it again undoes it.
@@ -134,7 +150,7 @@ mod tests {
         let waybill = Waybill {
             manifest: Manifest { stock, run: 3, lanes: 1, check_bytes: 4, has_secret: false },
             paths: vec![[NodeId(1), NodeId(2)].into()],
-            mixer: Mixer(std::array::from_fn(|at| at as u8)),
+            mixer: Mixer(Box::new(std::array::from_fn(|at| at as u8))),
         };
         let (block, mut text, mut key) = (waybill.block(), [0; 20], [0; 20]);
         waybill.mix(block, &mut text);

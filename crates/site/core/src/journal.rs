@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding;
 use crate::planted::{self, Bug};
-use crate::wire::{ChannelId, Span, StockId};
+use crate::wire::{ChannelId, MaskName, Span, StockId};
 use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, SECOND};
 
 /// How long a write that nothing waits for may stay in memory. Erasures are among them.
@@ -47,6 +47,8 @@ pub(crate) enum Record {
     /// It is there while the [tenure](crate::tenure) lacks a history, and holds the ceiling of its serials.
     LostDisk,
     Suspects,
+    /// For the keys within that node, which is this one or one that it is the holder for.
+    Mask(NodeId, MaskName),
 }
 
 impl Record {

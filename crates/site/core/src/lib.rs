@@ -11,7 +11,7 @@
 //! // One node alone, with both applications.
 //! let (id, now) = (NodeId(0), Now { micros: 0, unix_ms: 0 });
 //! let (topology, moves, revocations, limits) = Default::default();
-//! let config = Config { id, topology, moves, revocations, witnesses: vec![], limits };
+//! let config = Config { id, topology, moves, revocations, witnesses: vec![], limits, own_mask: None };
 //! let rng = Box::new(rand_chacha::ChaCha20Rng::from_seed(rand::random()));
 //! let mut node = Node::new(config, Vec::<(RecordKey, Secret)>::new(), rng, now)?;
 //! let request = IssueRequest {

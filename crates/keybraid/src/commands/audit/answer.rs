@@ -174,6 +174,7 @@ mod tests {
         for (has_every_trail, verdict) in [(true, " lost "), (false, " unknown ")] {
             let (id, master, slave, paths, path_bits) = Default::default();
             let entry = AuditEntry {
+                hybrid: false,
                 unix_ms: 0,
                 event: AuditEvent::Lost,
                 id,

@@ -208,12 +208,13 @@ impl Safety {
         }
     }
 
-    /// A key between two applications of one node has its other copy at its keepers, or else on a standby.
+    /// A key between two applications of one node has its other copy at its keepers and its mask's holder, or else on a standby.
     fn lost_both_copies(&self, &Exchange { id, ends, asked_s, acknowledged_s, .. }: &Exchange) -> bool {
         let mut others = match ends.0 == ends.1 {
             true => Vec::from_iter(self.wire.stocks.shares(id).map(|(keeper, _)| keeper)),
             false => vec![ends.1],
         };
+        others.extend(self.mask(id).map(|mask| mask.holder).filter(|holder| *holder != ends.0));
         if others.is_empty() && self.outages.standbys.contains(&ends.0) {
             others.push(ends.0);
         }

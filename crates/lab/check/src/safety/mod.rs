@@ -185,6 +185,11 @@ impl Safety {
         self.wire.stocks.shares(id).collect()
     }
 
+    /// The mask that those shares name.
+    pub fn mask(&self, id: KeyId) -> Option<keybraid_core::wire::MaskId> {
+        self.wire.stocks.mask(id)
+    }
+
     /// Slaves have had until `end_s` to collect their keys. Each one that is left needs an excuse.
     pub fn collection_ended(&mut self, end_s: f64) {
         let mut left = Vec::from_iter(self.followed.values().filter(|(_, done)| !done).map(|(key, _)| *key));

@@ -7,8 +7,8 @@ mod shipment;
 mod stock;
 
 use keybraid_core::wire::{
-    BindingMessage, Body, ChannelId, Confirmation, HybridMessage, LedgerMessage, LinkMessage, MemoMessage,
-    Message, Packet, PoolMessage, RelayMessage, RestoringMessage, RunId, ShippingMessage,
+    BindingMessage, Body, ChannelId, Confirmation, HybridMessage, LedgerMessage, LinkMessage, MaskMessage,
+    MemoMessage, Message, Packet, PoolMessage, RelayMessage, RestoringMessage, RunId, ShippingMessage,
 };
 use keybraid_core::{LinkEnds, NodeId};
 use rustc_hash::FxHashMap;
@@ -56,6 +56,7 @@ impl Wire {
                 link.release_block(offer.block);
             }
             Packet::Hybrid(HybridMessage::Waybill(waybill)) => self.stocks.announced(waybill),
+            Packet::Mask(MaskMessage::Hold(mixer)) => self.stocks.note_mask(mixer),
             Packet::Sealed(envelope) => {
                 let Body::Stream(segment) = &envelope.body else { return };
                 for message in &segment.messages {

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_core::hybrid::KeyStreams;
-use keybraid_core::wire::{BlockId, Frame, KeySpans, Manifest, Memo, Span, StockId, Waybill};
+use keybraid_core::hybrid::{KeyStreams, Mixer};
+use keybraid_core::wire::{
+    BlockId, Frame, KeySpans, Manifest, MaskId, MaskName, Memo, Span, StockId, Waybill,
+};
 use keybraid_core::{KeyId, NodeId, Path};
 use rustc_hash::FxHashMap;
 
@@ -27,6 +29,9 @@ pub(crate) struct Stocks {
     bound: FxHashMap<KeyId, CutKey>,
     /// For each key between two applications of one node, its shares by their keepers.
     shares: FxHashMap<KeyId, BTreeMap<NodeId, KeyId>>,
+    /// The mask of each such key, and those that have been seen on their way to a holder.
+    masked: FxHashMap<KeyId, MaskId>,
+    masks: FxHashMap<MaskName, Mixer>,
     latest_issued: Option<(KeyId, CutKey)>,
     /// A buffer for the key that is being cut.
     bytes: Vec<u8>,
@@ -51,8 +56,7 @@ struct Stock {
 
 pub(crate) struct CutKey {
     stock: StockId,
-    digest: Digest,
-    bytes: u64,
+    bytes: Box<[u8]>,
     /// With the bytes that each carried.
     paths: Vec<(Path, u32)>,
     /// These two follow from `paths`, which have left the cache by the time that the key is issued.
@@ -67,8 +71,7 @@ impl CutKey {
         let has_two_paths =
             (1..paths.len()).any(|i| paths[..i].iter().any(|earlier| link_disjoint(&earlier.0, &paths[i].0)));
         let pad_bytes = paths.iter().map(|(path, bytes)| pad_along(path, *bytes)).sum();
-        let (digest, bytes) = (Digest::of(key), key.len() as u64);
-        Self { stock, digest, bytes, paths, has_two_paths, pad_bytes, finished: false }
+        Self { stock, bytes: key.into(), paths, has_two_paths, pad_bytes, finished: false }
     }
 }
 
@@ -182,7 +185,7 @@ impl Stocks {
         else {
             return report(Kind::NotOnWire, "which was never bound between its two nodes");
         };
-        if bound.digest != key.digest {
+        if Digest::of(&bound.bytes) != key.digest {
             report(Kind::KeyMismatch, "whose bytes are not those that were relayed");
         }
         if !bound.has_two_paths && !key.single_path {
@@ -198,7 +201,16 @@ impl Stocks {
     pub fn note_shares(&mut self, keeper: NodeId, memos: &[(KeyId, Memo)]) {
         for (share, memo) in memos.iter().filter(|(_, memo)| memo.shares > 0) {
             self.shares.entry(memo.id).or_default().insert(keeper, *share);
+            self.masked.extend(memo.mask.map(|mask| (memo.id, mask)));
         }
+    }
+
+    pub fn note_mask(&mut self, mixer: &Mixer) {
+        self.masks.insert(mixer.mask_name(), mixer.clone());
+    }
+
+    pub fn mask(&self, id: KeyId) -> Option<MaskId> {
+        self.masked.get(&id.untagged()).copied()
     }
 
     pub fn shares(&self, id: KeyId) -> impl Iterator<Item = (NodeId, KeyId)> {
@@ -215,6 +227,7 @@ impl Stocks {
             }
             return;
         };
+        let mut joined = vec![0; key.key_bytes as usize];
         for share in shares.values() {
             let Some(bound) = self.bound.remove(share) else {
                 return report(Kind::KeyBytesReused, "whose share was issued before, or never bound");
@@ -225,10 +238,23 @@ impl Stocks {
             if key.shielded && (shares.len() == 1 || !bound.stock.grade.shielded) {
                 report(Kind::ShieldBroken, "which was to be shielded and is not");
             }
-            if (bound.digest == key.digest) != (shares.len() == 1) && key.key_bytes >= 8 {
-                report(Kind::KeyMismatch, "which is not what its shares make up");
-            }
+            joined.iter_mut().zip(&bound.bytes).for_each(|(sum, byte)| *sum ^= byte);
             self.pad.in_keys_bytes += bound.pad_bytes;
+        }
+        let mask = self.mask(key.id);
+        if mask.is_some_and(|mask| shares.contains_key(&mask.holder)) {
+            report(Kind::ShieldBroken, "whose mask one of its keepers holds");
+        }
+        if let Some(mixer) = mask.and_then(|mask| self.masks.get(&mask.name)) {
+            mixer.key_streams().mix(key.id, &mut joined);
+        }
+        let is_right = match mask {
+            // That mask never leaves its node.
+            Some(mask) if mask.holder == key.ends.0 => Digest::of(&joined) != key.digest || key.key_bytes < 8,
+            _ => Digest::of(&joined) == key.digest,
+        };
+        if !is_right {
+            report(Kind::KeyMismatch, "which is not what its shares and mask make up");
         }
     }
 
@@ -266,7 +292,9 @@ impl Stocks {
         let uncut = self.stocks.iter().map(|(&id, stock)| {
             (id, stock.shipments.values().flat_map(|s| &s.block).map(KnownBytes::held_bytes).sum())
         });
-        uncut.chain(self.bound.values().filter(|key| !key.finished).map(|key| (key.stock, key.bytes)))
+        uncut.chain(
+            self.bound.values().filter(|key| !key.finished).map(|key| (key.stock, key.bytes.len() as u64)),
+        )
     }
 
     pub fn latest_key(&self) -> Option<KeyPaths> {

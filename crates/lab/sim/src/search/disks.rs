@@ -1,14 +1,15 @@
 //! Looks for keys on the modelled disks, so that a verdict rests on what was really stored.
 
-use keybraid_core::wire::{Shares, StockId};
+use keybraid_core::wire::{MaskId, MaskName, Shares, StockId};
 use keybraid_core::{KeyId, MachineId, NodeId, Role, Secret};
 
 use crate::world::{Records, Which, World};
 
-/// The places among the kinds of record of a reserve, one key and a page of 64, which are part of the stored format.
+/// The places among the kinds of record of a reserve, one key, a page of 64 and a mask, which are part of the stored format.
 pub(super) const RESERVE_RECORD: u8 = 3;
 const KEY_RECORD: u8 = 5;
 pub(super) const PAGE_RECORD: u8 = 11;
+const MASK_RECORD: u8 = 19;
 
 /// The master's node and the slave's.
 type Ends = (NodeId, NodeId);
@@ -17,17 +18,19 @@ type Ends = (NodeId, NodeId);
 #[derive(Clone)]
 pub(super) struct Watch {
     key: Sighting,
-    /// Those at its keepers, which together can stand in for it.
+    /// Those at its keepers and its mask, which together can stand in for it.
     shares: Vec<Sighting>,
 }
 
-/// What has been seen of a key, or of a share of one, on the disks of its stock.
+/// What has been seen of a key, or of a share or mask of one, on the disks of its two nodes.
 #[derive(Clone, Copy)]
 struct Sighting {
     ends: Ends,
     id: KeyId,
     /// A share is of use only with the memo that names this key.
     share_of: Option<KeyId>,
+    /// It is this mask that is looked for.
+    mask: Option<MaskName>,
     /// Whether each end's disk had it at the last look, and its second copy's too, since either may be thrown away.
     held: [bool; 2],
     /// At some moment it was on neither, although no node had erased it.
@@ -37,12 +40,14 @@ struct Sighting {
 }
 
 impl Watch {
-    pub fn new(ends: Ends, id: KeyId, shares: Vec<(NodeId, KeyId)>) -> Self {
+    pub fn new(ends: Ends, id: KeyId, shares: Vec<(NodeId, KeyId)>, mask: Option<MaskId>) -> Self {
         let (held, went_with_disks, was_erased) = Default::default();
-        let key = Sighting { ends, id, share_of: None, held, went_with_disks, was_erased };
+        let key = Sighting { ends, id, share_of: None, mask: None, held, went_with_disks, was_erased };
         let share =
             |(keeper, share)| Sighting { ends: (ends.0, keeper), id: share, share_of: Some(id), ..key };
-        Self { key, shares: shares.into_iter().map(share).collect() }
+        let mask = mask.filter(|mask| mask.holder != ends.0);
+        let mask = mask.map(|it| Sighting { ends: (ends.0, it.holder), mask: Some(it.name), ..key });
+        Self { key, shares: shares.into_iter().map(share).chain(mask).collect() }
     }
 
     /// `struck` has just stopped or started, and may have another disk.
@@ -58,8 +63,11 @@ impl Watch {
 
 impl Sighting {
     fn look(&mut self, world: &World, struck: Option<NodeId>) {
-        let Self { ends, id, share_of, .. } = *self;
+        let Self { ends, id, share_of, mask, .. } = *self;
         let is_on = |disk: &Records| {
+            if let Some(name) = mask {
+                return disk.contains_key(&encode((MASK_RECORD, ends.0, name)));
+            }
             let names = |key: KeyId| {
                 let record = own_record(disk, ends, id).unwrap_or_default();
                 record.array_windows().any(|run| run == key.untagged().0.as_bytes())

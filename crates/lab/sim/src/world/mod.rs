@@ -154,6 +154,7 @@ impl World {
             revocations: Default::default(),
             witnesses: candidates.witnesses(id),
             limits,
+            own_mask: Some(keybraid_core::hybrid::Mixer::extract("simulated", &id.0.to_le_bytes())),
         };
         let mut world = Self {
             now: 0,

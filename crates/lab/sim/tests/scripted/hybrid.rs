@@ -1,8 +1,12 @@
 //! What relays and keepers can learn of a key, or do to it.
 
 mod attacker;
+mod masks;
 
-use attacker::Attacker;
+use std::collections::BTreeSet;
+
+use attacker::{Attacker, memos, mixers};
+use keybraid_core::hybrid::Mixer;
 use keybraid_core::planted::{self, Bug};
 use keybraid_core::wire::*;
 use keybraid_core::{AlarmKind, MILLISECOND, MachineId, NodeId, SECOND, Served};
@@ -20,14 +24,20 @@ fn large(pair: Pair) -> Pair {
     pair.with(|request| (request.count, request.key_bytes) = (8, 128))
 }
 
+fn keeping_trails(mut net: Net) -> Net {
+    let nodes = net.world().topology().node_slots() as u16;
+    (0..nodes).for_each(|node| _ = net.world().trail(MachineId::first(NodeId(node))));
+    net
+}
+
 fn relayed() -> Story {
-    let mut net = Net::warm();
+    let mut net = keeping_trails(Net::warm());
     let keys = net.ask(&large(Pair::a_to_b())).unwrap();
     (net, keys, vec![A, B])
 }
 
 fn shielded() -> Story {
-    let mut net = Net::warm();
+    let mut net = keeping_trails(Net::warm());
     let keys = net.ask(&large(Pair::a_to_b()).with(|request| request.grade.shielded = true)).unwrap();
     (net, keys, vec![A, B])
 }
@@ -50,8 +60,15 @@ fn following_a_slave() -> Story {
 }
 
 /// With how many times each key travels, at least.
-const STORIES: [(fn() -> Story, usize); 4] =
-    [(relayed, 1), (shielded, 1), (sent_again, 3), (following_a_slave, 2)];
+const STORIES: [(fn() -> Story, usize); 7] = [
+    (relayed, 1),
+    (shielded, 1),
+    (sent_again, 3),
+    (following_a_slave, 2),
+    (masks::with_two_keepers, 1),
+    (masks::with_a_sole_keeper, 1),
+    (masks::with_no_other_node, 1),
+];
 
 /// A blind guess gets one byte in 256 right.
 const BY_CHANCE: f64 = 4.0 / 256.0;
@@ -60,7 +77,7 @@ const BY_CHANCE: f64 = 4.0 / 256.0;
 fn all_other_nodes_together_recover_no_key_with_all_the_link_key() {
     for (story, journeys) in STORIES {
         let (net, keys, trusted) = story();
-        let attacker = Attacker { trusted: &trusted, has_pad: true };
+        let attacker = Attacker { trusted: &trusted, has_pad: true, own_mask: None };
         assert!(attacker.share_recovered(&net, &keys, journeys) < BY_CHANCE);
         attacker.assert_sees_no_secret(&net, &keys);
     }
@@ -71,15 +88,25 @@ fn they_recover_every_key_once_the_mixing_is_taken_out() {
     planted::plant(Some(Bug::SkipMixing));
     for (story, journeys) in STORIES {
         let (net, keys, trusted) = story();
-        assert_eq!(Attacker { trusted: &trusted, has_pad: true }.share_recovered(&net, &keys, journeys), 1.0);
+        assert_eq!(
+            Attacker { trusted: &trusted, has_pad: true, own_mask: None }
+                .share_recovered(&net, &keys, journeys),
+            1.0
+        );
+        // The checker too sees that a keeper has the key.
+        std::mem::forget(net);
     }
 }
 
 #[test]
 fn whoever_has_every_mixer_still_needs_the_pad() {
     for (story, journeys) in STORIES {
-        let (net, keys, _) = story();
-        let share = |has_pad| Attacker { trusted: &[], has_pad }.share_recovered(&net, &keys, journeys);
+        let (mut net, keys, _) = story();
+        let own_mask = net.world().config(A).own_mask.clone();
+        let share = |has_pad| {
+            Attacker { trusted: &[], has_pad, own_mask: own_mask.clone() }
+                .share_recovered(&net, &keys, journeys)
+        };
         assert!(share(false) < BY_CHANCE);
         assert_eq!(share(true), 1.0);
     }

@@ -35,7 +35,7 @@ fn ask_machine(net: &mut Net, machine: MachineId, pair: &Pair) -> Reply {
     net.finish_asking(pair, id).expect("the machine is running")
 }
 
-fn retire(net: &mut Net, gone: NodeId) {
+pub fn retire(net: &mut Net, gone: NodeId) {
     let links = net
         .world()
         .topology()

@@ -8,6 +8,7 @@ use keybraid_config::{
     ASIDE_FILE, DirectoryIndex, EDITION_FILE, Edition, Revocations, SharedFile, Vouched, directory_text,
     parse_directory,
 };
+use keybraid_core::hybrid::Mixer;
 use keybraid_core::{MachineId, NodeId};
 use keybraid_model::first_lines;
 use keybraid_tls::{Credentials, Pem};
@@ -226,6 +227,22 @@ impl Deployment {
         pem.credentials().with_context(|| format!("{} with {}", own.cert.display(), own.key.display()))
     }
 
+    /// A node's machines, and those that replace them, need the same. So it is derived from the CA's key if it can be, and any copy
+    /// of the directory then makes the same.
+    fn give_mask_key(&self, change: &mut Transaction, machine: MachineId) {
+        let [own, partners] = [machine, machine.partner()].map(|it| self.bundle(it).mask_key());
+        if change.will_exist(&own) {
+            return;
+        }
+        let label = format!("keybraid mask of node {}", machine.node.0);
+        let derived = self.authority.as_ref().map(|ca| Mixer::extract(&label, ca.pem().key.as_bytes()));
+        let drawn = || self.unsaved.new_disks.contains(&machine).then(|| Mixer(Box::new(rand::random())));
+        let made = derived.or_else(drawn).map(|mixer| hex::encode(mixer.0.as_slice()).into());
+        if let Some(text) = change.read(&partners).or(made) {
+            change.write(own, text);
+        }
+    }
+
     /// Gives each bundle the files that they all share, and each new machine a storage key.
     fn complete_bundles(&self, change: &mut Transaction) -> Result<()> {
         let (signed, machines) = (self.layout.edition_folder(), Vec::from_iter(self.map.machines()));
@@ -240,6 +257,7 @@ impl Deployment {
         for machine in machines.iter().filter(|machine| self.unsaved.new_disks.contains(machine)) {
             change.write(self.bundle(*machine).storage_key(), hex::encode(rand::random::<[u8; 32]>()));
         }
+        self.map.machines().for_each(|machine| self.give_mask_key(change, machine));
         let auditors = self.inventory.auditors.iter().map(|name| self.layout.of_auditor(name).root().into());
         for folder in auditors.chain([self.layout.load_kit()]) {
             share(change, &[SharedFile::Ca.name(), SharedFile::Map.name()], &folder);

@@ -14,6 +14,7 @@ struct End {
 
 fn end(id: u16) -> End {
     let config = Config {
+        own_mask: None,
         id: NodeId(id),
         topology: Default::default(),
         moves: Default::default(),

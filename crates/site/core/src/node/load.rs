@@ -31,6 +31,7 @@ impl Node {
             | Record::Page(..)
             | Record::Watermark(_)
             | Record::Terms(_)
+            | Record::Mask(..)
             | Record::Visit(_) => self.stocks.load(env, record, value)?,
             Record::LostDisk => env.tenure.load_lost_history(env.now, value)?,
             Record::Blind(number) => env.blind.load(number, value)?,

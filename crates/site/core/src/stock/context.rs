@@ -80,12 +80,13 @@ impl Common {
         }
         let needs_memos = call.is_some() && env.tenure.is_alone() && stock.destination != stock.source;
         if needs_memos {
-            ids.iter().for_each(|&id| self.ledger.send_memo(stock, id, Memo { id, call, shares: 0 }));
+            ids.iter()
+                .for_each(|&id| self.ledger.send_memo(stock, id, Memo { id, call, shares: 0, mask: None }));
         }
         match needs_memos || self.queues.has_any_of(&order.request) {
             true => {
                 order.wait.go_on(&mut env.counters.waits, env.now, WaitingFor::Answer);
-                self.queues.push(order, ids.clone(), vec![(stock, ids)])
+                self.queues.push(order, ids.clone(), vec![(stock, ids)], None)
             }
             false => self.issue(env, order, ids),
         }

@@ -102,6 +102,7 @@ impl Stocks {
 
     /// Opens a session with whichever node has the key or its shares, and asks for any that are lost.
     pub(super) fn ask_for(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, takes_one_path: bool) {
+        self.common.ledger.rebuild_under_own_mask(env, untagged);
         let ledger = &self.common.ledger;
         let is_own = stock.source == stock.destination;
         for (stock, id) in if is_own { ledger.shares_of(untagged) } else { vec![(stock, untagged)] } {

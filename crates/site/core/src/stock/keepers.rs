@@ -2,11 +2,13 @@
 //!
 //! The key is the XOR of two **shares**. Each is an ordinary key of the same grade, from the stock with one neighbour,
 //! its **keeper**. So a lost disk gets the shares back as it does any key, and neither keeper has the key itself.
-//! If only one neighbour can keep a share, that share is the key, which is then marked as having taken one path.
+//! If only one neighbour can keep a share, the key has only that, and is marked as having taken one path.
+//! Either way it also has a [mask](super::masks), which no keeper holds.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use super::masks::Masks;
 use super::order::Order;
 use crate::env::Env;
 use crate::wire::StockId;
@@ -142,11 +144,12 @@ impl Keepers {
         now < self.short_until || self.orders.get(&number).is_some_and(|it| !it.can_succeed())
     }
 
-    pub fn advance(&mut self, env: &mut Env) -> Vec<Step> {
+    pub fn advance(&mut self, env: &mut Env, masks: &mut Masks) -> Vec<Step> {
+        let awaits_mask = !self.orders.is_empty() && masks.prepare(env);
         let (mut steps, faults) = (Vec::from_iter(self.late.drain(..).map(Step::GiveBack)), &self.faults);
         let is_over = |number: &u64, it: &mut Gathering| {
             it.ask(env, faults, *number, &mut steps);
-            it.is_over(env)
+            it.is_over(env) && !(awaits_mask && it.can_wait(env))
         };
         for (_, Gathering { order, mut shares, refusal, .. }) in
             Vec::from_iter(self.orders.extract_if(.., is_over))
@@ -213,6 +216,12 @@ impl Gathering {
             self.unasked.pop();
             (self.unanswered, self.asked_at) = (self.unanswered + 1, env.now);
         }
+    }
+
+    /// A call that is to be refused waits for nothing.
+    fn can_wait(&self, env: &mut Env) -> bool {
+        self.shares.len() >= least_shares(&self.order.request)
+            && !env.reached(self.order.deadline.saturating_sub(LEFT_FOR_ONE_SHARE))
     }
 
     fn is_over(&self, env: &mut Env) -> bool {

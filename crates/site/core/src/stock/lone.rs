@@ -10,7 +10,7 @@ use super::memos::{Outcome, Waiting};
 use super::order::Order;
 use crate::env::Env;
 use crate::policy::DEFAULT_KEY_BYTES;
-use crate::wire::{Kept, Memo, StockId};
+use crate::wire::{Kept, MaskId, Memo, StockId};
 use crate::{Grade, IssueRequest, KeyId, Micros, NodeId, Refusal, SECOND};
 
 /// A destination that has issued keys is probed sooner than this.
@@ -69,8 +69,9 @@ impl Stocks {
             return is_exposed;
         }
         ledger.on_refused_unseen(env, ids);
-        ids.iter()
-            .for_each(|&id| self.send_late_memo(env, stock, Memo { id, call: request.call(), shares: 0 }));
+        ids.iter().for_each(|&id| {
+            self.send_late_memo(env, stock, Memo { id, call: request.call(), shares: 0, mask: None })
+        });
         true
     }
 
@@ -98,7 +99,8 @@ impl Stocks {
     pub(super) fn advance_orders(&mut self, env: &mut Env) -> bool {
         self.common.ledger.advance_census(env);
         let has_sent_memos = self.send_late_memos(env);
-        let steps = self.common.keepers.advance(env);
+        let steps = self.common.keepers.advance(env, &mut self.common.ledger.masks);
+        self.common.ledger.advance_masks(env);
         let has_stepped = !steps.is_empty();
         for step in steps {
             match step {
@@ -141,17 +143,19 @@ impl Stocks {
             self.common.discard(env, shares);
             return self.common.refuse(&order, Refusal::CatchingUp);
         };
-        for (stock, share, memo) in memos(&order, &ids, &shares) {
+        let keepers = Vec::from_iter(shares.iter().map(|(stock, _)| stock.destination));
+        let mask = self.common.ledger.masks.choose(env, &keepers);
+        for (stock, share, memo) in memos(&order, &ids, &shares, mask) {
             self.common.ledger.send_memo(stock, share, memo);
         }
-        self.common.queues.push(order, ids, shares);
+        self.common.queues.push(order, ids, shares, mask);
     }
 
     /// Its keys, if they are all still there and it can still have them.
     fn keys_for(
         &self,
         env: &Env,
-        Waiting { order, ids, taken, .. }: &Waiting,
+        Waiting { order, ids, taken, mask, .. }: &Waiting,
     ) -> Option<Vec<(KeyId, StoredKey)>> {
         let (ledger, own) = (&self.common.ledger, order.request.stock_at(env.me()));
         self.common
@@ -161,15 +165,18 @@ impl Stocks {
             return None;
         }
         let parts = |place: usize| Vec::from_iter(taken.iter().map(|(stock, keys)| (*stock, keys[place])));
-        ids.iter().enumerate().map(|(place, id)| Some((*id, ledger.join(&parts(place))?))).collect()
+        ids.iter()
+            .enumerate()
+            .map(|(place, id)| Some((*id, ledger.join_masked(env, *id, &parts(place), *mask)?)))
+            .collect()
     }
 
     fn issue_stored(&mut self, env: &mut Env, waiting: Waiting, keys: Vec<(KeyId, StoredKey)>) {
-        let Waiting { order, ids, taken, .. } = waiting;
+        let Waiting { order, ids, taken, mask, .. } = waiting;
         if are_shares(&order, &taken) {
             _ = self.common.ledger.bind(env, order.request.stock_at(env.me()), keys, ());
         }
-        for (stock, untagged, memo) in memos(&order, &ids, &taken) {
+        for (stock, untagged, memo) in memos(&order, &ids, &taken, mask) {
             match memo {
                 Memo { shares: 0, call: None, .. } => {}
                 Memo { shares: 0, .. } => self.common.ledger.keep_memo(stock, untagged, memo),
@@ -185,10 +192,10 @@ fn are_shares(order: &Order, taken: &[Taken]) -> bool {
 }
 
 /// One for each key that is taken.
-fn memos(order: &Order, ids: &[KeyId], taken: &[Taken]) -> Vec<(StockId, KeyId, Memo)> {
+fn memos(order: &Order, ids: &[KeyId], taken: &[Taken], mask: Option<MaskId>) -> Vec<(StockId, KeyId, Memo)> {
     let (call, shares) = (order.request.call(), if are_shares(order, taken) { taken.len() as u8 } else { 0 });
     let of_stock = |(stock, keys): &Taken| {
-        Vec::from_iter(keys.iter().zip(ids).map(|(key, &id)| (*stock, *key, Memo { id, call, shares })))
+        Vec::from_iter(keys.iter().zip(ids).map(|(key, &id)| (*stock, *key, Memo { id, call, shares, mask })))
     };
     taken.iter().flat_map(of_stock).collect()
 }

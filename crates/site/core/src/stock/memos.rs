@@ -10,6 +10,7 @@ use super::ledger::Ledger;
 use super::order::Order;
 use crate::env::Env;
 use crate::journal::Pending;
+use crate::wire::MaskId;
 use crate::{AppName, IssueRequest, KeyId, MILLISECOND, Micros, NodeId};
 
 /// A keeper that takes this much longer than the other is replaced, if it can be.
@@ -23,6 +24,7 @@ pub(super) struct Waiting {
     pub ids: Vec<KeyId>,
     /// Those keys themselves, or their shares.
     pub taken: Vec<Taken>,
+    pub mask: Option<MaskId>,
     pub first_stored_at: Option<Micros>,
     /// The commit that takes them to the partner.
     commit: Pending,
@@ -44,13 +46,16 @@ impl Queues {
         !self.0.is_empty() && self.0.contains_key(&pair(request))
     }
 
-    pub fn push(&mut self, order: Order, ids: Vec<KeyId>, taken: Vec<Taken>) {
-        self.push_after(Pending::default(), order, ids, taken);
+    pub fn push(&mut self, order: Order, ids: Vec<KeyId>, taken: Vec<Taken>, mask: Option<MaskId>) {
+        self.enter(Waiting { order, ids, taken, mask, first_stored_at: None, commit: Pending::default() });
     }
 
     pub fn push_after(&mut self, commit: Pending, order: Order, ids: Vec<KeyId>, taken: Vec<Taken>) {
-        let queue = self.0.entry(pair(&order.request)).or_default();
-        queue.push_back(Waiting { order, ids, taken, first_stored_at: None, commit });
+        self.enter(Waiting { order, ids, taken, mask: None, first_stored_at: None, commit });
+    }
+
+    fn enter(&mut self, waiting: Waiting) {
+        self.0.entry(pair(&waiting.order.request)).or_default().push_back(waiting);
     }
 
     /// Each pair's stored orders come in their order.

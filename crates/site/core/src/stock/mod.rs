@@ -19,6 +19,7 @@ mod ledger;
 mod ledger_sync;
 mod lone;
 mod lots;
+mod masks;
 mod memos;
 mod one_copy;
 mod order;
@@ -74,6 +75,8 @@ impl Stocks {
             // Its holders still have it, if it is unfinished.
             Record::Key(stock, _) if stock.is_for_guests() => env.journal.delete(record),
             Record::Visit(_) => self.common.seeker.visits.load(env, value)?,
+            Record::Mask(owner, name) if owner == env.me() => ledger.masks.load(env, name, value)?,
+            Record::Mask(owner, name) => ledger.held_masks.load(env, owner, name, value)?,
             Record::Terms(stock) => ledger.load_terms(stock, value)?,
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
             Record::Key(stock, _) | Record::Page(stock, _) => {
@@ -212,6 +215,7 @@ impl Stocks {
     }
 
     pub fn on_connection(&mut self, env: &mut Env, peer: NodeId, is_open: bool) {
+        self.common.ledger.masks.on_connection(peer);
         self.table.each(|end| end.shared.channel.peer == peer && end.on_connection(env, is_open));
     }
 
@@ -298,6 +302,7 @@ impl Stocks {
 
     pub fn expire(&mut self, env: &mut Env) {
         self.common.ledger.expire(env);
+        self.common.ledger.held_masks.expire(env);
         self.common.seeker.visits.expire(env);
         for (stock, claims) in self.common.ledger.take_strays(env) {
             match stock.destination == env.me() {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::forwarding::KeyClaim;
+use super::masks::MaskId;
 use crate::{KeyId, RetryToken, Revoked};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,4 +25,6 @@ pub struct Memo {
     pub call: Option<(RetryToken, Revoked)>,
     /// 0 if the master got this key. Otherwise it got the XOR of this many, for a slave at its own node.
     pub shares: u8,
+    /// What the XOR of the shares was mixed with.
+    pub mask: Option<MaskId>,
 }

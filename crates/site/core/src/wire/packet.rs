@@ -9,6 +9,7 @@ use super::editions::EditionsMessage;
 use super::hybrid::HybridMessage;
 use super::link::{Naming, Offer, Recorded};
 use super::machine::MachineMessage;
+use super::masks::MaskMessage;
 use super::message::Message;
 use super::relay::Ticket;
 use super::spans::{BlockId, ChannelId};
@@ -43,6 +44,7 @@ pub enum Packet {
     SeedNamed(Naming),
     SeedRecorded(Recorded),
     Hybrid(HybridMessage),
+    Mask(MaskMessage),
 }
 
 impl Packet {

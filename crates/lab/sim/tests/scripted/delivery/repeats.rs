@@ -314,7 +314,7 @@ fn evidence_counts_although_a_second_reply_is_on_its_way() {
     use rand::SeedableRng;
 
     let (topology, moves, revocations, limits) = Default::default();
-    let config = Config { id: A, topology, moves, revocations, witnesses: vec![], limits };
+    let config = Config { id: A, topology, moves, revocations, witnesses: vec![], limits, own_mask: None };
     let (rng, mut now) = (Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0)), Now { micros: 0, unix_ms: 0 });
     let mut node = Node::new(config, Vec::<(_, keybraid_core::Secret)>::new(), rng, now).unwrap();
     let mut give = |input| {

@@ -14,6 +14,7 @@ pub struct Attacker<'a> {
     /// It has every mixer but those that pass between two of these nodes, and every disk but theirs.
     pub trusted: &'a [NodeId],
     pub has_pad: bool,
+    pub own_mask: Option<Mixer>,
 }
 
 impl Attacker<'_> {
@@ -35,10 +36,11 @@ impl Attacker<'_> {
         let (heard, unheard): (Vec<_>, Vec<_>) = net.sent.iter().partition(|sent| self.hears(sent));
         let runs = BTreeSet::from_iter(heard.iter().flat_map(|sent| sent.bytes.windows(8)));
         let mixers = Vec::from_iter(unheard.iter().flat_map(|sent| mixers(sent)).map(|mixer| &mixer.0[..]));
-        assert!(!mixers.is_empty());
+        assert_eq!(mixers.is_empty(), self.trusted.len() == 1);
+        let nodes = BTreeSet::from_iter(net.sent.iter().map(|sent| sent.from));
         for secret in keys.keys.iter().map(|(_, key)| key.expose()).chain(mixers) {
             assert!(!secret.windows(8).any(|run| runs.contains(run)));
-            assert!(EVERY_NODE.iter().all(|it| self.trusted.contains(it) || !net.disk_holds(*it, secret)));
+            assert!(nodes.iter().all(|it| self.trusted.contains(it) || !net.disk_holds(*it, secret)));
         }
     }
 
@@ -58,7 +60,26 @@ impl Attacker<'_> {
                 guesses.entry(*id).or_default().insert(spans.clone(), guess);
             }
         }
+        self.join_shares(net, &mut guesses);
         guesses
+    }
+
+    /// Adds the keys within one node.
+    fn join_shares(&self, net: &Net, guesses: &mut BTreeMap<KeyId, BTreeMap<Vec<Span>, Secret>>) {
+        let known = Vec::from_iter(
+            net.sent.iter().filter(|sent| self.hears(sent)).flat_map(mixers).chain(&self.own_mask),
+        );
+        for (share, memo) in BTreeMap::from_iter(net.sent.iter().flat_map(memos).copied()) {
+            let share = guesses[&share].values().next().unwrap().clone();
+            let mask = || {
+                let mut key = Secret::zeroed(share.len());
+                if let Some(mixer) = known.iter().find(|it| it.mask_name() == memo.mask.unwrap().name) {
+                    mixer.key_streams().mix(memo.id, key.expose_mut());
+                }
+                key
+            };
+            guesses.entry(memo.id).or_default().entry(Vec::new()).or_insert_with(mask).xor(share.expose());
+        }
     }
 
     fn blocks(&self, net: &Net) -> BTreeMap<BlockId, Secret> {
@@ -97,8 +118,19 @@ fn bindings(sent: &Sent) -> impl Iterator<Item = &Binding> {
     })
 }
 
-fn mixers(sent: &Sent) -> impl Iterator<Item = &Mixer> {
+pub fn memos(sent: &Sent) -> impl DoubleEndedIterator<Item = &(KeyId, Memo)> {
+    sent.packet.messages().iter().flat_map(|message| match message {
+        Message::Memo(MemoMessage::Memos(memos)) => &memos[..],
+        _ => &[],
+    })
+}
+
+pub fn mixers(sent: &Sent) -> impl Iterator<Item = &Mixer> {
     let of_binds =
         bindings(sent).filter_map(|it| if let Mixing::With(mixer) = &it.mixing { Some(mixer) } else { None });
-    of_binds.chain(waybill(sent).map(|it| &it.mixer))
+    let mask = match &sent.packet {
+        Packet::Mask(MaskMessage::Hold(mixer) | MaskMessage::Answer(_, Some(mixer))) => Some(mixer),
+        _ => None,
+    };
+    of_binds.chain(waybill(sent).map(|it| &it.mixer)).chain(mask)
 }

@@ -27,6 +27,7 @@ pub(crate) struct StoredKey {
     pub read_under: Vec<RetryToken>,
     /// Its master would not have taken it over one path.
     pub refuses_single_path: bool,
+    #[serde(serialize_with = "StoredMemo::write", deserialize_with = "StoredMemo::read")]
     pub memo: Option<Memo>,
     /// It has been put in a reply to its slave. That is stored with the trail's entry, before the reply leaves.
     pub is_in_reply: bool,
@@ -79,6 +80,33 @@ impl StoredKey {
     /// Whether it has been read, by another call than one with this token.
     pub fn is_closed_to(&self, retry: Option<RetryToken>) -> bool {
         !self.read_under.is_empty() && retry.is_none_or(|token| !self.read_under.contains(&token))
+    }
+}
+
+/// Other fields follow a key's memo, so its stored form grows by kinds.
+#[derive(Serialize, Deserialize)]
+enum StoredMemo {
+    None,
+    Unmasked(KeyId, Option<(RetryToken, Revoked)>, u8),
+    Masked(Memo),
+}
+
+impl StoredMemo {
+    fn write<S: serde::Serializer>(memo: &Option<Memo>, serializer: S) -> Result<S::Ok, S::Error> {
+        let stored = match *memo {
+            None => Self::None,
+            Some(Memo { id, call, shares, mask: None }) => Self::Unmasked(id, call, shares),
+            Some(memo) => Self::Masked(memo),
+        };
+        stored.serialize(serializer)
+    }
+
+    fn read<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Memo>, D::Error> {
+        Ok(match Self::deserialize(deserializer)? {
+            Self::None => None,
+            Self::Unmasked(id, call, shares) => Some(Memo { id, call, shares, mask: None }),
+            Self::Masked(memo) => Some(memo),
+        })
     }
 }
 

@@ -4,6 +4,7 @@
 //! Such a key is in the node's account with itself. Its shares stay in their stocks, and are finished with it.
 
 mod census;
+mod masked;
 mod unshared;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::retries::Call;
 use super::{Ending, HeldKey, Ledger, State, StoredKey};
 use crate::env::Env;
-use crate::wire::{Memo, StockId};
+use crate::wire::{MaskName, Memo, StockId};
 use crate::{Grade, KeyId};
 
 /// What the memos at their source say, from the other side.
@@ -23,13 +24,18 @@ pub(super) struct Memos {
     called: BTreeSet<(Call, KeyId)>,
     /// The keys of each call that only a memo tells of.
     recalled: BTreeMap<(StockId, Call), BTreeSet<KeyId>>,
+    /// The shares that name each mask.
+    masked: BTreeMap<MaskName, BTreeSet<(StockId, KeyId)>>,
     census: census::Census,
 }
 
 impl Memos {
     pub fn add(&mut self, stock: StockId, untagged: KeyId, stored: &StoredKey) {
         match stored.memo {
-            Some(Memo { id, call, shares: 1.. }) => {
+            Some(Memo { id, call, shares: 1.., mask }) => {
+                if let Some(mask) = mask {
+                    self.masked.entry(mask.name).or_default().insert((stock, untagged));
+                }
                 self.shares.entry(id).or_default().insert(stock, untagged);
                 self.called.extend(call.map(|call| (call, id)));
             }
@@ -154,17 +160,21 @@ impl Ledger {
     /// If this is a share, enters the key that it is part of, as far as that is back.
     pub(super) fn rebuild(&mut self, env: &mut Env, stock: StockId, share: KeyId) {
         let memo_of = |(stock, id): (StockId, KeyId)| self.get(stock, id)?.stored.memo;
-        let Some(Memo { id, shares: count @ 1.., .. }) = memo_of((stock, share)) else { return };
+        let Some(Memo { id, shares: count @ 1.., mask, .. }) = memo_of((stock, share)) else { return };
         let (own, shares) = (StockId { destination: stock.source, ..stock }, self.shares_of(id));
         let is_lost = self.get(own, id).is_none_or(|held| held.stored.key.is_none());
         let call = shares.iter().find_map(|share| memo_of(*share)?.call);
         if stock.source == env.me()
             && is_lost
             && shares.len() == usize::from(count)
-            && let Some(key) = self.join(&shares)
+            && let Some(key) = self.join_masked(env, id, &shares, mask)
         {
             self.restore(env, own, id, key);
-            self.store_memo(env, own, id, Memo { id, call, shares: 0 });
+            self.store_memo(env, own, id, Memo { id, call, shares: 0, mask: None });
+            // It went with this node's disk and its holder's.
+            if mask.is_some_and(|mask| !self.masks.seek(env, mask)) {
+                self.finish(env, own, id, Ending::Reported);
+            }
         }
     }
 
@@ -178,7 +188,16 @@ impl Ledger {
         memo: Option<Memo>,
         ending: Ending,
     ) {
-        if let Some(Memo { id, call: Some(call), shares: 1.. }) = memo {
+        if let Some(name) = memo.and_then(|memo| Some(memo.mask?.name))
+            && self
+                .memos
+                .masked
+                .get_mut(&name)
+                .is_some_and(|it| it.remove(&(stock, untagged)) && it.is_empty())
+        {
+            self.memos.masked.remove(&name);
+        }
+        if let Some(Memo { id, call: Some(call), shares: 1.., .. }) = memo {
             self.memos.called.remove(&(call, id));
         }
         let own = StockId { destination: stock.source, ..stock };

@@ -37,6 +37,7 @@ use retries::Retries;
 pub(crate) use sums::{MAX_PARTS, Sums};
 pub(crate) use tag::TagKey;
 
+use super::masks::{HeldMasks, Masks};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
@@ -67,6 +68,8 @@ pub(crate) struct Ledger {
     pub pairs: Pairs,
     pub retries: Retries,
     memos: Memos,
+    pub(super) masks: Masks,
+    pub(super) held_masks: HeldMasks,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
     pub to_compare: BTreeSet<StockId>,
     read: ReadKeys,

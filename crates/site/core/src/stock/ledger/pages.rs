@@ -162,7 +162,7 @@ impl Ledger {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;

@@ -162,8 +162,15 @@ mod tests {
     fn a_full_stock_refuses_even_a_pair_that_has_no_keys() {
         let (id, mut now) = (NodeId(0), Now { micros: 0, unix_ms: 0 });
         let (topology, moves, revocations) = Default::default();
-        let config =
-            Config { id, topology, moves, revocations, witnesses: vec![], limits: Limits::default() };
+        let config = Config {
+            id,
+            topology,
+            moves,
+            revocations,
+            witnesses: vec![],
+            limits: Limits::default(),
+            own_mask: None,
+        };
         let rng = Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0));
         let mut node = Node::new(config, Vec::<(crate::RecordKey, crate::Secret)>::new(), rng, now).unwrap();
         let mut ask = |number: usize| {
@@ -207,7 +214,7 @@ mod tests {
     #[test]
     fn a_full_stock_is_awaited_whole_and_a_list_without_end_is_not() {
         let stock = StockId { source: NodeId(1), destination: NodeId(0), grade: Default::default() };
-        let (mut env, mut ledger) = (super::super::pages::tests::env(), Ledger::default());
+        let (mut env, mut ledger) = (Env::for_tests(), Ledger::default());
         for (serial, awaited, takes_more) in [(1, MAX_STOCK_KEYS + 100_000, true), (2, MAX_AWAITED, false)] {
             let id = KeyId::new(serial, stock.source, stock.grade);
             ledger.account(stock).missing = awaited;

@@ -231,7 +231,7 @@ impl Ledger {
                     && !env.is_retired(stock.destination);
                 for id in ids.iter().map(|id| id.untagged()).filter(|id| has_peer && lacks_memo(id)) {
                     match can_tell(*stock) {
-                        true => found.push((*stock, Memo { id, call: Some(call), shares: 0 })),
+                        true => found.push((*stock, Memo { id, call: Some(call), shares: 0, mask: None })),
                         false => review.has_skipped = true,
                     }
                 }

@@ -27,7 +27,7 @@ impl Ledger {
     /// The first commit, for keys that have just been bound.
     pub fn store_own_memos(&mut self, env: &mut Env, stock: StockId, ids: &[KeyId], call: Call) -> Pending {
         for &id in ids {
-            self.keep_memo(stock, id, Memo { id, call: Some(call), shares: 0 });
+            self.keep_memo(stock, id, Memo { id, call: Some(call), shares: 0, mask: None });
             self.store_alone(env, stock, id);
         }
         env.journal.once_durable(())

@@ -1,0 +1,45 @@
+# Hybrid keys
+
+## The problem
+
+A relay had its lane in the clear: 31 bytes of a key's 32, or all of them ([K26](../bugs/K26.md)). It could alter them ([W90](../bugs/W90.md)). A sole keeper had all of a key within one node ([K27](../bugs/K27.md)).
+Only shielding hid a key, at twice the link key.
+
+## Shipments
+
+| Option | For | Against |
+|---|---|---|
+| Hash the relayed bytes with an agreed secret, as ETSI TS 103 744 does | It is a standard | Secrecy would rest on the hash. It cannot hide a key that is sent again, whose bytes are fixed. |
+| Run ML-KEM in the core, with keys in the directory | It does not lean on TLS | A second key exchange to get right, beside the one that every connection has |
+| A secret for each run of a stock, sent under TLS | One message a run | It must be acknowledged, renewed, and kept until its last shipment lands |
+| **A secret for each shipment, in a waybill** | Nothing to renew. The manifest and the true paths come with it. | One more message for each shipment |
+
+Only the last was built. The others were rejected by argument.
+
+A first shipment has no session, so a waybill has no HMAC, and whoever had broken TLS could have spoilt shipments and raised false alarms with a wrong one.
+So the block's name is derived from the waybill. The lanes carry that name under each link's HMAC, and a wrong waybill is only one for a block that never comes.
+
+The check value is a truncated HMAC. AES-GCM would be one call, but a GCM tag of 4 bytes is forged far more often than once in 2³².
+It is 4 bytes at any size. The old one grew to 8, which bought nothing against a relay that can pick the smallest shipment.
+
+## Old stock
+
+Reserves from release 0.2.0 were shipped in the clear. Marking each lot and mixing only the old ones would leave a branch that runs once in a network's life.
+So every bind mixes its keys, for 32 bytes in a message that is sent anyway. A copy of a disk then no longer gives away the keys that are later cut from its stock, unless TLS is broken too.
+
+Keys that were bound before the upgrade need nothing. A restart counts them all as issued, and a handover cannot cross a change of protocol, so none is renumbered.
+
+## Keys within one node
+
+| Where the mask is | Against |
+|---|---|
+| A third share | Half as much link key again, and a third node in every call |
+| Derived from the storage key | `replace` makes a new storage key, and a standby has its own, so acknowledged keys would be lost |
+| Always in a file of the bundle | It cannot be renewed, so keepers' records and a later theft give away every finished key |
+| **At a near node, with that file only where there is none** | One more disk that the key's second copy rests on |
+
+That last cost is real, and no design avoids both. If a key survives the loss of every disk but its keepers', then they and the node's files determine it for good.
+The search found it at once: in seed 1099511627831 a node and its holder lose their disks at one instant, and keys go that release 0.2.0 would have kept. That is two bad machines, and the checker now counts a holder as a keeper.
+
+A mask from an earlier run is kept for a key's whole lifetime, and not only while a share names it. A disk that is too recent for the witnesses to notice has the mask and lacks the shares.
+The first version also waited until the disk was known not to be old. That never comes in a run that began with an empty one, so its holder kept the mask for ever.
