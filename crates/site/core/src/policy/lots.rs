@@ -4,11 +4,11 @@ use super::Demand;
 use super::demand::{MAX_HINTED_BYTES, MAX_LOT};
 use crate::{Micros, Tuning};
 
-/// A shipment of this size spends under 1% on its check value.
-const WORTHWHILE_LOT: f64 = 160.0;
-/// A shielded one has sixteen bytes of check value and receipt, and spends 3% on those.
-const WORTHWHILE_SHIELDED_LOT: f64 = 512.0;
-/// A slow stock would hoard that for minutes. Over this many seconds, its check values should cost as much
+/// A shipment of this size spends under 1% on its check value, or 3% on that and its receipt if it is shielded.
+const WORTHWHILE_LOT: f64 = 512.0;
+/// Even a slow stock that is not shielded takes this much.
+const LEAST_PLAIN_LOT: f64 = 160.0;
+/// A slow stock would hoard a worthwhile lot for minutes. Over this many seconds, its check values should cost as much
 /// key as lies idle in it, which makes their sum least.
 const HOARDING_S: f64 = 200.0;
 /// A large request is met by several shipments, so that it can use several paths.
@@ -90,10 +90,8 @@ impl Demand {
     /// The smallest shipment worth making ahead of need, and the largest.
     fn lot(&self, tuning: &Tuning, now: Micros) -> Size {
         let rate = self.per_second(now);
-        let worthwhile = match self.is_shielded {
-            true => (2.0 * 16.0 * HOARDING_S * rate).sqrt().min(WORTHWHILE_SHIELDED_LOT),
-            false => WORTHWHILE_LOT,
-        };
+        let (check_bytes, floor) = if self.is_shielded { (16.0, 0.0) } else { (4.0, LEAST_PLAIN_LOT) };
+        let worthwhile = (2.0 * check_bytes * HOARDING_S * rate).sqrt().clamp(floor, WORTHWHILE_LOT);
         let habitual = (self.bytes_ever.total(now) / 2.0).min(worthwhile);
         let usual = (f64::from(tuning.lot_s) * rate).min(tuning.usual_lot_bytes.into());
         let most = usual.max(rate / 4.0).max(habitual).min(MAX_LOT.into());
