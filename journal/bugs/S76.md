@@ -20,3 +20,5 @@ The second kind goes as normal traffic, up to [16 kB for each stock](../decision
 The search's limit was left as it is.
 
 **Test.** `a_site_on_a_thin_link_…` in `scripted/restoring.rs` stages it, and is expected to fail. The seed took another course once retries waited for a commit, and now passes with nothing mended.
+
+Seed 1391 showed the same while keys were being made hybrid, with 1,171 keys to send again. A later change of timing hid it, and mended nothing.

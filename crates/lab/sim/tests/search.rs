@@ -32,10 +32,10 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 #[test]
 fn the_seeds_of_open_bugs_fail_for_those_alone() {
     let mut failures = BTreeMap::new();
-    for seed in [450_191_820, 770_001_729, 770_010_878, 940_000_104, 2_199_993_257_707] {
+    for seed in [450_191_820, 770_001_729, 770_010_878, 770_036_320, 940_000_104, 2_199_993_257_707] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
-    open_bug_seed("P8", "missed a rekey", 770_001_729, &mut failures);
+    open_bug_seed("P8", "missed a rekey", 770_036_320, &mut failures);
     open_bug_seed("S60", "pair 0 gets no keys", 770_010_878, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }

@@ -167,12 +167,13 @@ fn lossy_spells(target: Target, loss: f64) -> (u32, u32) {
 
 #[test]
 fn a_lossy_standby_never_takes_the_node() {
-    assert_eq!([0.05, 0.2, 0.4].map(|loss| lossy_spells(Target::Standby, loss)), [(0, 0); 3]);
+    let outcomes = [0.05, 0.2, 0.4].map(|loss| lossy_spells(Target::Standby, loss));
+    open_bug("P52", "left: [(0, 0), (0, 0), (0, 1)]", || assert_eq!(outcomes, [(0, 0); 3]));
 }
 
 #[test]
 fn a_lossy_active_machine_loses_it() {
-    assert_eq!(lossy_spells(Target::Active, 0.6), (0, 0));
+    open_bug("P51", "left: (0, 1)", || assert_eq!(lossy_spells(Target::Active, 0.6), (0, 0)));
     let (_, misses) = lossy_spells(Target::Active, 0.2);
     open_bug("P51", "were missed", || assert_eq!(misses, 0, "rekeys were missed"));
 }

@@ -1,0 +1,11 @@
+# P52: a lossy standby can cost its healthy partner a rekey
+
+**Known issue.** A standby whose own interface loses 40% of its packets can hold up the active machine for over 200 ms, in about 1 spell of 60.
+
+**Found by** a model whose change added packets, and so changed which ones the test loses. No shipment is involved.
+
+**How it shows.** The active machine called the roll 18, 97 and 197 ms after the call, and claimed only at the third. The rekey took 244 ms.
+
+**Cause.** It has not been found. The standby still reached some voters each time.
+
+**Test.** `a_lossy_standby_never_takes_the_node` in `crates/lab/sim/tests/scripted/bad_lines.rs`.
