@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rand::{CryptoRng, RngCore};
 
 use crate::blind::Blind;
+use crate::hybrid::Mixer;
 use crate::journal::Journal;
 use crate::tenure::Tenure;
 use crate::wire::Packet;
@@ -91,6 +92,12 @@ impl Env {
         let mut secret = Secret::zeroed(len);
         self.rng.fill_bytes(secret.expose_mut());
         secret
+    }
+
+    pub fn random_mixer(&mut self) -> Mixer {
+        let mut mixer = Mixer(Box::default());
+        self.rng.fill_bytes(&mut *mixer.0);
+        mixer
     }
 
     /// Whether `at` has come. If not, the node will be polled then.

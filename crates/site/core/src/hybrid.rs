@@ -11,10 +11,8 @@ use aws_lc_rs::{hkdf, hmac};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-use crate::env::Env;
+use crate::KeyId;
 use crate::planted::{self, Bug};
-use crate::wire::{BlockId, MaskName, Waybill};
-use crate::{KeyId, encoding};
 
 /// On the heap, so that moves leave no copies.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,23 +37,28 @@ impl hkdf::KeyType for NameLength {
 }
 
 impl Mixer {
-    pub(crate) fn random(env: &mut Env) -> Self {
-        let mut mixer = Self(Box::default());
-        mixer.0.copy_from_slice(env.random_secret(32).expose());
-        mixer
-    }
-
     /// From a secret of any length or form, for the use that `label` names.
     pub fn extract(label: &str, secret: &[u8]) -> Self {
         Self(crate::mac::mac(label.as_bytes(), &[secret]).into())
     }
 
-    pub fn mask_name(&self) -> MaskName {
+    pub fn mask_name(&self) -> [u8; 16] {
         self.name(&[])
     }
 
     pub fn key_streams(&self) -> KeyStreams {
         KeyStreams(self.stream(Use::KeyStreams, &[]))
+    }
+
+    pub(crate) fn mix_shipment(&self, name: &[u8], text: &mut [u8]) {
+        self.stream(Use::ShipmentStream, name).mix([0; _], text);
+    }
+
+    pub(crate) fn check_value(&self, name: &[u8], parts: &[&[u8]]) -> hmac::Tag {
+        let key = self.expand(Use::CheckValue, name, hmac::HMAC_SHA256, |it| it.into());
+        let mut mac = hmac::Context::with_key(&key);
+        parts.iter().for_each(|part| mac.update(part));
+        mac.sign()
     }
 
     fn stream(&self, purpose: Use, context: &[u8]) -> Stream {
@@ -64,7 +67,7 @@ impl Mixer {
     }
 
     /// It gives nothing of the mixer away, and no other mixer or `context` has it.
-    fn name<const BYTES: usize>(&self, context: &[u8]) -> [u8; BYTES] {
+    pub(crate) fn name<const BYTES: usize>(&self, context: &[u8]) -> [u8; BYTES] {
         let mut name = [0; _];
         self.expand(Use::Name, context, NameLength(BYTES), |it| it.fill(&mut name)).expect("it is as long");
         name
@@ -113,51 +116,5 @@ impl KeyStreams {
     /// XORs the stream in. An untagged ID ends in 43 zeros, so no key's counters reach another's.
     pub fn mix(&self, id: KeyId, key: &mut [u8]) {
         self.0.mix(id.untagged().0.into_bytes(), key);
-    }
-}
-
-impl Waybill {
-    /// The shipment's name. Lanes carry that under each link's HMAC, so a waybill that has been altered matches none.
-    pub fn block(&self) -> BlockId {
-        BlockId::from_le_bytes(self.mixer.name(&encoding::encode(&(&self.manifest, &self.paths))))
-    }
-
-    /// XORs the stream into all that follows the check value. Doing it again undoes it.
-    pub fn mix(&self, block: BlockId, text: &mut [u8]) {
-        self.mixer.stream(Use::ShipmentStream, &block.to_le_bytes()).mix([0; _], text);
-    }
-
-    /// Of the manifest, and the mixed text. A shipment carries its first bytes.
-    pub(crate) fn check_value(&self, block: BlockId, mixed: &[u8]) -> hmac::Tag {
-        let key = self.mixer.expand(Use::CheckValue, &block.to_le_bytes(), hmac::HMAC_SHA256, |it| it.into());
-        let mut mac = hmac::Context::with_key(&key);
-        mac.update(&encoding::encode(&self.manifest));
-        mac.update(mixed);
-        mac.sign()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::wire::Manifest;
-    use crate::{Grade, NodeId, StockId};
-
-    /// The expected values were computed with OpenSSL, through Python's `cryptography`.
-    #[test]
-    fn names_streams_and_check_values_match_another_implementation() {
-        let stock = StockId { source: NodeId(1), destination: NodeId(2), grade: Grade::default() };
-        let waybill = Waybill {
-            manifest: Manifest { stock, run: 3, lanes: 1, check_bytes: 4, has_secret: false },
-            paths: vec![[NodeId(1), NodeId(2)].into()],
-            mixer: Mixer(Box::new(std::array::from_fn(|at| at as u8))),
-        };
-        let (block, mut text, mut key) = (waybill.block(), [0; 20], [0; 20]);
-        waybill.mix(block, &mut text);
-        waybill.mixer.key_streams().mix(KeyId(uuid::Uuid::from_u128(5 << 64 | 77)), &mut key);
-        assert_eq!(hex::encode(block.to_le_bytes()), "2bb0183c25ac11b5");
-        assert_eq!(hex::encode(text), "43448e98194adee382ed6f6d78c7888b2b0229cc");
-        assert_eq!(hex::encode(&waybill.check_value(block, &text).as_ref()[..8]), "b2b69ef3fb802e50");
-        assert_eq!(hex::encode(key), "0a420ce9b981693b379a738a84daeb004a19b59a");
     }
 }

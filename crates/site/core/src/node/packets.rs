@@ -27,7 +27,10 @@ impl Node {
             }
             Ok(Packet::Booked { ticket, levels }) => stocks.on_booked(env, carrier, ticket, &levels),
             Ok(Packet::Hybrid(message)) => stocks.on_hybrid_message(env, from, message),
-            Ok(Packet::Mask(message)) => stocks.common.ledger.on_mask_message(env, from, message),
+            Ok(Packet::Mask(message)) => {
+                self.service.news.from_peers = true;
+                stocks.common.ledger.on_mask_message(env, from, message)
+            }
             Ok(Packet::Witness(message)) => self.on_witness_message(from, message),
             Ok(Packet::Machine(_) | Packet::Editions(_)) | Err(Unreadable::UnknownKind) => {}
             packet => {

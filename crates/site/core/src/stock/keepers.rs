@@ -8,7 +8,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::masks::Masks;
 use super::order::Order;
 use crate::env::Env;
 use crate::wire::StockId;
@@ -144,8 +143,9 @@ impl Keepers {
         now < self.short_until || self.orders.get(&number).is_some_and(|it| !it.can_succeed())
     }
 
-    pub fn advance(&mut self, env: &mut Env, masks: &mut Masks) -> Vec<Step> {
-        let awaits_mask = !self.orders.is_empty() && masks.prepare(env);
+    /// `awaits_mask` is asked only if there are calls.
+    pub fn advance(&mut self, env: &mut Env, awaits_mask: impl FnOnce(&mut Env) -> bool) -> Vec<Step> {
+        let awaits_mask = !self.orders.is_empty() && awaits_mask(env);
         let (mut steps, faults) = (Vec::from_iter(self.late.drain(..).map(Step::GiveBack)), &self.faults);
         let is_over = |number: &u64, it: &mut Gathering| {
             it.ask(env, faults, *number, &mut steps);

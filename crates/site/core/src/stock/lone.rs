@@ -99,7 +99,7 @@ impl Stocks {
     pub(super) fn advance_orders(&mut self, env: &mut Env) -> bool {
         self.common.ledger.advance_census(env);
         let has_sent_memos = self.send_late_memos(env);
-        let steps = self.common.keepers.advance(env, &mut self.common.ledger.masks);
+        let steps = self.common.keepers.advance(env, |env| self.common.ledger.masks.prepare(env));
         self.common.ledger.advance_masks(env);
         let has_stepped = !steps.is_empty();
         for step in steps {

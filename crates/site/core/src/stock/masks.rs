@@ -192,7 +192,7 @@ impl Masks {
         let Some(holder) = unasked.min_by_key(|node| Some(*node) != last_holder) else { return };
         if env.now >= self.offer_at {
             self.offer_at = env.now + if last_holder.is_some() { RETRY_AFTER } else { OFFER_ANOTHER_AFTER };
-            let mixer = Mixer::random(env);
+            let mixer = env.random_mixer();
             self.masks.insert(
                 mixer.mask_name(),
                 Mask { mixer: Some(mixer), holder, stage: Stage::Offered, tell_at: 0 },

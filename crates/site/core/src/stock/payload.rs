@@ -120,7 +120,6 @@ impl Payload {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::hybrid::Mixer;
     use crate::{Grade, NodeId};
 
     /// One key of 32 bytes, of which a plain shipment's second lane has one.
@@ -129,7 +128,7 @@ mod tests {
         let stock = StockId { source: NodeId(0), destination: NodeId(1), grade };
         let manifest =
             Manifest { stock, run: 1, lanes: 2, check_bytes: check_bytes(stock, has_secret), has_secret };
-        let waybill = Waybill { manifest, paths: Vec::new(), mixer: Mixer::random(env) };
+        let waybill = Waybill { manifest, paths: Vec::new(), mixer: env.random_mixer() };
         let payload = Payload::new(env, waybill.block(), manifest, &Secret::copy_of(&[7; 32]));
         let lanes = payload.pack(env, &waybill, manifest.header_bytes() + 31);
         (waybill, lanes)

@@ -5,7 +5,6 @@ use super::payload::{self, Payload};
 use crate::carrier::Carrier;
 use crate::channel::Channel;
 use crate::env::Env;
-use crate::hybrid::Mixer;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::policy::Route;
@@ -125,7 +124,7 @@ impl Shipment {
         let second_bytes = if shielded { total } else { contents.second_bytes };
         lanes.extend(second_path.map(|path| lane(path, second_bytes, route.second_claim)));
         let paths = lanes.iter().map(|lane| lane.path.clone()).collect();
-        let waybill = Waybill { manifest, paths, mixer: Mixer::random(env) };
+        let waybill = Waybill { manifest, paths, mixer: env.random_mixer() };
         let (block, started) = (waybill.block(), env.now);
         let recorded = match contents.purpose {
             Purpose::Restore(_) => env.journal.once_durable(()),

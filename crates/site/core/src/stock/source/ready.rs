@@ -13,7 +13,6 @@ use std::sync::Arc;
 
 use super::shares::Rank;
 use crate::env::Env;
-use crate::hybrid::Mixer;
 use crate::journal::Pending;
 use crate::stock::context::{Common, Context};
 use crate::stock::ledger::{Ending, Ledger, ReadyKey, StoredKey, TagKey};
@@ -98,7 +97,7 @@ impl ReadyKeys {
         keys: Vec<CutKey>,
     ) {
         let (stock, tag_key) = (self.stock, TagKey::random(env));
-        let mixer = Mixer::random(env);
+        let mixer = env.random_mixer();
         let streams = mixer.key_streams();
         let (mut stored, mut sent, mut ready) = (Vec::new(), Vec::new(), Vec::new());
         let mut last_paths = Shares::default();
