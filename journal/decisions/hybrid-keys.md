@@ -43,3 +43,25 @@ The search found it at once: in seed 1099511627831 a node and its holder lose th
 
 A mask from an earlier run is kept for a key's whole lifetime, and not only while a share names it. A disk that is too recent for the witnesses to notice has the mask and lacks the shares.
 The first version also waited until the disk was known not to be old. That never comes in a run that began with an empty one, so its holder kept the mask for ever.
+
+## The cost
+
+The estimate was 0.3% of the bound. That was wrong, since shipments are smallest when key is scarcest. The target of 0.5% is missed ([P53](../bugs/P53.md)).
+
+| `simulate saturation --load 1.276 --seed 1` | Link key spent on tags | Refused, of 6.89 million | Share of the bound |
+|---|---|---|---|
+| Release 0.2.0's core | 0.68% | 0 | 98.0% |
+| 4 bytes on lots of at least 160 | 2.01% | 94,168 | 96.1% |
+
+So a plain lot is now sized as a shielded one is: its check values over 200 s should cost as much as lies idle in it, up to 512 bytes. These were tried on a mesh with a margin of 3.4%, for 120 s, where release 0.2.0 refuses nothing:
+
+| Least worthwhile lot | Tags | Refused, of 144,000 |
+|---|---|---|
+| 160 bytes | 1.54% | 930 |
+| Up to 256, or 340 | 1.13%, 0.97% | 580, 371 |
+| Over 100 s up to 400, or over 50 s up to 512 | 0.95%, 1.00% | 339, 339 |
+| Growing with the stock's age, at three rates | 1.26%, 1.15%, 1.08% | 588, 501, 429 |
+| **Up to 512** | 0.78% | 332 |
+
+Larger lots also hoard. With the last, a bursty grid refuses 183 of 36,000, where its test allows 179. It passed with each of the others.
+Tidewater with one burst in hand refuses 15,481 of 216,000, against 12,108 with lots of 160, and a limit of 10,800.
