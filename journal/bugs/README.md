@@ -31,6 +31,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K23](K23.md): after an upgrade from 0.1.0, a device's repeats became pad
 - [K24](K24.md): after a lost disk, a SKIP master's key went whole through one relay
 - [K25](K25.md): a restart forgot which of a device's keys might be repeats from 0.1.0
+- [K26](K26.md): one relay could see all of a key that was not marked
+- [K27](K27.md): a sole neighbour could read a key within one node
 
 ## Saved data is lost
 
@@ -274,6 +276,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W87](W87.md): after a long outage, a retry got a key that its slave's node had dropped
 - [W88](W88.md): after a lost disk, a retry got the keys of an attempt that had been refused
 - [W89](W89.md): a retry gets new keys if the slave's node has erased the first for a revocation that the master's has not heard of
+- [W90](W90.md): an altered small shipment passed its check once in 256
 - [W91](W91.md): a slave got a final 400 for a key that it could collect later
 - [W92](W92.md): wrong reports after a cut or a lost site
 - [W93](W93.md): two false pages
@@ -423,6 +426,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P49](P49.md): a call's deadline started again after the queue
 - [P50](P50.md): `demo` had no slack
 - [P51](P51.md) (**open**): an active machine that loses some packets can keep the node
+- [P52](P52.md) (**open**): a lossy standby can cost its healthy partner a rekey
+- [P53](P53.md) (**open**): longer check values cost capacity where key is thin
 
 ## Checks that judge wrongly
 
