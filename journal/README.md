@@ -68,6 +68,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [fourth-review](reviews/fourth-review.md): the same for later checks, the shortage judge, and quicker takeovers.
 - [impossibility-proofs](reviews/impossibility-proofs.md): a model's check of four claims that a bug has no fix.
 - [independent-audit](reviews/independent-audit.md): a model's audit of the promises, from outside the code.
+- [hybrid-keys](reviews/hybrid-keys.md): a model's review and tests of the mixing and the masks.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
 
 ## Measurements
