@@ -33,6 +33,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K25](K25.md): a restart forgot which of a device's keys might be repeats from 0.1.0
 - [K26](K26.md): one relay could see all of a key that was not marked
 - [K27](K27.md): a sole neighbour could read a key within one node
+- [K30](K30.md) (**open**): an upgraded node with no holder issues keys that are not hybrid
 
 ## Saved data is lost
 
@@ -124,6 +125,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L88](L88.md): an original that was cut off erases the keys that its copy issued
 - [L89](L89.md): an original that was cut off ends keys that its copy gave to a retry
 - [L90](L90.md): `replace` took a serving machine for dead if its partner could not tell
+- [L100](L100.md) (**open**): a mask's holder could retire with the only copy of a mask
+- [L101](L101.md) (**open**): new keys took a mask whose holder was long dead
 
 ## A revocation does not hold, or one caller stops a node
 
