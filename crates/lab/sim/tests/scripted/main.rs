@@ -16,6 +16,7 @@ mod keepers;
 mod leases;
 mod leaving;
 mod lies;
+mod minority;
 mod moves;
 mod net;
 mod one_voice;

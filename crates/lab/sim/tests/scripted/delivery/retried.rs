@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::{LedgerMessage, Message};
 use keybraid_core::{Limits, MILLISECOND, Refusal, SECOND, Served};
 use keybraid_sim::world::{Cut, DiskFate, Fault};
@@ -82,4 +83,19 @@ fn nor_does_a_crash_bring_back_a_key_that_the_slaves_node_was_told_to_erase() {
     net.end(cut);
     net.wait(10 * SECOND);
     net.rekey(&pair);
+}
+
+#[test]
+fn a_token_outlives_its_expired_keys_through_a_restart() {
+    let gets_new_keys = |restarted: &[_]| {
+        let (mut net, pair, first) = issue();
+        net.wait(LIFETIME - SECOND);
+        net.within(5 * SECOND, |net| !net.disk_holds(A, first.keys[0].1.expose()));
+        net.restart(restarted, DiskFate::Kept);
+        net.wait(SECOND);
+        net.ask(&pair).is_ok()
+    };
+    assert!(!gets_new_keys(&[]));
+    let is_early = gets_new_keys(&[A]);
+    open_bug("W98", "new keys too soon", || assert!(!is_early, "the retry got new keys too soon"));
 }
