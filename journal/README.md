@@ -66,6 +66,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [second-review](reviews/second-review.md): a model's review of the later code, and of the checker's excuses.
 - [third-review](reviews/third-review.md): a model's review of every changed check, the certificate code and the change of voters.
 - [fourth-review](reviews/fourth-review.md): the same for later checks, the shortage judge, and quicker takeovers.
+- [retries-conversion-and-leases](reviews/retries-conversion-and-leases.md): a model's test of retries, store format 6 and leases, and of their changed checks.
 - [impossibility-proofs](reviews/impossibility-proofs.md): a model's check of four claims that a bug has no fix.
 - [independent-audit](reviews/independent-audit.md): a model's audit of the promises, from outside the code.
 - [hybrid-keys](reviews/hybrid-keys.md): a model's review and tests of the mixing and the masks.
