@@ -285,6 +285,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W93](W93.md): two false pages
 - [W94](W94.md): the dashboard misled
 - [W95](W95.md) (**open**): `sync` reports success while nodes wait for a lost edition
+- [W98](W98.md) (**open**): a restart ends a token's last 3 s
 
 ## Limits of the design
 
@@ -378,6 +379,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S87](S87.md): a device with old cipher suites gave no key, and nothing said why
 - [S88](S88.md) (**open**): some far pairs never get a key
 - [S89](S89.md) (**open**): a node never starts serving on lines that break within each piece
+- [S90](S90.md) (**open**): restarting only the standby stops a site in a minority until the split ends
 
 ## Not served in 200 ms, or not refused at once
 
