@@ -70,6 +70,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [impossibility-proofs](reviews/impossibility-proofs.md): a model's check of four claims that a bug has no fix.
 - [independent-audit](reviews/independent-audit.md): a model's audit of the promises, from outside the code.
 - [hybrid-keys](reviews/hybrid-keys.md): a model's review and tests of the mixing and the masks.
+- [ledgers-and-roles](reviews/ledgers-and-roles.md): a model's test of the comparison of ledgers, and of changes of role.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
 
 ## Measurements

@@ -4,7 +4,7 @@ use keybraid_bugs::open_bug;
 use keybraid_core::wire::{LedgerMessage, Message};
 use keybraid_core::{Limits, MILLISECOND, MachineId, Micros, SECOND, Served};
 use keybraid_model::{Conditions, Place, Target};
-use keybraid_sim::world::{Crash, DiskFate, Fault, FaultId, Which};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Request, Which};
 
 use crate::net::*;
 
@@ -104,6 +104,47 @@ fn a_site_that_has_lost_both_disks_is_sent_each_id_once_and_gets_every_key_back(
     net.wait(20 * SECOND);
     assert!((12_800..13_000).contains(&keys_listed(&net)), "{} were listed", keys_listed(&net));
     waiting.iter().for_each(|(pair, keys)| drop(net.collect(pair, keys).unwrap()));
+}
+
+#[test]
+fn an_heir_to_a_restored_disk_gives_a_retry_its_first_key() {
+    let (mut net, plain) = covered(400.0);
+    fill_ledgers(&mut net);
+    let standby = net.begin(Fault::Kill(A, Crash::default()).at(Which::Standby));
+    misses_in(&mut net, 5 * SECOND, &plain);
+    let crash = Crash { disk: net.back_up(), ..Crash::default() };
+    let pair = plain.with(|it| it.retry = Some([200; 16]));
+    let first = net.ask(&pair).unwrap();
+    let active = net.begin(Fault::Kill(A, crash).at(Which::Active));
+    let cut = lay(&mut net, Place::Between(vec![A], vec![B]), 0.0, None, 1.0);
+    net.wait(SECOND / 10);
+    [active, standby].into_iter().for_each(|kill| net.end(kill));
+    net.wait(3 * SECOND);
+    let before = changes_of_role(&mut net);
+    net.world().hand_over(A);
+    net.wait(SECOND);
+    assert_eq!(changes_of_role(&mut net), before + 1);
+    lay(&mut net, Place::Between(vec![A], vec![B]), 8.0, Some(2.0), 0.0);
+    net.end(cut);
+    let mut again = None;
+    net.within(5 * SECOND, |net| {
+        again = net.call(A, Request::Issue(pair.request.clone()), Delivery::Whole).and_then(Result::ok);
+        again.is_some()
+    });
+    open_bug("L95", "other keys", || assert!(again.unwrap().keys == first.keys, "it got other keys"));
+}
+
+#[test]
+fn machines_that_lose_the_other_nodes_in_turn_each_give_way() {
+    let (mut net, pair) = covered(20.0);
+    let misses = [(); 3].map(|()| {
+        let cut = net.begin(Fault::Cut(A, Cut::OtherNodes).at(Which::Active));
+        let misses = misses_in(&mut net, 3 * SECOND, &pair);
+        net.end(cut);
+        misses + misses_in(&mut net, 10 * SECOND, &pair)
+    });
+    assert_eq!(misses[0], 0);
+    open_bug("S95", "were missed", || assert_eq!(misses, [0; 3], "rekeys were missed"));
 }
 
 #[test]

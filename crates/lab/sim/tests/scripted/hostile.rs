@@ -29,11 +29,12 @@ fn claim_in_ledger(net: &mut Net, stock: &Pair, (liar, victim): (NodeId, NodeId)
         };
         envelope(sent).filter(|_| (sent.from, sent.to) == (liar, victim)).filter(is_proof).cloned()
     });
-    let serials = BTreeSet::from_iter(ids.into_iter().map(KeyId::serial));
+    let serials = BTreeSet::from_iter(ids.iter().map(|id| id.serial()));
     let steps = serials.iter().scan(0, |last, serial| Some(serial - std::mem::replace(last, *serial)));
     let keys = steps.map(|step| Listed { step, is_whole: true, ..Listed::default() }).collect();
     let listing = Listing { serials: 0..serials.last().unwrap() + 1, keys };
     let ledger = [
+        LedgerMessage::Finished(ids),
         LedgerMessage::Opening(listing.serials.end),
         LedgerMessage::Newer(listing.clone()),
         LedgerMessage::Answer(Some(listing), Vec::new()),
