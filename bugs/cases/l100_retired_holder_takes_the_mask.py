@@ -31,7 +31,7 @@ def collect(net: Net, key: list[Key]) -> Faults:
         yield f"the slave got {outcome} for 20 s"
 
 
-@bug("L100", "open", LOST, seconds=45)
+@bug("L100", "fixed", LOST, seconds=45)
 def with_no_node_to_follow_it(control: bool) -> Faults:
     with deploy(SHAPE) as net:
         key = waiting_key(net)
@@ -43,7 +43,7 @@ def with_no_node_to_follow_it(control: bool) -> Faults:
         yield from collect(net, key)
 
 
-@bug("L100", "open", LOST, seconds=45)
+@bug("L100", "fixed", LOST, seconds=45)
 def while_it_has_the_only_copy(control: bool) -> Faults:
     with deploy(SHAPE) as net:
         key = waiting_key(net)

@@ -9,7 +9,7 @@ import time
 from bugs.rig import Faults, bug, deploy, diamond
 
 
-@bug("L101", "open", "the slave got 400", seconds=65)
+@bug("L101", "fixed", "the slave got 400", seconds=65)
 def long_after_its_death(control: bool) -> Faults:
     with deploy(diamond(200, west=("alice", "anna"), east=())) as net:
         alice = net.caller("alice")

@@ -46,12 +46,13 @@ The first version also waited until the disk was known not to be old. That never
 
 ## The cost
 
-The estimate was 0.3% of the bound. That was wrong, since shipments are smallest when key is scarcest. The target of 0.5% is missed ([P53](../bugs/P53.md)).
+The estimate was 0.3% of the bound. That was wrong, since shipments are smallest when key is scarcest. Where links are thin, the target of 0.5% is missed ([P53](../bugs/P53.md)).
 
 | `simulate saturation --load 1.276 --seed 1` | Link key spent on tags | Refused, of 6.89 million | Share of the bound |
 |---|---|---|---|
 | Release 0.2.0's core | 0.68% | 0 | 98.0% |
 | 4 bytes on lots of at least 160 | 2.01% | 94,168 | 96.1% |
+| 4 bytes on lots of up to 512, as below | 0.97% | 24,412 | 97.5% |
 
 So a plain lot is now sized as a shielded one is: its check values over 200 s should cost as much as lies idle in it, up to 512 bytes. These were tried on a mesh with a margin of 3.4%, for 120 s, where release 0.2.0 refuses nothing:
 
@@ -65,3 +66,6 @@ So a plain lot is now sized as a shielded one is: its check values over 200 s sh
 
 Larger lots also hoard. With the last, a bursty grid refuses 183 of 36,000, where its test allows 179. It passed with each of the others.
 Tidewater with one burst in hand refuses 15,481 of 216,000, against 12,108 with lots of 160, and a limit of 10,800.
+In a local shortage the worst-off pair of sites gets 77% of a fair share, where its test asks for 80%.
+
+The nodes' CPU has not been measured. The simulator, whose checker also unmixes every key, took 14% and 20% longer on two seeds with lots of 160, on a machine whose load had risen meanwhile.

@@ -1,4 +1,4 @@
-//! A key within a node that has no other to hold its mask.
+//! The masks of keys within one node, as machines are replaced and retired.
 
 use keybraid_cluster::Layout;
 use rustix::process::{Pid, Signal, kill_process};
@@ -14,7 +14,8 @@ async fn a_key_is_hidden_from_a_sole_neighbour_and_outlives_its_machine_and_bund
     }
     let mut pair = Pair::enrolled(&up.dir, "ada", "anna");
     let (waiting, _) = pair.issue().await;
-    let trail = || run_in(&up.dir, "audit query --json --node n0").stdout;
+    let trail =
+        || keybraid(&["audit", "query", "--json", "--dir", up.dir.to_str().unwrap()]).succeeds().stdout;
     until("the trail has a hybrid key", async || trail().contains(r#""hybrid":true"#)).await;
 
     kill_process(Pid::from_raw(up.file.nodes["n0"].pid as i32).unwrap(), Signal::KILL).unwrap();
@@ -22,4 +23,21 @@ async fn a_key_is_hidden_from_a_sole_neighbour_and_outlives_its_machine_and_bund
     std::fs::remove_file(Layout::new(&up.dir).unwrap().node("n0").mask_key()).unwrap();
     run_in(&up.dir, "admin replace n0").succeeds();
     pair.collect(&waiting).await;
+}
+
+#[tokio::test]
+async fn a_holder_is_not_retired_while_a_waiting_key_needs_its_mask() {
+    let scratch = Scratch::new();
+    let up =
+        Up::start(scratch.path(), &SMALL.replace("apps = [\"alice\"]", "apps = ['alice', 'anna']")).await;
+    let mut pair = Pair::enrolled(&up.dir, "alice", "anna");
+    // On a busy machine the first key may not wait for its holder.
+    for _ in 0..5 {
+        pair.issue().await;
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    }
+    run_in(&up.dir, "admin revoke bob").succeeds();
+    run_in(&up.dir, "admin retire-node east").fails(2, "masks of keys between applications of \"west\"");
+    run_in(&up.dir, "admin revoke anna").succeeds();
+    run_in(&up.dir, "admin retire-node east").succeeds();
 }

@@ -148,6 +148,9 @@ pub struct Holding {
     pub shares: u64,
     /// Of the keys between this node's own applications, those that have no share, although it has a link.
     pub unshared: u64,
+    /// At the destination, the masks that it holds for the source.
+    #[serde(default)]
+    pub masks: u64,
     /// Names the session in which the two ledgers were compared, if neither has lacked a key since as far as this
     /// node knows. So both have every key if both name the same.
     pub in_step: Option<[u64; 2]>,

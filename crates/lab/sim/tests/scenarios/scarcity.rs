@@ -39,6 +39,7 @@ fn a_thin_margin_serves_bulk_as_well_as_normal_traffic() {
         scenario.traffic.iter_mut().for_each(|flow| flow.priority = priority);
         let report = run(&scenario).report;
         assert!(report.margin.as_ref().unwrap().supply < 1.04, "{report}");
+        assert!(report.rekeys.refused < report.rekeys.asked / 200, "{report}");
         report.rekeys.refused
     });
     open_bug("P53", "too many refused", || assert_eq!(refused, [0; 2], "too many refused"));
@@ -50,7 +51,10 @@ fn a_local_shortage_is_shared_fairly_and_ends_with_its_repair() {
         Scenario { head_start_s: 10.0, duration_s: 175.0, ..Scenario::load("shortage").unwrap() };
     scenario.faults.iter_mut().for_each(|fault| (fault.at_s, fault.for_s) = (5.0, Some(160.0)));
     let report = run(&scenario).report;
-    assert!(report.violations.is_empty() && least_share(&report) >= 0.8, "{report}");
+    assert!(report.violations.is_empty() && report.rekeys.missed < report.rekeys.asked / 100, "{report}");
+    let least = least_share(&report);
+    assert!(least >= 0.7, "{report}");
+    open_bug("P53", "too many refused", || assert!(least >= 0.8, "too many refused\n{report}"));
     open_bug("P53", "too many refused", || assert!(report.passed(), "too many refused\n{report}"));
     assert!(report.shortages[0].recovery_s.unwrap() < 5.0, "{report}");
 }

@@ -12,6 +12,7 @@ fn bursty_links_that_start_with_one_burst_do_not_collapse() {
     scenario.traffic.iter_mut().for_each(|flow| flow.rekey_hz *= 1.2);
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
     assert!(report.violations.is_empty(), "{report}");
+    assert!(report.rekeys.asked - report.rekeys.served < report.rekeys.asked / 10, "{report}");
     open_bug("P53", "too many refused", || {
         assert!(report.rekeys.missed < report.rekeys.asked / 20, "too many refused\n{report}")
     });
@@ -23,6 +24,7 @@ fn links_that_hold_two_seconds_of_key_refuse_next_to_nothing() {
     let scenario = Scenario { head_start_s: 2.0, duration_s: 6.0, ..Scenario::load("steady").unwrap() };
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
     assert!(report.violations.is_empty(), "{report}");
+    assert!(report.rekeys.asked - report.rekeys.served < 50, "{report}");
     open_bug("P53", "too many refused", || {
         assert!(report.rekeys.served + 10 > report.rekeys.asked, "too many refused\n{report}")
     });
@@ -36,6 +38,7 @@ fn a_link_that_waits_for_its_next_burst_is_gone_around() {
     let scenario = Scenario { burst_s: 20.0, ..recipe.generate().unwrap() };
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
     assert!(report.violations.is_empty(), "{report}");
+    assert!(report.rekeys.asked - report.rekeys.served < report.rekeys.asked / 100, "{report}");
     open_bug("P53", "too many refused", || {
         assert!(report.rekeys.refused < report.rekeys.asked / 200, "too many refused\n{report}")
     });

@@ -158,6 +158,22 @@ impl Departure {
         let at_stake =
             stocks.iter().filter(|it| it.issued > 0 || it.shares > 0 || it.unclaimed > 0 && has_slaves);
         try_join_all(at_stake.map(check)).await?;
+        let masks = stocks.iter().filter(|it| self.kind == Kind::Retired && it.masks > 0);
+        for held in masks.filter(|it| !is_retired(deployment, it.source)) {
+            // A mask is needed only while a share is, and its own node may have lost its disk.
+            let keepers = ever_linked_to(&self.former.map, held.source)
+                .filter(|it| *it != node && !is_retired(deployment, *it));
+            let kept = join_all(keepers.map(|keeper| staying.holdings_of(keeper))).await;
+            let is_no_share = |it: &Holding| it.source != held.source || it.shares == 0;
+            ensure!(
+                kept.iter().all(|it| it.as_ref().is_some_and(|(stocks, _)| stocks.iter().all(is_no_share))),
+                Unsettled(format!(
+                    "it holds the masks of keys between applications of {:?}. Drain it so that it gets no more, and \
+                     keep it until they are finished or expire",
+                    self.former.map.nodes.get(held.source.index()).map_or("a new node", |it| &it.name)
+                ))
+            );
+        }
         match self.kind == Kind::Retired && has_slaves {
             true => self.check_no_share_is_kept(deployment, all, staying).await,
             false => Ok(()),

@@ -25,6 +25,8 @@ const OFFER_ANOTHER_AFTER: Micros = 20 * MILLISECOND;
 /// After this long with no holder, calls stop waiting for one.
 const PATIENCE: Micros = 100 * MILLISECOND;
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
+/// A holder that has left word of any mask unanswered for this long may be dead, so no more keys rest on it.
+const LAPSES_AFTER: Micros = SECOND;
 /// A holder may have lost its disk unnoticed.
 const REMIND_AFTER: Micros = 30 * SECOND;
 /// Longer than a call takes from choosing its mask to storing the shares that name it.
@@ -39,6 +41,8 @@ struct Mask {
     stage: Stage,
     /// When the holder is next sent word of it.
     tell_at: Micros,
+    /// Since when such word has gone unanswered.
+    told_at: Option<Micros>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,7 +129,7 @@ impl Masks {
             return;
         };
         let Some(mixer) = &mask.mixer else { return };
-        mask.tell_at = env.now + REMIND_AFTER;
+        (mask.tell_at, mask.told_at) = (env.now + REMIND_AFTER, None);
         if mask.stage == Stage::Offered {
             env.journal.put(Record::Mask(env.me(), name), &(mixer, from));
             for (other, mask) in &mut self.masks {
@@ -162,9 +166,16 @@ impl Masks {
         let now = env.now;
         self.rests_until = now + RETRY_AFTER / 2;
         self.offer(env);
+        let unanswered =
+            self.masks.values().filter(|it| it.told_at.is_some_and(|at| now >= at + LAPSES_AFTER));
+        let silent = BTreeSet::from_iter(unanswered.map(|mask| mask.holder));
         self.masks.retain(|&name, mask| {
             mask.leave_retired_holder(env);
+            let is_silent = silent.contains(&mask.holder);
             match mask.stage {
+                Stage::Current if is_silent || env.config.topology.is_drained(mask.holder) => {
+                    mask.stage = Stage::Past(now + CHOSEN_FOR)
+                }
                 Stage::Past(until) if now >= until && !is_named(name) => {
                     env.journal.delete(Record::Mask(env.me(), name));
                     (mask.mixer, mask.stage, mask.tell_at) = (None, Stage::Released(now + RELEASE_FOR), 0);
@@ -195,7 +206,7 @@ impl Masks {
             let mixer = env.random_mixer();
             self.masks.insert(
                 mixer.mask_name(),
-                Mask { mixer: Some(mixer), holder, stage: Stage::Offered, tell_at: 0 },
+                Mask { mixer: Some(mixer), holder, stage: Stage::Offered, tell_at: 0, told_at: None },
             );
         }
         self.rests_until = 0;
@@ -211,6 +222,7 @@ impl Mask {
             holder,
             stage: Stage::Past(env.now.saturating_add(longest_life(env))),
             tell_at: 0,
+            told_at: None,
         }
     }
 
@@ -228,6 +240,7 @@ impl Mask {
 
     fn tell(&mut self, env: &mut Env, name: MaskName) {
         self.tell_at = env.now + RETRY_AFTER;
+        self.told_at.get_or_insert(env.now);
         let message = match (&self.mixer, self.stage) {
             (Some(mixer), _) => MaskMessage::Hold(mixer.clone()),
             (None, Stage::Released(_)) => MaskMessage::Release(name),
@@ -258,5 +271,9 @@ fn candidates(env: &Env) -> Vec<NodeId> {
     let beyond = neighbours.iter().flat_map(|(node, _)| topology.neighbours(*node)).map(|(node, _)| *node);
     let others = env.config.witnesses.iter().copied().chain(beyond).filter(|node| seen.insert(*node));
     let spare = neighbours.iter().skip(SHARES).rev().map(|(node, _)| *node);
-    others.chain(spare).filter(|node| !env.is_retired(*node)).take(MAX_CANDIDATES).collect()
+    others
+        .chain(spare)
+        .filter(|node| !env.is_retired(*node) && !topology.is_drained(*node))
+        .take(MAX_CANDIDATES)
+        .collect()
 }

@@ -132,3 +132,14 @@ fn a_key_waits_for_its_nodes_own_mask_to_be_put_back() {
     net.restart(&[A], DiskFate::Kept);
     net.collect_within(5 * SECOND, &within_a(), &keys);
 }
+
+#[test]
+fn new_keys_stop_resting_on_a_holder_that_has_died() {
+    let mut net = Net::warm_with(&[(A, R1), (A, R2), (R1, R3), (R2, R3)], Limits::default());
+    net.rekey(&within_a());
+    net.kill(last_mask(&net).holder, DiskFate::Empty);
+    net.wait(10 * SECOND);
+    let keys = net.ask(&within_a()).unwrap();
+    net.restart(&[A], DiskFate::Empty);
+    net.collect_within(10 * SECOND, &within_a(), &keys);
+}

@@ -6,6 +6,15 @@ use crate::env::Env;
 use crate::wire::StockId;
 
 impl Ledger {
+    /// These have nothing but `masks`.
+    pub fn mask_holdings(&self, env: &Env) -> impl Iterator<Item = Holding> {
+        self.held_masks.counts().map(|(source, masks)| {
+            let destination = env.me();
+            let (grade, issued, unclaimed, shares, unshared, in_step) = Default::default();
+            Holding { source, destination, grade, issued, unclaimed, shares, unshared, masks, in_step }
+        })
+    }
+
     /// None says whether its stock is in step.
     pub fn holdings(&self, env: &Env) -> impl Iterator<Item = (StockId, Holding)> {
         let has_link = !env.config.topology.neighbours(env.me()).is_empty();
@@ -25,7 +34,17 @@ impl Ledger {
             }
             (
                 stock,
-                Holding { source, destination, grade, issued, unclaimed, shares, unshared, in_step: None },
+                Holding {
+                    source,
+                    destination,
+                    grade,
+                    issued,
+                    unclaimed,
+                    shares,
+                    unshared,
+                    masks: 0,
+                    in_step: None,
+                },
             )
         })
     }

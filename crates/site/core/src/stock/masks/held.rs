@@ -34,6 +34,10 @@ impl HeldMasks {
         Some(())
     }
 
+    pub fn counts(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.by_owner.iter().map(|(owner, held)| (*owner, held.len() as u64))
+    }
+
     pub fn hold(&mut self, env: &mut Env, owner: NodeId, mixer: Mixer) {
         let (held, name) = (self.by_owner.entry(owner).or_default(), mixer.mask_name());
         if held.len() < MAX_FOR_ONE_NODE || held.contains_key(&name) {
