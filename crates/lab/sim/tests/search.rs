@@ -36,7 +36,7 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
     open_bug_seed("P8", "missed a rekey", 770_036_320, &mut failures);
-    open_bug_seed("S60", "pair 0 gets no keys", 770_010_878, &mut failures);
+    open_bug_seed("S60", "pair 2 cannot collect", 770_010_878, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }
 
