@@ -126,8 +126,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L89](L89.md): an original that was cut off ends keys that its copy gave to a retry
 - [L90](L90.md): `replace` took a serving machine for dead if its partner could not tell
 - [L95](L95.md) (**open**): an heir to a restored disk gave a retry new keys
-- [L100](L100.md) (**open**): a mask's holder could retire with the only copy of a mask
-- [L101](L101.md) (**open**): new keys took a mask whose holder was long dead
+- [L100](L100.md): a mask's holder could retire with the only copy of a mask
+- [L101](L101.md): new keys took a mask whose holder was long dead
 
 ## A revocation does not hold, or one caller stops a node
 
