@@ -16,6 +16,6 @@
 
 During those steps nothing expires, and no pair is refused for its quota, since both would count keys that were collected.
 
-**Fix to try.** No cheaper load is enough, since a stock may hold 5 million keys. The standby must keep the ledger built, and a session must bind new keys before old ones are compared.
+**Since then,** ledgers are [compared by sums](../decisions/comparing-ledgers.md) in steps, while new keys are served. The load is what is left, and [a patch](../unfinished/ledger-at-the-standby.md) has the standby keep the ledger built.
 
 **Test.** `bugs/cases/p11_backlog_slows_takeover.py`, which shows it by timing. The steps have `a_backlog_that_was_collected_during_a_partition_…` in `scripted/supply/recovery.rs`.
