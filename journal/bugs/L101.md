@@ -1,6 +1,8 @@
 # L101: new keys took a mask whose holder was long dead
 
-**Found by** a model [testing hybrid keys](../reviews/hybrid-keys.md). It is **fixed**.
+**Known issue.** A mask's holder that dies with its connections open goes unnoticed for up to 31 s. Keys that a lone node issues to its own applications meanwhile may have one copy, with no `one-copy` alarm.
+
+**Found by** a model [testing hybrid keys](../reviews/hybrid-keys.md). It is partly fixed.
 
 **How it shows.** The holder lost its disk and stayed down. 40 s later the node issued a key, with both keepers and two other possible holders running. It then lost its own disk, and the slave got 400. Release 0.2.0 delivered the key.
 
