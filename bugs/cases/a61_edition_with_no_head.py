@@ -9,7 +9,7 @@ from bugs.rig import Faults, bug, ring, stage
 from bugs.rig.lines import HALF_A_MEGABIT, served_after_start, with_large_editions
 
 
-@bug("A61", "open", "the revoked carol got", seconds=25)
+@bug("A61", "fixed", seconds=25)
 def the_first_start_after_an_upgrade(control: bool) -> Faults:
     with with_large_editions(ring(a=["alice"], b=[], c=["carol"])) as (net, lines):
         carol = net.caller("carol")

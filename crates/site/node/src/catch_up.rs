@@ -63,12 +63,7 @@ impl CatchUp {
         let (mut openings, mut transfers) = (JoinSet::new(), JoinSet::new());
         loop {
             let (config, now) = (self.config.borrow_and_update().clone(), Instant::now());
-            rounds.review(
-                now,
-                &config.editions,
-                config.contacts(),
-                self.gate.borrow().is_open(&config.editions),
-            );
+            rounds.review(now, &config.editions, config.contacts(), &self.gate.borrow());
             let mut start_ends = None;
             self.gate.send_modify(|gate| {
                 start_ends = gate.review(now, &config.editions, rounds.has_compared_with_all())
@@ -89,7 +84,7 @@ impl CatchUp {
                 }
                 Some(Ok((call, outcome))) = transfers.join_next() => {
                     let failed = |error: &_| tracing::debug!("cannot compare with {:?}: {}", call.peer, explain(error));
-                    rounds.ended(Instant::now(), call, outcome.inspect_err(failed).is_err(), self.current().is_behind());
+                    rounds.ended(Instant::now(), call, outcome.inspect_err(failed).is_err(), self.is_behind());
                 }
                 () = sleep_until(start_ends.map_or(wake_at, |ends| ends.min(wake_at)).into()) => {}
             }
@@ -182,6 +177,7 @@ impl CatchUp {
                     let (turn, config) = (PARSERS.acquire().await?, self.current());
                     let update =
                         spawn_blocking(move || (offer.into_update(&config.editions), drop(turn))).await?.0?;
+                    let ids = Vec::from_iter(update.editions.iter().map(|edition| edition.id().to_owned()));
                     // It fails if the disk hangs.
                     match within(STALL_LIMIT, async {
                         Ok(self.reconfigurer.clone().apply(update, by.clone()).await)
@@ -198,6 +194,7 @@ impl CatchUp {
                         Err(Refused::Disk(cause)) => return Err(cause),
                         _ => {}
                     }
+                    self.gate.send_modify(|gate| ids.iter().for_each(|id| gate.judged(id)));
                 }
                 Step::End => return send(stream, &None::<String>).await,
             }
@@ -228,6 +225,11 @@ impl CatchUp {
 
     async fn own_piece(&self, name: String) -> Result<Option<PieceText>> {
         within(STALL_LIMIT, async { Ok(self.reconfigurer.own_piece(name).await) }).await
+    }
+
+    fn is_behind(&self) -> bool {
+        let config = self.current();
+        config.is_behind() || self.gate.borrow().awaits_any(&config.editions)
     }
 
     fn current(&self) -> Arc<Loaded> {

@@ -1,5 +1,5 @@
 //! A machine that may have missed an edition while it was down serves no application until that is in force, however
-//! long it takes. Only a head proves that there is one, so a machine's word alone stops nobody.
+//! long it takes. Only a head proves that there is one, so a machine's word alone stops nobody, but for [`Hearsay`].
 //!
 //! A machine that was running when the edition was made serves on while it arrives.
 
@@ -10,6 +10,7 @@ use arrayvec::ArrayString;
 use keybraid_core::MachineId;
 
 use super::Word;
+use super::hearsay::Hearsay;
 use crate::editions::{Editions, MAX_EDITIONS};
 use crate::head::Head;
 
@@ -34,6 +35,7 @@ pub struct Gate {
     contacts_start_until: Instant,
     /// The contacts that have spoken since the start.
     heard: BTreeSet<MachineId>,
+    pub(super) hearsay: Hearsay,
 }
 
 /// What a machine makes of another's word.
@@ -45,7 +47,13 @@ pub struct Heard {
 
 impl Gate {
     pub fn new(started: Instant) -> Self {
-        Self { phase: Phase::Starting, started, contacts_start_until: started, heard: BTreeSet::new() }
+        Self {
+            phase: Phase::Starting,
+            started,
+            contacts_start_until: started,
+            heard: BTreeSet::new(),
+            hearsay: Hearsay::default(),
+        }
     }
 
     pub fn is_starting(&self) -> bool {
@@ -53,7 +61,16 @@ impl Gate {
     }
 
     pub fn is_open(&self, held: &Editions) -> bool {
-        self.phase == Phase::Serving || self.phase == Phase::Held && !held.awaits_any()
+        self.phase == Phase::Serving || self.phase == Phase::Held && !self.awaits_any(held)
+    }
+
+    pub fn awaits_any(&self, held: &Editions) -> bool {
+        held.awaits_any() || self.hearsay.awaits_any(held)
+    }
+
+    /// The edition with this ID has come, and has been taken or refused.
+    pub fn judged(&mut self, id: &str) {
+        self.hearsay.judged(id);
     }
 
     pub fn word(&self, now: Instant, held: &Editions) -> Word {
@@ -62,6 +79,7 @@ impl Gate {
         Word {
             holds: editions().filter_map(|edition| ArrayString::from(edition.id()).ok()).collect(),
             heads: editions().filter_map(|edition| edition.head()).chain(&held.awaited).cloned().collect(),
+            hearsay: self.hearsay.first_hand(held).into_iter().take(MAX_EDITIONS).collect(),
             is_behind: held.awaits_any(),
             starting_ms: if self.is_starting() { (start_ends - now).as_millis() as u32 } else { 0 },
         }
@@ -82,6 +100,11 @@ impl Gate {
         }
         let is_first = contact.map_or(self.heard.is_empty(), |contact| self.heard.insert(contact));
         let may_have_missed = is_first || !self.is_open(held);
+        let is_named =
+            contact.is_some_and(|contact| self.hearsay.hear(held, contact, theirs, may_have_missed));
+        if is_named && !self.is_starting() {
+            self.phase = Phase::Held;
+        }
         // A head that went round running machines without its edition could stop a city's final answers for all of a cut.
         let heads = theirs.heads.iter().filter(|head| may_have_missed || theirs.holds(&head.id));
         Heard { heads: heads.cloned().collect(), may_have_missed }
@@ -101,7 +124,7 @@ impl Gate {
             return Some(start_ends);
         }
         if self.phase != Phase::Serving {
-            self.phase = if held.awaits_any() { Phase::Held } else { Phase::Serving };
+            self.phase = if self.awaits_any(held) { Phase::Held } else { Phase::Serving };
         }
         None
     }
@@ -112,6 +135,33 @@ mod tests {
     use keybraid_core::NodeId;
 
     use super::*;
+
+    #[test]
+    fn a_machine_with_no_head_waits_on_a_holders_word_until_that_is_taken_back_or_judged() {
+        let (now, held) = (Instant::now(), Editions::default());
+        let [holder, neighbour] = [0, 1].map(|node| Some(MachineId::first(NodeId(node))));
+        let word = Word { holds: ["missed".parse().unwrap()].into_iter().collect(), ..Word::default() };
+        for is_taken_back in [false, true] {
+            let [mut near, mut far] = [now; 2].map(Gate::new);
+            let mut are_open = |near: &mut Gate| {
+                far.hear(now, &held, neighbour, &near.word(now, &held));
+                near.hear(now, &held, neighbour, &far.word(now, &held));
+                [near, &mut far].map(|gate| {
+                    gate.review(now + 1000 * START_LIMIT, &held, true);
+                    gate.is_open(&held)
+                })
+            };
+            near.hear(now, &held, holder, &word);
+            assert_eq!(are_open(&mut near), [false; 2]);
+            match is_taken_back {
+                true => drop(near.hear(now, &held, holder, &Word::default())),
+                false => near.judged("missed"),
+            }
+            assert_eq!(are_open(&mut near), [true; 2]);
+            near.hear(now, &held, holder, &word);
+            assert_eq!(are_open(&mut near), [true; 2], "a word stopped a running machine");
+        }
+    }
 
     #[test]
     fn a_ring_that_starts_together_waits_for_its_last_machine_but_only_so_long() {

@@ -4,6 +4,7 @@
 //! whom, and the [`Gate`] whether applications may be served meanwhile.
 
 mod gate;
+mod hearsay;
 mod rounds;
 #[cfg(test)]
 mod search;
@@ -18,14 +19,19 @@ pub use gate::{Gate, Heard};
 pub use rounds::{Call, Rounds};
 pub use transfer::{Offer, Pieces, Step, Transfer};
 
+/// An edition's.
+type Id = ArrayString<64>;
+
 /// What each machine says first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Word {
     /// The IDs of its editions.
-    pub holds: ArrayVec<ArrayString<64>, MAX_EDITIONS>,
+    pub holds: ArrayVec<Id, MAX_EDITIONS>,
     /// Of those, and of the editions that it awaits.
     pub heads: ArrayVec<Head, { 2 * MAX_EDITIONS }>,
+    /// Editions with no head that it awaits, since a contact holds them.
+    pub hearsay: ArrayVec<Id, MAX_EDITIONS>,
     pub is_behind: bool,
     /// How much longer it gives its own contacts to speak.
     pub starting_ms: u32,

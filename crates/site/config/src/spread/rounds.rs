@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use keybraid_core::MachineId;
 
+use super::Gate;
 use crate::editions::Editions;
 
 /// A serving machine passes news on after this long, by when the operator has usually told everyone.
@@ -58,9 +59,11 @@ impl Rounds {
         Self { peers, contacts, news, was_serving: false, compare_at: now + COMPARE_EVERY, turn: 0 }
     }
 
-    pub fn review(&mut self, now: Instant, held: &Editions, contacts: BTreeSet<MachineId>, is_serving: bool) {
+    pub fn review(&mut self, now: Instant, held: &Editions, contacts: BTreeSet<MachineId>, gate: &Gate) {
+        let is_serving = gate.is_open(held);
+        let named = gate.hearsay.first_hand(held).into_iter().map(|id| format!("{id} named"));
         let awaited = held.awaited.iter().map(|head| format!("{} awaited", head.id));
-        let news = Vec::from_iter(held.ids().into_iter().chain(awaited));
+        let news = Vec::from_iter(held.ids().into_iter().chain(awaited).chain(named));
         let wait = if is_serving && self.was_serving { PASS_ON_AFTER } else { Duration::ZERO };
         for contact in contacts.iter().filter(|contact| news != self.news || !self.contacts.contains(contact))
         {

@@ -176,7 +176,8 @@ impl World {
         let old =
             HISTORY[..in_force(held).number() as usize].iter().map(|(old, _)| old.head().unwrap().clone());
         let holds = ["a later edition".parse().unwrap()].into_iter().collect();
-        let word = Word { holds, heads: old.collect(), is_behind: true, starting_ms: u32::MAX };
+        let word =
+            Word { holds, heads: old.collect(), is_behind: true, starting_ms: u32::MAX, ..Word::default() };
         let (was_open, heard) = (run.gate.is_open(held), run.gate.hear(self.now, held, None, &word));
         heard.heads.iter().for_each(|head| held.expect(head));
         run.gate.note(held, &heard);
@@ -265,7 +266,7 @@ impl World {
             return Ok(());
         };
         run.pieces.review(held);
-        run.rounds.review(now, held, contacts.iter().copied().map(id).collect(), run.gate.is_open(held));
+        run.rounds.review(now, held, contacts.iter().copied().map(id).collect(), &run.gate);
         let start_ends = run.gate.review(now, held, run.rounds.has_compared_with_all());
         let (calls, wake_at) = run.rounds.poll(now);
         run.wake_at = start_ends.map_or(wake_at, |ends| ends.min(wake_at));
