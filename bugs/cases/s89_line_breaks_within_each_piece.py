@@ -10,7 +10,7 @@ from bugs.rig import Faults, bug, ring, stage, within
 from bugs.rig.lines import HALF_A_MEGABIT, with_large_editions
 
 
-@bug("S89", "open", "still answers catching_up", seconds=60)
+@bug("S89", "fixed", seconds=60)
 def a_start_on_lines_that_break(control: bool) -> Faults:
     with with_large_editions(ring(a=["alice", "amy"], b=[], c=["carol"])) as (net, lines):
         carol = net.caller("carol")

@@ -15,9 +15,10 @@ use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::sleep_until;
 
 use crate::current::Current;
+use crate::fragments::Fragments;
 use crate::framing::CATCH_UP_PROTOCOL;
 use crate::logging::explain;
-use crate::peers::{STALL_LIMIT, Stream, dial_for, receive, send, within};
+use crate::peers::{STALL_LIMIT, Stream, dial_for, receive, receive_rest, send, send_rest, within};
 use crate::reconfigure::Reconfigurer;
 
 const MAX_EXCHANGES: usize = 32;
@@ -32,6 +33,7 @@ pub struct CatchUp {
     config: Current,
     reconfigurer: Arc<Reconfigurer>,
     gate: watch::Sender<Gate>,
+    fragments: Arc<Fragments>,
 }
 
 /// A connection on which both have said their word.
@@ -43,7 +45,7 @@ struct Exchange {
 
 impl CatchUp {
     pub fn new(config: Current, reconfigurer: Arc<Reconfigurer>, gate: watch::Sender<Gate>) -> Self {
-        Self { config, reconfigurer, gate }
+        Self { config, reconfigurer, gate, fragments: Arc::default() }
     }
 
     /// Returns once the node has heard what it missed while it was down, or has nobody to hear it from.
@@ -68,6 +70,9 @@ impl CatchUp {
             self.gate.send_modify(|gate| {
                 start_ends = gate.review(now, &config.editions, rounds.has_compared_with_all())
             });
+            if !self.gate.borrow().awaits_any(&config.editions) {
+                self.fragments.clear();
+            }
             drop(config);
             let (calls, wake_at) = rounds.poll(now);
             for call in calls {
@@ -166,10 +171,11 @@ impl CatchUp {
             spawn_blocking(move || Transfer::new(&config.editions, &theirs, |head| config.believes(head)))
                 .await?;
         loop {
+            transfer.begun = self.fragments.name(*peer);
             let step = transfer.next(&mut self.reconfigurer.pieces());
             match step {
                 Step::Ask(asked) => {
-                    let piece = self.ask(stream, &asked).await?;
+                    let piece = self.ask(*peer, stream, &asked).await?;
                     transfer.got(&mut self.reconfigurer.pieces(), &asked, piece);
                 }
                 Step::Offer(offer) if offer.editions.is_empty() && !self.current().is_behind() => {}
@@ -202,23 +208,32 @@ impl CatchUp {
     }
 
     /// Most pieces of a large file are the same from one edition to the next.
-    async fn ask(&self, stream: &mut Stream, piece: &Piece) -> Result<Option<PieceText>> {
+    async fn ask(&self, peer: MachineId, stream: &mut Stream, piece: &Piece) -> Result<Option<PieceText>> {
         if let own @ Some(_) = self.own_piece(piece.sha256.clone()).await? {
             return Ok(own);
         }
-        send(stream, &piece.sha256).await?;
+        let mut begun = self.fragments.resume(peer, &piece.sha256);
+        let request = match begun.bytes.len() {
+            0 => piece.sha256.clone(),
+            from => format!("{}+{from}", piece.sha256),
+        };
+        send(stream, &request).await?;
         // As JSON, each quote takes two bytes.
-        receive(stream, u32::try_from(piece.bytes)?.saturating_mul(2).saturating_add(MAX_NAME_BYTES)).await
+        let max_bytes = u32::try_from(piece.bytes)?.saturating_mul(2).saturating_add(MAX_NAME_BYTES);
+        receive_rest(stream, max_bytes, &mut begun.bytes).await
     }
 
+    /// A request is a piece's name, with `+N` if N bytes of the reply have come before.
     async fn give(&self, stream: &mut Stream) -> Result<()> {
-        while let Some(name) = receive::<Option<String>>(stream, MAX_NAME_BYTES).await? {
+        while let Some(request) = receive::<Option<String>>(stream, MAX_NAME_BYTES).await? {
             // An exchange may outlast the peer's certificate, or its place in the map.
             let (config, peer) = (self.current(), Identity::of_peer(stream.get_ref().1)?);
             config.admit_node(&peer)?;
             config.trust.check(&peer)?;
             drop(config);
-            send(stream, &self.own_piece(name).await?.map(|piece| piece.text)).await?;
+            let (name, from) = request.split_once('+').unwrap_or((&request, "0"));
+            let text = self.own_piece(name.into()).await?.map(|piece| piece.text);
+            send_rest(stream, &text, from.parse()?).await?;
         }
         Ok(())
     }

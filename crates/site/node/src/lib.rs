@@ -15,6 +15,7 @@ mod descriptors;
 mod engine;
 mod entropy;
 mod expiry;
+mod fragments;
 pub mod framing;
 mod key_service;
 mod logging;

@@ -25,8 +25,12 @@ pub struct Pieces {
 impl Pieces {
     /// Their texts, or else the one to ask for next.
     pub fn collect(&mut self, pieces: &[Piece]) -> Result<Parts, Piece> {
+        self.collect_from(None, pieces)
+    }
+
+    fn collect_from(&mut self, begun: Option<&str>, pieces: &[Piece]) -> Result<Parts, Piece> {
         let lacking = pieces.iter().filter(|piece| !self.texts.contains_key(&piece.sha256));
-        match lacking.min_by_key(|piece| self.asked.get(&piece.sha256)) {
+        match lacking.min_by_key(|piece| (begun != Some(&piece.sha256), self.asked.get(&piece.sha256))) {
             None => Ok(pieces.iter().map(|piece| self.texts[&piece.sha256].clone()).collect()),
             Some(next) => {
                 *self.asked.entry(next.sha256.clone()).or_default() += 1;
@@ -95,6 +99,8 @@ pub struct Transfer {
     /// The ID of the edition whose files the other machine has.
     their_files: String,
     asked: HashSet<String>,
+    /// The piece to ask for first, since the other machine has sent a part of it.
+    pub begun: Option<String>,
 }
 
 impl Transfer {
@@ -114,6 +120,7 @@ impl Transfer {
             stage,
             their_files: theirs.holds.first().map(ToString::to_string).unwrap_or_default(),
             asked: HashSet::new(),
+            begun: None,
         }
     }
 
@@ -130,10 +137,11 @@ impl Transfer {
     }
 
     fn advance(&mut self, pieces: &mut Pieces) -> Step {
+        let begun = self.begun.as_deref();
         let (offer, next) = match &mut self.stage {
             Stage::Editions { heads, headless, room, offer } => {
                 while let Some(head) = heads.last() {
-                    match pieces.collect(&head.pieces) {
+                    match pieces.collect_from(begun, &head.pieces) {
                         Ok(parts) => offer.editions.push((Some(head.clone()), parts)),
                         Err(piece) => return Step::Ask(piece),
                     }
@@ -145,7 +153,8 @@ impl Transfer {
                 (std::mem::take(offer), Stage::Offered)
             }
             Stage::Files(files) => {
-                match files.iter().map(|(file, all)| Ok((*file, pieces.collect(all)?))).collect() {
+                match files.iter().map(|(file, all)| Ok((*file, pieces.collect_from(begun, all)?))).collect()
+                {
                     Ok(files) => (Offer { files, ..Offer::default() }, Stage::Ended),
                     Err(piece) => return Step::Ask(piece),
                 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -18,8 +18,18 @@ const PIECE_BYTES: usize = 64 << 10;
 static PARSERS: Semaphore = Semaphore::const_new(1);
 
 pub async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &(impl Serialize + ?Sized)) -> Result<()> {
+    send_rest(stream, message, 0).await
+}
+
+/// Leaves out the first `from` bytes, which came on an earlier connection.
+pub async fn send_rest(
+    stream: &mut (impl AsyncWrite + Unpin),
+    message: &(impl Serialize + ?Sized),
+    from: usize,
+) -> Result<()> {
     let json = serde_json::to_vec(message)?;
-    for piece in [&u32::try_from(json.len())?.to_le_bytes()[..], &json].concat().chunks(PIECE_BYTES) {
+    let json = json.get(from..).unwrap_or_default();
+    for piece in [&u32::try_from(json.len())?.to_le_bytes()[..], json].concat().chunks(PIECE_BYTES) {
         unless_stalled(stream.write_all(piece)).await?;
     }
     unless_stalled(stream.flush()).await
@@ -29,14 +39,26 @@ pub async fn receive<T: DeserializeOwned + Send + 'static>(
     stream: &mut (impl AsyncRead + Unpin),
     max_bytes: u32,
 ) -> Result<T> {
-    let (length, mut json) = (unless_stalled(stream.read_u32_le()).await?, Vec::new());
-    ensure!(length <= max_bytes, "a message of {length} bytes is over the limit of {max_bytes}");
-    while let start = json.len()
-        && start < length as usize
-    {
-        json.resize((start + PIECE_BYTES).min(length as usize), 0);
-        unless_stalled(stream.read_exact(&mut json[start..])).await?;
+    receive_rest(stream, max_bytes, &mut Vec::new()).await
+}
+
+/// `begun` has what came of the message before. If the connection breaks, it is left with all that has come.
+pub async fn receive_rest<T: DeserializeOwned + Send + 'static>(
+    stream: &mut (impl AsyncRead + Unpin),
+    max_bytes: u32,
+    begun: &mut Vec<u8>,
+) -> Result<T> {
+    let length = begun.len().saturating_add(unless_stalled(stream.read_u32_le()).await? as usize);
+    if length > max_bytes as usize {
+        begun.clear();
+        bail!("a message of {length} bytes is over the limit of {max_bytes}");
     }
+    while begun.len() < length {
+        let bytes = PIECE_BYTES.min(length - begun.len());
+        let read = unless_stalled((&mut *stream).take(bytes as u64).read_to_end(begun)).await?;
+        ensure!(read == bytes, std::io::Error::from(std::io::ErrorKind::UnexpectedEof));
+    }
+    let json = std::mem::take(begun);
     if length < 256 {
         return Ok(serde_json::from_slice(&json)?);
     }
@@ -66,6 +88,17 @@ mod tests {
         });
         let message = "x".repeat(10 * PIECE_BYTES);
         tokio::join!(async move { send(&mut sender, &message).await }, receive(&mut receiver, u32::MAX))
+    }
+
+    #[tokio::test]
+    async fn a_message_arrives_though_each_connection_breaks_after_one_byte_of_it() {
+        let (message, mut begun) = ("a \"quoted\" é\n", Vec::new());
+        for left in (0..serde_json::to_vec(message).unwrap().len()).rev() {
+            let mut sent = Vec::new();
+            send_rest(&mut sent, message, begun.len()).await.unwrap();
+            let received = receive_rest::<String>(&mut &sent[..5], 100, &mut begun).await;
+            assert_eq!(received.ok().as_deref(), (left == 0).then_some(message));
+        }
     }
 
     #[tokio::test(start_paused = true)]

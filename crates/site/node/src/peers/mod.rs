@@ -19,7 +19,7 @@ pub use ahead::connect_ahead;
 pub use connection::Connection;
 use connection::{Drain, Outbox};
 pub use establish::{Stream, accept_peers, dial_for, within};
-pub use json::{STALL_LIMIT, receive, send};
+pub use json::{STALL_LIMIT, receive, receive_rest, send, send_rest};
 use names::Names;
 
 use crate::current::Current;
