@@ -8,7 +8,7 @@ from bugs.rig import Faults, bug, ring, stage
 from bugs.rig.lines import HALF_A_MEGABIT, served_after_start, with_large_editions
 
 
-@bug("A60", "by-timing", "the revoked alice got", seconds=25)
+@bug("A60", "fixed", seconds=25)
 def two_steps_from_the_holder(control: bool) -> Faults:
     with with_large_editions(ring(a=["alice"], b=["bob"], c=[], d=[], e=[])) as (net, lines):
         alice = net.caller("alice")

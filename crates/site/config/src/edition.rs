@@ -218,6 +218,7 @@ impl Edition {
         let head = head::Contents {
             id: id_of(signed.edition.get()),
             number: contents.change.number,
+            unix_ms: contents.change.unix_ms,
             pieces: Piece::all_of(&signed.headless_text()),
             introductions: contents.introductions,
         };
@@ -346,6 +347,7 @@ impl TryFrom<Signed> for Edition {
         let id = id_of(text);
         let fits = |head: &Head| {
             (&head.id, head.number, head.signer().to_pem()) == (&id, contents.change.number, signer.to_pem())
+                && head.unix_ms == contents.change.unix_ms
                 && head.pieces == Piece::all_of(&signed.headless_text())
         };
         ensure!(signed.head.iter().all(fits), "its head is another edition's");

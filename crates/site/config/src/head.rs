@@ -18,6 +18,7 @@ const PURPOSE: &str = "head";
 pub struct Contents {
     pub id: String,
     pub number: u64,
+    pub unix_ms: u64,
     pub pieces: Vec<Piece>,
     pub(super) introductions: Vec<Introduction>,
 }

@@ -31,6 +31,7 @@ enum Phase {
 pub struct Gate {
     phase: Phase,
     started: Instant,
+    started_unix_ms: u64,
     /// When the last of the contacts that are starting too will have heard its own.
     contacts_start_until: Instant,
     /// The contacts that have spoken since the start.
@@ -42,14 +43,16 @@ pub struct Gate {
 pub struct Heard {
     /// To be awaited, if their signers are believed.
     pub heads: Vec<Head>,
-    may_have_missed: bool,
+    /// Those of them that may be from before this start.
+    missed: Vec<Head>,
 }
 
 impl Gate {
-    pub fn new(started: Instant) -> Self {
+    pub fn new(started: Instant, started_unix_ms: u64) -> Self {
         Self {
             phase: Phase::Starting,
             started,
+            started_unix_ms,
             contacts_start_until: started,
             heard: BTreeSet::new(),
             hearsay: Hearsay::default(),
@@ -105,13 +108,18 @@ impl Gate {
         if is_named && !self.is_starting() {
             self.phase = Phase::Held;
         }
+        // Clocks can only add to what counts as missed.
+        let is_missed = |head: &&Head| may_have_missed || head.unix_ms < self.started_unix_ms;
         // A head that went round running machines without its edition could stop a city's final answers for all of a cut.
-        let heads = theirs.heads.iter().filter(|head| may_have_missed || theirs.holds(&head.id));
-        Heard { heads: heads.cloned().collect(), may_have_missed }
+        let heads = theirs.heads.iter().filter(|head| is_missed(head) || theirs.holds(&head.id));
+        Heard {
+            heads: heads.cloned().collect(),
+            missed: theirs.heads.iter().filter(is_missed).cloned().collect(),
+        }
     }
 
     pub fn note(&mut self, held: &Editions, heard: &Heard) {
-        if !self.is_starting() && heard.may_have_missed && heard.heads.iter().any(|head| held.awaits(head)) {
+        if !self.is_starting() && heard.missed.iter().any(|head| held.awaits(head)) {
             self.phase = Phase::Held;
         }
     }
@@ -142,7 +150,7 @@ mod tests {
         let [holder, neighbour] = [0, 1].map(|node| Some(MachineId::first(NodeId(node))));
         let word = Word { holds: ["missed".parse().unwrap()].into_iter().collect(), ..Word::default() };
         for is_taken_back in [false, true] {
-            let [mut near, mut far] = [now; 2].map(Gate::new);
+            let [mut near, mut far] = [now; 2].map(|started| Gate::new(started, 0));
             let mut are_open = |near: &mut Gate| {
                 far.hear(now, &held, neighbour, &near.word(now, &held));
                 near.hear(now, &held, neighbour, &far.word(now, &held));
@@ -169,7 +177,7 @@ mod tests {
         for (late, wait) in
             [(START_LIMIT / 2, START_LIMIT * 3 / 2), (START_LIMIT * 3 / 2, SHARED_START_LIMIT)]
         {
-            let mut ring = [first, first, first + late].map(Gate::new);
+            let mut ring = [first, first, first + late].map(|started| Gate::new(started, 0));
             for (now, ends) in [(first + late, Some(first + wait)), (first + wait, None)] {
                 for from in 0..3 * ring.len() {
                     let word = ring[from % 3].word(now, &held);

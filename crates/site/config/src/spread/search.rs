@@ -26,6 +26,8 @@ static HISTORY: LazyLock<Vec<(Edition, Vec<PieceText>)>> = LazyLock::new(|| {
         let files = BTreeMap::from(
             SharedFile::ALL.map(|file| (file, format!("{file:?} {number}").repeat(size(file)))),
         );
+        // Each has a time of its own.
+        std::thread::sleep(Duration::from_millis(1));
         let parents = Vec::from_iter(history.last().map(|(last, _)| last.clone()));
         let edition =
             Edition::sign(&operator.credentials().unwrap(), &parents, vec![], &files, Revocations::default());
@@ -58,9 +60,11 @@ struct Run {
     wake_at: Instant,
     /// The rest is the checker's. It may not serve with an earlier edition than this.
     owes: u64,
+    /// The last edition from before its start.
+    signed_before: u64,
     heard: BTreeSet<usize>,
     has_served: bool,
-    /// It has served since all its contacts had spoken.
+    /// It has served since all its contacts had spoken, and with every edition from before its start.
     is_settled: bool,
 }
 
@@ -122,10 +126,10 @@ impl World {
 
     fn start(&mut self, own: usize) {
         let (now, machine) = (self.now, &mut self.machines[own]);
-        let owes = latest_known(&machine.held);
+        let (owes, last) = (latest_known(&machine.held), &HISTORY[self.signed - 1].0);
         machine.held.awaited.retain(|_| self.planted != Planted::ForgetsHeadsInACrash);
         let (gate, rounds, (pieces, heard, has_served, is_settled)) =
-            (Gate::new(now), Rounds::new(now), Default::default());
+            (Gate::new(now, last.change.unix_ms + 1), Rounds::new(now), Default::default());
         machine.run = Some(Run {
             started: now,
             gate,
@@ -133,6 +137,7 @@ impl World {
             pieces,
             wake_at: now,
             owes,
+            signed_before: last.number(),
             heard,
             has_served,
             is_settled,
@@ -252,6 +257,8 @@ impl World {
         let heard = run.gate.hear(self.now, held, is_contact.then(|| id(speaker)), &word);
         heard.heads.iter().for_each(|head| held.expect(head));
         run.gate.note(held, &heard);
+        let missed = said.heads.iter().map(|head| head.number).filter(|number| *number <= run.signed_before);
+        run.owes = missed.fold(run.owes, u64::max);
         if is_contact && run.heard.insert(speaker) || run.heard.is_empty() || !run.has_served {
             run.owes = run.owes.max(latest);
         }
@@ -282,7 +289,7 @@ impl World {
             return Err(format!("machine {own} has stopped serving for no edition that it can have missed"));
         }
         run.has_served |= serves;
-        run.is_settled |= serves && run.heard == *contacts;
+        run.is_settled |= serves && run.heard == *contacts && in_force(held).number() >= run.signed_before;
         for call in calls {
             let ends = [own, call.peer.node.index()];
             let runs = ends.map(|end| self.started(end));

@@ -82,7 +82,8 @@ impl Api {
         let reconfigurer = Reconfigurer::new(config.clone(), engine.clone(), server.clone(), trail);
         let due_callers = Arc::<DueCallers>::default();
         tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
-        let gate = watch::Sender::new(Gate::new(Instant::now()));
+        let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let gate = watch::Sender::new(Gate::new(Instant::now(), unix_ms));
         Arc::new(Self { callers, due_callers, engine, config, keys, server, audit, disk, reconfigurer, gate })
     }
 
