@@ -9,7 +9,7 @@ from bugs.rig import Faults, bug, ring, wait_for
 from bugs.rig.lines import HALF_A_MEGABIT, with_large_editions
 
 
-@bug("W95", "open", "sync does not name the remedy", seconds=25)
+@bug("W95", "fixed", seconds=25)
 def the_only_holder_dies() -> Faults:
     with with_large_editions(ring(a=["alice"], b=[], c=["carol"])) as (net, lines):
         second = net.second_directory()

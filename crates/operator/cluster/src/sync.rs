@@ -9,9 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::maybe_done;
 use futures_util::{StreamExt, stream};
-use keybraid_config::admin_api::{Revision, STATUS_PATH, StatusReport, Update};
-use keybraid_config::{Edition, Editions, NetworkMap, NodeSettings, SharedFile, sha256_hex};
-use keybraid_core::MachineId;
+use keybraid_config::admin_api::{AWAITED_PATH, Revision, STATUS_PATH, StatusReport, Update};
+use keybraid_config::{Edition, Editions, Head, NetworkMap, NodeSettings, SharedFile, sha256_hex};
+use keybraid_core::{AlarmKind, MachineId};
 use keybraid_etsi::{ClientError, Request, StatusCode};
 use keybraid_tls::{Identity, Role};
 use tokio::time::timeout;
@@ -167,9 +167,22 @@ impl Operator {
             reply.success()?;
             anyhow::Ok(reply)
         };
-        let in_force = send(Request::get(STATUS_PATH)).await?.json::<StatusReport>()?.revision;
+        let report: StatusReport = send(Request::get(STATUS_PATH)).await?.json()?;
         let own = self.own_files(&peer, shared.inventory.machine(machine))?;
-        deliver(send, (shared.edition.as_ref(), &shared.files), own, &in_force).await
+        deliver(&mut send, (shared.edition.as_ref(), &shared.files), own, &report.revision).await?;
+        // The change may have ended the connection, by revoking the certificate that made it.
+        if report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::ConfigBehind)
+            && let Ok(reply) = send(Request::get(AWAITED_PATH)).await
+            && let Some(head) = reply.json::<Vec<Head>>()?.first()
+        {
+            bail!(
+                "it still awaits edition {} ({:.8}), which this directory lacks. Run `pull` once a node that has it \
+                 answers, or `pull --force` to give it up",
+                head.number,
+                head.id
+            );
+        }
+        Ok(())
     }
 
     /// A certificate or key that the bundle lacks is held by the node, or by another operator.
