@@ -188,7 +188,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A57](A57.md): a revoked application was served while DNS was down
 - [A58](A58.md): a file that could not be replaced left a change half made
 - [A59](A59.md): `audit verify` passed an export by anyone
-- [A60](A60.md) (**open**): a node two steps from the holder serves a revoked application
+- [A60](A60.md): a node two steps from the holder serves a revoked application
 - [A61](A61.md) (**open**): an edition from release 0.2.0 holds up no start
 
 ## Wrong answers
@@ -285,7 +285,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W92](W92.md): wrong reports after a cut or a lost site
 - [W93](W93.md): two false pages
 - [W94](W94.md): the dashboard misled
-- [W95](W95.md) (**open**): `sync` reports success while nodes wait for a lost edition
+- [W95](W95.md): `sync` reports success while nodes wait for a lost edition
 - [W98](W98.md) (**open**): a restart ends a token's last 3 s
 
 ## Limits of the design
@@ -379,7 +379,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S86](S86.md): the reserve file held no space where zeros are free
 - [S87](S87.md): a device with old cipher suites gave no key, and nothing said why
 - [S88](S88.md) (**open**): some far pairs never get a key
-- [S89](S89.md) (**open**): a node never starts serving on lines that break within each piece
+- [S89](S89.md): a node never starts serving on lines that break within each piece
 - [S90](S90.md) (**open**): restarting only the standby stops a site in a minority until the split ends
 - [S95](S95.md) (**open**): a machine that had given way would not relieve its partner for a minute
 - [S100](S100.md) (**open**): a drained holder cannot retire for an hour after a busy node restarts
