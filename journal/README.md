@@ -71,6 +71,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [impossibility-proofs](reviews/impossibility-proofs.md): a model's check of four claims that a bug has no fix.
 - [independent-audit](reviews/independent-audit.md): a model's audit of the promises, from outside the code.
 - [hybrid-keys](reviews/hybrid-keys.md): a model's review and tests of the mixing and the masks.
+- [heads-and-atomic-changes](reviews/heads-and-atomic-changes.md): a model's test of signed heads, changes of files and constrained CAs.
+- [quicker-ci](decisions/quicker-ci.md): running the checks side by side.
 - [ledgers-and-roles](reviews/ledgers-and-roles.md): a model's test of the comparison of ledgers, and of changes of role.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
 
@@ -86,3 +88,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [stalls-and-ceiling](measurements/stalls-and-ceiling.md): aligned pairs, large batches, and how close a node comes to a server that does nothing.
 - [peers](measurements/peers.md): side by side with `pqkd-relay`.
 - [separate-machines](measurements/separate-machines.md): up to 1,000 nodes on real machines.
+- [hybrid-and-calls](measurements/hybrid-and-calls.md): drills and `demo` with hybrid keys, beside 0.2.0.
+
+## Unfinished
+
+[unfinished/](unfinished) has changes that have not landed, each as a patch with a page on where it stands.
