@@ -125,7 +125,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L88](L88.md): an original that was cut off erases the keys that its copy issued
 - [L89](L89.md): an original that was cut off ends keys that its copy gave to a retry
 - [L90](L90.md): `replace` took a serving machine for dead if its partner could not tell
-- [L95](L95.md) (**open**): an heir to a restored disk gave a retry new keys
+- [L95](L95.md): an heir to a restored disk gave a retry new keys
 - [L100](L100.md): a mask's holder could retire with the only copy of a mask
 - [L101](L101.md) (**open**): new keys took a mask whose holder was long dead
 
@@ -381,8 +381,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S88](S88.md) (**open**): some far pairs never get a key
 - [S89](S89.md): a node never starts serving on lines that break within each piece
 - [S90](S90.md) (**open**): restarting only the standby stops a site in a minority until the split ends
-- [S95](S95.md) (**open**): a machine that had given way would not relieve its partner for a minute
-- [S100](S100.md) (**open**): a drained holder cannot retire for an hour after a busy node restarts
+- [S95](S95.md): a machine that had given way would not relieve its partner for a minute
 
 ## Not served in 200 ms, or not refused at once
 

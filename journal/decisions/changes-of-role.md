@@ -13,7 +13,7 @@ and a lossy machine could win the vote ([S79](../bugs/S79.md)).
 | **Ask for lasting evidence of the standby's health** | Kept. The silence may be 80 ms old, but the standby must have reached that peer without a miss for 5 s. |
 
 That alone left 4 hand-overs in 48 simulated cuts of a relay. A cut can be too short for the standby to see, and still leave the active machine's connection waiting for a timeout.
-So haste is now only for a peer that a stock waits for, or for several peers at once, and one relay is given 3 s. That left none. A machine that has given way does not take the node back for the same peers within a minute.
+So haste is now only for a peer that a stock waits for, or for several peers at once, and one relay is given 3 s. That left none. A machine that has given way for one peer is [slower](../bugs/S95.md) to take the node back for it.
 
 A ping's nonce is the time when it was sent, so every answer measures a round trip, however late. Doubts and roll calls allow for it, and peers further than 15 ms are left out of the sample.
 

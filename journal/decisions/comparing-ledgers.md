@@ -15,6 +15,6 @@ The sums need no upkeep. Both are taken after the session opened, so if they agr
 **Newer keys go first.** An end's highest ID says that every lower one which it lacks is finished. So it must have entered all that it is behind on, in order, before a new key raises that.
 After a takeover those are a few keys. After a lost disk they are all of them, at about 7 bytes each without tokens, and new keys do wait.
 
-**A run that starts from a disk waits for the whole comparison.** Its disk may be a few seconds old unnoticed, and only the other end's memos then show that a call is a retry. An heir, or a run that has compared before, does not wait.
+**A run that starts from a disk waits for the whole comparison.** Its disk may be a few seconds old unnoticed, and only the other end's memos then show that a call is a retry. A run that has compared before does not wait, and nor do [its heirs](../bugs/L95.md).
 
 **What failed.** With the comparison out of the way, a takeover on a line of 2 Mbit/s still missed 4 rekeys. A machine that is left alone sends a memo for every key under a token. Those now go 128 at a time.

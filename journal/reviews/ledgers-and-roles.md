@@ -1,7 +1,7 @@
 # Comparing ledgers, and changes of role
 
 A model that wrote neither tested [the comparison](../decisions/comparing-ledgers.md) and [the rules for changing roles](../decisions/changes-of-role.md), as of `3a1ba3c3` and a few commits later.
-It found [L95](../bugs/L95.md) and [S95](../bugs/S95.md), and left [a patch](../unfinished/heirs-and-giving-way.md) for both. The machine was overloaded, and no time here is a benchmark.
+It found [L95](../bugs/L95.md) and [S95](../bugs/S95.md), and fixed both, so those fixes have had no independent review. The machine was overloaded, and no time here is a benchmark.
 
 ## Keys
 
@@ -32,7 +32,7 @@ The simulated runs first demanded the same keys there too, and 52 of 120 failed.
 The scripts that first showed S77 to S80 pass. In the simulator, a machine that was cut off gave way beside a lossy, far or dead relay too. That missed no rekey up to a 40 ms round trip, 1 at 60 ms and 20 at 150 ms, at 20 a second.
 No run changed roles without end. A near site whose own line lost 1%, 3% and 10% of its packets changed them 1, 3 and 4 times in two minutes, which cannot have helped.
 
-With the patch, the four runs on real processes gave the same results, and S95's missed no rekey.
+After the fixes, the four runs on real processes gave the same results, and S95's missed no rekey.
 
 Not tested: a million keys, delay on real processes, and S84 and P29 beyond their own tests.
 

@@ -49,6 +49,8 @@ pub(crate) enum Record {
     Suspects,
     /// For the keys within that node, which is this one or one that it is the holder for.
     Mask(NodeId, MaskName),
+    /// It is there if the ledgers have been compared since a run last started from a disk alone.
+    Compared(StockId),
 }
 
 impl Record {

@@ -6,7 +6,7 @@
 //!
 //! A hand-over must be able to help. So a peer counts against the active machine only while nothing at all comes from
 //! it, and for the standby only if that has reached it [steadily](history). Nor is one undone at once, since the machine
-//! that gave way remembers for which peers.
+//! that gave way for a single peer remembers which.
 
 mod callers;
 mod history;
@@ -189,7 +189,8 @@ impl Reach {
                     let gives_way = is_outdone && (lost.len() > 1 || lost.iter().any(cannot_wait));
                     (*purpose, self.rest_until) = (Purpose::Done, now + if is_outdone { 0 } else { REST });
                     match gives_way {
-                        true => lost.iter().for_each(|machine| self.history.on_given_way(now, machine.node)),
+                        true if let [only] = lost[..] => self.history.on_given_way(now, only.node),
+                        true => {}
                         false => self.suspects.extend(lost.iter().filter(|_| is_outdone).map(|it| it.node)),
                     }
                     return gives_way;
@@ -264,6 +265,7 @@ impl Reach {
             if matches!(call.purpose, Purpose::Vote(_)) && !call.has_told_voters {
                 history.on_cut_off();
             } else if matches!(call.purpose, Purpose::Report) {
+                call.called.iter().for_each(|machine| history.on_asked_about(now, machine.node));
                 let machines =
                     call.called.iter().copied().filter(|it| !history.is_steady(now, *it)).collect();
                 port.tell_partner(None, &ToPartner::Silent { nonce: call.nonce, machines });

@@ -30,6 +30,7 @@ impl Node {
             | Record::Key(..)
             | Record::Page(..)
             | Record::Watermark(_)
+            | Record::Compared(_)
             | Record::Terms(_)
             | Record::Mask(..)
             | Record::Visit(_) => self.stocks.load(env, record, value)?,

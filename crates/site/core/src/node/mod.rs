@@ -176,7 +176,7 @@ impl Node {
         if is_heir {
             self.witnesses.inherit(&mut self.notes_for_others);
         }
-        self.stocks.common.ledger.is_inherited = is_heir;
+        self.stocks.common.ledger.inherit_comparisons(&mut self.env, is_heir);
         self.stocks.inherit(&mut self.env, unissued);
         if self.first_generations != self.generations {
             let (first, topology) = (&self.first_generations, self.env.config.topology.clone());

@@ -77,6 +77,7 @@ impl Stocks {
             Record::Visit(_) => self.common.seeker.visits.load(env, value)?,
             Record::Mask(owner, name) if owner == env.me() => ledger.masks.load(env, name, value)?,
             Record::Mask(owner, name) => ledger.held_masks.load(env, owner, name, value)?,
+            Record::Compared(stock) => ledger.account(stock).was_compared = true,
             Record::Terms(stock) => ledger.load_terms(stock, value)?,
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
             Record::Key(stock, _) | Record::Page(stock, _) => {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use super::RELAY_GRACE;
 use crate::machine::api::MachineId;
 use crate::machine::directory::Directory;
 use crate::machine::port::Port;
@@ -29,6 +30,8 @@ pub(super) struct History {
     unsteady: BTreeMap<MachineId, Unsteady>,
     /// Until when this machine would not take the node back for each of these.
     given_way_for: BTreeMap<NodeId, Micros>,
+    /// When the partner's latest run of questions about each began, and its last question.
+    asked_about: BTreeMap<NodeId, (Micros, Micros)>,
     next_watch: Micros,
 }
 
@@ -52,6 +55,16 @@ impl History {
 
     pub fn on_given_way(&mut self, now: Micros, node: NodeId) {
         self.given_way_for.insert(node, now + GIVEN_WAY_FOR);
+    }
+
+    /// A partner that keeps asking has had time to dial again, so the peer is really lost to it.
+    pub fn on_asked_about(&mut self, now: Micros, node: NodeId) {
+        let run = self.asked_about.get(&node).filter(|(_, last)| now < last + RELAY_GRACE);
+        let first = run.map_or(now, |(first, _)| *first);
+        self.asked_about.insert(node, (first, now));
+        if now >= first + RELAY_GRACE {
+            self.given_way_for.remove(&node);
+        }
     }
 
     /// It has lost its partner too, so the trouble was its own, and its end will show.
@@ -80,5 +93,21 @@ impl History {
             Unsteady::SilentSince(at) | Unsteady::AnsweringSince(at) => port.time() < at + STEADY_AFTER,
         });
         self.unsteady.keys().copied().filter(matters).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_node_is_taken_back_for_a_peer_only_if_the_partner_keeps_missing_it() {
+        let (mut history, peer) = (History::default(), MachineId::first(NodeId(1)));
+        history.on_given_way(0, peer.node);
+        let is_steady = [1, 5, 9, 10, 11, 12].map(|at| {
+            history.on_asked_about(at * SECOND, peer.node);
+            history.is_steady(at * SECOND, peer)
+        });
+        assert_eq!(is_steady, [false, false, false, false, false, true]);
     }
 }

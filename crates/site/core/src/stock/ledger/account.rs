@@ -44,6 +44,8 @@ pub(crate) struct Account {
     pub whole: usize,
     /// Both nodes' ledgers have been compared since this one started.
     pub is_caught_up: bool,
+    /// By this run, or by one that it descends from through heirs alone.
+    pub was_compared: bool,
     /// Finished, handed over, and read under a token here. The other node has yet to be told of these.
     pub finished: Vec<KeyId>,
     pub collected: Vec<KeyId>,

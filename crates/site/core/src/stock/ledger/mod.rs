@@ -81,8 +81,6 @@ pub(crate) struct Ledger {
     has_new_owners: bool,
     sweeps: Sweeps,
     pub pace: reconcile::Pace,
-    /// This run has taken over from the last one's memory, and not from a disk alone.
-    pub is_inherited: bool,
 }
 
 impl Ledger {

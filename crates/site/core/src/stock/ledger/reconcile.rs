@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use super::{Account, Ending, HeldKey, Ledger, StoredKey};
 use crate::env::Env;
+use crate::journal::Record;
 use crate::wire::{Listed, Listing, Message, StockId};
 use crate::{KeyId, MILLISECOND, Micros, encoding};
 
@@ -77,7 +78,17 @@ impl Ledger {
     /// Whether this node knows every call that the stock's keys went to, whatever the other one may list. A run that
     /// starts from a disk does not, since witnesses miss a restore that goes back only a few seconds.
     pub fn knows_its_calls(&self, env: &Env, stock: StockId) -> bool {
-        self.is_caught_up(stock) || self.is_inherited && !self.may_be_old(env, stock)
+        self.is_caught_up(stock)
+            || self.find_account(stock).is_some_and(|it| it.was_compared) && !self.may_be_old(env, stock)
+    }
+
+    /// An heir knows as much as the run before it, and no more.
+    pub fn inherit_comparisons(&mut self, env: &mut Env, is_heir: bool) {
+        for (stock, account) in &mut self.accounts {
+            if !is_heir && std::mem::take(&mut account.was_compared) {
+                env.journal.delete(Record::Compared(*stock));
+            }
+        }
     }
 
     /// From the start of the range, as far as one message goes.
@@ -142,6 +153,9 @@ impl Ledger {
         let may_be_behind = self.may_be_behind(env, stock);
         let account = self.account(stock);
         account.is_caught_up = true;
+        if !std::mem::replace(&mut account.was_compared, true) {
+            env.journal.put(Record::Compared(stock), &());
+        }
         account.terms.settle_counts(env, stock, may_be_behind);
         if std::mem::take(&mut account.terms.is_from_old_disk) {
             account.terms.store(env, stock);
