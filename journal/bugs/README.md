@@ -382,6 +382,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S89](S89.md): a node never starts serving on lines that break within each piece
 - [S90](S90.md) (**open**): restarting only the standby stops a site in a minority until the split ends
 - [S95](S95.md): a machine that had given way would not relieve its partner for a minute
+- [S100](S100.md) (**open**): a drained holder cannot retire for an hour after a busy node restarts
 
 ## Not served in 200 ms, or not refused at once
 
