@@ -17,4 +17,4 @@ Its answer can still be 512 kB in one message.
 | `the_seeds_of_open_bugs_fail_for_those_alone` | Seed 770010878 says "pair 2 cannot collect" | That reads as the first symptom of [S60](../bugs/S60.md), which was only just within the limit. Check that the key does come, and then change the mark. |
 | `a_local_shortage_is_shared_fairly_…` | Its first assertion, of no violation and a least share of 0.8 | Not traced, and not run without the patch. It has no standbys, so try without the change to `carrier/link/health.rs` first. |
 
-[The patch for L95](heirs-and-giving-way.md) touches the same files, and matters more, so apply it first.
+It is older than the fix of [L95](../bugs/L95.md), which touches the same files.
