@@ -7,8 +7,9 @@ from typing import Any
 from bugs.rig import Faults, bug, keybraid
 
 
-def refused_rows(name: str) -> list[dict[str, Any]]:
-    report = keybraid("simulate", Path(__file__).with_name("scenarios") / f"{name}.toml", "--json", timeout=300)
+def refused_rows(name: str, load: float = 1) -> list[dict[str, Any]]:
+    scenario = Path(__file__).with_name("scenarios") / f"{name}.toml"
+    report = keybraid("simulate", scenario, "--load", str(load), "--json", timeout=300)
     return list(json.loads(report.stdout)["refused"])
 
 
@@ -31,6 +32,7 @@ def bulk_after_a_rush_on_halves() -> Faults:
 @bug("P7", "open", "refused too early", seconds=5, cores=1)
 def early_refusal() -> Faults:
     """This shortage is true, but refusals must not begin sooner than the checker allows."""
-    for row in refused_rows("early-refusal"):
-        if row["missed"]:
-            yield f"{row['missed']} rekeys were refused too early at {row['sites']}"
+    for load in (0.98, 0.99, 1):
+        for row in refused_rows("early-refusal", load):
+            if row["missed"]:
+                yield f"{row['missed']} rekeys were refused too early at {row['sites']}, at a load of {load}"

@@ -43,3 +43,4 @@ The test still needs savings: over its eight loads it allows 32 pairs of sites t
 The band is what keeps the classes in order as the next rush begins, so none was kept. Credit at overdrawn links ended the early refusals, but took from bulk's fair share.
 
 **Test.** `second_lanes_do_not_starve_the_pairs_that_need_their_links` in `scenarios/slow_links.rs`, and `bulk_is_served_on_young_links` in `scenarios/classes.rs`.
+The script of early refusals tries loads of 0.98, 0.99 and 1. Release 0.2.0 misses 633, 309 and 34 rekeys at those, and with hybrid keys it is 633, 292 and none.
