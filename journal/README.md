@@ -72,6 +72,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [independent-audit](reviews/independent-audit.md): a model's audit of the promises, from outside the code.
 - [hybrid-keys](reviews/hybrid-keys.md): a model's review and tests of the mixing and the masks.
 - [heads-and-atomic-changes](reviews/heads-and-atomic-changes.md): a model's test of signed heads, changes of files and constrained CAs.
+- [after-the-last-fixes](reviews/after-the-last-fixes.md): a model's fault check of hybrid keys, heads and retries together.
 - [quicker-ci](decisions/quicker-ci.md): running the checks side by side.
 - [ledgers-and-roles](reviews/ledgers-and-roles.md): a model's test of the comparison of ledgers, and of changes of role.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.

@@ -1,5 +1,7 @@
 # L88: an original that was cut off erases the keys that its copy issued
 
+**Known issue.** At a site with a standby, one second copy of a machine can lose an acknowledged key.
+
 **Found by** the fault search, in seed 5497558140345, once it could cut off an original and spare its copy. Seed 5497558144240 looks the same, at a site with a standby. It has been shown only in virtual time.
 
 **How it showed.** The copy issued a key and stopped. The original reached its witnesses before the slave's node, and that node then erased the key. Its slave got 400.
@@ -8,6 +10,8 @@
 Its next listing says that every unlisted key up to its highest is finished, and the copy's keys are below that. [L86](L86.md) had the same root, by way of a loan.
 
 **Fix.** A lone source that hears of a rival binds and renumbers nothing in a stock until the destination has answered a later `Check` in the same session. A destination that has dealt with the rival opens a new session instead, in which the ledgers are compared first.
+
+**Still open.** Seed 5497558144240 still fails, and has not been traced. The fix makes only a lone source wait.
 
 **Not taken.** Ending every session would also empty the working pools, each time that the witnesses restart together.
 

@@ -122,7 +122,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L85](L85.md): just after a takeover, an old disk won the vote and overwrote a key that both disks had
 - [L86](L86.md): a key with a borrowed ID is erased when its source goes back to a disk with a later lease
 - [L87](L87.md): the operator's own DNS made a running site look dead
-- [L88](L88.md): an original that was cut off erases the keys that its copy issued
+- [L88](L88.md) (**open**): an original that was cut off erases the keys that its copy issued
 - [L89](L89.md): an original that was cut off ends keys that its copy gave to a retry
 - [L90](L90.md): `replace` took a serving machine for dead if its partner could not tell
 - [L95](L95.md): an heir to a restored disk gave a retry new keys

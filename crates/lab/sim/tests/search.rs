@@ -30,6 +30,14 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 }
 
 #[test]
+fn a_copys_key_outlives_the_return_of_an_original_that_has_a_standby() {
+    let seed = 5_497_558_144_240;
+    let mut failures = search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures;
+    open_bug_seed("L88", "got NotFound", seed, &mut failures);
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[test]
 fn the_seeds_of_open_bugs_fail_for_those_alone() {
     let mut failures = BTreeMap::new();
     for seed in [450_191_820, 770_001_729, 770_010_878, 770_036_320, 940_000_104, 2_199_993_257_707] {

@@ -136,7 +136,7 @@ fn machines_that_lose_the_other_nodes_in_turn_each_give_way() {
         let cut = net.begin(Fault::Cut(A, Cut::OtherNodes).at(Which::Active));
         assert_eq!(misses_in(&mut net, 3 * SECOND, &pair), 0, "in turn {turn}");
         net.end(cut);
-        net.rekey_for(10 * SECOND, &pair);
+        assert_eq!(misses_in(&mut net, 10 * SECOND, &pair), 0, "after turn {turn}");
     }
 }
 
