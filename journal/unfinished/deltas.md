@@ -9,7 +9,6 @@
 - Two later edits were never compiled: a mend for a panic on `move` in `admin batch`, and the limit on named enrolments.
 - Never run with it: the other process tests, unit tests, the extended fault search, the `delta` fuzz target, the wire samples, and the checks of modules and dependencies. The manual has nothing on it.
 - It conflicts with later work in `crates/site/config/src`: `head.rs`, `loaded.rs`, and `gate.rs`, `mod.rs`, `rounds.rs` and `transfer.rs` in `spread`.
-- The scripts for A60, A61, S89 and W95 need the missed change to be large, or a small delta could hide those bugs.
 
 ## The problem
 
@@ -40,3 +39,17 @@ That run of the patch's `large_directory.py` then ended in the panic. So CPU, me
 
 - A revocation or a move copies the core's whole map of those.
 - The dashboard, `cluster.json` and the bundles show deltas only after the next whole edition.
+
+## Its files
+
+| File | Job |
+|---|---|
+| `crates/site/config/src/delta.rs` | An edition that holds only the applications that changed. Its ID is the digest of a body that names the edition before, so the last head vouches for all. |
+| `amend.rs`, beside it | Puts deltas in force, at a cost that does not grow with the directory |
+| `spread/relay.rs`, beside it | Spreads deltas on the open connections, without I/O |
+| `crates/operator/cluster/src/{entry,lookup}.rs` | Lets a command read only the applications that it names |
+| `crates/keybraid/src/commands/admin/batch.rs` | Many changes as one edition |
+| `journal/measurements/large_directory.py` | Measures a large directory |
+
+It is older than the fixes of [A60](../bugs/A60.md), [A61](../bugs/A61.md), [S89](../bugs/S89.md) and [W95](../bugs/W95.md), which change the same files in `spread`. Keep those when rebasing.
+Their scripts need a large transfer, so make the missed change itself large once deltas are in.
