@@ -1,6 +1,8 @@
 //! Configuration has an order, which nodes enforce and pass on. Here each bundle runs from a folder of its
 //! own, so a node learns of a change only over the network.
 
+mod deltas;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use keybraid_config::{
-    Application, Edition, Loaded, NetworkMap, Revocations, SharedFile, Update, change, directory_text,
+    Application, Delta, Edition, Loaded, NetworkMap, Revocations, SharedFile, Update, amended, change,
+    directory_text,
 };
 use keybraid_tls::{Credentials, Pem};
 use serde_json::json;
@@ -23,6 +24,10 @@ pub const EDITION_ORDER: Target = Target {
     examples: || vec![(0..48).map(|n: u8| n.wrapping_mul(37)).collect(), (0..48).collect()],
     test_inputs: 100,
 };
+
+/// Whatever an operator signs as a delta, a running node comes to what it would read after a restart.
+pub const DELTA: Target =
+    Target { name: "delta", run: offer_delta, examples: delta_examples, test_inputs: 1000 };
 
 const APPLICATIONS: usize = 6;
 const MAX_STEPS: usize = 32;
@@ -65,6 +70,47 @@ fn offer_signed(input: &[u8]) -> bool {
     let path = bundle.path().join("node.toml");
     let new = offer(&path, Loaded::read(&path).expect("a node"), Update::shared(vec![edition], []));
     new.check_whole().expect("its files are those that were signed");
+    true
+}
+
+fn sign_delta(applications: Vec<Application>) -> Delta {
+    let revocations = Revocations::of(&NetworkMap::default(), &applications);
+    Delta::sign(&operator(), &first_edition(), Vec::new(), (applications, BTreeMap::new()), revocations)
+        .expect("a delta")
+}
+
+fn delta_examples() -> Vec<Vec<u8>> {
+    let applications = r#"[{"name":"alice","node":"b","peers":["carol"],"moved_from":[{"node":"a","ceiling":9}]},
+        {"name":"bob","node":"b","revoked":true},{"name":"carol","node":"a","only_certs":[],"revoked_before":2}]"#;
+    vec![
+        applications.into(),
+        sign_delta(serde_json::from_str(applications).expect("applications")).text().into(),
+    ]
+}
+
+/// The input is a delta, or the applications for one.
+fn offer_delta(input: &[u8]) -> bool {
+    let distinct =
+        |all: Vec<Application>| BTreeMap::from_iter(all.into_iter().map(|it| (it.name.clone(), it)));
+    let signed =
+        || serde_json::from_slice(input).map(|all| sign_delta(distinct(all).into_values().collect()));
+    let Ok(delta) = serde_json::from_slice::<Delta>(input).or_else(|_| signed()) else { return false };
+    let bundle = copy_of("nodes/a");
+    let start = || Loaded::read(&bundle.path().join("node.toml")).expect("the node would start");
+    let Ok(Some((node, news))) = amended(&start(), &[delta]) else { return false };
+    node.folder.save_deltas(node.editions.in_force.as_ref().expect("signed"), &news).expect("room for it");
+    let (restarted, changed) = (start(), news[0].body().applications);
+    let view = |node: &Loaded| {
+        let terms =
+            |it: &Application| node.directory.find(&it.name).map(|own| (own.node, node.directory.peers(own)));
+        (
+            node.revision.clone(),
+            node.core.moves.clone(),
+            node.core.revocations.clone(),
+            Vec::from_iter(changed.iter().map(terms)),
+        )
+    };
+    assert_eq!(view(&node), view(&restarted));
     true
 }
 

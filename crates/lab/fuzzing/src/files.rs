@@ -148,7 +148,8 @@ pub const DIRECTORY: Target = Target {
         };
         let Some(applications) = round_trip(input, parse, |all| directory_text(all)) else { return false };
         let nodes = [("a".into(), NodeId(0)), ("b".into(), NodeId(1))].into();
-        let Ok(index) = DirectoryIndex::build(&directory_text(&applications), &nodes, NodeId(0)) else {
+        let Ok((index, _)) = DirectoryIndex::build(&directory_text(&applications), [], &nodes, NodeId(0))
+        else {
             return false;
         };
         assert!(applications.iter().all(|app| index.find(&app.name).is_none() == app.revoked));

@@ -25,7 +25,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 38] = [
+pub const TARGETS: [Target; 39] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -40,6 +40,7 @@ pub const TARGETS: [Target; 38] = [
     exchanges::TRAIL_REFILL,
     editions::EDITION,
     editions::EDITION_ORDER,
+    editions::DELTA,
     http::HTTP_REQUEST,
     http::ETSI_REQUEST,
     http::SKIP_REQUEST,

@@ -8,7 +8,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_config::{ASIDE_FILE, EDITION_FILE, SharedFile};
+use keybraid_config::{ASIDE_FILE, DELTAS_FILE, EDITION_FILE, SharedFile};
 use zeroize::Zeroizing;
 
 use crate::files;
@@ -31,8 +31,9 @@ pub fn back_up(deployment: &Deployment, to: &Path) -> Result<usize> {
     let applications = deployment.applications.iter().map(|app| deployment.layout.application(&app.name));
     // An application's files may have been moved to its own machine.
     let optional = applications.flat_map(|IdentityFiles { cert, key }| [cert, key]);
-    let optional =
-        optional.chain([deployment.layout.edition_folder().join(ASIDE_FILE), deployment.layout.losers()]);
+    let optional = optional
+        .chain([ASIDE_FILE, DELTAS_FILE].map(|name| deployment.layout.edition_folder().join(name)))
+        .chain([deployment.layout.losers()]);
     let auditors =
         deployment.inventory.auditors.iter().map(|name| deployment.layout.of_auditor(name).auditor());
     let waiting = [deployment.layout.requests(), root.join("pending")].map(fs::read_dir);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keybraid_config::admin_api::{CONFIGURATION_PATH, UPLOAD_PATH, Upload};
+use keybraid_config::admin_api::{CONFIGURATION_PATH, DELTAS_PATH, UPLOAD_PATH, Upload};
 use keybraid_config::{Edition, Piece, Revision, SharedFile, Update};
 use keybraid_etsi::{ApiError, Reply, Request, StatusCode};
 
@@ -16,6 +16,43 @@ pub(crate) type SharedTexts = BTreeMap<SharedFile, (String, String)>;
 
 /// `own` has the machine's own files, and `in_force` is what it has now. Only a success of `send` is `Ok`.
 pub(crate) async fn deliver(
+    mut send: impl AsyncFnMut(Request) -> Result<Reply>,
+    (edition, files): (Option<&Edition>, &SharedTexts),
+    own: Update,
+    in_force: &Revision,
+) -> Result<()> {
+    let Some(last) = edition.filter(|it| it.deltas_bytes() > 0) else {
+        return deliver_whole(send, (edition, files), own, in_force).await;
+    };
+    let base = Some(last.base())
+        .filter(|_| in_force.editions.first().and_then(|id| last.deltas_after(id)).is_none());
+    deliver_whole(&mut send, (base.as_ref(), files), own, in_force).await?;
+    anyhow::ensure!(
+        deliver_deltas(send, last).await?,
+        "it has changes that this directory lacks; run `keybraid admin pull`"
+    );
+    Ok(())
+}
+
+/// Whether the machine then has the edition in force. If not, it has another base or other deltas.
+pub(crate) async fn deliver_deltas(
+    mut send: impl AsyncFnMut(Request) -> Result<Reply>,
+    edition: &Edition,
+) -> Result<bool> {
+    // Most lack only the last.
+    let mut deltas = Vec::from_iter(edition.deltas().next_back().cloned());
+    for _ in 0..2 {
+        let reached: Option<String> =
+            send(Request::post(DELTAS_PATH, serde_json::to_vec(&deltas)?)).await?.json()?;
+        match reached.and_then(|id| edition.deltas_after(&id)) {
+            Some(rest) if !rest.is_empty() => deltas = rest,
+            rest => return Ok(rest.is_some()),
+        }
+    }
+    Ok(false)
+}
+
+async fn deliver_whole(
     mut send: impl AsyncFnMut(Request) -> Result<Reply>,
     (edition, files): (Option<&Edition>, &SharedTexts),
     own: Update,

@@ -10,6 +10,7 @@ use keybraid_core::MachineId;
 use keybraid_model::{Network, first_few};
 use keybraid_tls::Identity;
 
+use crate::entry::amended;
 use crate::{Deployment, Layout, Operator, files};
 
 const NAMES_SHOWN: usize = 8;
@@ -30,6 +31,8 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
     let edition = Editions::read(&layout.edition_folder())?.in_force;
     let digest = |file| (file, layout.saved_file(edition.as_ref(), file).map(|text| sha256_hex(&text)));
     let directory = layout.saved_file(edition.as_ref(), SharedFile::Directory).unwrap_or_default();
+    let directory =
+        edition.iter().try_fold(directory, |text, last| amended(last, SharedFile::Directory, text))?;
     let expected = Expected { layout, digests: SharedFile::ALL.map(digest), edition };
     let mut causes: BTreeMap<&str, Vec<String>> = BTreeMap::new();
     let mut silent = Vec::new();

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Layout;
 use crate::files;
+use crate::lookup::Lookup;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -157,6 +158,15 @@ impl Inventory {
         let inventory: Self = files::read_json(&layout.inventory())?;
         inventory.check(layout).with_context(|| layout.inventory().display().to_string())?;
         Ok(inventory)
+    }
+
+    /// It may lack all that concerns applications, which is most of a large one.
+    pub fn of_machines(layout: &Layout) -> Result<Self> {
+        Lookup::open(layout).map_or_else(|| Self::read(layout), |lookup| Ok(lookup.inventory))
+    }
+
+    pub fn to_text(&self) -> Result<String> {
+        Ok(serde_json::to_string_pretty(self)? + "\n")
     }
 
     /// Checks that each of the map's machines has a record.

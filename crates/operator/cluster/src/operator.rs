@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
 use keybraid_config::admin_api::{CERTIFICATES_PATH, CertificatesReport, STATUS_PATH, StatusReport};
-use keybraid_config::{Application, NetworkMap, NodeSettings, parse_directory};
+use keybraid_config::{Application, Editions, NetworkMap, NodeSettings, parse_directory};
 use keybraid_core::{MachineId, NodeId};
 use keybraid_etsi::{Endpoint, KeepAlive, Reply, Request};
 use keybraid_links::Control;
@@ -16,6 +16,7 @@ use keybraid_model::{LinkFault, normal_name};
 use keybraid_tls::{Credentials, Identity, Role, Trust, api_client};
 use tokio::sync::Mutex;
 
+use crate::entry::amendments;
 use crate::inventory::Inventory;
 use crate::{Layout, Placement, files, transaction};
 
@@ -66,7 +67,7 @@ impl Operator {
         let (own, simulators, is_local) = if layout.auditor().cert.exists() {
             (layout.auditor(), Default::default(), false)
         } else {
-            let inventory = Inventory::read(&layout)?;
+            let inventory = Inventory::of_machines(&layout)?;
             (layout.operator(), inventory.simulators, inventory.placement == Placement::Loopback)
         };
         let own = Credentials::load(&own.cert, &own.key)?;
@@ -219,7 +220,10 @@ impl Operator {
         let all = files::parse(&self.layout.applications(), |text| {
             parse_directory(text).collect::<Result<Vec<_>>>()
         })?;
-        Ok(Some(all.into_iter().map(|(_, app)| app).filter(|app| !app.revoked).collect()))
+        let last = Editions::read(&self.layout.edition_folder())?.in_force;
+        let later = last.as_ref().map(amendments).transpose()?.unwrap_or_default();
+        let all = all.into_iter().map(|(_, app)| app).filter(|app| !later.contains_key(&app.name));
+        Ok(Some(all.chain(later.values().map(|entry| entry.0.clone())).filter(|app| !app.revoked).collect()))
     }
 
     fn simulator_of(&self, [a, b]: [&str; 2]) -> Result<&Control> {

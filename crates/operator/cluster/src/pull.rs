@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use keybraid_config::{
-    ASIDE_FILE, Change, EDITION_FILE, Edition, Editions, NetworkMap, Revocations, SharedFile, Vouched,
+    ASIDE_FILE, Change, DELTAS_FILE, EDITION_FILE, Edition, Editions, NetworkMap, Revocations, SharedFile,
+    Vouched, deltas_text,
 };
 use keybraid_core::NodeId;
 use keybraid_model::{first_few, first_lines};
@@ -88,9 +89,7 @@ pub async fn pull(
     for rival in &rivals {
         held.push(match &rival.held {
             _ if is_own(&rival.tip) => deployment.last_saved_snapshot()?,
-            Some(id) => {
-                Some(Snapshot::of(&operator.fetch(&survey, id).await.context("cannot fetch a rival")?)?)
-            }
+            Some(id) => Some(operator.fetch_snapshot(&survey, id).await.context("cannot fetch a rival")?),
             None => None,
         });
     }
@@ -330,7 +329,11 @@ fn adopt(
                 keybraid_links::Config { revoked_certs: map.revoked_certs.clone(), ..settings }.to_toml()?;
         }
     }
-    change.update(layout.edition_folder().join(EDITION_FILE), &edition.to_text());
+    change.update(layout.edition_folder().join(EDITION_FILE), &edition.base().to_text());
+    match deltas_text(edition.deltas()) {
+        deltas if deltas.is_empty() => change.remove(layout.edition_folder().join(DELTAS_FILE)),
+        deltas => change.write(layout.edition_folder().join(DELTAS_FILE), deltas),
+    }
     for (file, text) in files {
         change.update(layout.edition_folder().join(file.name()), text);
         if *file != SharedFile::Records {

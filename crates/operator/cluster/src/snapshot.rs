@@ -13,6 +13,7 @@ use keybraid_tls::Identity;
 use serde::{Deserialize, Serialize};
 
 use crate::deployment::Records;
+use crate::entry::amended;
 use crate::inventory::Inventory;
 use crate::{Bundle, Layout, Operator, Survey};
 
@@ -56,6 +57,21 @@ impl Snapshot {
 impl Operator {
     /// The files of the edition with this ID, from any machine that has it in force.
     pub(crate) async fn fetch(&self, survey: &Survey, id: &str) -> Result<Files> {
+        Ok(self.fetch_signed(survey, id).await?.1)
+    }
+
+    /// With its deltas.
+    pub(crate) async fn fetch_snapshot(&self, survey: &Survey, id: &str) -> Result<Snapshot> {
+        let (edition, files) = self.fetch_signed(survey, id).await?;
+        Snapshot::of(
+            &files
+                .into_iter()
+                .map(|(file, text)| Ok((file, amended(&edition, file, text)?)))
+                .collect::<Result<_>>()?,
+        )
+    }
+
+    async fn fetch_signed(&self, survey: &Survey, id: &str) -> Result<(Edition, Files)> {
         let mut failure = anyhow!("no node that answers has it in force");
         for &machine in
             survey.holders.get(id).into_iter().flatten().filter(|it| self.machines.contains_key(it))
@@ -69,7 +85,7 @@ impl Operator {
     }
 
     /// An ID is a digest of the edition, which has those of the files. So the machine need not be believed.
-    async fn fetch_from(&self, machine: MachineId, id: &str) -> Result<Files> {
+    async fn fetch_from(&self, machine: MachineId, id: &str) -> Result<(Edition, Files)> {
         let editions: Vec<Edition> =
             self.call_machine(machine, &Request::get(EDITIONS_PATH)).await?.json()?;
         let edition = editions.first().filter(|edition| edition.id() == id).context("it has moved on")?;
@@ -92,6 +108,6 @@ impl Operator {
             let text = held.file_mut(file).take().filter(|text| edition.has(file, text));
             Ok((file, text.with_context(|| format!("it lacks {}", file.name()))?))
         };
-        SharedFile::ALL.into_iter().map(signed).collect()
+        Ok((edition.clone(), SharedFile::ALL.into_iter().map(signed).collect::<Result<_>>()?))
     }
 }

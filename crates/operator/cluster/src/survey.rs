@@ -115,6 +115,7 @@ impl Operator {
         let reports = if offline { Vec::new() } else { self.statuses().await };
         survey.nodes_asked = self.node_ids().count();
         let mut known: HashSet<String> = own.in_force.iter().map(|own| own.id().into()).collect();
+        known.extend(own.in_force.iter().flat_map(Edition::deltas).map(|delta| delta.after().into()));
         let history: HashSet<&str> = own.all().flat_map(Edition::changes).map(|(id, _)| id).collect();
         let mut is_own_held = false;
         for (machine, report) in reports {

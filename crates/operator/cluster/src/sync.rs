@@ -16,7 +16,7 @@ use keybraid_etsi::{ClientError, Request, StatusCode};
 use keybraid_tls::{Identity, Role};
 use tokio::time::timeout;
 
-use crate::delivery::{SharedTexts, UPDATE_LIMIT, deliver, has_status};
+use crate::delivery::{SharedTexts, UPDATE_LIMIT, deliver, deliver_deltas, has_status};
 use crate::inventory::{Inventory, MachineRecord};
 use crate::operator::RemoteSimulator;
 use crate::{Layout, Operator, Placement, Survey, files};
@@ -43,7 +43,7 @@ impl Shared {
             let text = text.with_context(|| format!("the directory has no sound copy of {}", file.name()))?;
             files.insert(file, (sha256_hex(&text), text));
         }
-        Ok(Self { edition, files, inventory: Inventory::read(layout)? })
+        Ok(Self { edition, files, inventory: Inventory::of_machines(layout)? })
     }
 }
 
@@ -66,9 +66,39 @@ impl Operator {
         Ok(simulators.take_output().into_iter().flatten().chain(outcomes).collect())
     }
 
-    /// The same for these machines alone.
+    /// For a directory whose last edition is a delta. It gives one outcome for each machine.
+    pub async fn send_deltas(&self) -> Result<Vec<Result<()>>> {
+        self.sync_machines(&Vec::from_iter(self.map.machines())).await
+    }
+
+    /// Like [`sync`](Self::sync) for these machines alone. One that lacks only deltas is sent nothing else.
     pub(crate) async fn sync_machines(&self, machines: &[MachineId]) -> Result<Vec<Result<()>>> {
-        Ok(self.update_machines(machines.iter().copied(), &Shared::read(&self.layout)?).await)
+        let (mut outcomes, mut rest) = (Vec::new(), machines.to_vec());
+        if let Some(last) =
+            &Editions::read(&self.layout.edition_folder())?.in_force.filter(|it| it.deltas_bytes() > 0)
+        {
+            let send = async |machine| {
+                (
+                    machine,
+                    deliver_deltas(async |request| self.call_machine(machine, &request).await, last).await,
+                )
+            };
+            let mut sent = pin!(
+                stream::iter(std::mem::take(&mut rest))
+                    .map(send)
+                    .buffer_unordered(crate::operator::NODES_AT_ONCE)
+            );
+            while let Some((machine, outcome)) = sent.next().await {
+                match outcome {
+                    Ok(false) => rest.push(machine),
+                    outcome => outcomes.push(outcome.map(drop)),
+                }
+            }
+        }
+        if !rest.is_empty() {
+            outcomes.extend(self.update_machines(rest.into_iter(), &Shared::read(&self.layout)?).await);
+        }
+        Ok(outcomes)
     }
 
     /// Sends the last edition to a machine that it revokes. That holds no secret.

@@ -18,6 +18,9 @@ pub const STATUS_PATH: &str = "/admin/v1/status";
 pub const CONFIGURATION_PATH: &str = "/admin/v1/configuration";
 /// `GET`: the node's [`Edition`](crate::Edition)s, the one in force first.
 pub const EDITIONS_PATH: &str = "/admin/v1/editions";
+/// `POST` a list of [`Delta`](crate::Delta)s: the ID of the edition that is then durable and in force. If they do not
+/// follow the node's, that is the one that it had.
+pub const DELTAS_PATH: &str = "/admin/v1/deltas";
 /// `GET`: the [`Head`]s of the editions that the node awaits.
 pub const AWAITED_PATH: &str = "/admin/v1/awaited";
 /// `POST` a piece's SHA-256: its text, or `null`.

@@ -32,6 +32,9 @@ pub enum Refused {
 }
 
 fn names(files: &BTreeMap<SharedFile, String>) -> String {
+    if files.is_empty() {
+        return "the edition before".into();
+    }
     files.keys().map(|file| file.name()).collect::<Vec<_>>().join(" or ")
 }
 
@@ -73,6 +76,10 @@ pub fn change(old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refus
     let written = folder.and_then(|folder| {
         let (mut new, files) = advance(&folder, old, editions.clone(), update)?;
         new.folder = folder.replace(files).map_err(Refused::Disk)?;
+        if let Some(edition) = new.editions.in_force.as_ref() {
+            let all = Vec::from_iter(edition.deltas().cloned());
+            folder.save_deltas(edition, &all).map_err(Refused::Disk)?;
+        }
         Ok(new)
     });
     let refused = match written {

@@ -3,13 +3,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, ensure};
 use keybraid_tls::{Credentials, Identity, Signature, Trust, is_from_a_crl};
+use rpds::VectorSync;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 
+use super::delta::{Delta, deltas_text};
 use super::head::{self, Head, operator_of};
 use super::introduction::{Introduction, MAX_INTRODUCTIONS};
 use super::piece::{Piece, WHOLE_BYTES};
@@ -64,6 +66,11 @@ pub struct Change {
 }
 
 impl Change {
+    pub(super) fn by(operator: &Credentials, number: u64, what: Vec<String>) -> Self {
+        let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Self { number, by: signer_name(&operator.identity), unix_ms, what, lost: false }
+    }
+
     /// Who made it, as `operator "name"`, and how the ID of their key begins.
     pub fn signer(&self) -> Option<(&str, &str)> {
         self.by.strip_suffix(')')?.rsplit_once(" (")
@@ -95,13 +102,15 @@ pub struct Contents {
     pub introductions: Vec<Introduction>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Signed {
     edition: Box<RawValue>,
     signature: Signature,
     /// Its pieces are those of the two members above. Earlier releases made none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     head: Option<Head>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    deltas: Vec<Delta>,
 }
 
 impl Signed {
@@ -119,10 +128,22 @@ struct Parsed {
     signed: Signed,
 }
 
-/// Its signature is sound. Whether to believe the signer is for [`Vouched`].
+/// The deltas that lead from a whole edition to a later one.
+#[derive(Debug)]
+struct Tail {
+    deltas: VectorSync<Delta>,
+    /// Of their text.
+    bytes: usize,
+    /// The last one's.
+    head: Head,
+    /// What a whole edition would have in its place, but with the files of the base. A node seldom needs it.
+    contents: OnceLock<Contents>,
+}
+
+/// A whole edition, and any deltas since. Its signatures are sound. Whether to believe the signer is for [`Vouched`].
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "Signed")]
-pub struct Edition(Arc<Parsed>);
+pub struct Edition(Arc<Parsed>, Option<Arc<Tail>>);
 
 impl Edition {
     /// Makes the edition that follows all of `parents`. It builds on the first, and the rest have lost to that.
@@ -157,13 +178,11 @@ impl Edition {
             }
             bytes += change.what.iter().map(String::len).sum::<usize>();
         }
-        let change = Change {
-            number: history.first().map_or(1, |(_, newest)| newest.number.saturating_add(1)),
-            by: signer_name(&operator.identity),
-            unix_ms: std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        let change = Change::by(
+            operator,
+            history.first().map_or(1, |(_, newest)| newest.number.saturating_add(1)),
             what,
-            lost: false,
-        };
+        );
         let trust = files.get(&SharedFile::Ca).and_then(|text| Trust::from_pem(text).ok());
         let mut introductions = parents.first().map_or(Vec::new(), |parent| parent.introductions.clone());
         if let Some(trust) = &trust {
@@ -214,13 +233,14 @@ impl Edition {
     fn sign_contents(operator: &Credentials, contents: Contents) -> Result<Self> {
         let edition = serde_json::value::to_raw_value(&contents)?;
         let signature = operator.sign(PURPOSE, edition.get().as_bytes())?;
-        let signed = Signed { edition, signature, head: None };
+        let signed = Signed { edition, signature, head: None, deltas: Vec::new() };
         let head = head::Contents {
             id: id_of(signed.edition.get()),
             number: contents.change.number,
             unix_ms: contents.change.unix_ms,
             pieces: Piece::all_of(&signed.headless_text()),
             introductions: contents.introductions,
+            delta: None,
         };
         Signed { head: Some(Head::sign(operator, &head)?), ..signed }.try_into()
     }
@@ -236,26 +256,104 @@ impl Edition {
     }
 
     pub fn head(&self) -> Option<&Head> {
-        self.0.signed.head.as_ref()
+        self.1.as_ref().map(|tail| &tail.head).or(self.0.signed.head.as_ref())
+    }
+
+    /// The whole edition whose files it has.
+    pub fn base(&self) -> Self {
+        Self(self.0.clone(), None)
+    }
+
+    /// Oldest first.
+    pub fn deltas(&self) -> impl DoubleEndedIterator<Item = &Delta> {
+        self.1.iter().flat_map(|tail| tail.deltas.iter())
+    }
+
+    /// The size of their text.
+    pub fn deltas_bytes(&self) -> usize {
+        self.1.as_ref().map_or(0, |tail| tail.bytes)
+    }
+
+    /// `None` unless this is the ID of its base or of one of its deltas.
+    pub fn deltas_after(&self, id: &str) -> Option<Vec<Delta>> {
+        let count = if id == self.id() {
+            0
+        } else {
+            1 + self.deltas().rev().position(|delta| delta.after() == id)?
+        };
+        let mut later = Vec::from_iter(self.deltas().rev().take(count).cloned());
+        later.reverse();
+        Some(later)
+    }
+
+    /// The first delta follows it, its base or any delta of its own, whose later ones then give way.
+    pub fn extended(&self, more: &[Delta]) -> Result<Self> {
+        let [first, ..] = more else { return Ok(self.clone()) };
+        let (mut deltas, mut bytes) =
+            (self.1.as_ref().map(|tail| tail.deltas.clone()).unwrap_or_default(), self.deltas_bytes());
+        while let Some(last) = deltas.last().filter(|last| last.id() != first.after()) {
+            bytes -= last.text().len() + 1;
+            deltas.drop_last_mut();
+        }
+        for delta in more {
+            let (id, number) = deltas
+                .last()
+                .map_or((&*self.0.id, self.0.contents.change.number), |it| (it.id(), it.number()));
+            ensure!(
+                (delta.after(), delta.number()) == (id, number.saturating_add(1)),
+                "a delta is out of its order"
+            );
+            bytes += delta.text().len() + 1;
+            deltas.push_back_mut(delta.clone());
+        }
+        let head = more[more.len() - 1].head()?;
+        ensure!(
+            head.delta.as_ref().is_some_and(|delta| delta.base == self.0.id),
+            "its head names another base"
+        );
+        ensure!(
+            !head.has_signer_in(&self.0.contents.revocations),
+            "the certificate of {} is revoked",
+            head.signer()
+        );
+        Ok(Self(self.0.clone(), Some(Arc::new(Tail { deltas, bytes, head, contents: OnceLock::new() }))))
+    }
+
+    /// The same, but it checks every head, since each may be the last that a third machine is sent.
+    pub(super) fn extended_by_others(&self, more: &[Delta]) -> Result<Self> {
+        more.iter()
+            .rev()
+            .skip(1)
+            .try_fold(self.extended(more)?, |edition, delta| delta.head().map(|_| edition))
     }
 
     pub fn pieces(&self, file: SharedFile) -> Vec<Piece> {
         let whole = || vec![Piece { sha256: self.digest(file).into(), bytes: WHOLE_BYTES }];
-        self.pieces.get(file.name()).cloned().unwrap_or_else(whole)
+        self.0.contents.pieces.get(file.name()).cloned().unwrap_or_else(whole)
     }
 
     /// Whether it or any of its files has several pieces.
     pub fn is_large(&self) -> bool {
-        self.head()
-            .is_some_and(|head| self.pieces.values().chain([&head.pieces]).any(|pieces| pieces.len() > 1))
+        let Parsed { contents, signed, .. } = &*self.0;
+        signed
+            .head
+            .as_ref()
+            .is_some_and(|head| contents.pieces.values().chain([&head.pieces]).any(|it| it.len() > 1))
     }
 
-    /// One of its own pieces by its digest, or all of it by its ID.
+    /// One of its base's pieces by its digest, or all of it by its ID. `ID AFTER` names the deltas that lead to that ID
+    /// and beyond, from the edition `AFTER` if it has that, and otherwise from its base.
     pub fn piece(&self, name: &str) -> Option<String> {
         if name == self.id() {
             return Some(self.to_text());
         }
-        let pieces = &self.head()?.pieces;
+        if let Some((id, after)) = name.split_once(' ') {
+            self.deltas_after(id)?;
+            return Some(
+                self.deltas_after(after).map_or_else(|| deltas_text(self.deltas()), |it| deltas_text(&it)),
+            );
+        }
+        let pieces = &self.0.signed.head.as_ref()?.pieces;
         Piece::locate(pieces, name)?;
         Piece::cut(&self.0.signed.headless_text(), pieces, name).map(Into::into)
     }
@@ -266,11 +364,11 @@ impl Edition {
 
     /// A digest of the contents alone, since one message has many valid signatures.
     pub fn id(&self) -> &str {
-        &self.0.id
+        self.1.as_ref().map_or(&self.0.id, |tail| &tail.head.id)
     }
 
     pub fn number(&self) -> u64 {
-        self.change.number
+        self.1.as_ref().map_or(self.0.contents.change.number, |tail| tail.head.number)
     }
 
     /// Its own change and those before it, newest first, each with its edition's ID.
@@ -280,7 +378,7 @@ impl Edition {
     }
 
     pub fn digest(&self, file: SharedFile) -> &str {
-        self.files.get(file.name()).map_or("", String::as_str)
+        self.0.contents.files.get(file.name()).map_or("", String::as_str)
     }
 
     pub fn has(&self, file: SharedFile, text: &str) -> bool {
@@ -292,8 +390,15 @@ impl Edition {
         self.has_reached(&head.id, head.number)
     }
 
-    fn has_reached(&self, id: &str, number: u64) -> bool {
-        number <= self.forgotten || self.changes().any(|(known, _)| known == id)
+    pub fn has_reached(&self, id: &str, number: u64) -> bool {
+        number <= self.0.contents.forgotten || self.has_passed(id)
+    }
+
+    /// Whether this is its ID, or is in its history.
+    pub fn has_passed(&self, id: &str) -> bool {
+        self.deltas().rev().any(|delta| delta.id() == id)
+            || self.0.id == id
+            || self.0.contents.history.iter().any(|(known, _)| known == id)
     }
 
     /// Whether it is `other`, or comes after it.
@@ -311,26 +416,26 @@ impl Edition {
 
 impl Vouched for Edition {
     fn signer(&self) -> &Identity {
-        &self.0.signer
+        self.1.as_ref().map_or(&self.0.signer, |tail| tail.head.signer())
     }
 
     fn introductions(&self) -> &[Introduction] {
-        &self.introductions
+        &self.0.contents.introductions
     }
 }
 
-fn id_of(contents: &str) -> String {
+pub(super) fn id_of(contents: &str) -> String {
     sha256_hex(contents)[..32].to_owned()
 }
 
-fn signer_name(signer: &Identity) -> String {
+pub(super) fn signer_name(signer: &Identity) -> String {
     format!("{signer} ({:.16})", signer.key_id)
 }
 
 impl TryFrom<Signed> for Edition {
     type Error = anyhow::Error;
 
-    fn try_from(signed: Signed) -> Result<Self> {
+    fn try_from(mut signed: Signed) -> Result<Self> {
         let text = signed.edition.get();
         let signer = operator_of(&signed.signature, PURPOSE, &signed.edition)?;
         let contents: Contents = serde_json::from_str(text)?;
@@ -351,13 +456,18 @@ impl TryFrom<Signed> for Edition {
                 && head.pieces == Piece::all_of(&signed.headless_text())
         };
         ensure!(signed.head.iter().all(fits), "its head is another edition's");
-        Ok(Self(Arc::new(Parsed { id, contents, signer, signed })))
+        let deltas = std::mem::take(&mut signed.deltas);
+        Self(Arc::new(Parsed { id, contents, signer, signed }), None).extended(&deltas)
     }
 }
 
 impl Serialize for Edition {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.signed.serialize(serializer)
+        match self.1 {
+            None => self.0.signed.serialize(serializer),
+            Some(_) => Signed { deltas: self.deltas().cloned().collect(), ..self.0.signed.clone() }
+                .serialize(serializer),
+        }
     }
 }
 
@@ -365,7 +475,19 @@ impl Deref for Edition {
     type Target = Contents;
 
     fn deref(&self) -> &Contents {
-        &self.0.contents
+        let Some(tail) = &self.1 else { return &self.0.contents };
+        tail.contents.get_or_init(|| {
+            let mut contents = self.0.contents.clone();
+            contents.history.reverse();
+            for (delta, body) in self.deltas().map(|delta| (delta, delta.body())) {
+                contents
+                    .history
+                    .push((delta.after().into(), std::mem::replace(&mut contents.change, body.change)));
+                contents.revocations.add(&body.revocations);
+            }
+            contents.history.reverse();
+            contents
+        })
     }
 }
 

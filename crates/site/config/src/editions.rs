@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::delta::Delta;
 use super::edition::{Edition, SharedFile};
 use super::folder::{Folder, Replacement};
 use super::head::Head;
@@ -15,6 +16,8 @@ use super::vouched::Vouched;
 pub const EDITION_FILE: &str = "edition.json";
 /// A file of its own, so that installing a bundle's `edition.json` loses none of their revocations.
 pub const ASIDE_FILE: &str = "aside.json";
+/// Those since the edition in [`EDITION_FILE`], one to a line.
+pub const DELTAS_FILE: &str = "deltas.jsonl";
 pub const AWAITED_FILE: &str = "awaited.json";
 /// A node has one, and one for each side of a race.
 pub const MAX_EDITIONS: usize = 64;
@@ -35,7 +38,9 @@ impl Editions {
     }
 
     pub(super) fn read_from(folder: &Folder) -> Result<Self> {
-        let mut editions = Self { in_force: read_if_there(folder, EDITION_FILE)?, ..Self::default() };
+        let in_force =
+            read_if_there(folder, EDITION_FILE)?.map(|base| with_deltas(folder, base)).transpose()?;
+        let mut editions = Self { in_force, ..Self::default() };
         let aside: Option<Vec<Edition>> = read_if_there(folder, ASIDE_FILE)?;
         aside.into_iter().flatten().for_each(|edition| editions.set_aside(edition));
         let awaited: Option<Vec<Head>> = read_if_there(folder, AWAITED_FILE)?;
@@ -43,9 +48,9 @@ impl Editions {
         Ok(editions)
     }
 
-    /// The writes that would bring the folder into line.
+    /// The writes that would bring the folder into line, but for its deltas.
     pub(super) fn replacements(&self, folder: &Folder) -> Vec<Replacement> {
-        let in_force = self.in_force.as_ref().map(|edition| (EDITION_FILE, edition.to_text()));
+        let in_force = self.in_force.as_ref().map(|edition| (EDITION_FILE, edition.base().to_text()));
         let texts = list_text(folder, ASIDE_FILE, &self.aside).into_iter().chain(in_force);
         let texts = texts.chain(list_text(folder, AWAITED_FILE, &self.awaited));
         texts.filter_map(|(name, text)| folder.replacement(name.as_ref(), &text)).collect()
@@ -66,7 +71,7 @@ impl Editions {
 
     /// Whether this is the ID of one of them, or of an edition that one follows.
     pub fn has_heard_of(&self, id: &str) -> bool {
-        self.all().flat_map(Edition::changes).any(|(known, _)| known == id)
+        self.all().any(|held| held.has_passed(id))
     }
 
     pub fn is_news(&self, edition: &Edition) -> bool {
@@ -135,6 +140,24 @@ impl Editions {
         let next = self.later().next().map(Edition::id);
         self.aside.iter().filter(move |aside| Some(aside.id()) != next)
     }
+}
+
+/// Deltas that follow another edition are left over, and a line with no end or with a hole was never acknowledged.
+fn with_deltas(folder: &Folder, base: Edition) -> Result<Edition> {
+    folder.deltas_paths().filter(|path| path.exists()).try_fold(base.clone(), |best, path| {
+        let read = || {
+            let bytes = std::fs::read(&path)?;
+            let lines = bytes
+                .split_inclusive(|byte| *byte == b'\n')
+                .take_while(|line| line.ends_with(b"\n") && !line.contains(&0));
+            let deltas = lines.map(serde_json::from_slice).collect::<Result<Vec<Delta>, _>>()?;
+            let is_later = deltas.len() > best.deltas().count() && deltas[0].after() == base.id();
+            if is_later { base.extended(&deltas) } else { Ok(best) }
+        };
+        read().with_context(|| {
+            format!("{} is damaged; delete it, and the nodes will give its changes back", path.display())
+        })
+    })
 }
 
 /// An empty list needs no file.

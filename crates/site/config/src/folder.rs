@@ -5,7 +5,7 @@
 //! there, until someone puts another file in that place.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
+use super::delta::{Delta, deltas_text};
+use super::edition::Edition;
+use super::editions::DELTAS_FILE;
 use super::sealed::SealedFile;
 use super::settings::NodeSettings;
 
@@ -113,9 +116,7 @@ impl Folder {
 
     /// Returns the folder as it then is. With no files, it only finishes what an earlier change has left.
     pub fn replace(&self, files: Vec<Replacement>) -> Result<Self> {
-        let is_read_only = tempfile::tempfile_in(self.join("")).is_err_and(|cause| {
-            matches!(cause.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied)
-        });
+        let is_read_only = self.is_read_only();
         let sealed = self.sealed.as_ref().filter(|sealed| is_read_only || sealed.path.exists());
         let mut new = self.clone();
         if !files.is_empty() {
@@ -128,6 +129,36 @@ impl Folder {
             tracing::warn!("a change is saved, but could not be tidied away: {cause:#}");
         }
         Ok(new)
+    }
+
+    fn is_read_only(&self) -> bool {
+        rustix::fs::access(self.join(""), rustix::fs::Access::WRITE_OK).is_err()
+    }
+
+    /// Beside `node.toml`, and in the data folder.
+    pub(super) fn deltas_paths(&self) -> impl Iterator<Item = PathBuf> {
+        let in_data = self.sealed.iter().map(|sealed| sealed.path.with_file_name(DELTAS_FILE));
+        [self.join(DELTAS_FILE)].into_iter().chain(in_data)
+    }
+
+    /// `news` are the edition's last. Only they are written, if the file has the rest.
+    pub fn save_deltas(&self, edition: &Edition, news: &[Delta]) -> Result<()> {
+        let path =
+            self.deltas_paths().take(1 + usize::from(self.is_read_only())).last().expect("there is one");
+        let (text, size) = (deltas_text(news), path.metadata().map_or(0, |file| file.len() as usize));
+        if size + text.len() != edition.deltas_bytes() || size == 0 && !news.is_empty() {
+            return write_durably(&path, deltas_text(edition.deltas()).as_bytes());
+        }
+        let append = || {
+            let mut file = File::options().append(true).open(&path)?;
+            file.write_all(text.as_bytes())?;
+            file.sync_data()
+        };
+        if news.is_empty() {
+            Ok(())
+        } else {
+            append().with_context(|| format!("cannot write {}", path.display()))
+        }
     }
 
     fn write_record(&self, sealed: Option<&SealedFile>) -> Result<()> {

@@ -9,6 +9,8 @@ use serde_json::value::RawValue;
 
 use super::introduction::{Introduction, MAX_INTRODUCTIONS};
 use super::piece::Piece;
+use super::revocations::Revocations;
+use super::text::is_default;
 use super::vouched::Vouched;
 
 const PURPOSE: &str = "head";
@@ -19,8 +21,23 @@ pub struct Contents {
     pub id: String,
     pub number: u64,
     pub unix_ms: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pieces: Vec<Piece>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) introductions: Vec<Introduction>,
+    /// In place of those two.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delta: Option<OfDelta>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OfDelta {
+    pub(super) network: Option<u32>,
+    /// The ID of the last whole edition before it.
+    pub base: String,
+    /// Here they hold even at a node that lacks the deltas before it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub revocations: Revocations,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,6 +52,10 @@ struct Signed {
 pub struct Head(Arc<(Contents, Identity, Signed)>);
 
 impl Head {
+    pub fn revokes(&self) -> bool {
+        self.delta.as_ref().is_some_and(|delta| !is_default(&delta.revocations))
+    }
+
     pub(super) fn sign(operator: &Credentials, contents: &Contents) -> Result<Self> {
         let head = serde_json::value::to_raw_value(contents)?;
         Signed { signature: operator.sign(PURPOSE, head.get().as_bytes())?, head }.try_into()
@@ -48,6 +69,10 @@ impl TryFrom<Signed> for Head {
         let signer = operator_of(&signed.signature, PURPOSE, &signed.head)?;
         let contents: Contents = serde_json::from_str(signed.head.get())?;
         ensure!(contents.introductions.len() <= MAX_INTRODUCTIONS, "it introduces CAs too many times");
+        ensure!(
+            contents.delta.iter().all(|it| it.revocations.are_of_applications()),
+            "a delta revokes only applications"
+        );
         Ok(Self(Arc::new((contents, signer, signed))))
     }
 }
@@ -65,6 +90,10 @@ impl Vouched for Head {
 
     fn introductions(&self) -> &[Introduction] {
         &self.introductions
+    }
+
+    fn network(&self) -> Option<u32> {
+        self.introductions.last().map(|last| last.network).or_else(|| self.delta.as_ref()?.network)
     }
 }
 

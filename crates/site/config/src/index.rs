@@ -1,7 +1,7 @@
-//! The directory as one node holds it: some 20 bytes and the name for each application, and
-//! restrictions only where they touch this node.
+//! The directory as one node holds it: some 20 bytes and the name for each application. It is in shards, which
+//! copies share, so that a change copies only one.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::hash::BuildHasher;
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -11,179 +11,284 @@ use anyhow::{Context, Result, ensure};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use keybraid_core::{History, Moves, NodeId, Priority, Stay};
 
-use super::directory::{FormerHome, read_directory};
+use super::directory::{Application, FormerHome, read_directory};
 use super::text::Fingerprint;
 
 const MAX_NAME_BYTES: usize = 1024;
+const SHARDS: usize = 1 << u8::BITS;
+
+/// A name's shard, and where it starts among that one's names. No name ever leaves, so this stays the same.
+type Place = (u8, u32);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum State {
+    /// Only another application's restriction names it.
+    #[default]
+    Unlisted,
+    Revoked,
+    Free,
+    Restricted,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Enrolment {
-    /// Where its name starts in [`DirectoryIndex::names`], which also identifies it.
+    shard: u8,
     name_at: u32,
     name_bytes: u16,
+    state: State,
     pub node: NodeId,
     pub priority: Priority,
     pub shielded: bool,
     pub refuse_single_path: bool,
     pub accept_single_path: bool,
     pub short_keys: bool,
-    restricted: bool,
 }
 
 impl Enrolment {
     fn name_range(&self) -> Range<usize> {
         self.name_at as usize..self.name_at as usize + usize::from(self.name_bytes)
     }
+
+    fn place(&self) -> Place {
+        (self.shard, self.name_at)
+    }
+
+    fn is_enrolled(&self) -> bool {
+        matches!(self.state, State::Free | State::Restricted)
+    }
 }
 
+/// The maps go by where a name starts.
 #[derive(Clone, Debug, Default)]
-pub struct DirectoryIndex {
+struct Shard {
     names: String,
-    /// By name, and without revoked applications.
     enrolments: HashTable<Enrolment>,
-    hasher: DefaultHashBuilder,
-    /// A restricted application and a peer that it allows.
-    allowed: HashSet<(u32, u32)>,
-    only_certs: HashMap<u32, Vec<Fingerprint>>,
+    /// In order, each with the length of its name.
+    peers: HashMap<u32, Arc<[(Place, u16)]>>,
+    /// Of each name whose line says that it ever was.
+    times_revoked: HashMap<u32, u32>,
+    /// These two only for applications at this node.
+    only_certs: HashMap<u32, Arc<[Fingerprint]>>,
     caps: HashMap<u32, NonZeroU32>,
-    /// Of each name that ever was.
-    pub(super) times_revoked: BTreeMap<String, u32>,
-    pub(super) moves: Arc<Moves>,
+}
+
+#[derive(Clone, Debug)]
+pub struct DirectoryIndex {
+    shards: Vec<Arc<Shard>>,
+    hasher: DefaultHashBuilder,
+    here: NodeId,
     /// How many were enrolled at this node when the directory was read.
     pub applications_here: usize,
 }
 
+fn set<T>(map: &mut HashMap<u32, T>, key: u32, value: Option<T>) {
+    _ = match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    };
+}
+
 impl DirectoryIndex {
-    pub fn build(text: &str, nodes: &HashMap<String, NodeId>, here: NodeId) -> Result<Self> {
-        ensure!(u32::try_from(text.len()).is_ok(), "the directory is over 4 GiB");
-        let mut index = Self::default();
-        let (mut revoked, mut histories) = (HashSet::new(), Vec::new());
+    /// `amendments` take the place of lines.
+    pub fn build(
+        text: &str,
+        amendments: impl IntoIterator<Item = Application>,
+        nodes: &HashMap<String, NodeId>,
+        here: NodeId,
+    ) -> Result<(Self, Moves)> {
+        let shards = std::iter::repeat_n(Arc::default(), SHARDS).collect();
+        let mut index = Self { shards, hasher: DefaultHashBuilder::default(), here, applications_here: 0 };
+        let mut moves = Moves::default();
+        let mut put = |index: &mut Self, application: Application| {
+            let name = (!application.moved_from.is_empty()).then(|| application.name.as_str().into());
+            let history = index.put(application, nodes)?;
+            name.into_iter().zip([history]).for_each(|(name, history)| moves.insert(name, history));
+            anyhow::Ok(())
+        };
         for line in read_directory(text) {
             let (line, application) = line?;
-            let name_bytes = application.name.len();
-            ensure!(
-                (1..=MAX_NAME_BYTES).contains(&name_bytes),
-                "line {line}: a name needs 1 to {MAX_NAME_BYTES} bytes"
-            );
-            let id_of = |name: &String| {
-                nodes.get(name).copied().with_context(|| format!("line {line}: no node is called {name:?}"))
-            };
-            let enrolment = Enrolment {
-                name_at: index.names.len() as u32,
-                name_bytes: name_bytes as u16,
-                node: id_of(&application.node)?,
-                priority: application.priority,
-                shielded: application.shielded,
-                refuse_single_path: application.refuse_single_path,
-                accept_single_path: application.accept_single_path,
-                short_keys: application.short_keys,
-                restricted: application.peers.is_some(),
-            };
-            if application.times_revoked() > 0 {
-                index.times_revoked.insert(application.name.clone(), application.times_revoked());
-            }
-            if !application.moved_from.is_empty() {
-                let stay = |home: &FormerHome| {
-                    Ok(Stay {
-                        node: id_of(&home.node)?,
-                        ceiling: home.ceiling,
-                        is_revoked: home.revoked,
-                        debt: home.debt,
-                    })
-                };
-                let earlier = application.moved_from.iter().map(stay).collect::<Result<_>>()?;
-                histories.push((application.name.as_str().into(), History { home: enrolment.node, earlier }));
-            }
-            if application.revoked {
-                revoked.insert(enrolment.name_at);
-            }
-            if let Some(certs) = application.only_certs.filter(|_| enrolment.node == here) {
-                index.only_certs.insert(enrolment.name_at, certs);
-            }
-            if let Some(cap) = application.max_bits_per_s.filter(|_| enrolment.node == here) {
-                index.caps.insert(enrolment.name_at, cap);
-            }
-            ensure!(
-                index.find(&application.name).is_none(),
-                "line {line}: {:?} is listed twice",
-                application.name
-            );
-            index.names.push_str(&application.name);
-            let hash = |entry: &Enrolment| index.hasher.hash_one(&index.names[entry.name_range()]);
-            index.enrolments.insert_unique(hash(&enrolment), enrolment, hash);
+            let is_new = index.entry(&application.name).is_none_or(|known| known.state == State::Unlisted);
+            ensure!(is_new, "line {line}: {:?} is listed twice", application.name);
+            put(&mut index, application).with_context(|| format!("line {line}"))?;
         }
-        index.enrolments.retain(|enrolment| !revoked.contains(&enrolment.name_at));
-        index.names.shrink_to_fit();
-        index.applications_here = index.enrolments.iter().filter(|enrolment| enrolment.node == here).count();
-        index.moves = Arc::new(histories.into_iter().collect());
-        if index.enrolments.iter().any(|enrolment| enrolment.restricted) {
-            index.read_restrictions(text, here)?;
+        amendments.into_iter().try_for_each(|application| put(&mut index, application))?;
+        for shard in index.shards.iter_mut().filter_map(Arc::get_mut) {
+            shard.names.shrink_to_fit();
+            index.applications_here +=
+                shard.enrolments.iter().filter(|it| it.is_enrolled() && it.node == here).count();
         }
-        Ok(index)
+        Ok((index, moves))
     }
 
-    /// A second pass, since a line may name applications that come after it.
-    fn read_restrictions(&mut self, text: &str, here: NodeId) -> Result<()> {
-        for line in read_directory(text) {
-            let (_, application) = line?;
-            let (Some(peers), Some(owner)) = (application.peers, self.find(&application.name)) else {
-                continue;
-            };
-            for peer in peers {
-                if let Some(peer) = self.find(&peer).filter(|peer| peer.node == here || owner.node == here) {
-                    self.allowed.insert((owner.name_at, peer.name_at));
-                }
-            }
+    /// Adds the application, or replaces the one with its name. Returns where it has lived.
+    pub(super) fn put(
+        &mut self,
+        application: Application,
+        nodes: &HashMap<String, NodeId>,
+    ) -> Result<History> {
+        let id_of =
+            |name: &String| nodes.get(name).copied().with_context(|| format!("no node is called {name:?}"));
+        let stay = |home: &FormerHome| {
+            Ok(Stay {
+                node: id_of(&home.node)?,
+                ceiling: home.ceiling,
+                is_revoked: home.revoked,
+                debt: home.debt,
+            })
+        };
+        let (home, earlier) =
+            (id_of(&application.node)?, application.moved_from.iter().map(stay).collect::<Result<_>>()?);
+        let is_name = |name: &&String| (1..=MAX_NAME_BYTES).contains(&name.len());
+        ensure!(is_name(&&application.name), "a name needs 1 to {MAX_NAME_BYTES} bytes");
+        let mut peers = Vec::new();
+        for peer in application.peers.iter().flatten().filter(is_name) {
+            let peer = self.entry(peer).map_or_else(|| self.entry_mut(peer).map(|new| *new), Ok)?;
+            peers.push((peer.place(), peer.name_bytes));
         }
-        Ok(())
+        peers.sort_unstable();
+        peers.dedup();
+
+        let (is_here, times) = (home == self.here, application.times_revoked());
+        let Application { priority, shielded, refuse_single_path, accept_single_path, short_keys, .. } =
+            application;
+        let state = match (application.revoked, &application.peers) {
+            (true, _) => State::Revoked,
+            (false, None) => State::Free,
+            (false, Some(_)) => State::Restricted,
+        };
+        let entry = self.entry_mut(&application.name)?;
+        *entry = Enrolment {
+            state,
+            node: home,
+            priority,
+            shielded,
+            refuse_single_path,
+            accept_single_path,
+            short_keys,
+            ..*entry
+        };
+        let (shard, at) = entry.place();
+        let shard = Arc::make_mut(&mut self.shards[usize::from(shard)]);
+        set(&mut shard.peers, at, (state == State::Restricted).then(|| peers.into()));
+        set(&mut shard.times_revoked, at, (times > 0).then_some(times));
+        set(&mut shard.only_certs, at, application.only_certs.filter(|_| is_here).map(Into::into));
+        set(&mut shard.caps, at, application.max_bits_per_s.filter(|_| is_here));
+        Ok(History { home, earlier })
+    }
+
+    /// A table goes by the lowest and the highest bits of a hash.
+    fn locate(&self, name: &str) -> (u8, u64) {
+        let hash = self.hasher.hash_one(name);
+        ((hash >> 32) as u8, hash)
+    }
+
+    fn shard(&self, number: u8) -> &Shard {
+        &self.shards[usize::from(number)]
+    }
+
+    fn entry(&self, name: &str) -> Option<Enrolment> {
+        let (number, hash) = self.locate(name);
+        let shard = self.shard(number);
+        shard.enrolments.find(hash, |entry| shard.names[entry.name_range()] == *name).copied()
+    }
+
+    fn entry_mut(&mut self, name: &str) -> Result<&mut Enrolment> {
+        let (shard, hash) = self.locate(name);
+        let Shard { names, enrolments, .. } = Arc::make_mut(&mut self.shards[usize::from(shard)]);
+        let name_at = u32::try_from(names.len()).context("the directory has too many names")?;
+        let rehash = |entry: &Enrolment| self.hasher.hash_one(&names[entry.name_range()]);
+        let entry = enrolments.entry(hash, |entry| names[entry.name_range()] == *name, rehash);
+        let new = || {
+            names.push_str(name);
+            let (state, priority, [shielded, refuse_single_path, accept_single_path, short_keys]) =
+                Default::default();
+            let (name_bytes, node) = (name.len() as u16, self.here);
+            Enrolment {
+                shard,
+                name_at,
+                name_bytes,
+                state,
+                node,
+                priority,
+                shielded,
+                refuse_single_path,
+                accept_single_path,
+                short_keys,
+            }
+        };
+        Ok(entry.or_insert_with(new).into_mut())
+    }
+
+    /// By what each name's line says.
+    pub(super) fn times_revoked(&self) -> BTreeMap<String, u32> {
+        let counts = self.shards.iter().filter(|shard| !shard.times_revoked.is_empty()).flat_map(|shard| {
+            let count = |it: &Enrolment| {
+                shard
+                    .times_revoked
+                    .get(&it.name_at)
+                    .map(|times| (shard.names[it.name_range()].into(), *times))
+            };
+            shard.enrolments.iter().filter_map(count)
+        });
+        counts.collect()
     }
 
     /// Drops each application that has been revoked more often than its line says.
     pub(super) fn revoke(&mut self, times_revoked: &BTreeMap<String, u32>) {
-        self.enrolments.retain(|enrolment| {
-            let name = &self.names[enrolment.name_range()];
-            times_revoked.get(name) <= self.times_revoked.get(name)
-        });
+        for (name, times) in times_revoked {
+            if self
+                .find(name)
+                .is_some_and(|it| Some(times) > self.shard(it.shard).times_revoked.get(&it.name_at))
+            {
+                self.entry_mut(name).expect("it is there").state = State::Revoked;
+            }
+        }
     }
 
     /// Whether it lists nothing, not even a revoked name.
     pub(super) fn is_blank(&self) -> bool {
-        self.names.is_empty()
+        self.shards.iter().all(|shard| shard.names.is_empty())
     }
 
     /// `None` if the name is unknown or revoked.
     pub fn find(&self, name: &str) -> Option<Enrolment> {
-        self.enrolments
-            .find(self.hasher.hash_one(name), |entry| self.names[entry.name_range()] == *name)
-            .copied()
+        self.entry(name).filter(Enrolment::is_enrolled)
     }
 
-    /// The names, in order, that an application at this node may pair with. `None` if it is not restricted.
+    fn allowed_by(&self, owner: Enrolment) -> Option<&[(Place, u16)]> {
+        (owner.state == State::Restricted).then(|| &*self.shard(owner.shard).peers[&owner.name_at])
+    }
+
+    /// The names, in order, that an application may pair with. `None` if it is not restricted.
     pub fn peers(&self, application: Enrolment) -> Option<Vec<String>> {
-        application.restricted.then(|| {
-            let allowed = self.enrolments.iter().filter(|peer| self.may_pair(application, **peer));
-            let mut names: Vec<_> = allowed.map(|peer| self.names[peer.name_range()].to_owned()).collect();
-            names.sort();
-            names
-        })
+        let name =
+            |&((shard, at), bytes): &(Place, u16)| &self.shard(shard).names[at as usize..][..bytes.into()];
+        let is_mutual = |name: &&str| self.find(name).is_some_and(|peer| self.may_pair(application, peer));
+        let mut names = Vec::from_iter(
+            self.allowed_by(application)?.iter().map(name).filter(is_mutual).map(String::from),
+        );
+        names.sort();
+        Some(names)
     }
 
-    /// Whether each allows the other. One of them must be at this node.
+    /// Whether each allows the other.
     pub fn may_pair(&self, a: Enrolment, b: Enrolment) -> bool {
         let allows = |owner: Enrolment, peer: Enrolment| {
-            !owner.restricted || self.allowed.contains(&(owner.name_at, peer.name_at))
+            self.allowed_by(owner)
+                .is_none_or(|peers| peers.binary_search(&(peer.place(), peer.name_bytes)).is_ok())
         };
         allows(a, b) && allows(b, a)
     }
 
     /// For an application at this node.
     pub fn max_bits_per_s(&self, application: Enrolment) -> Option<NonZeroU32> {
-        self.caps.get(&application.name_at).copied()
+        self.shard(application.shard).caps.get(&application.name_at).copied()
     }
 
     /// Likewise.
     pub fn accepts_certificate(&self, application: Enrolment, fingerprint: &Fingerprint) -> bool {
-        self.only_certs.get(&application.name_at).is_none_or(|certs| certs.contains(fingerprint))
+        let only = self.shard(application.shard).only_certs.get(&application.name_at);
+        only.is_none_or(|certs| certs.contains(fingerprint))
     }
 }
 
@@ -193,7 +298,7 @@ mod tests {
 
     fn build(text: &str) -> Result<DirectoryIndex> {
         let nodes = HashMap::from([("a".into(), NodeId(0)), ("b".into(), NodeId(1))]);
-        DirectoryIndex::build(text, &nodes, NodeId(0))
+        Ok(DirectoryIndex::build(text, [], &nodes, NodeId(0))?.0)
     }
 
     #[test]
@@ -233,6 +338,8 @@ mod tests {
         let index = build(&(0..100_000).map(line).collect::<String>()).unwrap();
         assert!((0..100_000).all(|n| index.find(&format!("pair-{n}-master")).is_some()));
         assert!(index.find("pair-100000-master").is_none());
-        assert!(index.names.capacity() + index.enrolments.allocation_size() < 4_000_000);
+        let bytes =
+            index.shards.iter().map(|shard| shard.names.capacity() + shard.enrolments.allocation_size());
+        assert!(bytes.sum::<usize>() < 4_000_000);
     }
 }

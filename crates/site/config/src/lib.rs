@@ -2,7 +2,9 @@
 //! applications and the trusted CAs are the same everywhere, and change by signed [`Edition`]s.
 
 pub mod admin_api;
+mod amend;
 mod change;
+mod delta;
 mod directory;
 mod edition;
 mod editions;
@@ -24,10 +26,12 @@ mod update;
 mod vouched;
 mod withdrawn;
 
+pub use amend::amended;
 pub use change::{Refused, change, expecting, revoked_by, save_editions, setting_aside};
+pub use delta::{Delta, DeltaBody, deltas_text};
 pub use directory::{Application, FormerHome, directory_text, parse_directory};
 pub use edition::{Change, Edition, FORMAT, SharedFile};
-pub use editions::{ASIDE_FILE, EDITION_FILE, Editions, MAX_EDITIONS};
+pub use editions::{ASIDE_FILE, DELTAS_FILE, EDITION_FILE, Editions, MAX_EDITIONS};
 pub use folder::Folder;
 pub use head::Head;
 pub use index::{DirectoryIndex, Enrolment};

@@ -11,7 +11,7 @@ use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
 
 use super::directory::parse_directory;
 use super::edition::{Edition, SharedFile};
-use super::editions::{ASIDE_FILE, AWAITED_FILE, EDITION_FILE, Editions};
+use super::editions::{ASIDE_FILE, AWAITED_FILE, DELTAS_FILE, EDITION_FILE, Editions};
 use super::files::{Device, Files};
 use super::folder::{Folder, Replacement};
 use super::index::DirectoryIndex;
@@ -24,6 +24,7 @@ use super::text::{Fingerprint, sha256_hex};
 use super::update::{Revision, Update};
 use super::vouched::Vouched;
 
+/// Each delta copies it, so all that can be large is shared.
 #[derive(Clone)]
 pub struct Loaded {
     pub folder: Folder,
@@ -33,19 +34,19 @@ pub struct Loaded {
     pub directory: DirectoryIndex,
     pub revision: Revision,
     pub credentials: Credentials,
-    pub trust: Trust,
+    pub trust: Arc<Trust>,
     pub trust_digest: String,
     pub api_tls: Arc<ServerConfig>,
     pub peer_tls: Arc<ServerConfig>,
     /// By the far node and the device's number.
     pub devices: BTreeMap<(NodeId, u8), Device>,
-    nodes: Vec<MapNode>,
-    ids: HashMap<String, NodeId>,
+    nodes: Arc<Vec<MapNode>>,
+    pub(super) ids: Arc<HashMap<String, NodeId>>,
     pub editions: Editions,
     /// By the files themselves.
-    pub(super) listed: Revocations,
-    /// By the files, or by any of the editions.
-    revoked: Revocations,
+    pub(super) listed: Arc<Revocations>,
+    /// By the files, or by any of the editions. Those of the latest deltas may be only in `core`.
+    revoked: Arc<Revocations>,
     only_auditor_keys: BTreeMap<String, BTreeSet<Fingerprint>>,
     /// A later edition has a map without this machine.
     pub(super) is_dropped: bool,
@@ -103,11 +104,12 @@ impl Loaded {
         ensure!(distinct, "{}: witnesses must be other nodes, each named once", settings_path.display());
         witnesses.retain(|witness| !map.nodes[witness.index()].retired);
 
-        let directory = files.parse(&settings.directory, update.directory.as_deref(), |text| {
+        let (directory, moves) = files.parse(&settings.directory, update.directory.as_deref(), |text| {
             if !is_signed {
                 parse_directory(text).try_for_each(|line| line.map(drop))?;
             }
-            DirectoryIndex::build(text, &ids, id)
+            let deltas = editions.in_force.iter().flat_map(Edition::deltas);
+            DirectoryIndex::build(text, deltas.flat_map(|delta| delta.body().applications), &ids, id)
         })?;
         let records = Path::new(SharedFile::Records.name());
         if is_signed {
@@ -150,18 +152,18 @@ impl Loaded {
         let is_spared = files.replacements.iter().all(|file| folder.join(&file.path) != storage_key);
         ensure!(is_spared, "{}: the change would overwrite the storage key", storage_key.display());
         let uses = [&settings.map, &settings.directory, &settings.ca, &settings.cert, &settings.key];
-        for name in [EDITION_FILE, ASIDE_FILE, AWAITED_FILE, MASK_FILE, SharedFile::Records.name()] {
+        for name in [EDITION_FILE, ASIDE_FILE, AWAITED_FILE, DELTAS_FILE, MASK_FILE, SharedFile::Records.name()] {
             let is_used = uses.iter().any(|path| folder.join(path) == folder.join(name))
                 || update.device_files.contains_key(name);
             ensure!(!is_used, "{}: the node keeps {name} for its own use", settings_path.display());
         }
-        let applications = directory.times_revoked.clone();
-        let listed = Revocations { applications, ..Revocations::of(&map, &[]) };
+        let applications = directory.times_revoked();
+        let listed = Arc::new(Revocations { applications, ..Revocations::of(&map, &[]) });
         let loaded = Self {
             core: keybraid_core::Config {
                 id,
                 topology,
-                moves: directory.moves.clone(),
+                moves: Arc::new(moves),
                 revocations: Arc::default(),
                 witnesses,
                 limits: settings.limits,
@@ -179,7 +181,7 @@ impl Loaded {
             api_tls: keybraid_tls::api_server(&credentials, &trust)?,
             peer_tls: keybraid_tls::peer_server(&credentials, &trust)?,
             folder: folder.clone(),
-            nodes: map.nodes,
+            nodes: Arc::new(map.nodes),
             only_auditor_keys: map.only_auditor_keys,
             machines,
             editions: Editions::default(),
@@ -189,10 +191,10 @@ impl Loaded {
             settings,
             directory,
             credentials,
-            trust,
+            trust: Arc::new(trust),
             trust_digest,
             devices,
-            ids,
+            ids: Arc::new(ids),
         };
         Ok((loaded.under(editions)?, files.replacements))
     }
@@ -200,7 +202,17 @@ impl Loaded {
     /// The same files, with the revocations of all these editions in force too.
     pub(super) fn under(mut self, mut editions: Editions) -> Result<Self> {
         let before = (self.revoked.certs.len(), self.revoked.withdrawn.grants.clone());
-        editions.all().for_each(|edition| self.revoked.add(&edition.revocations));
+        let overtaking = editions
+            .awaited
+            .iter()
+            .filter(|head| !editions.all().any(|it| head.has_signer_in(&it.revocations)));
+        let overtaking = overtaking.filter_map(|head| Some(&head.delta.as_ref()?.revocations));
+        let revoked = Arc::make_mut(&mut self.revoked);
+        editions
+            .all()
+            .map(|edition| &edition.revocations)
+            .chain(overtaking)
+            .for_each(|more| revoked.add(more));
         if self.revoked.applications != self.listed.applications {
             self.directory.revoke(&self.revoked.applications);
         }
@@ -214,7 +226,7 @@ impl Loaded {
             let believed = editions.aside.iter().filter(|edition| !edition.has_signer_in(&self.revoked));
             let given = believed.fold(left.clone(), |it, edition| edition.widen(it, &self.revoked));
             let kept = &trust.grants() & &given.grants();
-            self.trust = if kept == left.grants() { left } else { trust.granting(&kept)? };
+            self.trust = Arc::new(if kept == left.grants() { left } else { trust.granting(&kept)? });
             self.trust_digest = sha256_hex(&format!("{}{certs:?}{grants:?}", self.trust_digest));
             self.api_tls = keybraid_tls::api_server(&self.credentials, &self.trust)?;
             self.peer_tls = keybraid_tls::peer_server(&self.credentials, &self.trust)?;
@@ -274,8 +286,10 @@ impl Loaded {
     pub fn believes(&self, edition: &impl Vouched) -> bool {
         let is_introduced = || {
             // An edition that waits for its files may have revoked the operator who introduced the CA.
-            let known =
-                self.editions.later().fold(self.trust.clone(), |it, later| later.widen(it, &self.revoked));
+            let known = self
+                .editions
+                .later()
+                .fold(Trust::clone(&self.trust), |it, later| later.widen(it, &self.revoked));
             edition.is_signed_under(&edition.leads_on_from(self.editions.network(), &known, &self.revoked))
         };
         !edition.has_signer_in(&self.revoked) && (edition.is_signed_under(&self.trust) || is_introduced())
@@ -284,7 +298,7 @@ impl Loaded {
     /// Whether the CA of an edition that was believed has not been revoked since.
     pub(super) fn still_believes(&self, edition: &impl Vouched) -> bool {
         edition.was_signed_under(&self.trust)
-            || edition.was_signed_under(&edition.widen(self.trust.clone(), &self.revoked))
+            || edition.was_signed_under(&edition.widen(Trust::clone(&self.trust), &self.revoked))
     }
 
     fn is_revoked(&self, identity: &Identity) -> bool {
@@ -317,8 +331,14 @@ impl Loaded {
     /// Whether other nodes may have other applications or homes in force, until an operator settles a race.
     pub fn has_rival_directory(&self) -> bool {
         // An edition of revocations alone has no files.
-        let harmless = ["", self.revision.digest(SharedFile::Directory)];
-        self.editions.rivals().any(|rival| !harmless.contains(&rival.digest(SharedFile::Directory)))
+        let has_deltas = |edition: &Edition| edition.deltas_bytes() > 0;
+        self.editions.rivals().any(|rival| match rival.digest(SharedFile::Directory) {
+            "" => false,
+            digest => {
+                digest != self.revision.directory
+                    || self.editions.in_force.iter().chain([rival]).any(has_deltas)
+            }
+        })
     }
 
     pub fn alarms(&self) -> impl Iterator<Item = AlarmKind> + use<> {
@@ -443,7 +463,7 @@ impl Loaded {
         let name = self.name_of(identity);
         let is_revoked_application = || match self.directory.find(name) {
             Some(enrolment) => !self.directory.accepts_certificate(enrolment, &identity.fingerprint),
-            None => self.revoked.applications.contains_key(&**name),
+            None => self.core.revocations.counts.contains_key(&**name),
         };
         match identity.role {
             _ if self.is_revoked(identity) => Standing::Revoked,
@@ -457,7 +477,7 @@ impl Loaded {
     /// and otherwise the one alternative name that has. So revoking one of its names does not give it another.
     pub fn name_of<'a>(&self, identity: &'a Identity) -> &'a Arc<str> {
         let is_listed = |name: &&Arc<str>| {
-            self.directory.find(name).is_some() || self.revoked.applications.contains_key(&***name)
+            self.directory.find(name).is_some() || self.core.revocations.counts.contains_key(&***name)
         };
         if identity.role != Role::Application || is_listed(&&identity.name) {
             return &identity.name;

@@ -52,6 +52,24 @@ impl Revocations {
         }
     }
 
+    pub(super) fn are_of_applications(&self) -> bool {
+        let withdrawn =
+            Withdrawn { applications: self.withdrawn.applications.clone(), ..Withdrawn::default() };
+        self.certs.is_empty() && self.nodes.is_empty() && self.withdrawn == withdrawn
+    }
+
+    /// Those of applications that `other` lacks.
+    pub fn of_applications_beyond(&self, other: &Self) -> Self {
+        let mut beyond = Self::default();
+        for (name, times) in
+            self.applications.iter().filter(|(name, times)| other.applications.get(*name) < Some(times))
+        {
+            beyond.applications.insert(name.clone(), *times);
+            beyond.withdrawn.applications.add(&self.withdrawn.applications.of(name));
+        }
+        beyond
+    }
+
     /// How many of an application's revocations have no mark.
     pub fn unmarked(&self, name: &str) -> u32 {
         self.applications

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::delta::Delta;
 use super::edition::{Edition, SharedFile};
+use super::editions::Editions;
 
 /// What is in force. Files are named by their SHA-256, in hex.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +78,14 @@ impl Update {
             SharedFile::Ca => &mut self.ca,
             SharedFile::Records => &mut self.records,
         }
+    }
+
+    /// Its deltas, if all that it brings is deltas that follow the edition in force.
+    pub fn deltas_beyond(&self, held: &Editions) -> Option<Vec<Delta>> {
+        let ([offered], false) = (&self.editions[..], self.has_own_files()) else { return None };
+        offered
+            .deltas_after(held.in_force.as_ref()?.id())
+            .filter(|deltas| !deltas.is_empty() && self.fits(offered))
     }
 
     /// Whether each shared file that it holds is the edition's.

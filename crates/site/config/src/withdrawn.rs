@@ -57,7 +57,11 @@ impl Marks {
         self.0.keys().filter(|name| self.exceeds(other, name))
     }
 
-    pub(super) fn add(&mut self, other: &Self) {
+    pub(super) fn of(&self, name: &str) -> Self {
+        Self(self.0.get(name).map(|marks| (name.into(), marks.clone())).into_iter().collect())
+    }
+
+    pub fn add(&mut self, other: &Self) {
         other.0.iter().for_each(|(name, marks)| self.0.entry(name.clone()).or_default().extend(marks));
     }
 }

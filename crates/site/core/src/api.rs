@@ -100,6 +100,8 @@ pub enum Input {
     Expect { node: NodeId, grade: Grade },
     /// An operator changed the network. `id` must stay the same.
     Reconfigure(Config),
+    /// The same, where only the moves and revocations differ. No link hears of it.
+    Amend(Config),
     /// An operator says that the disk which this [run](crate::NodeStatus::run) started from is no
     /// restored copy, or has its frozen key discarded. Any other run ignores it.
     Thaw { run: u64, discard: bool },

@@ -69,6 +69,11 @@ impl Moves {
         self.histories.get(application)
     }
 
+    pub fn insert(&mut self, application: SmolStr, history: History) {
+        self.count += history.earlier.len() as u64;
+        self.count -= self.histories.insert(application, history).map_or(0, |old| old.earlier.len() as u64);
+    }
+
     /// It only grows, so two nodes with the same count know of the same moves, unless their editions have raced.
     pub(crate) fn count(&self) -> u64 {
         self.count

@@ -2,9 +2,11 @@
 //! while the node was down, since an edition carries its history.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use keybraid_config::{Change, Loaded};
+use keybraid_config::{Change, Delta, Loaded};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Event;
 
@@ -29,6 +31,12 @@ impl ChangeTrail {
 
     /// `before` is what a running node had, and who brought the change. Blocks until it is durable.
     pub fn record(&mut self, before: Option<(&Loaded, &str)>, new: &Loaded) {
+        let last =
+            before.and_then(|(old, _)| old.editions.in_force.as_ref().filter(|_| new.only_amends(old)));
+        let last = last.filter(|last| self.entered.contains(last.id())).zip(new.editions.in_force.as_ref());
+        if let Some(deltas) = last.and_then(|(last, edition)| edition.deltas_after(last.id())) {
+            return self.record_deltas(&deltas);
+        }
         let (mut events, mut held) = (Vec::new(), BTreeSet::new());
         let changes: Vec<_> = new.editions.in_force.iter().flat_map(|edition| edition.changes()).collect();
         for (id, change) in changes.into_iter().rev() {
@@ -48,13 +56,32 @@ impl ChangeTrail {
         if events.is_empty() {
             return;
         }
-        // A revocation must take effect even if it cannot be entered. The next change tries again.
-        if let Err(cause) = self.audit.record(events) {
-            return tracing::error!("cannot enter a change in the audit trail: {cause}");
+        if self.enter(events) {
+            self.entered.clear();
+            self.note(held, File::create(&self.path));
         }
-        self.entered = held;
-        let lines: String = self.entered.iter().map(|id| format!("{id}\n")).collect();
-        if let Err(cause) = std::fs::write(&self.path, lines) {
+    }
+
+    /// All before them has been entered.
+    fn record_deltas(&mut self, deltas: &[Delta]) {
+        if self.enter(deltas.iter().flat_map(|delta| events_of(&delta.body().change)).collect()) {
+            self.note(
+                deltas.iter().map(|delta| delta.id().into()).collect(),
+                File::options().append(true).open(&self.path),
+            );
+        }
+    }
+
+    /// A revocation must take effect even if it cannot be entered. The next change tries again.
+    fn enter(&self, events: Vec<Event>) -> bool {
+        let failed = |cause: &_| tracing::error!("cannot enter a change in the audit trail: {cause}");
+        self.audit.record(events).inspect_err(failed).is_ok()
+    }
+
+    fn note(&mut self, ids: BTreeSet<String>, file: io::Result<File>) {
+        let lines: String = ids.iter().map(|id| format!("{id}\n")).collect();
+        self.entered.extend(ids);
+        if let Err(cause) = file.and_then(|mut file| file.write_all(lines.as_bytes())) {
             tracing::warn!("cannot write {}: {cause}", self.path.display());
         }
     }

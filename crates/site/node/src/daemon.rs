@@ -23,6 +23,7 @@ use crate::engine::Engine;
 use crate::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL};
 use crate::peers::{accept_peers, connect_ahead};
 use crate::refill::Refill;
+use crate::relay::relay;
 
 /// Links slower than this together cannot supply more keys than one thread can serve, and one
 /// thread is the cheapest way to serve them.
@@ -172,6 +173,8 @@ async fn serve(
         Disk { is_new: has_new_disk, refill },
         allowance,
     );
+    let (node, engine_handle) = (api.reconfigurer.clone(), inlets.engine.clone());
+    tokio::spawn(relay(inlets.config.clone(), (node, engine_handle), inlets.relayed, inlets.found_ahead));
     // Before the first application is served, since it may have been revoked while the node was down.
     // Until then a caller is refused its connection, and not left to wait.
     CatchUp::new(inlets.config, api.reconfigurer.clone(), api.gate.clone())

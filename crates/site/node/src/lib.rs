@@ -25,6 +25,7 @@ mod peers;
 mod reconfigure;
 mod refill;
 mod refused;
+mod relay;
 pub mod skip;
 mod upload;
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use keybraid_config::spread::Pieces;
 use keybraid_config::{
-    Edition, Head, Loaded, PieceText, Refused, Revision, SharedFile, Update, change, expecting, revoked_by,
-    save_editions, setting_aside,
+    Delta, Edition, Head, Loaded, PieceText, Refused, Revision, SharedFile, Update, amended, change,
+    expecting, revoked_by, save_editions, setting_aside,
 };
 use keybraid_https::Server;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, oneshot};
@@ -19,8 +19,11 @@ use crate::change_trail::ChangeTrail;
 use crate::current::Current;
 use crate::engine::EngineHandle;
 use crate::logging::Throttle;
+use crate::peers::STALL_LIMIT;
 
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// What deltas revoke is enforced by itself if the disk takes longer than this over them.
+const DISKS_LEAD: Duration = Duration::from_millis(100);
 
 /// A change for the audit trail. Dropping it says that it has been entered.
 struct Entry {
@@ -60,6 +63,12 @@ impl Reconfigurer {
     /// caller who hangs up leaves nothing half done, and nothing waiting.
     pub async fn apply(self: Arc<Self>, update: Update, from: String) -> Result<Revision, Refused> {
         let apply = async {
+            if let Some(deltas) = update
+                .deltas_beyond(&self.current().editions)
+                .filter(|_| self.current().check_whole().is_ok())
+            {
+                return self.append(deltas, from.clone()).await.map(|()| self.current().revision.clone());
+            }
             let offered = update.editions.clone();
             self.in_memory(move |old| revoked_by(&offered, old)).await?;
             let turn = self.files.clone().lock_owned().await;
@@ -73,7 +82,52 @@ impl Reconfigurer {
     }
 
     pub async fn expect(self: &Arc<Self>, heads: Vec<Head>) -> Result<(), Refused> {
-        self.in_memory(move |old| expecting(&heads, old)).await
+        if heads.is_empty() { Ok(()) } else { self.in_memory(move |old| expecting(&heads, old)).await }
+    }
+
+    /// Like [`apply`](Self::apply), for deltas. Those that the node has are skipped.
+    pub async fn append(self: &Arc<Self>, deltas: Vec<Delta>, from: String) -> Result<(), Refused> {
+        let this = self.clone();
+        let append = async move {
+            let revoking = Vec::from_iter(deltas.iter().filter(|delta| delta.revokes()).cloned());
+            let mut written = tokio::spawn(this.clone().write_deltas(deltas, from));
+            let early = tokio::time::timeout(DISKS_LEAD, &mut written).await;
+            if !matches!(early, Ok(Ok(Ok(())))) {
+                this.expect(spawn_blocking(move || revoking.iter().flat_map(Delta::head).collect()).await?)
+                    .await?;
+            }
+            match early {
+                Ok(outcome) => outcome?,
+                Err(_) => written.await?,
+            }
+        };
+        tokio::spawn(append).await?
+    }
+
+    async fn write_deltas(self: Arc<Self>, deltas: Vec<Delta>, from: String) -> Result<(), Refused> {
+        let files = tokio::time::timeout(STALL_LIMIT, self.files.lock()).await;
+        let (files, old) = (files.map_err(|hung| Refused::Disk(hung.into()))?, self.current());
+        let write = move || {
+            let Some((new, news)) = amended(&old, &deltas)? else { return Ok(None) };
+            let edition = new.editions.in_force.as_ref().expect("deltas are in force");
+            new.folder.save_deltas(edition, &news).map_err(Refused::Disk)?;
+            Ok::<_, Refused>(Some((old, new, news)))
+        };
+        let Some((old, mut new, news)) = spawn_blocking(write).await?? else { return Ok(()) };
+
+        let memory = self.memory.lock().await;
+        let current = self.current();
+        if !Arc::ptr_eq(&current, &old) {
+            (new, _) = spawn_blocking(move || amended(&current, &news))
+                .await??
+                .expect("nothing else is put in force");
+        }
+        let (new, (_entered, entered)) = (Arc::new(new), oneshot::channel());
+        self.put_in_force(new.clone()).await;
+        let _ = self.trail.send(Entry { old, new, from, _entered });
+        drop((memory, files));
+        let _ = entered.await;
+        Ok(())
     }
 
     pub async fn set_aside(self: &Arc<Self>, edition: Edition) -> Result<(), Refused> {
@@ -135,13 +189,19 @@ impl Reconfigurer {
     }
 
     async fn put_in_force(&self, new: Arc<Loaded>) {
-        if new.is_dismissed() && !self.current().is_dismissed() {
+        let old = self.current();
+        let shuts_nobody_out =
+            new.only_amends(&old) && Arc::ptr_eq(&new.core.revocations, &old.core.revocations);
+        if new.is_dismissed() && !old.is_dismissed() {
             tracing::warn!("this machine has been revoked, retired or removed, and serves no more");
         }
         self.pieces().review(&new.editions);
         self.server.set_tls(new.api_tls.clone());
         self.engine.reconfigure(new).await;
-        let _ = spawn_blocking(self.server.review()).await;
+        let close = self.server.review();
+        if !shuts_nobody_out {
+            let _ = spawn_blocking(move || (close(), drop(old))).await;
+        }
     }
 
     /// Tries until the disk has each revocation, so that a restart cannot undo it.

@@ -147,8 +147,18 @@ pub enum Change {
 }
 
 impl Change {
+    /// The applications that it names, if it concerns nothing else.
+    pub(super) fn names(&mut self) -> Option<Vec<String>> {
+        let known = Vec::from_iter(self.applications().into_iter().map(|name| name.clone()));
+        match self {
+            Self::Enrol { name, .. } => Some([vec![name.clone()], known].concat()),
+            Self::Certificates(_) => None,
+            _ => Some(known).filter(|known| !known.is_empty()),
+        }
+    }
+
     /// Those that it names and that must be known. A name to enrol is the holder's own spelling.
-    fn applications(&mut self) -> Vec<&mut String> {
+    pub(super) fn applications(&mut self) -> Vec<&mut String> {
         match self {
             Self::Enrol { peers, .. } => peers.iter_mut().flatten().collect(),
             Self::Restrict { name, peers } => peers.iter_mut().chain([name]).collect(),
@@ -167,6 +177,9 @@ impl Change {
 
 /// Returns whether the change is whole, and in force everywhere.
 pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool> {
+    if change.names().is_some() {
+        return super::batch::make(vec![(None, change)], dir, manner).await;
+    }
     if let Change::Apply(args) = &mut change {
         args.ask(dir)?;
     }
@@ -203,24 +216,36 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
             | Change::RemoveStandby { .. }
             | Change::RetireNode { .. }
     );
-    let (mut applied, mut enrolled, mut signed) = (None, None, None);
+    let (mut applied, mut signed) = (None, None);
     match &change {
         Change::Apply(args) => applied = args.lasting_file(),
-        Change::Enrol { name, .. } if deployment.issues() => {
-            enrolled = Some(deployment.layout().application(name))
-        }
-        Change::Move { name, stopped: true, .. } => publication.stopped = Some(name.clone()),
         // Installing a certificate may start a node under `up`, and that one must be sent it too.
         Change::Certificates(_) => publication.reaches_newcomers = true,
         _ => {}
     }
-    let may_move = matches!(change, Change::Apply(_) | Change::Move { .. });
+    let may_move = matches!(change, Change::Apply(_));
     notes.extend(edit(&mut deployment, change, &mut signed, manner.force)?);
     if may_move {
         deployment.check_moves(&survey)?;
     }
+    check_keeps_operator_in(&deployment, is_unsent, manner)?;
+    let announce = |deployment: &Deployment| {
+        notes.iter().for_each(|note| println!("{note}"));
+        certificates::mention_requests(deployment);
+        signed.iter().try_for_each(|(path, cert): &(PathBuf, String)| replace_file(path, cert))?;
+        applied.iter().try_for_each(|file| deployment.remember_applied(file))
+    };
+    publication.publish(&mut deployment, &survey, announce).await
+}
+
+/// `is_unsent` is whether some node lacks the last edition.
+pub(super) fn check_keeps_operator_in(
+    deployment: &Deployment,
+    is_unsent: bool,
+    manner: Manner,
+) -> Result<()> {
     ensure!(
-        !offline || manner.force || !deployment.could_lock_operator_out()?,
+        !manner.offline || manner.force || !deployment.could_lock_operator_out()?,
         "nothing was changed, since a node that has missed a step in a change of CA could not be reached again. Run \
          this with every node answering, or add --force and install every bundle by hand"
     );
@@ -229,20 +254,11 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
         "nothing was changed, since some nodes lack an earlier change, and could refuse the operator's new \
          certificate. Run `sync` first"
     );
-    let announce = |deployment: &Deployment| {
-        notes.iter().for_each(|note| println!("{note}"));
-        certificates::mention_requests(deployment);
-        if let Some(files) = enrolled {
-            println!("Certificate: {}\nPrivate key: {}", files.cert.display(), files.key.display());
-        }
-        signed.iter().try_for_each(|(path, cert): &(PathBuf, String)| replace_file(path, cert))?;
-        applied.iter().try_for_each(|file| deployment.remember_applied(file))
-    };
-    publication.publish(&mut deployment, &survey, announce).await
+    Ok(())
 }
 
 /// Returns what to tell the operator once the change is saved. `signed` gets a certificate to write then.
-fn edit(
+pub(super) fn edit(
     deployment: &mut Deployment,
     change: Change,
     signed: &mut Option<(PathBuf, String)>,

@@ -1,3 +1,4 @@
+mod batch;
 mod change;
 mod publish;
 mod roles;
@@ -16,7 +17,7 @@ use publish::Publication;
 /// How `--help` groups the commands.
 const HEADINGS: &[(&str, &str)] = &[
     ("The whole network", "apply export sync pull"),
-    ("Applications", "enrol move revoke restrict unrestrict cap uncap"),
+    ("Applications", "enrol move revoke restrict unrestrict cap uncap batch"),
     ("Nodes and links", "add-node retire-node drain undrain add-link retire-link"),
     ("Standbys", "add-standby remove-standby set-balancer hand-over take-over"),
     ("Certificates", "certs renew install-cert sign revoke-cert add-auditor"),
@@ -58,6 +59,13 @@ struct Manner {
 enum Action {
     #[command(flatten)]
     Change(Change),
+    /// Make many changes to applications, one to a line, such as `enrol carol --node east`
+    ///
+    /// Up to 1,000 lines are made together, all or none. From a pipe, lines are made as they come.
+    Batch {
+        /// A file, or - for standard input
+        file: PathBuf,
+    },
     /// Bring the directory up to date from the nodes, and settle a race with another operator
     Pull {
         /// Whether to `keep` or `drop` what an operator who is now revoked has signed
@@ -117,6 +125,7 @@ async fn perform(action: Action, dir: &Path, manner: Manner) -> Result<ExitCode>
     let (offline, mut is_done) = (manner.offline, true);
     match action {
         Action::Change(change) => is_done = change::make(change, dir, manner).await?,
+        Action::Batch { file } => is_done = batch::run(&file, dir, manner).await?,
         Action::Pull { revoked_operator } => {
             ensure!(!offline, "`pull` takes the configuration from running nodes");
             let (mut deployment, survey) = pull::run(dir, manner.force, revoked_operator).await?;

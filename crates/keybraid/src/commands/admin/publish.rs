@@ -71,6 +71,9 @@ impl Publication {
         survey: &Survey,
         announce: impl FnOnce(&Deployment) -> Result<()>,
     ) -> Result<bool> {
+        if deployment.saves_deltas() {
+            return self.publish_delta(deployment, survey, announce).await;
+        }
         let (offline, force) = (self.manner.offline, self.manner.force && self.is_about_removals);
         let own = deployment.layout().operator().cert;
         let asked_as = std::fs::read(&own).ok();
@@ -125,6 +128,24 @@ impl Publication {
         warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         failures.iter().for_each(|failure| eprintln!("not finished: {failure:#}"));
         Ok(sent.context(Begun)? && is_settled && failures.is_empty() && (force || warnings.is_empty()))
+    }
+
+    /// A delta adds and removes no machine.
+    async fn publish_delta(
+        &self,
+        deployment: &mut Deployment,
+        survey: &Survey,
+        announce: impl FnOnce(&Deployment) -> Result<()>,
+    ) -> Result<bool> {
+        if deployment.revokes_an_application() {
+            deployment.ask_what_is_in_use(Some(survey)).await?;
+        }
+        deployment.save()?;
+        let announced = announce(deployment);
+        let settled = moves::settle(deployment, false, self.stopped.as_deref()).await;
+        let sent = async { Operator::open(deployment.layout().root())?.send_deltas().await };
+        let is_sent = report(deployment, &sent.await.context(Begun)?);
+        Ok(announced.and(settled).context(Begun)? && is_sent)
     }
 
     /// Returns the names of the machines that are yet to be installed.
@@ -184,7 +205,11 @@ fn report_revocations(outcomes: &[Result<()>], cause: anyhow::Error) -> anyhow::
 
 /// Whether every process now agrees with the directory. `newcomers` are not running yet.
 pub async fn send(deployment: &Deployment, newcomers: &[String], survey: &Survey) -> Result<bool> {
-    let outcomes = Operator::open(deployment.layout().root())?.sync(newcomers, survey).await?;
+    Ok(report(deployment, &Operator::open(deployment.layout().root())?.sync(newcomers, survey).await?))
+}
+
+/// Whether all are successes.
+fn report(deployment: &Deployment, outcomes: &[Result<()>]) -> bool {
     let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     for failure in &failures {
         eprintln!("not updated: {failure:#}");
@@ -196,5 +221,5 @@ pub async fn send(deployment: &Deployment, newcomers: &[String], survey: &Survey
             deployment.layout().root().display()
         );
     }
-    Ok(failures.is_empty())
+    failures.is_empty()
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use keybraid_cluster::{Layout, Operator};
-use keybraid_config::parse_directory;
+use keybraid_config::{Editions, parse_directory};
 use keybraid_etsi::{ClientError, ContainerExtension, Endpoint, Key, KeyContainer, Reply, Request};
 use keybraid_tls::{Credentials, Role, Trust, api_client};
 
@@ -22,8 +22,11 @@ impl App {
     pub fn enrolled(dir: &Path, name: &str) -> Self {
         let Operator { layout, map, .. } = Operator::open(dir).unwrap();
         let directory = std::fs::read_to_string(layout.applications()).unwrap();
-        let (_, entry) =
-            parse_directory(&directory).map(Result::unwrap).find(|(_, app)| app.name == name).unwrap();
+        let last = Editions::read(&layout.edition_folder()).unwrap().in_force;
+        let amendments =
+            last.iter().flat_map(|last| last.deltas()).flat_map(|delta| delta.body().applications);
+        let all = parse_directory(&directory).map(|line| line.unwrap().1).chain(amendments);
+        let entry = all.filter(|app| app.name == name).last().unwrap();
         let node = map.nodes.iter().find(|node| node.name == entry.node).unwrap();
         Self::calling(&node.url, &layout, layout.application(name).read().unwrap().credentials().unwrap())
     }

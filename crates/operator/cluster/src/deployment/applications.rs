@@ -9,7 +9,7 @@ use keybraid_core::NodeId;
 use keybraid_model::{App, check_name, normal_name};
 
 use super::Deployment;
-use super::apply::{cap_of, home_of, peers_of};
+use super::apply::{cap_of, peers_of, terms_set_by_commands};
 use super::moves::relocate;
 use crate::IdentityFiles;
 
@@ -42,7 +42,7 @@ impl Deployment {
         let node = self.may_have_applications(node)?;
         self.inventory.left_out.remove(&name);
         // Its terms start afresh, so no command has set them.
-        [peers_of, cap_of, home_of].into_iter().for_each(|what| self.set_by_command(what(&name), false));
+        terms_set_by_commands(&name).for_each(|what| self.set_by_command(what, false));
         let next = self.applications.len();
         let place = *self.application_places.entry(name.clone()).or_insert(next);
         let other = self.lookalike_places.insert(normal_name(&name), place).filter(|other| *other != place);

@@ -244,6 +244,10 @@ impl Deployment {
 
 const RETIREMENT: &str = "the retirement of link";
 
+pub(crate) fn terms_set_by_commands(application: &str) -> impl Iterator<Item = String> {
+    [peers_of, cap_of, home_of].into_iter().map(|what| what(application))
+}
+
 pub(super) fn peers_of(application: &str) -> String {
     format!("the restriction of application {application:?}")
 }

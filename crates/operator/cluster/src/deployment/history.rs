@@ -4,6 +4,7 @@ use anyhow::Result;
 use keybraid_config::{Application, Edition, NetworkMap, SharedFile, parse_directory};
 
 use super::{Deployment, Records};
+use crate::entry::amended;
 use crate::snapshot::{Files, Snapshot};
 
 impl Deployment {
@@ -12,11 +13,19 @@ impl Deployment {
         self.editions.in_force.as_ref()
     }
 
+    /// With any deltas.
     pub(super) fn last_saved(&self, file: SharedFile) -> Option<String> {
-        self.layout.saved_file(self.edition(), file)
+        let text = self.layout.saved_file(self.edition(), file)?;
+        match self.edition() {
+            Some(edition) => amended(edition, file, text).ok(),
+            None => Some(text),
+        }
     }
 
     pub(super) fn last_saved_applications(&self) -> Result<Vec<Application>> {
+        if let Some(opened) = &self.opened {
+            return Ok(opened.values().map(|entry| entry.0.clone()).collect());
+        }
         let text = self.last_saved(SharedFile::Directory).unwrap_or_default();
         parse_directory(&text).map(|line| Ok(line?.1)).collect()
     }

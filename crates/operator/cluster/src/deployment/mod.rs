@@ -8,6 +8,7 @@ mod applications;
 mod apply;
 mod authorities;
 mod certificates;
+mod deltas;
 mod export;
 mod hand_edits;
 mod history;
@@ -45,9 +46,11 @@ use keybraid_model::{App, Network, Scenario, normal_name};
 use keybraid_tls::{Authority, DEFAULT_VALID_DAYS, Identity, Trust};
 use zeroize::Zeroizing;
 
+use crate::entry::Entry;
 use crate::inventory::Inventory;
 use crate::ports::PortClaim;
 use crate::{Bundle, Layout, Placement, files, transaction};
+pub(crate) use apply::terms_set_by_commands;
 pub use authorities::Issuer;
 pub use certificates::{Renewal, Standing};
 use holder::Holder;
@@ -122,6 +125,8 @@ pub struct Deployment {
     /// `None` if the directory does not have the CA's key.
     authority: Option<Authority>,
     unsaved: Unsaved,
+    /// By name and as last saved, the applications for which it was opened, unless that is all of them.
+    opened: Option<BTreeMap<String, Entry>>,
     /// By machine, the digest of the settings that it is known to be running with.
     running: BTreeMap<MachineId, String>,
     _lock: File,
@@ -227,19 +232,24 @@ impl Deployment {
         let applications: Result<_> = parse_directory(&directory).map(|line| Ok(line?.1)).collect();
         let applications = applications.with_context(|| layout.applications().display().to_string())?;
         let editions = Editions::read(&layout.edition_folder())?;
-        let ca = layout.authority();
-        let authority = ca.key.exists().then(|| Authority::load(&ca.cert, &ca.key)).transpose()?;
+        let authority = Self::load_authority(&layout)?;
         let mut deployment =
             Self { editions, ..Self::assemble(layout, inventory, map, applications, authority, lock)? };
         // A damaged one is reported where it is needed, and `renew` can replace it.
         if let Ok(Some(own)) = deployment.certificate_of(&Holder::Operator) {
             deployment.inventory.operators.insert(own.key_id.clone(), own.to_pem());
         }
+        deployment.take_deltas(&directory)?;
         deployment.take_hand_edits(&directory)?;
         if is_earlier {
             deployment.revoke_former_auditors();
         }
         deployment.merge_losers().map(|()| deployment)
+    }
+
+    fn load_authority(layout: &Layout) -> Result<Option<Authority>> {
+        let ca = layout.authority();
+        Ok(ca.key.exists().then(|| Authority::load(&ca.cert, &ca.key)).transpose()?)
     }
 
     fn assemble(
@@ -250,16 +260,12 @@ impl Deployment {
         authority: Option<Authority>,
         lock: File,
     ) -> Result<Self> {
+        let (application_places, lookalike_places) = places_of(&applications);
         Ok(Self {
             node_ids: map.ids()?,
-            application_places: applications.iter().map(|app| app.name.clone()).zip(0..).collect(),
-            lookalike_places: applications
-                .iter()
-                .zip(0..)
-                .filter(|(app, _)| app.revoked)
-                .chain(applications.iter().zip(0..).filter(|(app, _)| !app.revoked))
-                .map(|(app, place)| (normal_name(&app.name), place))
-                .collect(),
+            application_places,
+            lookalike_places,
+            opened: None,
             authority: authority.map(|authority| authority.valid_for_days(inventory.valid_days)),
             layout,
             inventory,
@@ -356,4 +362,12 @@ impl Deployment {
         taken.push(port);
         Ok(port)
     }
+}
+
+/// By name, and by its normal form.
+fn places_of(applications: &[Application]) -> (HashMap<String, usize>, HashMap<String, usize>) {
+    let all = || applications.iter().zip(0..);
+    let enrolled_last = all().filter(|(app, _)| app.revoked).chain(all().filter(|(app, _)| !app.revoked));
+    let exact = all().map(|(app, place)| (app.name.clone(), place)).collect();
+    (exact, enrolled_last.map(|(app, place)| (normal_name(&app.name), place)).collect())
 }

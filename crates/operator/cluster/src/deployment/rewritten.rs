@@ -14,12 +14,7 @@ impl Deployment {
     /// A line for each certificate and setting that this edit, or somebody's hand, has changed.
     pub(super) fn rewritten(&self, ca: &str, records: &Records) -> Result<Vec<String>> {
         let (old, inventory) = (self.last_saved_records()?, Layout::relative().inventory());
-        let mut texts = BTreeMap::<&Path, &str>::new();
-        for (path, text) in self.unsaved.files.iter().filter(|(_, text)| !text.is_empty()) {
-            if path.extension().is_none_or(|extension| extension != "key") && *path != self.layout.ca() {
-                texts.insert(path.strip_prefix(self.layout.root())?, text);
-            }
-        }
+        let mut texts = self.new_files()?;
         if let Some(old) = &old {
             let is_implied = old.get(&inventory).is_some_and(|old| self.only_notes_revocations_since(old));
             let changed = records.iter().filter(|(path, text)| old.get(*path) != Some(text));
@@ -35,6 +30,22 @@ impl Deployment {
             lines.push(of_file(path, was, text));
         }
         Ok(lines)
+    }
+
+    /// The same, for an edit that only certifies.
+    pub(super) fn certified(&self) -> Result<Vec<String>> {
+        Ok(self.new_files()?.into_iter().map(|(path, text)| of_file(path, None, text)).collect())
+    }
+
+    /// Less private keys and the trusted CAs.
+    fn new_files(&self) -> Result<BTreeMap<&Path, &str>> {
+        let mut texts = BTreeMap::new();
+        for (path, text) in self.unsaved.files.iter().filter(|(_, text)| !text.is_empty()) {
+            if path.extension().is_none_or(|extension| extension != "key") && *path != self.layout.ca() {
+                texts.insert(path.strip_prefix(self.layout.root())?, text.as_str());
+            }
+        }
+        Ok(texts)
     }
 
     fn new_operators(&self, old_inventory: Option<&String>) -> Vec<String> {

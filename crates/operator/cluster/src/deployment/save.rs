@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use keybraid_config::{
-    ASIDE_FILE, DirectoryIndex, EDITION_FILE, Edition, Revocations, SharedFile, Vouched, directory_text,
-    parse_directory,
+    ASIDE_FILE, DELTAS_FILE, DirectoryIndex, EDITION_FILE, Edition, Revocations, SharedFile, Vouched,
+    directory_text, parse_directory,
 };
 use keybraid_core::hybrid::Mixer;
 use keybraid_core::{MachineId, NodeId};
@@ -17,8 +17,12 @@ use super::Deployment;
 use super::records::Records;
 use crate::cluster_file::app_entries;
 use crate::differences::{self, Difference};
+use crate::lookup::Lookup;
 use crate::transaction::Transaction;
 use crate::{ClusterFile, files};
+
+/// Every later edition carries these lines.
+const ENROLMENTS_NAMED: usize = 10_000;
 
 /// A change that has passed every check, and of which nothing is on disk yet.
 pub struct Staged {
@@ -30,12 +34,16 @@ pub struct Staged {
 impl Deployment {
     /// Brings every bundle up to date. Running processes hear of it from an [`Operator`](crate::Operator).
     pub fn save(&mut self) -> Result<()> {
+        if self.saves_deltas() {
+            return self.save_delta();
+        }
         let staged = self.stage()?;
         self.commit(staged)
     }
 
     /// The first half of [`save`](Self::save). No edit may come between it and [`commit`](Self::commit).
     pub fn stage(&mut self) -> Result<Staged> {
+        assert!(!self.saves_deltas(), "a whole edition needs every application");
         self.limit_earlier_cas()?;
         self.record_withdrawals()?;
         let directory = directory_text(&self.applications);
@@ -57,6 +65,7 @@ impl Deployment {
             self.check_crl_entries(&shared[&SharedFile::Ca])?;
             change.update(signed.join(EDITION_FILE), &edition.to_text());
             change.remove(signed.join(ASIDE_FILE));
+            change.remove(signed.join(DELTAS_FILE));
         }
         if self.layout.losers().exists() {
             change.remove(self.layout.losers());
@@ -70,6 +79,9 @@ impl Deployment {
         self.unsaved = Default::default();
         if edition.is_some() {
             (self.editions.in_force, self.editions.aside) = (edition, Vec::new());
+        }
+        if let Err(cause) = Lookup::write(&self.layout, &self.inventory, &self.applications) {
+            tracing::warn!("the next change will be slow: {cause:#}");
         }
         Ok(())
     }
@@ -122,11 +134,7 @@ impl Deployment {
             change.remove(bundle.data());
             change.remove(bundle.storage_key());
         }
-        unsaved.strays.iter().for_each(|path| drop(change.set_aside(path)));
-        unsaved.removals.iter().for_each(|path| change.remove(path.clone()));
-        for (path, text) in &unsaved.files {
-            change.write(path.clone(), text.clone());
-        }
+        self.stage_files(&mut change);
         for (machine, settings) in &unsaved.settings {
             change.update(self.bundle(*machine).config(), &settings.to_text()?);
         }
@@ -142,7 +150,7 @@ impl Deployment {
         change.update(layout.map(), &self.map.to_text());
         change.update(layout.applications(), directory);
         // Written even if it is the same, since `up` watches its time.
-        change.write(layout.inventory(), serde_json::to_string_pretty(&self.inventory)? + "\n");
+        change.write(layout.inventory(), self.inventory.to_text()?);
         if layout.is_provisioned() && layout.cluster_file().exists() {
             let apps = app_entries(layout, &self.applications, |cert| change.will_exist(cert));
             let running = ClusterFile { apps, ..ClusterFile::read(layout.root())? };
@@ -151,10 +159,18 @@ impl Deployment {
         Ok(change)
     }
 
+    pub(super) fn stage_files(&self, change: &mut Transaction) {
+        self.unsaved.strays.iter().for_each(|path| drop(change.set_aside(path)));
+        self.unsaved.removals.iter().for_each(|path| change.remove(path.clone()));
+        for (path, text) in &self.unsaved.files {
+            change.write(path.clone(), text.clone());
+        }
+    }
+
     /// Checked as a node will check them, since they may have been edited by hand.
     fn check(&self, directory: &str) -> Result<()> {
         self.map.topology()?;
-        let index = DirectoryIndex::build(directory, &self.node_ids, NodeId(0));
+        let index = DirectoryIndex::build(directory, [], &self.node_ids, NodeId(0));
         index.map(drop).with_context(|| self.layout.applications().display().to_string())
     }
 
@@ -189,7 +205,9 @@ impl Deployment {
         // A node that is behind takes nothing whose signer has since expired, so that is signed afresh.
         let trust = keybraid_tls::Trust::from_pem(&shared[&SharedFile::Ca])?;
         let is_same = last.is_some_and(|last| {
-            last.is_signed_under(&trust) && shared.iter().all(|(file, text)| last.has(*file, text))
+            last.deltas_bytes() == 0
+                && last.is_signed_under(&trust)
+                && shared.iter().all(|(file, text)| last.has(*file, text))
         });
         if is_same && self.editions.aside.is_empty() && self.unsaved.files.is_empty() {
             return Ok(None);
@@ -207,7 +225,15 @@ impl Deployment {
             what.extend(
                 replaced.map(|machine| differences::replacement_of(&self.map.machine_name(*machine))),
             );
-            what.extend(differences?.into_iter().map(|difference| difference.text));
+            let mut enrolments = 0_usize;
+            what.extend(differences?.into_iter().map(|difference| difference.text).filter(|line| {
+                let is_enrolment = line.starts_with("enrol ");
+                enrolments += usize::from(is_enrolment);
+                !is_enrolment || enrolments <= ENROLMENTS_NAMED
+            }));
+            if enrolments > ENROLMENTS_NAMED {
+                what.push(format!("enrol {} more applications", enrolments - ENROLMENTS_NAMED));
+            }
             what.extend(self.rewritten(&shared[&SharedFile::Ca], records)?);
         }
         if last.is_none() {

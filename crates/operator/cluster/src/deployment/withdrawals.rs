@@ -41,7 +41,11 @@ impl Deployment {
                 "the link between {a:?} and {b:?} was retired, and only `add-link` or `apply` can join them again"
             );
         }
+        self.record_revoked_applications();
+        Ok(())
+    }
 
+    pub(super) fn record_revoked_applications(&mut self) {
         // What was revoked before the first edition cannot be told from another directory's record of it.
         if let Some(last) = self.edition().cloned() {
             let mut before = Revocations::default();
@@ -66,6 +70,5 @@ impl Deployment {
             self.note_revocations(&revoked);
         }
         self.withdraw_requests();
-        Ok(())
     }
 }

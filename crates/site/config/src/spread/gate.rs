@@ -11,6 +11,7 @@ use keybraid_core::MachineId;
 
 use super::Word;
 use super::hearsay::Hearsay;
+use crate::edition::Edition;
 use crate::editions::{Editions, MAX_EDITIONS};
 use crate::head::Head;
 
@@ -79,9 +80,17 @@ impl Gate {
     pub fn word(&self, now: Instant, held: &Editions) -> Word {
         let start_ends = self.contacts_start_until.max(self.started + START_LIMIT);
         let editions = || held.all().take(MAX_EDITIONS);
+        let heads = |edition: &Edition| {
+            [edition.head().cloned(), edition.base().head().filter(|base| base.id != edition.id()).cloned()]
+        };
         Word {
             holds: editions().filter_map(|edition| ArrayString::from(edition.id()).ok()).collect(),
-            heads: editions().filter_map(|edition| edition.head()).chain(&held.awaited).cloned().collect(),
+            heads: editions()
+                .flat_map(heads)
+                .flatten()
+                .chain(held.awaited.clone())
+                .take(2 * MAX_EDITIONS)
+                .collect(),
             hearsay: self.hearsay.first_hand(held).into_iter().take(MAX_EDITIONS).collect(),
             is_behind: held.awaits_any(),
             starting_ms: if self.is_starting() { (start_ends - now).as_millis() as u32 } else { 0 },
@@ -111,7 +120,7 @@ impl Gate {
         // Clocks can only add to what counts as missed.
         let is_missed = |head: &&Head| may_have_missed || head.unix_ms < self.started_unix_ms;
         // A head that went round running machines without its edition could stop a city's final answers for all of a cut.
-        let heads = theirs.heads.iter().filter(|head| is_missed(head) || theirs.holds(&head.id));
+        let heads = theirs.heads.iter().filter(|head| is_missed(head) || head.delta.is_none() && theirs.holds(&head.id));
         Heard {
             heads: heads.cloned().collect(),
             missed: theirs.heads.iter().filter(is_missed).cloned().collect(),

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use keybraid_core::MachineId;
 
 use super::Gate;
+use crate::edition::Edition;
 use crate::editions::Editions;
 
 /// A serving machine passes news on after this long, by when the operator has usually told everyone.
@@ -62,8 +63,14 @@ impl Rounds {
     pub fn review(&mut self, now: Instant, held: &Editions, contacts: BTreeSet<MachineId>, gate: &Gate) {
         let is_serving = gate.is_open(held);
         let named = gate.hearsay.first_hand(held).into_iter().map(|id| format!("{id} named"));
-        let awaited = held.awaited.iter().map(|head| format!("{} awaited", head.id));
-        let news = Vec::from_iter(held.ids().into_iter().chain(awaited).chain(named));
+        let awaited = held
+            .awaited
+            .iter()
+            .filter(|head| head.delta.is_none() || !is_serving)
+            .map(|head| format!("{} awaited", head.id));
+        // The relay passes on the deltas in force.
+        let editions = held.in_force.iter().map(Edition::base).chain(held.aside.iter().cloned());
+        let news = Vec::from_iter(editions.map(|edition| edition.id().into()).chain(awaited).chain(named));
         let wait = if is_serving && self.was_serving { PASS_ON_AFTER } else { Duration::ZERO };
         for contact in contacts.iter().filter(|contact| news != self.news || !self.contacts.contains(contact))
         {

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::{Edition, Editions, PIECE_BYTES, Piece, PieceText, Revocations, SharedFile};
+use crate::{Delta, Edition, Editions, PIECE_BYTES, Piece, PieceText, Revocations, SharedFile};
 
 const FAULTS_LAST: Duration = Duration::from_secs(400);
 const SETTLES_IN: Duration = Duration::from_secs(900);
@@ -20,8 +20,19 @@ const SETTLES_IN: Duration = Duration::from_secs(900);
 /// Each edition, with the pieces of its files.
 static HISTORY: LazyLock<Vec<(Edition, Vec<PieceText>)>> = LazyLock::new(|| {
     let operator = Authority::create("test").unwrap().issue(Role::Operator, "ann", &[]).unwrap();
-    let mut history = Vec::<(Edition, _)>::new();
-    for number in 1..=8 {
+    let mut history = Vec::<(Edition, Vec<PieceText>)>::new();
+    for number in 1..=16 {
+        if let Some((last, pieces)) = history.last().cloned().filter(|_| number % 5 > 1) {
+            // Each fills a batch, and every other one revokes.
+            let (what, applications) =
+                (vec!["x".repeat(40_000)], (number % 2 == 0).then(|| (number.to_string(), 1)));
+            let revocations =
+                Revocations { applications: applications.into_iter().collect(), ..Revocations::default() };
+            let delta =
+                Delta::sign(&operator.credentials().unwrap(), &last, what, Default::default(), revocations);
+            history.push((last.extended(&[delta.unwrap()]).unwrap(), pieces));
+            continue;
+        }
         let size = |file| if file == SharedFile::Directory { PIECE_BYTES / 4 } else { 1 };
         let files = BTreeMap::from(
             SharedFile::ALL.map(|file| (file, format!("{file:?} {number}").repeat(size(file)))),
@@ -29,8 +40,13 @@ static HISTORY: LazyLock<Vec<(Edition, Vec<PieceText>)>> = LazyLock::new(|| {
         // Each has a time of its own.
         std::thread::sleep(Duration::from_millis(1));
         let parents = Vec::from_iter(history.last().map(|(last, _)| last.clone()));
-        let edition =
-            Edition::sign(&operator.credentials().unwrap(), &parents, vec![], &files, Revocations::default());
+        let edition = Edition::sign(
+            &operator.credentials().unwrap(),
+            &parents,
+            vec![],
+            &files,
+            parents.first().map(|it| it.revocations.clone()).unwrap_or_default(),
+        );
         let edition = edition.unwrap();
         let pieces = files.iter().flat_map(|(file, text)| {
             let all = edition.pieces(*file);
@@ -158,11 +174,12 @@ impl World {
 
     fn fault(&mut self) {
         let [own, other] = [(); 2].map(|()| self.random.random_range(0..self.machines.len()));
-        match self.random.random_range(0..10) {
+        match self.random.random_range(0..13) {
             0 | 1 => self.machines[own].run = None,
             2..=4 => self.start(own),
             5 => self.connect([own, other]),
-            6 if self.machines[own].run.is_some() && self.signed < HISTORY.len() => {
+            10 | 11 => self.relay(own, other),
+            6 | 12 if self.machines[own].run.is_some() && self.signed < HISTORY.len() => {
                 self.machines[own].held.put_in_force(HISTORY[self.signed].0.clone());
                 self.signed += 1;
             }
@@ -173,6 +190,21 @@ impl World {
                     .insert([own, (own + 1) % self.machines.len()].into(), delay.map(Duration::from_millis));
             }
         }
+    }
+
+    /// One batch of deltas, with no gap or across one.
+    fn relay(&mut self, own: usize, holder: usize) {
+        let theirs = in_force(&self.machines[holder].held).clone();
+        let Machine { held, run: Some(run), .. } = &mut self.machines[own] else { return };
+        let Batch { next, overtaking } = Batch::of(&theirs, in_force(held).id(), in_force(held).number());
+        held.put_in_force(in_force(held).extended(&next).unwrap());
+        overtaking.iter().for_each(|delta| held.expect(&delta.head().unwrap()));
+        for name in theirs.deltas().flat_map(|delta| delta.body().revocations.applications.into_keys()) {
+            let of_heads = held.awaited.iter().filter_map(|head| Some(&head.delta.as_ref()?.revocations));
+            let mut known = held.all().map(|edition| &edition.revocations).chain(of_heads);
+            assert!(known.any(|it| it.applications.contains_key(&name)), "a revocation waits behind a gap");
+        }
+        run.wake_at = self.now;
     }
 
     /// A stranger names editions that nobody signed, shows old heads, and sends noise.
@@ -232,6 +264,9 @@ impl World {
                     .editions
                     .into_iter()
                     .for_each(|edition| held.set_aside(edition));
+                let has_files =
+                    held.later().find(|later| later.base().id() == in_force(held).base().id()).cloned();
+                has_files.into_iter().for_each(|next| held.put_in_force(next));
                 taking.lacks(held, |file, digest| in_force(held).digest(file) == digest);
             }
             Step::Offer(Offer { files, .. }) => {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 
 use super::Word;
+use crate::delta::Delta;
 use crate::edition::{Edition, SharedFile};
 use crate::editions::Editions;
 use crate::head::Head;
@@ -67,24 +68,68 @@ pub enum Step {
 /// An [`Update`] that has yet to be put together, which is slow.
 #[derive(Default)]
 pub struct Offer {
-    pub editions: Vec<(Option<Head>, Parts)>,
+    pub editions: Vec<Coming>,
     pub files: Vec<(SharedFile, Parts)>,
 }
 
 impl Offer {
     pub fn into_update(self, held: &Editions) -> Result<Update> {
-        let edition = |(head, parts): (_, Parts)| Edition::parse_under(head, &parts.concat());
-        let mut editions = self.editions.into_iter().map(edition).collect::<Result<Vec<_>>>()?;
+        let mut editions = self.editions.into_iter().map(Coming::join).collect::<Result<Vec<_>>>()?;
         editions.retain(|edition| held.is_news(edition));
         Ok(Update::shared(editions, self.files.into_iter().map(|(file, parts)| (file, parts.concat()))))
     }
 }
 
+/// An edition on its way.
+pub struct Coming {
+    base: Base,
+    /// The name of what nothing proves until it has come: its deltas, or else all of it.
+    unproven: Option<String>,
+    /// That, once it has.
+    text: Option<Arc<str>>,
+}
+
+enum Base {
+    /// One with the same base is here already.
+    Held(Edition),
+    InPieces(Head, Option<Parts>),
+    /// It has no head, or none that is believed.
+    Unproven,
+}
+
+impl Coming {
+    fn of(id: &str, held: &Editions, theirs: &Word, believes: impl Fn(&Head) -> bool) -> Self {
+        let base_id = theirs.head(id).and_then(|head| head.delta.as_ref()).map_or(id, |delta| &delta.base);
+        let own = held.all().find(|own| own.base().id() == base_id);
+        let deltas = (base_id != id).then(|| format!("{id} {}", own.map_or(base_id, Edition::id)));
+        let (base, unproven) = match (own, theirs.head(base_id)) {
+            (Some(own), _) => (Base::Held(if deltas.is_some() { own.clone() } else { own.base() }), deltas),
+            (None, Some(head)) if believes(head) => (Base::InPieces(head.clone(), None), deltas),
+            _ => (Base::Unproven, Some(id.into())),
+        };
+        Self { base, unproven, text: None }
+    }
+
+    fn join(self) -> Result<Edition> {
+        let text = self.text.as_deref().unwrap_or_default();
+        let base = match self.base {
+            Base::Held(own) => own,
+            Base::InPieces(head, parts) => {
+                Edition::parse_under(Some(head), &parts.unwrap_or_default().concat())?
+            }
+            Base::Unproven => {
+                let whole = Edition::parse(text)?;
+                return whole.base().extended_by_others(&Vec::from_iter(whole.deltas().cloned()));
+            }
+        };
+        base.extended_by_others(&text.lines().map(Delta::parse).collect::<Result<Vec<_>>>()?)
+    }
+}
+
 enum Stage {
-    /// Those with no head go by their IDs, and nothing proves them until they have come. So they share this many bytes.
+    /// All that is unproven shares `room` bytes.
     Editions {
-        heads: Vec<Head>,
-        headless: Vec<String>,
+        coming: Vec<Coming>,
         room: usize,
         offer: Offer,
     },
@@ -107,15 +152,11 @@ impl Transfer {
     pub fn new(held: &Editions, theirs: &Word, believes: impl Fn(&Head) -> bool) -> Self {
         // An edition that ours follows matters only if the other machine keeps it in full knowledge of ours.
         let has_ours = !theirs.is_behind && held.in_force.iter().any(|own| theirs.holds(own.id()));
-        let (mut heads, mut headless) = (Vec::new(), Vec::new());
-        for id in theirs.holds.iter().rev().filter(|id| held.all().all(|own| own.id() != id.as_str())) {
-            match theirs.heads.iter().find(|head| head.id == id.as_str()).filter(|head| believes(head)) {
-                Some(head) if has_ours || !held.has_heard_of(id) => heads.push(head.clone()),
-                None if has_ours || !held.has_heard_of(id) => headless.push(id.to_string()),
-                _ => {}
-            }
-        }
-        let stage = Stage::Editions { heads, headless, room: WHOLE_BYTES, offer: Offer::default() };
+        let is_wanted =
+            |id: &&str| held.all().all(|own| own.id() != *id) && (has_ours || !held.has_heard_of(id));
+        let wanted = theirs.holds.iter().rev().map(|id| id.as_str()).filter(is_wanted);
+        let coming = wanted.map(|id| Coming::of(id, held, theirs, &believes)).collect();
+        let stage = Stage::Editions { coming, room: WHOLE_BYTES, offer: Offer::default() };
         Self {
             stage,
             their_files: theirs.holds.first().map(ToString::to_string).unwrap_or_default(),
@@ -139,16 +180,18 @@ impl Transfer {
     fn advance(&mut self, pieces: &mut Pieces) -> Step {
         let begun = self.begun.as_deref();
         let (offer, next) = match &mut self.stage {
-            Stage::Editions { heads, headless, room, offer } => {
-                while let Some(head) = heads.last() {
-                    match pieces.collect_from(begun, &head.pieces) {
-                        Ok(parts) => offer.editions.push((Some(head.clone()), parts)),
-                        Err(piece) => return Step::Ask(piece),
+            Stage::Editions { coming, room, offer } => {
+                while let Some(next) = coming.last_mut() {
+                    if let Base::InPieces(head, parts @ None) = &mut next.base {
+                        match pieces.collect_from(begun, &head.pieces) {
+                            Ok(all) => *parts = Some(all),
+                            Err(piece) => return Step::Ask(piece),
+                        }
                     }
-                    heads.pop();
-                }
-                if let Some(id) = headless.last() {
-                    return Step::Ask(Piece { sha256: id.clone(), bytes: *room });
+                    if let Some(name) = next.unproven.clone().filter(|_| next.text.is_none()) {
+                        return Step::Ask(Piece { sha256: name, bytes: *room });
+                    }
+                    offer.editions.extend(coming.pop());
                 }
                 (std::mem::take(offer), Stage::Offered)
             }
@@ -168,15 +211,18 @@ impl Transfer {
     /// The other machine may no longer have what was `asked` for. That edition is then still awaited.
     pub fn got(&mut self, pieces: &mut Pieces, asked: &Piece, piece: Option<PieceText>) {
         match &mut self.stage {
-            Stage::Editions { heads, headless, room, offer } if heads.is_empty() => {
-                headless.pop();
-                if let Some(PieceText { text, .. }) = piece.filter(|piece| piece.text.len() <= *room) {
-                    *room -= text.len();
-                    offer.editions.push((None, vec![text]));
+            Stage::Editions { coming, room, .. }
+                if coming.last().is_some_and(|next| next.unproven.as_ref() == Some(&asked.sha256)) =>
+            {
+                let next = coming.last_mut().expect("checked above");
+                next.text = piece.map(|piece| piece.text).filter(|text| text.len() <= *room);
+                match &next.text {
+                    Some(text) => *room -= text.len(),
+                    None => drop(coming.pop()),
                 }
             }
-            _ if piece.is_some_and(|piece| pieces.add(piece, [asked].into_iter())) => {}
-            Stage::Editions { heads, .. } => drop(heads.pop()),
+            _ if piece.clone().is_some_and(|piece| pieces.add(piece, [asked].into_iter())) => {}
+            Stage::Editions { coming, .. } => drop(coming.pop()),
             _ => self.stage = Stage::Ended,
         }
     }

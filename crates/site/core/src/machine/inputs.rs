@@ -27,6 +27,10 @@ impl Machine {
                 }
             }
             Err(Input::Synced) => disk.on_synced(port.time()),
+            Err(Input::Amend(config)) => {
+                port.config = config.clone();
+                self.give(Input::Amend(config));
+            }
             Err(Input::Reconfigure(config)) => {
                 if std::mem::replace(&mut port.config, config.clone()).witnesses != config.witnesses {
                     canvass.on_new_witnesses(port, directory, disk.is_shared(port));

@@ -128,6 +128,12 @@ impl Node {
             }
             Input::Thaw { .. } => {}
             Input::Leaving(lasts) => env.tenure.leave_until(env.now + lasts),
+            Input::Amend(config) => {
+                let before = std::mem::replace(&mut env.config, config);
+                stocks.on_reconfigured(env, &before);
+                self.masters.caps.follow_moves(env);
+                self.progress = true;
+            }
             Input::Reconfigure(config) => {
                 assert_eq!(config.id, env.me(), "a node keeps its number");
                 let before = std::mem::replace(&mut env.config, config);

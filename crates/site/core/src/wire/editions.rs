@@ -9,4 +9,10 @@ pub enum EditionsMessage {
     Which(u64),
     /// Repeats that time, with the IDs of the editions that the sender holds.
     These(u64, Vec<String>),
+    /// The number and ID of the delta that the sender now has in force.
+    Reached(u64, String),
+    /// Asks for the deltas after this edition, and for the heads of any that revoke and have a higher number than this.
+    After(String, u64),
+    /// The first of those deltas, and those heads.
+    Deltas(Vec<String>, Vec<String>),
 }

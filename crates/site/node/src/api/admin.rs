@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use keybraid_config::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, AWAITED_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH,
-    CertificatesReport, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HOLDINGS_PATH, LEAVE_PATH, METRICS_PATH,
-    PIECE_PATH, READY_PATH, SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH,
-    TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload,
+    CertificatesReport, DELTAS_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HOLDINGS_PATH, LEAVE_PATH,
+    METRICS_PATH, PIECE_PATH, READY_PATH, SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH, STOP_PATH,
+    TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload,
 };
 use keybraid_config::{Refused, SharedFile};
 use keybraid_core::MachineId;
@@ -82,6 +82,18 @@ impl Api {
                 let next =
                     upload(&self.reconfigurer, step, caller.to_string()).await.map_err(refuse_change)?;
                 Ok(response::json(StatusCode::OK, &next.map(|piece| piece.sha256)))
+            }
+            (&Method::POST, DELTAS_PATH) => {
+                match self
+                    .reconfigurer
+                    .append(blocking(move || json_body(&request)).await?, caller.to_string())
+                    .await
+                {
+                    Ok(()) | Err(Refused::Lacks(_)) => {
+                        Ok(response::json(StatusCode::OK, &self.config().revision.editions.first()))
+                    }
+                    Err(refused) => Err(refuse_change(refused)),
+                }
             }
             (&Method::POST, PIECE_PATH) => {
                 let piece = self.reconfigurer.own_piece(json_body(&request)?).await;

@@ -1,4 +1,4 @@
-//! Asks other machines whether they hold an edition that this one lacks. Calls that wait together share a question.
+//! Asks other machines which editions they hold, and waits to reach those. Calls that wait together share a question.
 //! Each end of a new connection says so unasked, so that no two machines share keys without comparing editions.
 
 use std::collections::BTreeMap;
@@ -36,10 +36,10 @@ struct Waiting {
 struct Informant {
     asked_at: Micros,
     owes_since: Option<Micros>,
-    /// When the last question that it has answered was put, and whether it had such an edition.
-    answered: Option<(Micros, bool)>,
-    /// The ID of such an edition in that answer.
-    shown: Option<String>,
+    /// When the last question that it has answered was put.
+    answered: Option<Micros>,
+    /// The IDs in that answer of editions that this machine has yet to hear of.
+    shown: Vec<String>,
 }
 
 pub struct Inquiries {
@@ -47,14 +47,15 @@ pub struct Inquiries {
     informants: BTreeMap<MachineId, Informant>,
     /// Takes the machines with which to compare editions.
     ahead: mpsc::Sender<MachineId>,
+    relay: mpsc::Sender<(MachineId, EditionsMessage)>,
 }
 
 impl Inquiries {
-    pub fn new(ahead: mpsc::Sender<MachineId>) -> Self {
-        Self { waiting: Vec::new(), informants: BTreeMap::new(), ahead }
+    pub fn new(ahead: mpsc::Sender<MachineId>, relay: mpsc::Sender<(MachineId, EditionsMessage)>) -> Self {
+        Self { waiting: Vec::new(), informants: BTreeMap::new(), ahead, relay }
     }
 
-    /// `caller` is told whether this machine's editions are the latest.
+    /// `caller` is told whether this machine has reached every edition that those had.
     pub fn add(&mut self, now: Micros, doubt: Doubt, caller: oneshot::Sender<bool>) {
         self.waiting.push(Waiting { doubt, since: now, caller });
     }
@@ -71,12 +72,10 @@ impl Inquiries {
                 else {
                     return;
                 };
-                let shown = ids.into_iter().take(MAX_EDITIONS).find(|id| !config.editions.has_heard_of(id));
-                if shown.is_some() {
-                    let _ = self.ahead.try_send(from.machine);
-                }
-                informant.on_answer(asked_at, shown);
+                let shown = ids.into_iter().take(MAX_EDITIONS).filter(|id| !config.editions.has_heard_of(id));
+                informant.on_answer(asked_at, shown.collect());
             }
+            about_deltas => drop(self.relay.try_send((from.machine, about_deltas))),
         }
     }
 
@@ -90,18 +89,22 @@ impl Inquiries {
             let mut is_owed = false;
             for machine in &doubt.asked {
                 let informant = self.informants.entry(*machine).or_default();
-                if informant.says(since).is_none() {
+                if !informant.has_answered(since) {
                     informant.ask(now, *machine, peers);
                     is_owed |= informant.owes_since.is_none_or(|at| now < at + SILENT_AFTER);
                 }
             }
-            let says = |machine: &MachineId| self.informants.get(machine)?.says(since);
-            let is_behind = doubt.asked.iter().any(|machine| says(machine) == Some(true));
-            let is_awaited = || doubt.asked.iter().any(|machine| self.informants[machine].was_ahead(held));
-            let has_enough =
-                doubt.needed.iter().all(|group| group.iter().any(|machine| says(machine).is_some()));
-            if is_behind || has_enough && !is_owed || now >= since + doubt.within {
-                let _ = caller.send(has_enough && !is_behind && !is_awaited());
+            let is_ahead = |machine: &&MachineId| self.informants[*machine].is_ahead(held);
+            let ahead = doubt.asked.iter().find(is_ahead);
+            let has_answered = |machine: &MachineId| self.informants[machine].has_answered(since);
+            let has_enough = doubt.needed.iter().all(|group| group.iter().any(has_answered));
+            let is_sure = has_enough && ahead.is_none();
+            // What has not come by itself in that time is fetched.
+            ahead
+                .filter(|_| now >= since + SILENT_AFTER.min(doubt.within))
+                .inspect(|machine| _ = self.ahead.try_send(**machine));
+            if is_sure && !is_owed || now >= since + doubt.within {
+                let _ = caller.send(is_sure);
             } else {
                 self.waiting.push(Waiting { doubt, since, caller });
             }
@@ -116,22 +119,22 @@ fn tell(config: &Loaded, peers: &mut Peers, to: Line, asked_at: Micros) {
 }
 
 impl Informant {
-    fn on_answer(&mut self, asked_at: Micros, shown: Option<String>) {
-        let answer = Some((asked_at.min(self.asked_at), shown.is_some()));
-        if answer >= self.answered {
-            (self.answered, self.shown) = (answer, shown);
+    fn on_answer(&mut self, asked_at: Micros, shown: Vec<String>) {
+        let answered = Some(asked_at.min(self.asked_at));
+        if answered >= self.answered {
+            (self.answered, self.shown) = (answered, shown);
         }
         self.owes_since = None;
     }
 
     /// Whether its last answer showed an edition that has yet to come. Sending that may be what keeps it silent.
-    fn was_ahead(&self, held: &Editions) -> bool {
-        self.shown.as_ref().is_some_and(|id| !held.has_heard_of(id))
+    fn is_ahead(&self, held: &Editions) -> bool {
+        self.shown.iter().any(|id| !held.has_heard_of(id))
     }
 
-    /// Whether it is ahead, if it has answered a question that was put no earlier than this.
-    fn says(&self, since: Micros) -> Option<bool> {
-        self.answered.filter(|(asked_at, _)| *asked_at >= since).map(|(_, is_ahead)| is_ahead)
+    /// A question that was put no earlier than this.
+    fn has_answered(&self, since: Micros) -> bool {
+        self.answered >= Some(since)
     }
 
     fn ask(&mut self, now: Micros, machine: MachineId, peers: &mut Peers) {
@@ -152,11 +155,11 @@ mod tests {
     fn a_later_edition_counts_for_as_long_as_its_holder_is_silent() {
         let (held, mut informant) =
             (Editions::default(), Informant { asked_at: SECOND, ..Informant::default() });
-        informant.on_answer(SECOND, Some("later".into()));
-        informant.on_answer(0, None);
-        assert!(informant.was_ahead(&held));
+        informant.on_answer(SECOND, vec!["later".into()]);
+        informant.on_answer(0, Vec::new());
+        assert!(informant.is_ahead(&held));
         informant.asked_at = 2 * SECOND;
-        informant.on_answer(2 * SECOND, None);
-        assert!(!informant.was_ahead(&held));
+        informant.on_answer(2 * SECOND, Vec::new());
+        assert!(!informant.is_ahead(&held));
     }
 }

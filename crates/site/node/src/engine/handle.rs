@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 
 use keybraid_config::Loaded;
 use keybraid_config::admin_api::{Holdings, StatusReport};
+use keybraid_core::wire::EditionsMessage;
 use keybraid_core::{
-    AppName, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, Refusal, Served, Testimony,
+    AppName, CollectRequest, Denied, Grade, Input, IssueRequest, MachineId, NodeId, Refusal, Served,
+    Testimony,
 };
 use keybraid_https::Backlog;
 use keybraid_store::StoreError;
@@ -52,6 +54,7 @@ pub(super) enum Event {
     Leave(bool),
     Holdings(oneshot::Sender<Holdings>),
     Reconfigure(Arc<Loaded>, oneshot::Sender<()>),
+    Send(Vec<MachineId>, EditionsMessage),
     DiskFailed(DiskFailure),
     /// Dropped when it is taken.
     Marker(oneshot::Sender<()>),
@@ -150,6 +153,10 @@ impl EngineHandle {
 
     pub async fn reconfigure(&self, config: Arc<Loaded>) {
         self.ask(|sender| Event::Reconfigure(config, sender)).await;
+    }
+
+    pub fn send_to(&self, to: impl IntoIterator<Item = MachineId>, message: EditionsMessage) {
+        let _ = self.events.send(Event::Send(to.into_iter().collect(), message));
     }
 }
 

@@ -22,7 +22,7 @@ use anyhow::Result;
 use keybraid_config::Loaded;
 use keybraid_config::admin_api::{Holdings, LEAVING_LASTS};
 use keybraid_core::Event as MachineEvent;
-use keybraid_core::wire::{Incarnation, Packet};
+use keybraid_core::wire::{EditionsMessage, Incarnation, Packet};
 use keybraid_core::{
     Action, Alarm, AlarmKind, Denied, Input, MILLISECOND, Machine, MachineId, Micros, Node, Now, Output,
     Refusal, Role, SECOND,
@@ -48,6 +48,8 @@ use crate::refused::Refused;
 
 /// The most that a turn takes from each queue. A peer that sends faster is held back by TCP.
 const TURN_EVENTS: usize = 512;
+/// Any more are dropped. Each may be as large as any message.
+const RELAYED_MESSAGES: usize = 64;
 
 /// Long enough for a handover, and for the requests and shipments in flight to finish.
 const STOP_GRACE: Micros = 100 * MILLISECOND;
@@ -91,6 +93,9 @@ pub struct Inlets {
     pub refused: Arc<Refused>,
     /// Machines that have been found to hold other editions.
     pub ahead: mpsc::Receiver<MachineId>,
+    pub found_ahead: mpsc::Sender<MachineId>,
+    /// The messages about deltas.
+    pub relayed: mpsc::Receiver<(MachineId, EditionsMessage)>,
 }
 
 impl Engine {
@@ -111,7 +116,10 @@ impl Engine {
         let disk = Disk::start(store, handle.clone())?;
         let role = watch::Sender::new(machine.role());
         let (found_ahead, ahead) = mpsc::channel(TURN_EVENTS);
+        let (to_relay, relayed) = mpsc::channel(RELAYED_MESSAGES);
         let inlets = Inlets {
+            found_ahead: found_ahead.clone(),
+            relayed,
             ahead,
             role: role.subscribe(),
             refused: Arc::default(),
@@ -133,7 +141,7 @@ impl Engine {
                 calls,
                 refused: inlets.refused.clone(),
                 stock_queries: StockQueries::default(),
-                inquiries: Inquiries::new(found_ahead),
+                inquiries: Inquiries::new(found_ahead, to_relay),
                 peers,
                 devices,
                 disk,
@@ -257,6 +265,17 @@ impl Engine {
                 let node = self.machine.node().filter(|_| self.machine.role() == Role::Active);
                 let (is_leaving, has_calls) = (now.micros < self.leaves_until, !self.calls.is_idle());
                 let _ = caller.send(Holdings { stocks: node.map(Node::holdings), is_leaving, has_calls });
+            }
+            Event::Send(machines, message) => {
+                let bytes = Packet::Editions(message).encode();
+                machines.into_iter().for_each(|to| self.peers.send(to, None, &bytes));
+            }
+            Event::Reconfigure(config, caller) if config.only_amends(&self.config.borrow()) => {
+                let old = self.config.send_replace(config.clone());
+                if !config.has_same_homes_and_holders(&old) {
+                    self.give(now, Input::Amend(config.core.clone()));
+                }
+                let _ = caller.send(());
             }
             Event::Reconfigure(config, caller) => {
                 if self.peers.reconfigure(&config) {

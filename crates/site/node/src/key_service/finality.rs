@@ -1,5 +1,6 @@
 //! A 400 or 401 tells an application to stop trying, and this machine's directory may be old. So such an answer
-//! is given only once the machines that could know better have said that they hold no later edition.
+//! is given only once it has reached the editions of the machines that could know better, and no delta on the way has
+//! touched the names in the call.
 //!
 //! Every contact is asked, and one that does not answer is done without. These must answer:
 //!
@@ -14,10 +15,12 @@
 //! edition, nobody does.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keybraid_config::Loaded;
 use keybraid_core::{NodeId, Refusal};
+use unicode_normalization::UnicodeNormalization;
 
 use super::{KeyService, Rejection};
 use crate::engine::Doubt;
@@ -44,12 +47,13 @@ pub(super) fn is_home(config: &Loaded, name: &str, node: NodeId) -> bool {
 }
 
 impl KeyService {
-    /// Fails with `catching_up` if an answer that was decided under `config` may be wrong.
+    /// Fails with `catching_up` if an answer that was decided under `config` may be wrong. It rests on these `names`.
     pub(super) async fn confirm(
         &self,
         config: &Loaded,
         waited: Duration,
         needs: Needs,
+        names: &[&str],
     ) -> Result<(), Rejection> {
         let is_in_race = config.has_rival_directory() && !matches!(needs, Needs::Revoked(_));
         if is_in_race || !config.editions.awaited.is_empty() {
@@ -79,7 +83,9 @@ impl KeyService {
         let within = DEADLINE.saturating_sub(waited).max(LEAST_WAIT).as_micros() as u64;
         let is_latest =
             self.engine.has_latest(Doubt { asked: asked.into_iter().collect(), needed, within }).await;
-        match is_latest && self.config.borrow().revision == config.revision {
+        let now: Arc<Loaded> = self.config.borrow().clone();
+        let matters = |changed: &str| names.iter().any(|name| name.nfc().eq(changed.nfc()));
+        match is_latest && now.agrees_with(config, matters) {
             true => Ok(()),
             false => Err(UNSURE),
         }

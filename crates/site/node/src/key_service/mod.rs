@@ -89,7 +89,10 @@ impl KeyService {
                 Some(home) => Needs::EachOf(vec![home]),
                 None => Needs::AnyOther,
             };
-            self.confirm(&config, waited, needs).await?;
+            let names = Vec::from_iter(
+                [&identity.name].into_iter().chain(&identity.alternative_names).map(|name| &**name),
+            );
+            self.confirm(&config, waited, needs, &names).await?;
         }
         self.audit.refused(Caller::Known(identity.to_string()), &cause);
         let mut names = [&identity.name].into_iter().chain(&identity.alternative_names);
@@ -155,7 +158,7 @@ impl KeyService {
             (_, Some(sources)) => Needs::EachOf(sources),
             (_, None) => Needs::AnyOther,
         };
-        self.confirm(&config, waited + began.elapsed(), needs).await?;
+        self.confirm(&config, waited + began.elapsed(), needs, &[&caller, &peer]).await?;
         if let Rejection::Forbidden(why) = &rejection {
             self.audit.refused(Caller::Known(format!("application {caller:?}")), why);
             // That says nothing about the caller's own keys.

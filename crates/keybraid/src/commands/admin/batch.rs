@@ -1,0 +1,146 @@
+//! Makes changes to applications, many as one edition. In a large directory that is a delta.
+
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::Parser;
+use keybraid_cluster::{Begun, Deployment};
+
+use super::Manner;
+use super::change::{self, Change};
+use super::publish::Publication;
+use crate::commands::{certificates, pull};
+
+/// Keeps a delta well within one message between nodes.
+const MAX_LINES: usize = 1000;
+const MAX_LINE_BYTES: u64 = 1 << 20;
+/// Every node checks a signature and syncs its disk for each edition, so a stream makes no more than one in this time.
+const SPACING: Duration = Duration::from_millis(200);
+
+#[derive(Parser)]
+#[command(no_binary_name = true, disable_help_flag = true, disable_help_subcommand = true)]
+struct Line {
+    #[command(subcommand)]
+    change: Change,
+    /// `move` refers to it.
+    #[arg(long, global = true, hide = true)]
+    offline: bool,
+}
+
+/// `None` for a blank line or a comment.
+fn parse(line: &[u8]) -> Result<Option<Change>> {
+    ensure!(line.len() as u64 <= MAX_LINE_BYTES, "it is longer than {MAX_LINE_BYTES} bytes");
+    let line = str::from_utf8(line).ok().context("this is not UTF-8; save the file as UTF-8")?;
+    let words =
+        shlex::split(line.trim_start_matches('\u{feff}').trim_end()).context("a quote is not closed")?;
+    if words.is_empty() {
+        return Ok(None);
+    }
+    let first_part = |mistake: clap::Error| {
+        let text = mistake.to_string();
+        anyhow!("{}", text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default())
+    };
+    let Line { mut change, offline } = Line::try_parse_from(words).map_err(first_part)?;
+    ensure!(!offline, "--offline is for the whole batch");
+    ensure!(
+        change.names().is_some() && !matches!(change, Change::Move { stopped: true, .. }),
+        "a batch takes enrol, move without --stopped, revoke, restrict, unrestrict, cap and uncap"
+    );
+    Ok(Some(change))
+}
+
+/// Returns whether every change is in force everywhere.
+pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
+    let input: Box<dyn Read + Send> = match file.to_str() {
+        Some("-") => Box::new(std::io::stdin()),
+        _ => Box::new(std::fs::File::open(file).with_context(|| format!("cannot read {}", file.display()))?),
+    };
+    let (sender, changes) = mpsc::sync_channel(MAX_LINES);
+    let reader = std::thread::spawn(move || {
+        let mut input = BufReader::new(input);
+        let lines = (1..).map_while(|number| {
+            let mut line = Vec::new();
+            let read = input.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut line);
+            (!matches!(read, Ok(0))).then(|| (number, read.map_err(Into::into).and_then(|_| parse(&line))))
+        });
+        let numbered = |(number, change): (usize, Result<Option<Change>>)| {
+            Some(
+                change
+                    .transpose()?
+                    .with_context(|| format!("line {number}"))
+                    .map(|change| (Some(number), change)),
+            )
+        };
+        lines.filter_map(numbered).all(|change| sender.send(change).is_ok())
+    });
+    let (is_stream, mut made, mut is_done) = (!file.is_file(), None, true);
+    while let Ok(first) = changes.recv() {
+        let began = Instant::now();
+        let more =
+            std::iter::from_fn(|| if is_stream { changes.try_recv().ok() } else { changes.recv().ok() });
+        let make_next = async {
+            let batch: Vec<_> = [first].into_iter().chain(more).take(MAX_LINES).collect::<Result<_>>()?;
+            let last = batch.last().and_then(|(line, _)| *line);
+            anyhow::Ok((last, make(batch, dir, manner).await?))
+        };
+        // Each edition brings those before it.
+        (made, is_done) = make_next.await.map_err(|cause| match made {
+            Some(last) => cause.context(format!("the changes up to line {last} are made")).context(Begun),
+            None => cause,
+        })?;
+        if is_stream {
+            tokio::time::sleep_until((began + SPACING).into()).await;
+        }
+    }
+    Ok(reader.join().is_ok() && is_done)
+}
+
+/// All or none of them, each with its line in a batch. Returns whether they are whole, and in force everywhere.
+pub async fn make(mut changes: Vec<(Option<usize>, Change)>, dir: &Path, manner: Manner) -> Result<bool> {
+    let names = Vec::from_iter(changes.iter_mut().filter_map(|(_, change)| change.names()).flatten());
+    // A bundle has no deltas, and is all that a node of a stopped network gets.
+    let mut deployment =
+        if manner.offline { Deployment::open(dir) } else { Deployment::open_for(dir, &names) }?;
+    let survey = pull::check_is_current(&deployment, manner.offline).await?;
+    deployment = deployment.suited_to(&survey)?;
+    let mut notes =
+        if deployment.saves_deltas() { Vec::new() } else { deployment.take_renewals(&survey).await? };
+    let mut publication = Publication::begin(&deployment, manner);
+    let may_move = changes.iter().any(|(_, change)| matches!(change, Change::Move { .. }));
+    for (line, mut change) in changes {
+        change.applications().into_iter().for_each(|name| deployment.respell(name));
+        match &change {
+            Change::Enrol { name, .. } if deployment.issues() && line.is_none() => {
+                let files = deployment.layout().application(name);
+                notes.push(format!(
+                    "Certificate: {}\nPrivate key: {}",
+                    files.cert.display(),
+                    files.key.display()
+                ));
+            }
+            Change::Move { name, stopped: true, .. } => publication.stopped = Some(name.clone()),
+            _ => {}
+        }
+        let edited = change::edit(&mut deployment, change, &mut None, manner.force);
+        edited.map_err(|cause| {
+            line.into_iter().fold(cause, |cause, line| cause.context(format!("line {line}")))
+        })?;
+    }
+    if may_move {
+        deployment.check_moves(&survey)?;
+    }
+    change::check_keeps_operator_in(
+        &deployment,
+        deployment.edition().is_some_and(|it| survey.lacks(it)),
+        manner,
+    )?;
+    let announce = |deployment: &Deployment| {
+        notes.iter().for_each(|note| println!("{note}"));
+        certificates::mention_requests(deployment);
+        Ok(())
+    };
+    publication.publish(&mut deployment, &survey, announce).await
+}

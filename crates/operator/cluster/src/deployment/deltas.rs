@@ -1,0 +1,137 @@
+//! A large directory is opened for just the applications that an edit names, and the edit is saved as a delta.
+//! Opening the whole of it takes in the deltas, so the next whole edition has them in its files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use keybraid_config::{
+    DELTAS_FILE, Delta, Editions, NetworkMap, Revocations, SharedFile, Vouched, deltas_text, parse_directory,
+};
+use keybraid_model::normal_name;
+use keybraid_tls::Trust;
+use serde_json::value::to_raw_value;
+
+use super::Deployment;
+use crate::entry::{Entry, amendments};
+use crate::lookup::Lookup;
+use crate::transaction::{self, Transaction};
+use crate::{Layout, Survey, differences, files};
+
+/// Past this, the next edition is a whole one. It bounds what nodes hold, and what each command reads.
+const MAX_DELTAS_BYTES: usize = 16 << 20;
+
+impl Deployment {
+    /// For edits of these applications alone, for a running network. It opens all of a directory that is small, has been
+    /// edited by hand, or is due a whole edition.
+    pub fn open_for(dir: &Path, names: &[String]) -> Result<Self> {
+        let layout = Layout::new(dir)?;
+        layout.require_provisioned()?;
+        let lock = transaction::lock(layout.root())?;
+        let Some(mut lookup) = Lookup::open(&layout) else { return Self::read(layout, lock) };
+        let (editions, trust) = (Editions::read(&layout.edition_folder())?, Trust::load([layout.ca()])?);
+        let is_settled = editions.aside.is_empty() && !layout.losers().exists();
+        let last = editions.in_force.clone().filter(|last| {
+            is_settled && last.deltas_bytes() < MAX_DELTAS_BYTES && last.base().is_signed_under(&trust)
+        });
+        let Some(last) = last else { return Self::read(layout, lock) };
+
+        let (names, mut entries) =
+            (BTreeSet::from_iter(names.iter().map(|name| normal_name(name))), BTreeMap::new());
+        for name in &names {
+            entries.extend(lookup.find(name)?.into_iter().map(|entry| (entry.0.name.clone(), entry)));
+        }
+        entries.extend(amendments(&last)?.into_iter().filter(|(name, _)| names.contains(&normal_name(name))));
+        let (mut inventory, mut map) =
+            (lookup.inventory, files::parse(&layout.map(), NetworkMap::parse_known)?);
+        map.withdrawn.applications.add(&last.revocations.withdrawn.applications);
+        entries.iter().for_each(|(name, entry)| inventory.put_notes(name, entry.1.clone()));
+        let applications = entries.values().map(|entry| entry.0.clone()).collect();
+        let authority = Self::load_authority(&layout)?;
+        Ok(Self {
+            editions,
+            opened: Some(entries),
+            ..Self::assemble(layout, inventory, map, applications, authority, lock)?
+        })
+    }
+
+    /// All of it, if a machine lacks the last whole edition. That may remove a machine, which needs its checks.
+    pub fn suited_to(self, survey: &Survey) -> Result<Self> {
+        let has_base = |id: &String| self.edition().and_then(|last| last.deltas_after(id)).is_some();
+        let ready: usize =
+            survey.holders.iter().filter(|(id, _)| has_base(id)).map(|(_, all)| all.len()).sum();
+        if self.saves_deltas() && (ready == 0 || ready < survey.certificates.len()) {
+            self.reopen()
+        } else {
+            Ok(self)
+        }
+    }
+
+    /// Whether it has only some of the applications.
+    pub fn saves_deltas(&self) -> bool {
+        self.opened.is_some()
+    }
+
+    pub(super) fn save_delta(&mut self) -> Result<()> {
+        self.record_revoked_applications();
+        let (mut opened, mut changed) =
+            (self.opened.clone().unwrap_or_default(), (Vec::new(), BTreeMap::new()));
+        for application in &self.applications {
+            let (name, notes) = (&application.name, self.inventory.take_notes(&application.name));
+            self.inventory.put_notes(name, notes.clone());
+            let entry = Entry(application.clone(), notes);
+            if opened.insert(name.clone(), entry.clone()).as_ref() != Some(&entry) {
+                changed.1.insert(name.clone(), to_raw_value(&entry.1)?);
+                changed.0.push(entry.0);
+            }
+        }
+        if changed.0.is_empty() {
+            return Ok(());
+        }
+        let (mut change, last) = (Transaction::default(), self.edition().expect("deltas follow an edition"));
+        self.stage_files(&mut change);
+        let what = differences::of_applications(&self.last_saved_applications()?, &changed.0);
+        let what = what.into_iter().map(|difference| difference.text).chain(self.certified()?).collect();
+        let revocations = Revocations::of(&self.map, &changed.0).of_applications_beyond(&last.revocations);
+        let signer = self.operator_credentials(&change)?;
+        let edition = last.extended(&[Delta::sign(&signer, last, what, changed, revocations)?])?;
+        change.write(self.layout.edition_folder().join(DELTAS_FILE), deltas_text(edition.deltas()));
+        change.commit(self.layout.root())?;
+        (self.editions.in_force, self.opened, self.unsaved) =
+            (Some(edition), Some(opened), Default::default());
+        Ok(())
+    }
+
+    /// For the whole directory, whose `applications.jsonl` has this text.
+    pub(super) fn take_deltas(&mut self, directory: &str) -> Result<()> {
+        let Some(last) = self.edition().filter(|last| last.deltas_bytes() > 0).cloned() else {
+            return Ok(());
+        };
+        let entries = amendments(&last)?;
+        if !last.has(SharedFile::Directory, directory) {
+            let signed = self.layout.saved_file(Some(&last), SharedFile::Directory).unwrap_or_default();
+            let signed =
+                parse_directory(&signed).flatten().filter(|(_, app)| entries.contains_key(&app.name));
+            let signed = BTreeMap::from_iter(signed.map(|(_, app)| (app.name.clone(), app)));
+            for edited in self.applications.iter().filter(|app| entries.contains_key(&app.name)) {
+                ensure!(
+                    signed.get(&edited.name) == Some(edited) || entries[&edited.name].0 == *edited,
+                    "{}: {:?} was edited by hand, but a command has changed it since that file was written. Undo the edit, \
+                     run `admin sync`, and make it again",
+                    self.layout.applications().display(),
+                    edited.name
+                );
+            }
+        }
+        self.map.withdrawn.applications.add(&last.revocations.withdrawn.applications);
+        for (name, Entry(application, notes)) in entries {
+            self.inventory.put_notes(&name, notes);
+            match self.application_places.get(&name) {
+                Some(&place) => self.applications[place] = application,
+                None => self.applications.push(application),
+            }
+        }
+        (self.application_places, self.lookalike_places) = super::places_of(&self.applications);
+        Ok(())
+    }
+}
