@@ -48,6 +48,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [cluster-directory](decisions/cluster-directory.md): one directory, from which every change starts.
 - [signed-editions](decisions/signed-editions.md): ordering changes without a controller.
 - [revocation-and-trust](decisions/revocation-and-trust.md): what a revocation names, and what a CA file trusts.
+- [deltas](decisions/deltas.md): a large directory changes by signed deltas.
 - [heads-and-pieces](decisions/heads-and-pieces.md): a signed head, on which a starting node waits with no limit.
 - [standby-machines](decisions/standby-machines.md): a standby's identity, clients and costs on real machines.
 - [telling-the-operator](decisions/telling-the-operator.md): one answer for `status`, the page and the alerts, and one page for one cause.

@@ -45,7 +45,8 @@ async fn each_change_to_an_application_is_a_small_delta_that_outlasts_a_restart_
     ];
     admin(&dir, &changes);
     let sizes = Vec::from_iter(last_edition(&dir).0.deltas().map(|delta| delta.text().len()));
-    assert!(sizes.len() == 6 && sizes.iter().all(|bytes| *bytes < 2000), "{sizes:?}");
+    // Carol and Bob have each left a node, whose ceiling takes one more.
+    assert!(sizes.len() == changes.len() + 2 && sizes.iter().all(|bytes| *bytes < 2000), "{sizes:?}");
     assert!(read(net.file("east", "applications.jsonl")).unwrap() == files);
     Pair::enrolled(&dir, "alice", "bob").collect(&key).await;
 

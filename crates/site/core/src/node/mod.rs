@@ -131,7 +131,7 @@ impl Node {
             Input::Amend(config) => {
                 let before = std::mem::replace(&mut env.config, config);
                 stocks.on_reconfigured(env, &before);
-                self.masters.caps.follow_moves(env);
+                self.service.caps.follow_moves(env);
                 self.progress = true;
             }
             Input::Reconfigure(config) => {
