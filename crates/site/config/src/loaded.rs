@@ -157,8 +157,12 @@ impl Loaded {
                 || update.device_files.contains_key(name);
             ensure!(!is_used, "{}: the node keeps {name} for its own use", settings_path.display());
         }
-        let applications = directory.times_revoked();
-        let listed = Arc::new(Revocations { applications, ..Revocations::of(&map, &[]) });
+        let mut listed = Revocations { applications: directory.times_revoked(), ..Revocations::of(&map, &[]) };
+        // The deltas' lines are counted there, so their marks are no further revocations.
+        for delta in editions.in_force.iter().flat_map(Edition::deltas).filter(|delta| delta.revokes()) {
+            listed.withdrawn.applications.add(&delta.body().revocations.withdrawn.applications);
+        }
+        let listed = Arc::new(listed);
         let loaded = Self {
             core: keybraid_core::Config {
                 id,

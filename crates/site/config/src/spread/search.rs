@@ -22,6 +22,8 @@ static HISTORY: LazyLock<Vec<(Edition, Vec<PieceText>)>> = LazyLock::new(|| {
     let operator = Authority::create("test").unwrap().issue(Role::Operator, "ann", &[]).unwrap();
     let mut history = Vec::<(Edition, Vec<PieceText>)>::new();
     for number in 1..=16 {
+        // Each has a time of its own.
+        std::thread::sleep(Duration::from_millis(1));
         if let Some((last, pieces)) = history.last().cloned().filter(|_| number % 5 > 1) {
             // Each fills a batch, and every other one revokes.
             let (what, applications) =
@@ -37,8 +39,6 @@ static HISTORY: LazyLock<Vec<(Edition, Vec<PieceText>)>> = LazyLock::new(|| {
         let files = BTreeMap::from(
             SharedFile::ALL.map(|file| (file, format!("{file:?} {number}").repeat(size(file)))),
         );
-        // Each has a time of its own.
-        std::thread::sleep(Duration::from_millis(1));
         let parents = Vec::from_iter(history.last().map(|(last, _)| last.clone()));
         let edition = Edition::sign(
             &operator.credentials().unwrap(),
