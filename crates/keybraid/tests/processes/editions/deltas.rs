@@ -117,7 +117,7 @@ async fn change_at(net: &mut Running, at: &[&str], dir: &Path, changes: &[&str])
     for node in at {
         net.report(node).await;
     }
-    changes.iter().for_each(|change| _ = run_in(dir, &format!("admin {change}")).fails(1, "not updated"));
+    changes.iter().for_each(|change| run_in(dir, &format!("admin {change}")).fails(1, "not updated"));
 }
 
 #[tokio::test]
