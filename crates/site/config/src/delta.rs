@@ -68,8 +68,10 @@ impl Delta {
             OfDelta { network: last.network(), base: last.base().id().into(), revocations: body.revocations };
         let (id, Change { number, unix_ms, .. }, (pieces, introductions)) =
             (id_of(text.get()), body.change, Default::default());
-        let head =
-            Head::sign(operator, &head::Contents { id, number, unix_ms, pieces, introductions, delta: Some(delta) })?;
+        let head = Head::sign(
+            operator,
+            &head::Contents { id, number, unix_ms, pieces, introductions, delta: Some(delta) },
+        )?;
         to_raw_value(&Parts { head: &to_raw_value(&head)?, body: &text })?.try_into()
     }
 

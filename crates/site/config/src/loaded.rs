@@ -152,12 +152,15 @@ impl Loaded {
         let is_spared = files.replacements.iter().all(|file| folder.join(&file.path) != storage_key);
         ensure!(is_spared, "{}: the change would overwrite the storage key", storage_key.display());
         let uses = [&settings.map, &settings.directory, &settings.ca, &settings.cert, &settings.key];
-        for name in [EDITION_FILE, ASIDE_FILE, AWAITED_FILE, DELTAS_FILE, MASK_FILE, SharedFile::Records.name()] {
+        for name in
+            [EDITION_FILE, ASIDE_FILE, AWAITED_FILE, DELTAS_FILE, MASK_FILE, SharedFile::Records.name()]
+        {
             let is_used = uses.iter().any(|path| folder.join(path) == folder.join(name))
                 || update.device_files.contains_key(name);
             ensure!(!is_used, "{}: the node keeps {name} for its own use", settings_path.display());
         }
-        let mut listed = Revocations { applications: directory.times_revoked(), ..Revocations::of(&map, &[]) };
+        let mut listed =
+            Revocations { applications: directory.times_revoked(), ..Revocations::of(&map, &[]) };
         // The deltas' lines are counted there, so their marks are no further revocations.
         for delta in editions.in_force.iter().flat_map(Edition::deltas).filter(|delta| delta.revokes()) {
             listed.withdrawn.applications.add(&delta.body().revocations.withdrawn.applications);

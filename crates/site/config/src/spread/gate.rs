@@ -120,7 +120,10 @@ impl Gate {
         // Clocks can only add to what counts as missed.
         let is_missed = |head: &&Head| may_have_missed || head.unix_ms < self.started_unix_ms;
         // A head that went round running machines without its edition could stop a city's final answers for all of a cut.
-        let heads = theirs.heads.iter().filter(|head| is_missed(head) || head.delta.is_none() && theirs.holds(&head.id));
+        let heads = theirs
+            .heads
+            .iter()
+            .filter(|head| is_missed(head) || head.delta.is_none() && theirs.holds(&head.id));
         Heard {
             heads: heads.cloned().collect(),
             missed: theirs.heads.iter().filter(is_missed).cloned().collect(),
