@@ -51,6 +51,8 @@ pub(crate) enum Record {
     Mask(NodeId, MaskName),
     /// It is there if the ledgers have been compared since a run last started from a disk alone.
     Compared(StockId),
+    /// What a source knows of a key that it no longer holds, or has yet to get back.
+    Deed(StockId, KeyId),
 }
 
 impl Record {
@@ -116,6 +118,11 @@ impl Journal {
     pub fn delete(&mut self, record: Record) {
         self.open.writes.push((record.key(), None));
     }
+
+    /// Has the node's recorder keep this, if it has one.
+    pub fn tell<T: Serialize>(&mut self, _record: Record, _value: impl FnOnce() -> T) {}
+
+    pub fn untell(&mut self, _record: Record) {}
 
     pub fn audit(&mut self, entry: AuditEntry) {
         self.open.audit.push(entry);

@@ -29,6 +29,7 @@ impl Node {
             | Record::Frozen(_)
             | Record::Key(..)
             | Record::Page(..)
+            | Record::Deed(..)
             | Record::Watermark(_)
             | Record::Compared(_)
             | Record::Terms(_)

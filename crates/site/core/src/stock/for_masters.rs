@@ -53,6 +53,11 @@ impl Stocks {
     /// What an earlier call with the same token got.
     pub fn replay(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
         let Some(call) = request.call() else { return Replay::New };
+        let awaited = self.common.ledger.awaited_by(call);
+        awaited.iter().for_each(|(stock, id)| self.ask_for(env, *stock, *id, !request.refuse_single_path));
+        if !awaited.is_empty() {
+            return Replay::Wait(WaitingFor::Recovery);
+        }
         let issued = self.common.ledger.unfinished_of(call);
         if issued.is_some_and(|(stock, ids)| self.awaits_word_of(env, request, stock, &ids)) {
             return Replay::Wait(WaitingFor::Recovery);

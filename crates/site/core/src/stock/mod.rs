@@ -77,6 +77,7 @@ impl Stocks {
             Record::Visit(_) => self.common.seeker.visits.load(env, value)?,
             Record::Mask(owner, name) if owner == env.me() => ledger.masks.load(env, name, value)?,
             Record::Mask(owner, name) => ledger.held_masks.load(env, owner, name, value)?,
+            Record::Deed(stock, id) => ledger.load_deed((stock, id), value)?,
             Record::Compared(stock) => ledger.account(stock).was_compared = true,
             Record::Terms(stock) => ledger.load_terms(stock, value)?,
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
@@ -98,6 +99,13 @@ impl Stocks {
             _ => return None,
         }
         Some(())
+    }
+
+    /// Takes what a recorder was told. Returns `None` if it is damaged.
+    #[expect(dead_code, reason = "recorders are about to use it")]
+    pub fn recall(&mut self, env: &mut Env, record: Record, value: &[u8]) -> Option<()> {
+        let Record::Deed(stock, id) = record else { return None };
+        self.common.ledger.recall(env, (stock, id), value)
     }
 
     pub fn bytes(&self, stock: StockId) -> u64 {

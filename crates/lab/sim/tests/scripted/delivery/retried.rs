@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keybraid_bugs::open_bug;
 use keybraid_core::wire::{LedgerMessage, Message};
 use keybraid_core::{Limits, MILLISECOND, Refusal, SECOND, Served};
 use keybraid_sim::world::{Cut, DiskFate, Fault};
@@ -96,6 +95,5 @@ fn a_token_outlives_its_expired_keys_through_a_restart() {
         net.ask(&pair).is_ok()
     };
     assert!(!gets_new_keys(&[]));
-    let is_early = gets_new_keys(&[A]);
-    open_bug("W98", "new keys too soon", || assert!(!is_early, "the retry got new keys too soon"));
+    assert!(!gets_new_keys(&[A]), "the retry got new keys too soon");
 }

@@ -108,6 +108,7 @@ impl Ledger {
                 account.first_expiry = 0;
             }
         }
+        self.review_deeds(env, None);
         self.begin_sweeps(env);
     }
 

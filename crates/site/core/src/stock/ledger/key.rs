@@ -35,6 +35,8 @@ pub(crate) struct StoredKey {
     pub promise: Promise,
     /// No relay or keeper has had its bytes [unmixed](crate::hybrid).
     pub is_hybrid: bool,
+    /// Only its [deed](super::deeds) told of its issue, which this disk's trail lacks.
+    pub is_untrailed: bool,
 }
 
 /// What a source owes the master of a key that it has issued under a token.

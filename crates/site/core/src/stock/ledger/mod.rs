@@ -5,6 +5,7 @@
 
 mod account;
 mod claims;
+mod deeds;
 mod dropped;
 mod expiry;
 mod finishing;
@@ -68,6 +69,7 @@ pub(crate) struct Ledger {
     pub pairs: Pairs,
     pub retries: Retries,
     memos: Memos,
+    parked: deeds::Parked,
     pub(super) masks: Masks,
     pub(super) held_masks: HeldMasks,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
@@ -157,6 +159,7 @@ impl Ledger {
             }
         }
         self.read.sort_by_id();
+        self.review_deeds(env, None);
         self.follow_strays(env);
     }
 
@@ -207,6 +210,7 @@ impl Ledger {
         let held = HeldKey::new(env.now, stored, State::InDoubt, true);
         self.account(stock).insert(untagged, held, stock.source == env.me());
         self.store_alone(env, stock, untagged);
+        self.review_deed(env, (stock, untagged));
         self.rebuild(env, stock, untagged);
     }
 
@@ -257,7 +261,10 @@ impl Ledger {
     fn store_owner(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, needs_own_record: bool) {
         match needs_own_record {
             true => self.store_alone(env, stock, untagged),
-            false => self.pages.touch(stock, untagged),
+            false => {
+                self.pages.touch(stock, untagged);
+                self.tell_deed(env, stock, untagged);
+            }
         }
         self.has_new_owners = true;
     }
@@ -282,8 +289,9 @@ impl Ledger {
         }
         if stock.source == env.me() {
             self.finish_memo(env, stock, untagged, stored.memo, ending);
+            self.retries.finish(env, (stock, untagged), stored, ending);
+            self.review_deed(env, (stock, untagged));
         }
-        self.retries.finish(env.now, stored, ending);
     }
 
     /// Whether the key came from a disk that may be old, and so may have been finished long ago. If its other end

@@ -82,6 +82,7 @@ impl Ledger {
         if let Some(held) = self.get_mut(stock, untagged) {
             held.has_own_record = true;
             env.journal.put(Record::Key(stock, untagged), &held.stored);
+            self.tell_deed(env, stock, untagged);
         }
     }
 

@@ -161,6 +161,7 @@ impl Ledger {
             account.terms.store(env, stock);
             self.store_pages(env);
         }
+        self.review_deeds(env, Some(stock));
     }
 }
 

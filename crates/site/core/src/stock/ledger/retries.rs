@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::deeds::{Deed, Place};
 use super::{Ending, Issued, Ledger, Promise, State, StoredKey};
 use crate::env::Env;
-use crate::journal::Pending;
+use crate::journal::{Pending, Record};
 use crate::wire::{Memo, StockId};
 use crate::{
     AuditEvent, Grade, History, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served, WaitingFor,
@@ -62,9 +63,9 @@ struct Reply {
 #[derive(Default)]
 pub(crate) struct Retries {
     replies: BTreeMap<Call, Reply>,
-    /// Keys that have left the ledger and the disk, but which a retry may still want.
+    /// Keys that have left the ledger, but which a retry may still want. The disk has only their [deeds](super::deeds).
     finished: BTreeMap<KeyId, StoredKey>,
-    forget_at: VecDeque<(Micros, KeyId)>,
+    forget_at: VecDeque<(Micros, Place)>,
     /// The calls whose keys nobody has seen, and when each is given up.
     unseen: BTreeMap<Call, Micros>,
     review: Review,
@@ -117,19 +118,29 @@ impl Retries {
         reply.stored = stored.and(&reply.stored);
     }
 
-    pub(super) fn finish(&mut self, now: Micros, mut stored: StoredKey, ending: Ending) {
-        let Some(Issued { id, retry: Some(_), .. }) = stored.issued else { return };
+    pub(super) fn finish(&mut self, env: &mut Env, place: Place, mut stored: StoredKey, ending: Ending) {
+        let record = Record::Deed(place.0, place.1);
+        if stored.issued.as_ref().is_none_or(|issued| issued.retry.is_none()) {
+            return env.journal.untell(record);
+        }
         if ending == Ending::Expired {
             (stored.key, stored.promise) = (None, Promise::Withdrawn);
         }
-        self.finished.insert(id, stored);
-        self.forget_at.push_back((now + STRAYS_WITHIN, id));
+        env.journal.put(record, &Deed::of_ended(&stored));
+        self.finished.insert(place.1, stored);
+        self.forget_at.push_back((env.now + STRAYS_WITHIN, place));
     }
 
-    pub(super) fn expire(&mut self, env: &Env) {
-        while let Some((_, id)) = self.forget_at.pop_front_if(|(at, _)| env.now >= *at) {
+    pub(super) fn has_ended(&self, untagged: KeyId) -> bool {
+        self.finished.contains_key(&untagged)
+    }
+
+    pub(super) fn expire(&mut self, env: &mut Env) {
+        while let Some((_, (stock, id))) = self.forget_at.pop_front_if(|(at, _)| env.now >= *at) {
             if let Some(stored) = self.finished.remove(&id) {
                 self.release(&stored);
+                env.journal.delete(Record::Deed(stock, id));
+                env.journal.untell(Record::Deed(stock, id));
             }
         }
     }
@@ -175,7 +186,7 @@ impl Ledger {
         let mut served = Served::default();
         for &id in &reply.ids {
             let held = self.get(reply.stock, id.untagged()).map(|entry| &entry.stored);
-            if let Some(stored) = held.or_else(|| self.retries.finished.get(&id)) {
+            if let Some(stored) = held.or_else(|| self.retries.finished.get(&id.untagged())) {
                 if stored.promise == Promise::Withdrawn {
                     return Replay::Wait(WaitingFor::Recovery);
                 }
@@ -195,13 +206,31 @@ impl Ledger {
         {
             return Replay::Wait(WaitingFor::Recovery);
         }
-        waiting.retain(|id| self.get(stock, *id).is_some_and(|held| held.stored.promise != Promise::Renewed));
-        for id in waiting {
-            self.get_mut(stock, id).into_iter().for_each(|held| held.stored.promise = Promise::Renewed);
-            self.store_alone(env, stock, id);
-            self.retries.await_write(stock, call, env.journal.once_durable(()));
+        for untagged in served.keys.iter().map(|(id, _)| id.untagged()) {
+            if self.renew(env, stock, untagged) {
+                self.store_alone(env, stock, untagged);
+                self.retries.await_write(stock, call, env.journal.once_durable(()));
+            } else {
+                self.tell_deed(env, stock, untagged);
+            }
         }
         Replay::Same(served, self.retries.reply(stock, call).stored.hold(()))
+    }
+
+    /// A retry is to have this key. Returns whether that must be stored.
+    fn renew(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> bool {
+        let Some(stored) = self.get_mut(stock, untagged).map(|held| &mut held.stored) else { return false };
+        let is_untrailed = std::mem::take(&mut stored.is_untrailed);
+        if let (true, Some(issued), Some(key)) = (is_untrailed, &stored.issued, &stored.key) {
+            issued.audit(env, AuditEvent::Issued, key.len(), stored);
+        }
+        !stored.is_handed_over && std::mem::replace(&mut stored.promise, Promise::Renewed) != Promise::Renewed
+            || is_untrailed
+    }
+
+    /// The keys that only [deeds](super::deeds) give for this call.
+    pub fn awaited_by(&self, call: Call) -> Vec<Place> {
+        self.parked.of_call(call)
     }
 
     /// A retry is being sent the call's keys.
