@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
-use super::retries::Call;
+use super::key::Call;
 use super::{Ending, Issued, Ledger, Promise, StoredKey, TagKey};
 use crate::encoding::encode;
 use crate::env::Env;
@@ -79,7 +79,10 @@ pub(super) struct Parked {
 impl Parked {
     fn insert(&mut self, place: Place, deed: Deed) {
         self.remove(place);
-        deed.facts.call().into_iter().for_each(|call| _ = self.by_call.entry(call).or_default().insert(place));
+        deed.facts
+            .call()
+            .into_iter()
+            .for_each(|call| _ = self.by_call.entry(call).or_default().insert(place));
         self.deeds.insert(place, deed);
     }
 
@@ -117,14 +120,16 @@ impl Ledger {
     #[expect(dead_code, reason = "recorders are about to use it")]
     pub fn tell_deeds(&self, env: &mut Env, from: Option<Place>, most: usize) -> Option<Place> {
         let me = env.me();
-        let led = self.accounts.iter().filter(|(it, _)| it.source == me && from.is_none_or(|from| **it >= from.0));
+        let led =
+            self.accounts.iter().filter(|(it, _)| it.source == me && from.is_none_or(|from| **it >= from.0));
         let mut held = led.flat_map(|(&stock, account)| {
             let first = from.filter(|from| from.0 == stock).map_or(KeyId::default(), |from| from.1);
             account.entries.range(first..).map(move |(id, _)| (stock, *id))
         });
         held.by_ref().take(most).for_each(|(stock, id)| self.tell_deed(env, stock, id));
         let next = held.next();
-        let is_passed = |place: &Place| from.is_none_or(|it| it <= *place) && next.is_none_or(|it| *place < it);
+        let is_passed =
+            |place: &Place| from.is_none_or(|it| it <= *place) && next.is_none_or(|it| *place < it);
         for (&(stock, id), deed) in self.parked.deeds.iter().filter(|(place, _)| is_passed(place)) {
             env.journal.tell(Record::Deed(stock, id), || deed);
         }
@@ -165,7 +170,8 @@ impl Ledger {
         }
         let held = self.get(stock, untagged).map(|held| &held.stored);
         let is_whole = held.is_some_and(|stored| stored.key.is_some());
-        let is_gone = held.is_none() && (self.would_hold(stock, untagged) || env.is_retired(stock.destination));
+        let is_gone =
+            held.is_none() && (self.would_hold(stock, untagged) || env.is_retired(stock.destination));
         if !is_whole && !is_gone {
             self.to_compare.insert(stock);
             return;
@@ -178,7 +184,8 @@ impl Ledger {
             }
             Some(_) => {}
             None => {
-                let stored = StoredKey { issued: facts.issued, revoked: facts.revoked, ..StoredKey::default() };
+                let stored =
+                    StoredKey { issued: facts.issued, revoked: facts.revoked, ..StoredKey::default() };
                 self.retries.remember(stock, &stored);
                 self.retries.finish(env, place, stored, Ending::Expired);
             }

@@ -9,6 +9,9 @@ use crate::{
     AppName, AuditEntry, AuditEvent, CollectRequest, KeyId, Micros, Path, RetryToken, Revoked, Secret,
 };
 
+/// A token belongs to the holders that the pair's names had when it was first used.
+pub(crate) type Call = (RetryToken, Revoked);
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StoredKey {
     /// `None` if it was lost with a disk or dropped, until the other node has sent it again.

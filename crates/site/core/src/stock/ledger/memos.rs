@@ -9,7 +9,7 @@ mod unshared;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::retries::Call;
+use super::key::Call;
 use super::{Ending, HeldKey, Ledger, State, StoredKey};
 use crate::env::Env;
 use crate::wire::{MaskName, Memo, StockId};

@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::deeds::{Deed, Place};
+use super::key::Call;
 use super::{Ending, Issued, Ledger, Promise, State, StoredKey};
 use crate::env::Env;
 use crate::journal::{Pending, Record};
 use crate::wire::{Memo, StockId};
 use crate::{
-    AuditEvent, Grade, History, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served, WaitingFor,
+    AuditEvent, Grade, History, IssueRequest, KeyId, Micros, SECOND, Served, WaitingFor,
 };
 
 /// A token outlives its keys by this long.
@@ -24,9 +25,6 @@ const UNSEEN_KEPT_FOR: Micros = 10 * SECOND;
 const REVIEW_AFTER: Micros = SECOND;
 const REVIEW_SPACING: Micros = SECOND / 5;
 const REVIEWED_PER_STEP: usize = 2048;
-
-/// A token belongs to the holders that the pair's names had when it was first used.
-pub(crate) type Call = (RetryToken, Revoked);
 
 impl IssueRequest {
     pub(crate) fn call(&self) -> Option<Call> {

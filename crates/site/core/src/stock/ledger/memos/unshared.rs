@@ -13,7 +13,7 @@
 
 use crate::env::Env;
 use crate::journal::Pending;
-use crate::stock::ledger::retries::Call;
+use crate::stock::ledger::key::Call;
 use crate::stock::ledger::{HeldKey, Ledger, State};
 use crate::wire::{Memo, StockId};
 use crate::{IssueRequest, KeyId};
