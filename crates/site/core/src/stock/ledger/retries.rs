@@ -11,9 +11,7 @@ use super::{Ending, Issued, Ledger, Promise, State, StoredKey};
 use crate::env::Env;
 use crate::journal::{Pending, Record};
 use crate::wire::{Memo, StockId};
-use crate::{
-    AuditEvent, Grade, History, IssueRequest, KeyId, Micros, SECOND, Served, WaitingFor,
-};
+use crate::{AuditEvent, Grade, History, IssueRequest, KeyId, Micros, SECOND, Served, WaitingFor};
 
 /// A token outlives its keys by this long.
 const STRAYS_WITHIN: Micros = 3 * SECOND;
