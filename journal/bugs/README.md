@@ -286,7 +286,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W93](W93.md): two false pages
 - [W94](W94.md): the dashboard misled
 - [W95](W95.md): `sync` reports success while nodes wait for a lost edition
-- [W98](W98.md) (**open**): a restart ends a token's last 3 s
+- [W98](W98.md): a restart ends a token's last 3 s
 
 ## Limits of the design
 
