@@ -4,8 +4,10 @@
 
 **Cause.** A destination with a follower asked nobody before it replied. A follower rules out a copy of the node, but not a new home. Any destination also believed a source that knew of a later move.
 
-**Fix.** Every destination now puts [L15](L15.md)'s question to the key's source. It marks the reply if no answer comes in 100 ms, or if the source has [forwarded](W82.md) that key or a later one.
+**Fix.** A new home gives out no earlier key until the slave's stays have ceilings, which show that each former home has heard of the move or has stopped.
 
-**Cost.** At a site with a standby, two more messages for each `dec_keys`, sent while its reply is committed, and up to 100 ms when the master's node has just fallen silent. Keys are marked while that node is out of reach.
+**What lost.** The first fix had every destination ask the key's source before each reply. That cost a round trip, and from 100 ms it marked every key.
 
-**Test.** `a_home_that_has_not_heard_of_the_move_marks_…` in `crates/lab/sim/tests/scripted/delivery/moved.rs`.
+**Cost.** While the old home is silent, its slave's earlier keys wait for `move --stopped`.
+
+**Test.** `a_new_home_gives_out_no_earlier_key_while_the_old_one_may` in `crates/lab/sim/tests/scripted/delivery/moved.rs`.

@@ -8,11 +8,9 @@ If the second change is no move, the first reply is marked and the second is `ca
 
 **Cause.** `Moves::count` says that two nodes with the same count know of the same moves, which a race makes untrue. `Rivals::may_have_had` and `may_be_bound_unheard` both ask only whether the source's count is higher.
 
-**Fix.** The mark no longer rests on who knows of which move. The source's answer gives the highest serial number of the stock that it has promised to another home, and every key up to that is marked.
+**Fix.** Nothing rests on who knows of which move: by [W71](W71.md)'s rule, `north` gives out no such key until `east` has stopped.
 [W83](W83.md)'s rule stops the 400.
 
 **What lost.** Marking while in `config-conflict` would miss the time before the node hears of the race. A digest of the moves would mark keys while any move spreads, as in [W79](W79.md).
 
-**Cost.** Once a moved slave has fetched a key, other pairs' keys in that stock are marked if they were bound before it, even if they are issued later or at a node that knows of the move. Keys that are bound later never are.
-
-**Tests.** `so_does_a_home_that_has_heard_of_other_moves_…` in `crates/lab/sim/tests/scripted/delivery/moved.rs`, and W83's.
+**Tests.** W71's, which has such races, and W83's.

@@ -24,8 +24,16 @@ pub async fn open_bug_async(id: &str, reason: &str, test: impl Future<Output = (
 }
 
 /// For a bug that shows only by timing. Reports whether it did, and fails only for another reason.
+pub fn timing_bug(id: &str, reason: &str, test: impl FnOnce()) {
+    report(id, shows(id, reason, catch_unwind(AssertUnwindSafe(test))));
+}
+
+/// As [`timing_bug`].
 pub async fn timing_bug_async(id: &str, reason: &str, test: impl Future<Output = ()>) {
-    let showed = shows(id, reason, AssertUnwindSafe(test).catch_unwind().await);
+    report(id, shows(id, reason, AssertUnwindSafe(test).catch_unwind().await));
+}
+
+fn report(id: &str, showed: bool) {
     // `eprintln!` would be hidden, as the test passes.
     writeln!(
         std::io::stderr(),

@@ -44,6 +44,11 @@ impl History {
         self.earlier.iter().filter(|stay| !stay.is_revoked).map(|stay| stay.node)
     }
 
+    /// Whether no former home can still give out its keys. One that has yet to hear of the move would not mark them.
+    pub(crate) fn is_settled(&self) -> bool {
+        self.earlier.iter().all(|stay| stay.is_revoked || stay.ceiling.is_some())
+    }
+
     fn floor(&self) -> Option<u64> {
         self.earlier.iter().try_fold(0, |floor, stay| Some(stay.ceiling?.max(floor)))
     }

@@ -1,6 +1,6 @@
 //! Covered sites on lines that are slow, lossy or flapping. They change roles only when that helps.
 
-use keybraid_bugs::open_bug;
+use keybraid_bugs::{open_bug, timing_bug};
 use keybraid_core::wire::{LedgerMessage, Message};
 use keybraid_core::{Limits, MILLISECOND, MachineId, Micros, SECOND, Served};
 use keybraid_model::{Conditions, Place, Target};
@@ -202,12 +202,12 @@ fn lossy_spells(target: Target, loss: f64) -> (u32, u32) {
 #[test]
 fn a_lossy_standby_never_takes_the_node() {
     let outcomes = [0.05, 0.2, 0.4].map(|loss| lossy_spells(Target::Standby, loss));
-    open_bug("P52", "left: [(0, 0), (0, 0), (0, 1)]", || assert_eq!(outcomes, [(0, 0); 3]));
+    timing_bug("P52", "left: [(0, 0), (0, 0), (0, 1)]", || assert_eq!(outcomes, [(0, 0); 3]));
 }
 
 #[test]
 fn a_lossy_active_machine_loses_it() {
-    open_bug("P51", "left: (0, 1)", || assert_eq!(lossy_spells(Target::Active, 0.6), (0, 0)));
+    timing_bug("P51", "left: (0, 1)", || assert_eq!(lossy_spells(Target::Active, 0.6), (0, 0)));
     let (_, misses) = lossy_spells(Target::Active, 0.2);
     open_bug("P51", "were missed", || assert_eq!(misses, 0, "rekeys were missed"));
 }

@@ -18,7 +18,8 @@ fn tell(net: &mut Net, mover: &Mover, nodes: &[NodeId]) {
 pub fn relocate(net: &mut Net, mover: &mut Mover, application: &str, from: NodeId, to: NodeId) {
     mover.relocate(&application.into(), from, to);
     tell(net, mover, &EVERY_NODE);
-    mover.settle(net.world(), application, false, |_| true).unwrap();
+    let has_stopped = net.world().node(from).is_none();
+    mover.settle(net.world(), application, has_stopped, |_| true).unwrap();
     tell(net, mover, &EVERY_NODE);
 }
 
@@ -158,8 +159,7 @@ fn either_copy_is_enough_and_a_shielded_key_stays_shielded() {
         let waiting = net.ask(&pair).unwrap();
         net.kill(dead, DiskFate::Empty);
         net.wait(4 * SECOND);
-        mover.relocate(&pair.request.slave, B, R1);
-        tell(&mut net, &mover, &EVERY_NODE);
+        relocate(&mut net, &mut mover, &pair.request.slave, B, R1);
         pair.request.slave_node = R1;
         net.collect(&pair, &waiting).unwrap();
     }

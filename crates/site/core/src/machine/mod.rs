@@ -145,6 +145,10 @@ impl Machine {
             Event::Message { from, bytes } => self.on_message(from, bytes),
             Event::Connected(line) => self.on_connected(line),
             Event::Disconnected(machine) => {
+                // The standby is asked while the trouble lasts. Afterwards it would only seem to do better.
+                if matches!(self.state, State::Active(_)) && self.parts.directory.is_held_by(machine) {
+                    self.parts.reach.suspect(&mut self.parts.port, machine.node);
+                }
                 if self.parts.directory.on_disconnected(&self.parts.port, machine) {
                     self.give(Input::Disconnected(machine.node));
                 }

@@ -1,7 +1,8 @@
 //! A lone machine's question to a stock's other end, put after a call came, in case a copy of it has served too.
 //!
 //! Every key is bound at the destination first. So once that has answered, a source knows of every ID that the call's
-//! must follow. Any destination asks, for the sake of [`rivals`](super::rivals).
+//! must follow. A destination asks for the sake of [`rivals`](super::rivals). A second member rules out a copy, so
+//! a node that has one never asks.
 
 use super::shared::Shared;
 use crate::env::Env;
@@ -16,20 +17,14 @@ pub(crate) struct Check {
     /// When this session last asked, and when the latest question was put that has been answered.
     asked_at: Option<Micros>,
     answered_as_of: Option<Micros>,
-    is_needed_with_follower: bool,
     /// The ceiling of the last rival that a source has heard of, and when it did.
     rival: Option<(u64, Micros)>,
 }
 
 impl Check {
-    /// A follower rules out a copy of this node, but not a new home of its slave.
-    pub fn of_destination() -> Self {
-        Self { is_needed_with_follower: true, ..Self::default() }
-    }
-
     /// Whether a call that came then may be served.
     pub fn covers(&self, env: &Env, arrived: Micros) -> bool {
-        !env.tenure.is_alone() && !self.is_needed_with_follower || self.answered_as_of >= Some(arrived)
+        !env.tenure.is_alone() || self.answered_as_of >= Some(arrived)
     }
 
     /// Whether [`ask`](Self::ask) would. If not, the node will be polled when it would.

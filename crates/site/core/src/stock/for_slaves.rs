@@ -15,7 +15,7 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::wire::{KeyClaim, StockId};
-use crate::{CollectRequest, Denied, KeyId, Micros, Progress, Refusal, Served, WaitingFor};
+use crate::{CollectRequest, Denied, History, KeyId, Micros, Progress, Refusal, Served, WaitingFor};
 
 /// Whether a slave can have a key.
 pub(crate) enum Finding {
@@ -78,12 +78,13 @@ impl Stocks {
         if held.stored.single_path && request.is_blind {
             return Finding::Denied(Denied::SinglePath);
         }
+        let is_settled = env.config.moves.of(&claim.slave).is_none_or(History::is_settled);
+        if place.destination != env.me() && !is_settled {
+            return Finding::Unsure(WaitingFor::Recovery);
+        }
         let may_be_stale = ledger.may_be_stale(env, place, untagged);
         let is_unconfirmed = held.state.awaits_evidence(request) && held.stored.read_under.is_empty();
         self.common.ledger.on_asked(place, untagged);
-        if is_whole && place.destination != env.me() {
-            self.common.ledger.on_forwarded(place, untagged);
-        }
         if !is_whole || may_be_stale {
             self.ask_for(env, place, untagged, !request.refuse_single_path);
             return Finding::Unsure(WaitingFor::Recovery);

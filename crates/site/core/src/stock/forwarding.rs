@@ -2,7 +2,8 @@
 //!
 //! No node knows for sure whose a stored key is until its slave names it, so nothing moves ahead of
 //! need. The new home then asks the key's source and the slave's former homes, and any that has it
-//! ships it. They keep their copies until it is finished, so the new home's is only a **guest**.
+//! ships it. They keep their copies until it is finished, so the new home's is only a **guest**. The slave
+//! gets it only once its stays have [ceilings](crate::Stay::ceiling), which show that no former home still serves it.
 //!
 //! Any holder's copy may be the first to arrive. So none takes one path until the new home allows it, and from then on the
 //! new home marks whichever arrives. Its [`visits`](super::visits) keep that, and whether the slave has had the key.
@@ -350,7 +351,6 @@ pub(super) fn sight(
         let (is_marked, is_picky) = (held.stored.single_path, held.stored.refuses_single_path);
         // No recount asks the new home.
         ledger.leave_quota(stock, untagged);
-        ledger.on_forwarded(stock, untagged);
         Some(match is_marked {
             true => Sighting::Marked,
             false if !is_picky && !claim.refuse_single_path && has_one_path(env) => Sighting::Narrow,

@@ -1,8 +1,8 @@
-//! Finds out whether a copy of this node, or a new home of the slave, may have delivered a key. Its reply must be marked then.
+//! Finds out whether a copy of this node may have delivered a key. Its reply must be marked then.
 //!
-//! The node asks while that reply is being committed. For a pair of its own, a lone machine asks its witnesses. Otherwise
-//! any asks the key's source, which has one session at a time, and with which a copy opens one as soon as it starts.
-//! Only the source can have sent the key to a home that this node has not heard of.
+//! A second member rules that out. Without one, the node asks while that reply is being committed. For a pair of its own,
+//! it asks its witnesses. Otherwise it asks the key's source, which has one session at a time, and with which a copy opens
+//! one as soon as it starts.
 
 use super::Stocks;
 use super::check::Check;
@@ -19,8 +19,6 @@ pub(super) struct Rivals {
     pub check: Check,
     /// A copy may have had a session since the keys up to this one were bound.
     earlier_keys: KeyId,
-    /// The source has promised another home no key of this stock from this serial number on.
-    forwarded_below: u64,
 }
 
 impl Default for Rivals {
@@ -31,12 +29,7 @@ impl Default for Rivals {
 
 impl Rivals {
     pub fn open(earlier_keys: KeyId) -> Self {
-        Self { check: Check::of_destination(), earlier_keys, forwarded_below: 0 }
-    }
-
-    pub fn on_answer(&mut self, asked_at: Micros, forwarded_below: u64) {
-        self.check.on_answer(asked_at);
-        self.forwarded_below = self.forwarded_below.max(forwarded_below);
+        Self { check: Check::default(), earlier_keys }
     }
 
     fn may_have_had(&self, env: &Env, shared: &Shared, untagged: KeyId, since: Micros) -> Option<bool> {
@@ -44,7 +37,7 @@ impl Rivals {
         if untagged <= self.earlier_keys {
             Some(true)
         } else if self.check.covers(env, since) {
-            Some(untagged.serial() < self.forwarded_below)
+            Some(false)
         } else {
             (!channel.is_open() || liveness.is_cut_off() || liveness.is_suspect(env.now)).then_some(true)
         }

@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 pub enum CheckMessage {
     /// Asks whether a copy of the source has bound keys. The answer repeats the source's time, and gives the highest
     /// serial number that the destination has bound from that node, in any grade.
-    /// A destination asks too, to learn that the session is still its own. That answer's number is above the serial of
-    /// every key of the stock that the source has promised to another home.
+    /// A destination asks too, to learn that the session is still its own.
     Check(u64),
     Checked(u64, u64),
 }

@@ -9,6 +9,7 @@ use keybraid_core::{
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, FaultId};
 
+use crate::moves::relocate;
 use crate::net::*;
 
 /// Keys are bound ahead, so the slave's node allows them ten minutes more.
@@ -163,8 +164,7 @@ fn a_slave_that_is_moved_from_its_silent_node_has_the_longer_lifetime() {
     let cut = net.begin(Fault::Cut(B, Cut::Everyone));
     raise(&mut net);
     net.wait(40 * SECOND);
-    mover.relocate(&pair.request.slave, B, R1);
-    EVERY_NODE.into_iter().for_each(|node| mover.tell(net.world(), node.into()));
+    relocate(&mut net, &mut mover, &pair.request.slave, B, R1);
     net.end(cut);
     net.wait(5 * SECOND);
     let moved = Pair::new(0, A, R1);

@@ -6,6 +6,7 @@ use keybraid_core::{
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Delivery, DiskFate};
 
+use crate::moves::relocate;
 use crate::net::*;
 
 fn under(token: u8, pair: &Pair) -> Pair {
@@ -18,10 +19,7 @@ fn report(net: &mut Net, machine: MachineId, keys: &Served, progress: Progress) 
 }
 
 fn move_slave(net: &mut Net, to: NodeId) -> Pair {
-    let mut mover = Mover::default();
-    mover.relocate(&"slave-0".into(), B, to);
-    EVERY_NODE.into_iter().for_each(|node| mover.tell(net.world(), node.into()));
-    net.wait(MILLISECOND);
+    relocate(net, &mut Mover::default(), "slave-0", B, to);
     Pair::new(0, A, to)
 }
 

@@ -9,6 +9,7 @@ use keybraid_core::{
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request};
 
+use crate::moves::relocate;
 use crate::net::*;
 
 fn move_slave(net: &mut Net, to: NodeId) -> Pair {
@@ -16,11 +17,7 @@ fn move_slave(net: &mut Net, to: NodeId) -> Pair {
 }
 
 fn move_on(net: &mut Net, mover: &mut Mover, from: NodeId, to: NodeId) -> Pair {
-    mover.relocate(&"slave-0".into(), from, to);
-    let machines =
-        Vec::from_iter(EVERY_NODE.into_iter().flat_map(|node| Vec::from_iter(net.world().machines_of(node))));
-    machines.into_iter().for_each(|machine| mover.tell(net.world(), machine));
-    net.wait(MILLISECOND);
+    relocate(net, mover, "slave-0", from, to);
     Pair::new(0, A, to)
 }
 
@@ -218,56 +215,37 @@ fn a_slave_with_a_long_backlog_is_never_refused_as_overloaded() {
     }
 }
 
+/// After a race, the old home can know of as many moves as the others, or of more.
 #[test]
-fn a_home_that_has_not_heard_of_the_move_marks_a_key_that_was_had_at_the_new_one() {
-    for (has_standby, is_cut_off) in [(true, true), (false, true), (true, false), (false, false)] {
-        let (mut net, mut mover, old) = (Net::warm(), Mover::default(), Pair::a_to_b());
+fn a_new_home_gives_out_no_earlier_key_while_the_old_one_may() {
+    let cases = [(R1, &[][..]), (A, &[]), (R1, &["carol"]), (R1, &["carol", "dave"])];
+    let sites = [(true, true), (false, true), (true, false), (false, false)];
+    for ((home, strangers), (has_standby, is_cut_off)) in cases.into_iter().flat_map(|it| sites.map(|b| (it, b))) {
+        let (mut net, old, new) = (Net::warm(), Pair::a_to_b(), Pair::new(0, A, home));
+        let (mut ours, mut theirs) = (Mover::default(), Mover::default());
         if has_standby {
             net.world().add_standby(B);
             net.wait(2 * SECOND);
         }
         net.rekey_for(SECOND, &old);
         let keys = net.ask(&old).unwrap();
-        if is_cut_off {
-            net.begin(Fault::Partition(Partition::of(vec![B])));
-        }
-        mover.relocate(&old.request.slave, B, R1);
-        [A, R1].into_iter().for_each(|node| mover.tell(net.world(), node.into()));
-        // Its reply is not read, so that no news could finish the key at the old home.
-        let new = Pair::new(0, A, R1);
-        net.within(5 * SECOND, |net| net.collect_with(&new, &keys, Delivery::Unconfirmed).unwrap().is_ok());
-        assert!(net.collect(&old, &keys).unwrap().possible_repeat, "{has_standby} {is_cut_off}");
-    }
-}
-
-#[test]
-fn so_does_one_whose_slave_has_moved_to_the_masters_node() {
-    let (mut net, mut mover, old) = (Net::warm(), Mover::default(), Pair::a_to_b());
-    net.rekey_for(SECOND, &old);
-    let keys = net.ask(&old).unwrap();
-    mover.relocate(&old.request.slave, B, A);
-    mover.tell(net.world(), A.into());
-    net.collect_with(&Pair::new(0, A, A), &keys, Delivery::Unconfirmed).unwrap().unwrap();
-    assert!(net.collect(&old, &keys).unwrap().possible_repeat);
-}
-
-/// After a race, the old home can know of as many moves as the source, or of more.
-#[test]
-fn so_does_a_home_that_has_heard_of_other_moves_and_it_marks_no_later_key() {
-    for strangers in [&["carol"][..], &["carol", "dave"]] {
-        let (mut net, old, other) = (Net::warm(), Pair::a_to_b(), Pair::new(1, A, B));
-        let (mut ours, mut theirs) = (Mover::default(), Mover::default());
-        net.rekey_for(SECOND, &old);
-        let keys = net.ask(&old).unwrap();
-        ours.relocate(&old.request.slave, B, R1);
+        let cut = is_cut_off.then(|| net.begin(Fault::Partition(Partition::of(vec![B]))));
+        ours.relocate(&old.request.slave, B, home);
         [A, R1].into_iter().for_each(|node| ours.tell(net.world(), node.into()));
         strangers.iter().for_each(|name| theirs.relocate(&(*name).into(), R2, R3));
         theirs.tell(net.world(), B.into());
-        let new = Pair::new(0, A, R1);
-        net.within(5 * SECOND, |net| net.collect_with(&new, &keys, Delivery::Unconfirmed).unwrap().is_ok());
-        assert!(net.collect(&old, &keys).unwrap().possible_repeat, "{strangers:?}");
-        let later = net.ask(&other).unwrap();
-        assert!(!net.collect(&other, &later).unwrap().possible_repeat, "{strangers:?}");
+        for _ in 0..5 {
+            assert!(refusal(&net.collect(&new, &keys)).is_some(), "{has_standby} {is_cut_off}");
+        }
+        // Its reply is not read, so the key stays.
+        net.collect_with(&old, &keys, Delivery::Unconfirmed).unwrap().unwrap();
+
+        cut.into_iter().for_each(|cut| net.end(cut));
+        relocate(&mut net, &mut Mover::default(), &old.request.slave, B, home);
+        assert_eq!(refusal(&net.collect(&old, &keys)), Some(Refusal::CatchingUp));
+        assert!(net.collect_within(5 * SECOND, &new, &keys).possible_repeat);
+        net.wait(SECOND);
+        assert!(!net.rekey(&Pair::new(1, A, B)).possible_repeat);
     }
 }
 

@@ -6,6 +6,7 @@ use keybraid_core::{
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
 
+use crate::moves::relocate;
 use crate::net::*;
 
 /// A key whose one reply was written to the slave, and never read.
@@ -21,11 +22,7 @@ fn is_erased(net: &Net, keys: &Served) -> bool {
 }
 
 fn move_slave(net: &mut Net, mover: &mut Mover, from: NodeId, to: NodeId) {
-    mover.relocate(&"slave-0".into(), from, to);
-    for machine in Vec::from_iter(EVERY_NODE.iter().flat_map(|node| net.world().machines_of(*node))) {
-        mover.tell(net.world(), machine);
-    }
-    net.wait(MILLISECOND);
+    relocate(net, mover, "slave-0", from, to);
 }
 
 /// Whether both disks hold the key, once any erasure has had its 5 s.

@@ -8,6 +8,7 @@ use keybraid_model::LinkFault;
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Delivery, DiskFate, Request};
 
+use crate::moves::relocate;
 use crate::net::*;
 
 const TWO_PATHS: &[(NodeId, NodeId)] = &[(A, R1), (R1, B), (A, R2), (R2, B), (R1, R3), (R3, R4), (R4, R1)];
@@ -57,14 +58,13 @@ fn the_key_that_a_slave_asks_for_goes_ahead_of_a_backlog() {
 fn a_node_that_only_has_no_links_is_still_asked_for_its_keys() {
     let (mut net, mut mover, moved) = (Net::warm(), Mover::default(), Pair::new(0, A, R1));
     let keys = net.ask(&Pair::new(0, A, A)).unwrap();
-    mover.relocate(&"slave-0".into(), A, R1);
+    relocate(&mut net, &mut mover, "slave-0", A, R1);
     let whole = net.world().config(A).topology.clone();
     let rest = whole.links().iter().filter(|link| link.ends.leader != A).copied();
     for (topology, is_served) in
         [(Topology::new(rest.collect(), Default::default()).into(), false), (whole, true)]
     {
         for node in EVERY_NODE {
-            mover.tell(net.world(), node.into());
             net.world().reconfigure(node, |config| config.topology = std::sync::Arc::clone(&topology));
         }
         net.wait(10 * SECOND);
@@ -117,8 +117,7 @@ fn a_moved_slave_gets_its_key_although_its_class_is_being_refused() {
     net.wait(20 * SECOND);
     let (keys, mut mover) = (net.ask(&bulk(A)).unwrap(), Mover::default());
     while_links_are_drained(&mut net, B, 40, |_| false);
-    mover.relocate(&"slave-0".into(), A, B);
-    EVERY_NODE.into_iter().for_each(|node| mover.tell(net.world(), node.into()));
+    relocate(&mut net, &mut mover, "slave-0", A, B);
     assert!(while_links_are_drained(&mut net, B, 10, |net| net.collect(&bulk(B), &keys).is_ok()));
 }
 

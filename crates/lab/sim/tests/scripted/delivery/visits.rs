@@ -7,15 +7,14 @@ use keybraid_core::{
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Delivery, DiskFate};
 
+use crate::moves::relocate;
 use crate::net::*;
 
 /// Two paths to `B`, and one on to `R4`.
 const SPUR: &[(NodeId, NodeId)] = &[(A, R1), (R1, B), (A, R2), (R2, B), (B, R3), (R3, R4)];
 
 fn move_slave(net: &mut Net, mover: &mut Mover, pair: &mut Pair, to: NodeId) {
-    mover.relocate(&pair.request.slave, std::mem::replace(&mut pair.request.slave_node, to), to);
-    EVERY_NODE.into_iter().for_each(|node| mover.tell(net.world(), node.into()));
-    net.wait(MILLISECOND);
+    relocate(net, mover, &pair.request.slave, std::mem::replace(&mut pair.request.slave_node, to), to);
 }
 
 /// A key that its slave has been sent at `R1`, and was not seen to read.

@@ -9,13 +9,10 @@ impl End {
         use CheckMessage::*;
         let (common, shared) = (&mut *cx.common, &mut self.shared);
         match (message, &mut self.source) {
-            (Check(asked_at), None) => {
+            (Check(asked_at), _) => {
                 shared.send(Checked(asked_at, common.ledger.highest_serial(shared.id.source).unwrap_or(0)))
             }
-            (Check(asked_at), Some(_)) => {
-                shared.send(Checked(asked_at, common.ledger.account(shared.id).forwarded_below))
-            }
-            (Checked(asked_at, forwarded_below), None) => self.rivals.on_answer(asked_at, forwarded_below),
+            (Checked(asked_at, _), None) => self.rivals.check.on_answer(asked_at),
             (Checked(asked_at, highest), Some(source)) => {
                 source.check.on_answer(asked_at);
                 common.serials.on_bound_at_peer(highest);

@@ -28,8 +28,6 @@ pub(crate) struct Account {
     pub issued: usize,
     /// How many of those have not been handed over.
     pub(super) uncollected: usize,
-    /// This node has promised a slave's new home none of the keys from this serial number on.
-    pub forwarded_below: u64,
     /// No key expires before this.
     pub(super) first_expiry: Micros,
     pub(super) is_being_swept: bool,

@@ -33,12 +33,6 @@ impl Ledger {
         self.read.forget_later_keys();
     }
 
-    /// The key is promised to another home than the stock's destination, which may not have heard of the move.
-    pub fn on_forwarded(&mut self, stock: StockId, untagged: KeyId) {
-        let account = self.account(stock);
-        account.forwarded_below = account.forwarded_below.max(untagged.serial() + 1);
-    }
-
     /// Whether a slave that has moved may have had this key at another of its homes.
     pub fn may_have_travelled(&self, env: &Env, stock: StockId, slave: &str, untagged: KeyId) -> bool {
         let is_back = |history: &crate::History| history.former_homes().any(|home| home == env.me());
