@@ -5,3 +5,4 @@
 | `delivery/moved.rs`: the three tests in which an old home marks a key that was had at the new one | Replaced by `a_new_home_gives_out_no_earlier_key_while_the_old_one_may`, over the same cases | The new home now refuses until the old one has stopped, so that history cannot arise |
 | The helpers that move a slave in `scripted/delivery/` and `moves.rs` | They make both steps of the move, as `admin move` does | Earlier keys now wait for the second |
 | `bad_lines.rs`: the marks of P52, and of P51 at 60% loss | From `open_bug` to `timing_bug`, with the same reasons | Each showed in 1 spell of 60, and moves with any change of packets |
+| `search.rs`: L88's seed | From `open_bug_seed` to `timing_bug` | It stopped showing when the far check went. The bug is not fixed by that. |

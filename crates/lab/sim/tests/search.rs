@@ -32,9 +32,8 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 #[test]
 fn a_copys_key_outlives_the_return_of_an_original_that_has_a_standby() {
     let seed = 5_497_558_144_240;
-    let mut failures = search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures;
-    open_bug_seed("L88", "got NotFound", seed, &mut failures);
-    assert!(failures.is_empty(), "{failures:?}");
+    let failures = search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures;
+    keybraid_bugs::timing_bug("L88", "got NotFound", || assert!(failures.is_empty(), "{failures:?}"));
 }
 
 #[test]
