@@ -220,7 +220,9 @@ fn a_slave_with_a_long_backlog_is_never_refused_as_overloaded() {
 fn a_new_home_gives_out_no_earlier_key_while_the_old_one_may() {
     let cases = [(R1, &[][..]), (A, &[]), (R1, &["carol"]), (R1, &["carol", "dave"])];
     let sites = [(true, true), (false, true), (true, false), (false, false)];
-    for ((home, strangers), (has_standby, is_cut_off)) in cases.into_iter().flat_map(|it| sites.map(|b| (it, b))) {
+    for ((home, strangers), (has_standby, is_cut_off)) in
+        cases.into_iter().flat_map(|it| sites.map(|b| (it, b)))
+    {
         let (mut net, old, new) = (Net::warm(), Pair::a_to_b(), Pair::new(0, A, home));
         let (mut ours, mut theirs) = (Mover::default(), Mover::default());
         if has_standby {
