@@ -1,7 +1,5 @@
 # L84: an old process of a machine won the vote as its partner paired with a later copy
 
-**Known issue.** After a restore, an old process of a machine that reaches the voters but not its partner can win the vote against a copy with a later disk.
-
 **Found by** a model testing the fix of [L78](L78.md), on real processes.
 
 **How it showed.** Only a copy of the standby had a key. The restored first machine followed that copy, as it should. Within a few milliseconds the standby's old process became active too. The copy was stopped, and the slave got 400.
@@ -17,5 +15,7 @@ Until the copy had given its own back, the old process seemed to hold the grants
 
 **Cost.** None with one process at each machine, but for a claim that is up to 600 ms later just after a restart with an older disk.
 
-**Test.** `a_process_that_its_copy_has_outdone_…` in `crates/lab/sim/tests/scripted/copies.rs`. The open case is `nor_does_one_that_reaches_the_voters_but_not_its_partner` in the same file, which is expected to fail.
+**Test.** `a_process_that_its_copy_has_outdone_…` in `crates/lab/sim/tests/scripted/copies.rs`. The open case is `nor_does_one_that_reaches_the_voters_but_not_its_partner` in the same file.
 It shows only the win. In its order of events the old process is then stopped, and the key survives.
+
+**Closed by [views](../../docs/takeover.md#views).** Only runs are members, so a process that no view names has no title without its partner.

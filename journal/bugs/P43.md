@@ -1,7 +1,5 @@
 # P43: stopping every machine for an upgrade discarded reserves
 
-**Known issue.** A relay that is told to stop only after its witnesses have handed over to stopping standbys discards the reserves that it leads.
-
 **Found by** a model testing the operator's tools. The changelog said to stop every machine with SIGTERM, and that nothing stored is lost.
 
 **How it showed.** No disk was a copy, and plain `thaw` exited with 0, but some links had no reserve at all. No acknowledged key was lost.
@@ -20,4 +18,6 @@ In the second, from reading, the earlier release exits without following its suc
 
 **Cost.** None.
 
-**Test.** `reserves_survive_every_machine_being_asked_to_stop_at_once` in `crates/lab/sim/tests/scripted/frozen.rs`. The relay's open case is `they_survive_the_relays_being_asked_a_moment_later` in the same file, which is expected to fail.
+**Test.** `reserves_survive_every_machine_being_asked_to_stop_at_once` in `crates/lab/sim/tests/scripted/frozen.rs`. The relay's open case is `they_survive_the_relays_being_asked_a_moment_later` in the same file.
+
+**Closed by [views](../../docs/takeover.md#views).** A witness's run no longer ends with its node's, so a handover there is no restart.

@@ -6,7 +6,7 @@
 
 **Cause.** Votes are kept in memory, so those witnesses still voted, and `could_win` counted them. A lease of serial numbers must be stored, so the new run got none, and such a pair has no destination to borrow from.
 
-**Fix.** A run that has a lease, and has been asked for a key within its node, sends the witnesses its last note again once a commit has taken half of the time allowed ([`probe.rs`](../../crates/site/core/src/witness/probe.rs)).
+**Fix.** A run that has a lease, and has been asked for a key within its node, sends the witnesses its last note again once a commit has taken half of the time allowed (`probe.rs`).
 They answer when they have stored it. Until a quorum has, the machine gives way only for a disk that is 100 ms behind the other, as before P29. Other sites hand over just as they did.
 
 **Why it is safe.** A repeated note is what a witness gets whenever an answer is lost, and it passes the same fence. A machine that does not give way stays in step, and each reply still waits for both disks.

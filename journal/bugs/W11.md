@@ -2,7 +2,7 @@
 
 **Found by** a model testing stale processes and old disks.
 
-**How it showed.** After a false `take-over`, both machines bound different keys to one serial number. After a hundred quick restarts and a restore of every disk, IDs went back although every clock was right. [C13](../../docs/takeover.md#the-vote), where both machines win, is mended in the vote.
+**How it showed.** After a false `take-over`, both machines bound different keys to one serial number. After a hundred quick restarts and a restore of every disk, IDs went back although every clock was right. [C13](../../docs/takeover.md#views), where both machines win, is mended in the vote.
 
 **Cause.** A witness kept only the highest ceiling, so two runs could both take it as theirs, and two halves of an even list need not overlap. Each start took a lease worth a second of the clock, with no bound on how far ahead that ran.
 

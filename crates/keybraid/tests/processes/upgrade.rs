@@ -173,8 +173,8 @@ fn the_data_folders_hold_every_kind_of_record() {
             Store::open_for(Some(&config), &machine.join("data"), &key, Retention::default()).unwrap();
         kinds.extend(records.iter().map(|(name, _)| name[0]));
     }
-    // Its stored replies have become keys, and its stocks have gained terms.
-    assert_eq!(Vec::from_iter(kinds), [0, 1, 2, 3, 4, 5, 6, 12]);
+    // Its stored replies have become keys, its stamp a position, and its stocks have gained terms.
+    assert_eq!(Vec::from_iter(kinds), [1, 2, 3, 4, 5, 6, 9, 12]);
 }
 
 #[tokio::test]

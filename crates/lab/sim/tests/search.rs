@@ -185,7 +185,7 @@ mod planted {
 
     #[test]
     fn vouching_for_another_history() {
-        is_caught(Bug::VouchForAnyHistory, &[PadReused, KeyBytesReused]);
+        is_caught(Bug::OneLineage, &[PadReused, KeyBytesReused]);
     }
 
     #[test]
@@ -204,18 +204,8 @@ mod planted {
     }
 
     #[test]
-    fn voting_at_once_after_a_restart() {
-        is_caught(Bug::VoteAfterRestart, &[Driver]);
-    }
-
-    #[test]
-    fn winning_with_half_of_the_votes() {
-        is_caught(Bug::HalfIsMajority, &[Driver]);
-    }
-
-    #[test]
-    fn leaving_the_old_list_of_voters_open() {
-        is_caught(Bug::KeepOldListOpen, &[Driver]);
+    fn naming_a_follower_that_is_behind() {
+        is_caught(Bug::JoinBehind, &[NotDurable, NeverCollected]);
     }
 
     #[test]
@@ -234,12 +224,8 @@ mod planted {
     }
 
     #[test]
-    fn leaving_witnesses_untold() {
-        is_caught_in(
-            WITNESS_SEEDS..WITNESS_SEEDS + 400,
-            Bug::LeaveWitnessesUntold,
-            &[PadReused, KeyBytesReused],
-        );
+    fn granting_before_a_base_has_the_erasure() {
+        is_caught_in(WITNESS_SEEDS..WITNESS_SEEDS + 400, Bug::GrantWithoutBase, &[PadReused, KeyBytesReused]);
     }
 
     #[test]

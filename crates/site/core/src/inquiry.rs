@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{self, Bug};
-use crate::wire::Roster;
 use crate::{Debt, Moves, NodeId, quorum, serials};
 
 /// What one machine can say of an application's stay at some node.
@@ -19,11 +18,10 @@ pub struct Testimony {
     pub is_leased: bool,
     /// Keys that may be the application's to collect, and of which no other node has a copy.
     pub sole_copies: u64,
-    /// What its disk says of its own node's ceiling, while it is not serving. Witnesses that are new would not know.
-    #[serde(default)]
-    pub stored_ceiling: u64,
-    /// Who it knows that node's witnesses to be. They may not yet be those of its settings.
-    pub roster: Option<Roster>,
+    /// Where the serials of that node's last view end, by its own note. `None` if it could be no voter for that node.
+    pub noted_ceiling: Option<u64>,
+    /// The number and the witnesses of that view. They may not yet be those of the node's settings.
+    pub witnesses: Option<(u64, Vec<NodeId>)>,
     /// What the application owes at the sender's node.
     pub debt: Option<Debt>,
 }
@@ -85,16 +83,16 @@ impl Inquiry<'_> {
         if own.clone().count() < self.machines && !self.has_stopped && !planted::has(Bug::MoveUnfenced) {
             return Err(Unsettled::MayBeIssuing);
         }
-        let ceilings = self.heard.iter().filter_map(|(node, said)| Some((*node, said.ceiling?)));
-        let stored = own.clone().map(|(_, said)| said.stored_ceiling);
-        let highest = ceilings.clone().map(|(_, ceiling)| ceiling).chain(stored).max().unwrap_or(0);
+        let ceilings = self.heard.iter().filter_map(|(_, said)| said.ceiling.max(said.noted_ceiling));
+        let highest = ceilings.max().unwrap_or(0);
         if own.clone().any(|(_, said)| said.is_leased) {
             return Ok(highest);
         }
-        let answered: BTreeSet<_> = ceilings.map(|(node, _)| node).collect();
+        let voters = self.heard.iter().filter(|(_, said)| said.noted_ceiling.is_some());
+        let answered: BTreeSet<_> = voters.map(|(node, _)| *node).collect();
         // A majority of any earlier list would have named its successor.
-        let latest = self.heard.iter().filter_map(|(_, said)| said.roster.as_ref()).max_by_key(|it| it.term);
-        for list in latest.into_iter().flat_map(Roster::lists).map(Vec::as_slice).chain([self.witnesses]) {
+        let latest = self.heard.iter().filter_map(|(_, said)| said.witnesses.as_ref()).max();
+        for list in latest.map(|(_, list)| list.as_slice()).into_iter().chain([self.witnesses]) {
             let asked = list.iter().copied().filter(|node| !self.retired.contains(node));
             let silent = Vec::from_iter(asked.clone().filter(|node| !answered.contains(node)));
             if !silent.is_empty() && silent.len() >= quorum::half(asked.count()) {

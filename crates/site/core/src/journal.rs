@@ -11,13 +11,14 @@ use crate::wire::{ChannelId, MaskName, Span, StockId};
 use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, SECOND};
 
 /// How long a write that nothing waits for may stay in memory. Erasures are among them.
-const LAZY_DELAY: Micros = 400 * MILLISECOND;
+pub(crate) const LAZY_DELAY: Micros = 400 * MILLISECOND;
 
 /// Every kind of stored record. The order of the variants is part of the stored format.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
-    OwnNote,
-    WitnessNote(NodeId),
+    Retired0,
+    /// The machine's own, as a voter for this node.
+    Note(NodeId),
     Secrets(ChannelId),
     Reserve(ChannelId, Span),
     Intake {
@@ -146,6 +147,12 @@ impl Journal {
         Pending { needs_witnesses: true, ..durable }
     }
 
+    /// Has the witnesses note the next commit, which need come no sooner than a write that nothing waits for.
+    pub fn witness_lazily(&mut self, now: Micros) {
+        self.wanted_witnessed = self.committed + 1;
+        self.open_since.get_or_insert(now);
+    }
+
     pub fn is_done<T>(&self, pending: &Pending<T>) -> bool {
         match pending.needs_witnesses {
             true => pending.commit <= self.witnessed,
@@ -166,9 +173,15 @@ impl Journal {
         self.wanted_witnessed > self.witnessed
     }
 
-    /// A quorum of witnesses has noted the commit that `stamp` was part of.
-    pub fn on_witnessed(&mut self, stamp: &Pending) {
-        self.witnessed = stamp.commit;
+    /// The number of the last commit, if something in it waits for the witnesses.
+    pub fn commit_to_witness(&self) -> Option<u64> {
+        (self.wanted_witnessed == self.committed).then_some(self.committed)
+    }
+
+    /// A view's base has reached this commit.
+    pub fn on_witnessed(&mut self, commit: u64) {
+        assert!(commit <= self.durable, "invariant 4: a base reaches only what every member has stored");
+        self.witnessed = commit;
     }
 
     /// Whether a sync has been outstanding for long enough to hold up requests, or the next is sure to.

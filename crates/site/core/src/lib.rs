@@ -1,8 +1,8 @@
 //! The Keybraid protocol, without I/O.
 //!
-//! A [`Node`] takes time, randomness and [`Input`]s, and gives [`Output`]s. The daemon and the
+//! A [`Machine`] takes time, randomness and [`Event`]s, and gives [`Action`]s. The daemon and the
 //! simulator both drive it, so what the simulator shows holds for the daemon. A driver calls
-//! [`handle`](Node::handle) for whatever has happened, then [`poll`](Node::poll), and does as it is told:
+//! [`handle`](Machine::handle) for whatever has happened, then [`poll`](Machine::poll), and does as it is told:
 //!
 //! ```
 //! use keybraid_core::*;
@@ -12,26 +12,26 @@
 //! let (id, now) = (NodeId(0), Now { micros: 0, unix_ms: 0 });
 //! let (topology, moves, revocations, limits) = Default::default();
 //! let config = Config { id, topology, moves, revocations, witnesses: vec![], limits, own_mask: None };
-//! let rng = Box::new(rand_chacha::ChaCha20Rng::from_seed(rand::random()));
-//! let mut node = Node::new(config, Vec::<(RecordKey, Secret)>::new(), rng, now)?;
+//! let entropy = || Box::new(rand_chacha::ChaCha20Rng::from_seed(rand::random())) as _;
+//! let mut machine = Machine::new(config, Machines::default(), Vec::new(), entropy, now)?;
 //! let request = IssueRequest {
 //!     master: "alice".into(), slave: "bob".into(), slave_node: id, grade: Grade::default(),
 //!     count: 1, key_bytes: 32, refuse_single_path: false, retry: None, max_bits_per_s: None, waited: 0, queued: 0,
 //!     revoked: [0; 2], slave_accepts_single_path: false,
 //! };
-//! node.handle(now, Input::Issue(RequestId(1), request));
+//! machine.handle(now, Event::Node(Input::Issue(RequestId(1), request)));
 //!
-//! let (mut now, mut outputs, mut reply) = (now, Vec::new(), None);
+//! let (mut now, mut actions, mut reply) = (now, Vec::new(), None);
 //! while reply.is_none() {
-//!     node.poll(now, &mut outputs);
-//!     if outputs.is_empty() {
-//!         now.micros = node.wake_at();
+//!     machine.poll(now, &mut actions);
+//!     if actions.is_empty() {
+//!         now.micros = machine.wake_at();
 //!     }
-//!     for output in outputs.drain(..) {
-//!         match output {
+//!     for action in actions.drain(..) {
+//!         match action {
 //!             // A real driver first writes the batch and syncs it.
-//!             Output::Commit(_batch) => node.handle(now, Input::Synced),
-//!             Output::Reply(_, answer) => reply = Some(answer),
+//!             Action::Node(Output::Commit(_batch)) => machine.handle(now, Event::Node(Input::Synced)),
+//!             Action::Node(Output::Reply(_, answer)) => reply = Some(answer),
 //!             _ => {}
 //!         }
 //!     }
@@ -40,7 +40,7 @@
 //! # Ok::<(), DamagedRecord>(())
 //! ```
 //!
-//! Real drivers do so through a [`Machine`], which runs the node for as long as it holds its identity.
+//! A machine runs the [`Node`] for as long as it holds its identity.
 //!
 //! Inside a node are three layers. Each calls only the one below it, and hears back by events.
 //!
@@ -67,6 +67,7 @@ mod levels;
 mod mac;
 mod machine;
 mod moves;
+mod names;
 mod node;
 pub mod planted;
 mod policy;
@@ -78,24 +79,24 @@ mod serials;
 mod service;
 mod status;
 mod stock;
+mod succession;
 mod tenure;
 mod topology;
 mod tuning;
 pub mod view;
 mod waiting;
 pub mod wire;
-mod witness;
 
 pub use api::*;
 pub use encoding::encode_secret;
 pub use inquiry::{Inquiry, Testimony, Unsettled};
 pub use keybraid_types::{Grade, KeyId, LinkEnds, NodeId, Path, Priority, StockId};
-pub use machine::{Action, Event, Line, Machine, MachineId, Machines, vote};
+pub use machine::{Action, Event, Line, Machine, Machines};
 pub use moves::{Debt, History, Moves, Stay};
+pub use names::{MachineId, Side};
 pub use node::Node;
 pub use revocations::Revocations;
 pub use status::*;
 pub use topology::{LinkSpec, Topology};
 pub use tuning::Tuning;
 pub use waiting::{WaitTotals, WaitingFor, Waits};
-pub use wire::Side;

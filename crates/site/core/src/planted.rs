@@ -33,13 +33,11 @@ pub enum Bug {
     SkipCheck,
     /// Count a commit as durable before the standby has it.
     CommitToOneDisk,
-    /// As a witness, vote at once after a restart.
-    VoteAfterRestart,
-    /// Win a vote with under a strict majority.
-    HalfIsMajority,
-    /// Move to new voters without closing the old ones.
-    KeepOldListOpen,
-    /// Let any process win a vote, whatever it knows of its disk.
+    /// Use reserve once the members have erased it, before a view's base says so.
+    GrantWithoutBase,
+    /// Name a follower that has yet to catch up.
+    JoinBehind,
+    /// Let any run propose itself, with no title.
     ClaimWithAnyDisk,
     /// Claim although stopping, or without showing that the disk works and the voters are heard.
     ClaimUnfit,
@@ -57,10 +55,6 @@ pub enum Bug {
     ForgetFrozen,
     /// Let witnesses vouch for a disk from a history that they never saw.
     OneLineage,
-    /// The same, and in runs that the disk does not name.
-    VouchForAnyHistory,
-    /// Take new witnesses without telling the old ones.
-    LeaveWitnessesUntold,
     /// Keep stored key although most witnesses have restarted together.
     TrustMemory,
     /// Issue keys to a master that has moved here, whatever its old home has issued.

@@ -19,9 +19,8 @@ pub(crate) fn is_quorum(witnesses: &[NodeId], holds: impl Fn(NodeId) -> bool) ->
     2 * count + usize::from(witnesses.first().is_none_or(|first| holds(*first))) > witnesses.len()
 }
 
-/// The quorums of two lists need not overlap, so whatever voters are asked to remember names the list.
-pub(crate) fn list_hash(seed: u64, witnesses: &[NodeId]) -> u64 {
-    witnesses.iter().fold(seed, |hash, witness| (hash ^ u64::from(witness.0)).wrapping_mul(0x100_0000_01b3))
+pub(crate) fn list_hash(witnesses: &[NodeId]) -> u64 {
+    witnesses.iter().fold(1, |hash, witness| (hash ^ u64::from(witness.0)).wrapping_mul(0x100_0000_01b3))
 }
 
 #[cfg(test)]

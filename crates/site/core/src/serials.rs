@@ -1,8 +1,10 @@
 //! The serial numbers that make a node's key IDs increase, across restarts and lost disks.
 //!
-//! A node takes them in leases, each of which a quorum of its witnesses notes before it is used.
+//! A node takes them in leases, each of which is part of a [view](crate::view).
 
-use crate::{MILLISECOND, Micros, SECOND};
+use std::ops::Range;
+
+use crate::{MILLISECOND, Micros, Now, SECOND};
 
 /// What a millisecond of the clock is worth.
 const PER_MS: u64 = 1 << 21;
@@ -36,12 +38,33 @@ pub(crate) fn clock_bound(unix_ms: u64) -> u64 {
     from_clock(unix_ms) + LEAD
 }
 
+/// `is_known` if witnesses that cannot have lost a lease have said how far earlier runs got.
+pub(crate) fn clock_floor(unix_ms: u64, is_known: bool) -> u64 {
+    if is_known { from_clock(unix_ms) } else { clock_bound(unix_ms) }
+}
+
+/// It ends no lower than the `last` did.
+pub(crate) fn lease_from(floor: u64, last: u64) -> Range<u64> {
+    floor..lease_end(floor + MARGIN).max(last)
+}
+
+/// When a lease from `first`, wanted `since` then, may be taken, so that it begins within the [`clock_bound`].
+pub(crate) fn lease_time(first: u64, since: Micros, now: Now) -> Micros {
+    let wait_ms = Some(first.saturating_sub(clock_bound(now.unix_ms)).div_ceil(PER_MS));
+    let wait_ms = wait_ms
+        .filter(|wait| *wait < LONGEST_WAIT_MS && first <= clock_bound(now.unix_ms.saturating_add(*wait)))
+        .unwrap_or(0);
+    (since + LONGEST_WAIT_MS * MILLISECOND).min(now.micros + wait_ms * MILLISECOND)
+}
+
+/// Whether there is room above this ceiling for any number of starts.
+pub(crate) fn leaves_room(ceiling: u64) -> bool {
+    ceiling < HIGHEST_FLOOR + (1 << 59)
+}
+
 #[derive(Default)]
 pub(crate) struct Serials {
     started: Micros,
-    has_read_clock: bool,
-    /// Since when a new lease has waited for the clock.
-    waiting_since: Option<Micros>,
     next: u64,
     /// A quorum of witnesses knows that this node may have used any serial below this.
     leased: Option<u64>,
@@ -88,18 +111,9 @@ impl Serials {
         self.first_leased.is_none_or(|first| serial < first.max(self.rivals_ceiling))
     }
 
-    pub fn is_leased_to(&self, ceiling: u64) -> bool {
-        self.leased == Some(ceiling)
-    }
-
     /// Above every serial that this run has used or heard of.
     pub fn lowest_unused(&self) -> u64 {
         self.next
-    }
-
-    /// The lowest serial that it could use, and has no lease for.
-    pub fn first_unleased(&self) -> u64 {
-        self.next.max(self.leased.unwrap_or(0))
     }
 
     /// Another run may have used any serial below `ceiling`.
@@ -120,6 +134,7 @@ impl Serials {
     /// Asks for a lease from `floor` up.
     pub fn aim_at(&mut self, floor: u64) {
         self.aim = floor.min(HIGHEST_FLOOR);
+        self.follow_aim();
     }
 
     /// Whether the present lease is too low for `floor`.
@@ -132,40 +147,22 @@ impl Serials {
         self.next = self.next.max(floor.min(HIGHEST_FLOOR));
     }
 
-    /// Carries on above this node's own stored ceiling, which may be above any floor.
-    pub fn resume(&mut self, ceiling: u64) {
-        self.next = ceiling.min((1 << 62) - 4 * LEASE);
+    /// Where the next lease must start, once this one is running out or is too low.
+    pub fn wanted(&self) -> Option<u64> {
+        let floor = self.aim.max(self.next);
+        self.leased.filter(|ceiling| floor + MARGIN > *ceiling).map(|_| floor)
     }
 
-    pub fn has_read_clock(&self) -> bool {
-        self.has_read_clock
-    }
-
-    /// `is_known` if witnesses that cannot have lost a lease have said how far earlier runs got.
-    pub fn start_above_clock(&mut self, unix_ms: u64, is_known: bool) {
-        self.has_read_clock = true;
-        self.raise(if is_known { from_clock(unix_ms) } else { clock_bound(unix_ms) });
-    }
-
-    /// When a [renewal](Self::renewal) may be asked for, so that it begins within the [clock's bound](clock_bound).
-    pub fn renewal_time(&mut self, now: Micros, unix_ms: u64) -> Micros {
-        let first = self.next.max(self.aim);
-        let wait_ms = (0..LONGEST_WAIT_MS).find(|wait| first <= clock_bound(unix_ms.saturating_add(*wait)));
-        let latest = *self.waiting_since.get_or_insert(now) + LONGEST_WAIT_MS * MILLISECOND;
-        latest.min(now + wait_ms.unwrap_or(0) * MILLISECOND)
-    }
-
-    /// A new ceiling to ask for, once the serials below `ceiling` are running out.
-    pub fn renewal(&self, ceiling: u64) -> Option<u64> {
-        let wanted = lease_end(self.aim.max(self.next) + MARGIN);
-        (wanted > ceiling).then_some(wanted)
-    }
-
-    /// `ceiling` must need no [renewal](Self::renewal).
-    pub fn on_leased(&mut self, ceiling: u64) {
-        self.raise(self.aim);
+    pub fn on_leased(&mut self, lease: Range<u64>) {
+        (self.next, self.leased) = (self.next.max(lease.start), Some(lease.end));
         self.first_leased.get_or_insert(self.next);
-        (self.leased, self.waiting_since) = (Some(ceiling), None);
+        self.follow_aim();
+    }
+
+    fn follow_aim(&mut self) {
+        if self.is_leased() && self.wanted().is_none() {
+            self.raise(self.aim);
+        }
     }
 }
 
@@ -176,15 +173,13 @@ mod tests {
     use super::*;
 
     proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+            #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
-        #[test]
-        fn a_start_straight_after_one_at_the_clocks_bound_waits_less_than_a_takeover(unix_ms in 1u64 << 41..5 << 39) {
-            let mut first = Serials::default();
-            first.start_above_clock(unix_ms, false);
-            let mut second = Serials::default();
-            second.resume(first.renewal(0).unwrap());
-            prop_assert!((1..50 * MILLISECOND).contains(&second.renewal_time(0, unix_ms)));
+            #[test]
+            fn a_start_straight_after_one_at_the_clocks_bound_waits_less_than_a_takeover(unix_ms in 1u64 << 41..5 << 39) {
+                let first = lease_from(clock_floor(unix_ms, false), 0);
+                let wait = lease_time(first.end, 0, Now { micros: 0, unix_ms });
+    prop_assert!((1..50 * MILLISECOND).contains(&wait));
+            }
         }
-    }
 }

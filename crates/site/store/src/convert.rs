@@ -3,6 +3,8 @@
 //! The layouts are spelt out here, since they must stay as they are whatever becomes of the core's. Fields that a
 //! record lacks at its end read as zero, so a record that has only grown needs nothing.
 
+mod views;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use keybraid_core::{KeyId, NodeId, RecordKey, RetryToken, Revocations, Secret, StockId};
@@ -34,6 +36,7 @@ impl Conversion {
         records: impl IntoIterator<Item = (&'a RecordKey, &'a Secret)>,
     ) -> Option<Changes> {
         let (mut changes, mut stocks) = (Changes::new(), Stocks::default());
+        let mut standing = views::Standing::default();
         for (name, value) in records {
             let ((&kind, rest), value) = (name.split_first()?, value.expose());
             match kind {
@@ -45,10 +48,14 @@ impl Conversion {
                     changes.extend(self.keys_of_reply(read(rest)?, value, &mut stocks)?);
                     changes.push((name.clone(), None));
                 }
+                views::OWN_NOTE => standing.add_own_note(value)?,
+                views::POSITION => standing.add_position(value)?,
+                views::NOTE => changes.push(views::witness_note(read(rest)?, value)?),
                 _ => {}
             }
         }
         changes.extend(stocks.without_terms().map(|(stock, last_key)| self.terms(stock, last_key)));
+        changes.extend(standing.changes(self.node));
         Some(changes)
     }
 

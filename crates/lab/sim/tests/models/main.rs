@@ -3,9 +3,7 @@
 //! `KEYBRAID_MODEL_SIZE=1` allows each model of views one more ballot or fault, `2` two more, and so on. Each step
 //! costs ten times the states or more.
 
-mod changeover;
 mod commits;
 mod explore;
 mod grants;
 mod register;
-mod views;

@@ -95,22 +95,6 @@ fn nor_does_a_machine_whose_standby_left_the_map_while_it_did_not_serve() {
     }
 }
 
-/// Its position, if it has one, shows that it once had a partner, but not whether it had one to the end.
-#[test]
-fn nor_does_one_whose_disk_is_of_store_format_4() {
-    const POSITION_RECORD: u8 = 9;
-    let mut net = on_reserves();
-    let down = kill_all(&mut net, Side::First, DiskFate::Kept);
-    kill_all(&mut net, Side::Second, DiskFate::Empty);
-    for node in EVERY_NODE {
-        let record = net.world().record_mut(MachineId::first(node), &[POSITION_RECORD]).unwrap();
-        *record = record.expose().strip_suffix(&[1, 1]).expect("it ends in `Some(true)`").to_vec().into();
-        net.world().remove_standby(node);
-    }
-    start(&mut net, &down);
-    assert_nothing_thaws(&mut net);
-}
-
 #[test]
 fn a_blackout_costs_no_reserve_if_both_machines_return_or_the_standby_left_before_it() {
     for has_standbys in [true, false] {

@@ -1,7 +1,8 @@
 //! Two processes run as one node.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::wire::{MachineMessage, Message, Motion, Packet, PoolMessage, Seat, WitnessMessage};
+use keybraid_core::view::register::Verb;
+use keybraid_core::wire::{MachineMessage, Message, Packet, PoolMessage, Seat};
 use keybraid_core::{
     AlarmKind, AlarmSubject, MILLISECOND, MachineId, MachineStatus, NodeId, Refusal, Role, SECOND, Served,
     Side,
@@ -185,8 +186,7 @@ fn the_later_copy_asks_each_witness_again_that_has_heard_from_the_earlier() {
     for _ in 0..4 {
         let first = net.sent.len();
         net.wait(500 * MILLISECOND);
-        let is_note = |packet: &Packet| matches!(packet, Packet::Witness(WitnessMessage::Record { .. }));
-        assert!(net.sent[first..].iter().any(|sent| sent.from == A && is_note(&sent.packet)));
+        assert!(net.sent[first..].iter().any(|sent| sent.from == A && sent.to_voter().is_some()));
     }
 }
 
@@ -296,7 +296,7 @@ fn false_word_storm(seed: u64) -> u32 {
 
 #[test]
 fn a_false_take_over_issues_no_key_or_id_twice_and_uses_no_pad_twice() {
-    let both_served: u32 = (0..260).map(false_word_storm).sum();
+    let both_served: u32 = (0..500).map(false_word_storm).sum();
     assert!(both_served > 60, "{both_served}");
 }
 
@@ -663,10 +663,7 @@ fn with_a_copy_that_leads_nobody() -> (Net, Pair) {
     let (mut net, pair) = covered_and_active_on(Side::First);
     let [first, second] = SIDES.map(|side| move |fault: Fault| fault.at(Which::Side(side)));
     // With equal disks, the standby offers itself to whichever process spoke last.
-    net.within(SECOND, |net| {
-        let [a, b] = SIDES.map(|side| net.world().machine_disk(machine_of_a(side)).clone());
-        a == b
-    });
+    net.within(SECOND, |net| net.are_disks_alike(A));
     let down = net.kill(A, DiskFate::Kept);
     net.end(down);
     net.begin(first(copy_of(A, false)));
@@ -674,8 +671,9 @@ fn with_a_copy_that_leads_nobody() -> (Net, Pair) {
     let pause = net.begin(first(Fault::Pause(A)));
     net.wait(100 * MILLISECOND);
     let deaf = net.begin(second(Fault::Cut(A, Cut::Inbound)));
+    let unheard = net.begin(first(Fault::Cut(A, Cut::OtherNodes)));
     net.wait(120 * MILLISECOND);
-    [deaf, pause].into_iter().for_each(|fault| net.end(fault));
+    [deaf, unheard, pause].into_iter().for_each(|fault| net.end(fault));
     net.within(200 * MILLISECOND, |net| {
         net.world().machine(machine_of_a(Side::First)).unwrap().status().ready
     });
@@ -724,14 +722,13 @@ fn wake_an_outdone_process(hears_its_partner: bool) -> (Net, Served) {
     net.wait(200 * MILLISECOND);
     rest.into_iter().for_each(|restore| net.end(restore));
     net.wait(125 * MILLISECOND);
-    // It wakes, with any claim due again, just as the first machine has released a majority.
+    // It wakes, with any claim due again, just as another process has begun a ballot.
     let (first, pause) = (net.sent.len(), net.begin(Fault::Pause(A).at(Which::Side(Side::Second))));
-    let is_release = |sent: &&Sent| {
-        matches!(sent.packet, Packet::Machine(MachineMessage::Motion { motion: Motion::Release { .. }, .. }))
-    };
+    let is_ballot =
+        |sent: &&Sent| sent.from == A && sent.to_voter().is_some_and(|(_, it)| it.verb != Verb::Ask);
     let deadline = net.now() + SECOND;
-    while net.sent[first..].iter().filter(is_release).count() < 3 {
-        assert!(net.step(deadline), "no grant was given back");
+    while net.sent[first..].iter().filter(is_ballot).count() < 3 {
+        assert!(net.step(deadline), "no ballot began");
     }
     net.end(pause);
     net.wait(SECOND);
@@ -750,7 +747,7 @@ fn a_process_that_its_copy_has_outdone_does_not_win_the_vote_as_their_partner_fo
 fn nor_does_one_that_reaches_the_voters_but_not_its_partner() {
     let (mut net, _) = wake_an_outdone_process(false);
     let takeovers = net.world().machine(machine_of_a(Side::Second)).unwrap().status().machine.takeovers;
-    open_bug("L84", "has won", || assert_eq!(takeovers, 0, "the old process has won"));
+    assert_eq!(takeovers, 0, "the old process has won");
 }
 
 /// Both disks stored the key, but the voters last heard of the node before that.

@@ -1,6 +1,5 @@
 //! Stored key stays frozen until something that was not rolled back with it speaks for it.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{DiskFate, Fault, FaultId, Partition, Which};
@@ -141,7 +140,9 @@ fn nor_for_one_whose_stamps_never_reached_them() {
 #[should_panic = "spent key has thawed"]
 fn they_would_without_lineages() {
     keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::OneLineage));
-    nor_for_one_whose_stamps_never_reached_them();
+    let (mut net, _) = on_reserves();
+    spend_and_restore_all(&mut net);
+    assert_eq!(net.pool_bytes(A, R1), 0, "spent key has thawed");
 }
 
 /// It may have slept while a copy of it spent that key.
@@ -250,6 +251,5 @@ fn they_survive_the_relays_being_asked_a_moment_later() {
         pools(&net).iter().zip(&before).filter(|(after, before)| **after <= *before / 2).count()
     };
     assert_eq!(discarded(0), 0);
-    let links = discarded(100 * MILLISECOND);
-    open_bug("P43", "lost their reserves", || assert_eq!(links, 0, "links lost their reserves"));
+    assert_eq!(discarded(100 * MILLISECOND), 0, "links lost their reserves");
 }

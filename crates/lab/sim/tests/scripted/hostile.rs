@@ -4,6 +4,7 @@ mod lasting_harm;
 
 use std::collections::BTreeSet;
 
+use keybraid_core::view::register;
 use keybraid_core::wire::*;
 use keybraid_core::{KeyId, LinkEnds, MILLISECOND, NodeId, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, Partition};
@@ -142,15 +143,21 @@ fn a_relay_cannot_replace_shielded_key_at_its_source() {
     assert_eq!(net.link(A, relay).received_bytes, u64::from(len), "the forgery must land");
 }
 
+/// `R1` answers `A`'s last question with a later view.
+fn report_absurd_view(net: &mut Net, spoil: fn(&mut register::View)) {
+    let to_witness = net.sent.iter().rev().filter(|sent| (sent.from, sent.to) == (A, R1));
+    let (question, request) = to_witness.filter_map(Sent::to_voter).next().unwrap();
+    let mut note = register::Note { view: request.after.clone(), ..Default::default() };
+    note.view.name.number += 1;
+    spoil(&mut note.view);
+    let answer = ViewMessage::Answer { question, answer: register::Answer { run: 0, note }, is_stored: true };
+    net.world().inject(R1, A, Packet::Machine(MachineMessage::View(answer.into())).encode());
+}
+
 #[test]
 fn ids_increase_after_a_witness_reports_an_absurd_ceiling() {
     let (mut net, pair) = (Net::warm(), Pair::new(0, A, A));
-    let note = Note { serial_ceiling: u64::MAX, ..Note::default() };
-    net.world().inject(
-        A,
-        R1,
-        Packet::Witness(WitnessMessage::Record { run: 0, note, witness_run: 0, roster: None }).encode(),
-    );
+    report_absurd_view(&mut net, |view| view.serials.end = u64::MAX);
     net.wait(10 * SECOND);
     let before = [net.rekey(&pair), net.rekey(&pair)];
     net.restart(&[A], DiskFate::Kept);
@@ -159,11 +166,9 @@ fn ids_increase_after_a_witness_reports_an_absurd_ceiling() {
 }
 
 #[test]
-fn a_node_can_report_its_status_after_a_witness_reports_an_absurd_stamp() {
+fn a_node_can_report_its_status_after_a_witness_reports_an_absurd_number() {
     let mut net = Net::warm();
-    let note = Note { stamp: Stamp { count: u64::MAX, nonce: 0 }, ..Note::default() };
-    let record = WitnessMessage::Record { run: net.status(A).run, note, witness_run: 0, roster: None };
-    net.world().inject(A, R1, Packet::Witness(record).encode());
+    report_absurd_view(&mut net, |view| view.name.number = u64::MAX);
     net.wait(100 * MILLISECOND);
     assert!(!net.status(A).silent_witnesses.contains(&R1));
 }

@@ -74,6 +74,8 @@ fn two_machines_that_start_from_one_disk_take_different_leases() {
         let last = rekey_at(&mut net, second);
         net.begin(Fault::Kill(A, Default::default()).at(Which::Side(second.side)));
         net.end(cut);
+        net.wait(SECOND);
+        net.world().take_over(first);
         assert!(rekey_at(&mut net, first) > last);
     }
 }

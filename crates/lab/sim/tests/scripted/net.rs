@@ -8,10 +8,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keybraid_core::wire::{Frame, Message, Packet, RelayMessage};
+use keybraid_core::view::register;
+use keybraid_core::wire::{Frame, MachineMessage, Message, Packet, Question, RelayMessage, ViewMessage};
 use keybraid_core::{
     Alarm, AlarmKind, AlarmSubject, CollectRequest, Denied, Grade, IssueRequest, Limits, LinkEnds,
-    LinkStatus, MILLISECOND, Micros, NodeId, NodeStatus, Refusal, RequestId, SECOND, Secret, Served,
+    LinkStatus, MILLISECOND, MachineId, Micros, NodeId, NodeStatus, Refusal, RequestId, SECOND, Secret,
+    Served,
 };
 use keybraid_model::{Link, LinkFault, Network, Node, Scenario};
 use keybraid_sim::lab::Lab;
@@ -91,6 +93,15 @@ pub struct Sent {
     pub to: NodeId,
     pub packet: Packet,
     pub bytes: Vec<u8>,
+}
+
+impl Sent {
+    /// If it is from a run to one of its voters.
+    pub fn to_voter(&self) -> Option<(Question, &register::Request)> {
+        let Packet::Machine(MachineMessage::View(message)) = &self.packet else { return None };
+        let ViewMessage::Request { question, request, .. } = &**message else { return None };
+        Some((*question, request))
+    }
 }
 
 pub struct Net {
@@ -308,6 +319,15 @@ impl Net {
         let nodes = self.lab.world.topology().node_slots() as u16;
         (0..nodes).for_each(|node| self.world().copy_disk(NodeId(node)));
         DiskFate::CopyFrom(self.now())
+    }
+
+    /// Whether the node's two disks hold the same, but for the notes, which are each machine's own.
+    pub fn are_disks_alike(&self, node: NodeId) -> bool {
+        const NOTE_RECORD: u8 = 1;
+        let first = MachineId::first(node);
+        let records =
+            |machine| self.lab.world.machine_disk(machine).iter().filter(|(key, _)| key[0] != NOTE_RECORD);
+        BTreeMap::from_iter(records(first)) == BTreeMap::from_iter(records(first.partner()))
     }
 
     pub fn status(&self, node: NodeId) -> NodeStatus {

@@ -498,7 +498,7 @@ fn two_copies_of_one_voter_are_not_two_votes() {
 fn a_machine_that_waits_for_the_vote_hands_no_key_to_a_call_that_it_refuses() {
     let (mut net, pair) = covered(NEW);
     let keys = net.ask(&pair).unwrap();
-    NEW.iter().for_each(|voter| _ = net.kill(*voter, DiskFate::Kept));
+    let voters = Vec::from_iter(NEW.iter().map(|voter| net.kill(*voter, DiskFate::Kept)));
     let down = net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE));
     net.wait(SECOND);
     net.world().trail(MachineId::first(A));
@@ -511,5 +511,6 @@ fn a_machine_that_waits_for_the_vote_hands_no_key_to_a_call_that_it_refuses() {
     net.wait(2 * SECOND);
     let trail = net.world().trail(MachineId::first(A));
     assert_eq!(trail.iter().filter(|entry| entry.event == AuditEvent::Delivered).count(), 0);
+    voters.into_iter().for_each(|voter| net.end(voter));
     net.collect_within(SECOND, &pair, &keys);
 }

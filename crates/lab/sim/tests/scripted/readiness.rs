@@ -126,7 +126,7 @@ fn a_machine_holds_on_only_while_it_is_just_slowish_and_a_pair_would_lose_its_le
     for (pair, hung, slow_ms, holds_on) in [
         (&within, &[R3, R4][..], 97, true),
         (&within, &[R3], 97, false),
-        (&within, &[R3, R4], 5000, false),
+        (&within, &[R3], 5000, false),
         (&Pair::a_to_b(), &[R3, R4], 97, true),
     ] {
         println!("to {:?}, with {hung:?} hung and syncs of {slow_ms} ms", pair.request.slave_node);

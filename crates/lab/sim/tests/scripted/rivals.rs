@@ -32,6 +32,13 @@ fn take_over_falsely(net: &mut Net, down: FaultId) -> FaultId {
     cut
 }
 
+/// The first machine hears that it has been replaced. An operator says, truly this time, that its partner has stopped.
+fn take_back(net: &mut Net) {
+    net.wait(5 * SECOND);
+    net.world().take_over(MachineId::first(A));
+    net.wait(5 * SECOND);
+}
+
 /// Returns the second machine's key too.
 fn false_take_over(pair: &Pair, wait: Micros) -> (Net, Served, FaultId) {
     let (mut net, down) = alone();
@@ -70,7 +77,7 @@ fn a_key_that_only_the_machine_which_stops_had_stored_can_be_collected() {
     let (mut net, keys, cut) = false_take_over(&pair, SECOND);
     net.begin(Fault::Kill(A, Crash::default()).at(SECOND_MACHINE));
     net.end(cut);
-    net.wait(10 * SECOND);
+    take_back(&mut net);
     let reply = net.collect(&pair, &keys);
     assert!(reply.is_ok(), "the key is lost: {reply:?}");
 }
@@ -95,7 +102,7 @@ fn a_key_that_both_machines_deliver_is_marked_as_a_repeat() {
         if is_back {
             net.begin(Fault::Kill(A, Crash::default()).at(SECOND_MACHINE));
             net.end(cut);
-            net.wait(10 * SECOND);
+            take_back(&mut net);
         }
         let again = collect_at(&mut net, Side::First, pair, &keys).expect("the key is not finished");
         assert!(again.possible_repeat, "the repeat is not marked");
@@ -148,17 +155,45 @@ fn while_asleep<T>(
     (done, asleep)
 }
 
-/// The second machine delivers on the word of one witness, which the first then cannot reach.
+/// The second machine delivers on the word of these witnesses, which the first then cannot reach.
 #[test]
 fn a_repeat_is_marked_although_the_other_machine_never_reached_the_source() {
+    let is_unmarked_repeat = |witnesses: &[NodeId]| {
+        let (mut net, pair) = (Net::warm(), Pair::new(0, B, A));
+        let (keys, down) = alone_after(&mut net, &[A], |net| net.ask(&pair).unwrap());
+        let apart = net.begin(Fault::Partition(Partition::of([&[A], witnesses].concat())));
+        let (first, asleep) = while_asleep(&mut net, &[A], down, |net| {
+            net.wait(5 * SECOND);
+            collect_at(net, Side::Second, &pair, &keys)
+        });
+        witnesses.iter().for_each(|witness| _ = net.kill(*witness, DiskFate::Kept));
+        asleep.into_iter().chain([apart]).for_each(|fault| net.end(fault));
+        net.wait(SECOND);
+        let again = collect_at(&mut net, Side::First, &pair, &keys).expect("the key is not finished");
+        first.is_some() && !again.possible_repeat
+    };
+    assert!(!is_unmarked_repeat(&[R3]));
+    assert!(!is_unmarked_repeat(&[R2, R3, R4]));
+}
+
+/// A quorum admits the copy, and the original then reaches none of it.
+#[test]
+fn and_although_a_copy_never_did() {
     let (mut net, pair) = (Net::warm(), Pair::new(0, B, A));
-    let (keys, down) = alone_after(&mut net, &[A], |net| net.ask(&pair).unwrap());
-    let apart = net.begin(Fault::Partition(Partition::of(vec![A, R3])));
-    let ((), asleep) = while_asleep(&mut net, &[A], down, |net| {
-        net.within(5 * SECOND, |net| collect_at(net, Side::Second, &pair, &keys).is_some())
+    let keys = net.ask(&pair).unwrap();
+    let apart = net.begin(Fault::Partition(Partition::of(vec![A, R2, R3, R4])));
+    let asleep = net.begin(Fault::Pause(A));
+    // The word that it was replaced is lost.
+    let deaf = net.begin(Fault::Partition(Partition { one_way: true, ..Partition::of(vec![R2, R3, R4]) }));
+    let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: false });
+    net.wait(300 * MILLISECOND);
+    net.end(deaf);
+    net.within(5 * SECOND, |net| {
+        let call = net.world().call_copy(A, pair.collection(&keys), Delivery::Unconfirmed);
+        net.finish_collecting(&pair, &keys, call).unwrap().is_ok()
     });
-    net.kill(R3, DiskFate::Kept);
-    asleep.into_iter().chain([apart]).for_each(|fault| net.end(fault));
+    [R2, R3, R4].into_iter().for_each(|witness| _ = net.kill(witness, DiskFate::Kept));
+    [copy, asleep, apart].into_iter().for_each(|fault| net.end(fault));
     net.wait(SECOND);
     let again = collect_at(&mut net, Side::First, &pair, &keys).expect("the key is not finished");
     open_bug("L15", "is not marked", || assert!(again.possible_repeat, "the repeat is not marked"));

@@ -157,7 +157,7 @@ fn a_quiet_hour_has_no_takeover() {
 }
 
 #[test]
-fn a_handover_costs_no_miss_and_a_stopping_machines_needs_no_witness() {
+fn a_handover_costs_no_miss_and_a_stopping_machines_waits_for_the_witnesses() {
     let (mut net, pair) = covered();
     for node in [A, B, A, B] {
         let before = net.world().resolve(node, Which::Active);
@@ -165,9 +165,11 @@ fn a_handover_costs_no_miss_and_a_stopping_machines_needs_no_witness() {
         rekey_closely(&mut net, SECOND, &[&pair]);
         assert_eq!(machine(&mut net, before).role, Role::Standby);
     }
-    net.begin(Fault::Partition(Partition::of(vec![A])));
+    let apart = net.begin(Fault::Partition(Partition::of(vec![A])));
     net.world().command(MachineId::first(A), Event::Stopping);
     net.wait(10 * MILLISECOND);
+    net.end(apart);
+    net.wait(SECOND);
     assert_eq!(machine(&mut net, MachineId::first(A).partner()).role, Role::Active);
 }
 
@@ -278,8 +280,7 @@ fn witnesses_that_have_restarted_vote_only_once_both_machines_have_cleared_them(
 #[test]
 fn a_standby_can_be_removed_and_another_added() {
     let (mut net, pair) = covered();
-    let first = MachineId::first(A);
-    assert!(net.world().machine_disk(first).clone() == *net.world().machine_disk(first.partner()));
+    assert!(net.are_disks_alike(A));
     net.world().remove_standby(A);
     net.rekey_for(6 * SECOND, &pair);
     assert!(!net.status(A).machine.has_standby && net.status(A).alarms.is_empty());

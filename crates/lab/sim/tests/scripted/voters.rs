@@ -1,8 +1,7 @@
 //! Voters that have standbys themselves, and changes of the list.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::wire::{MachineMessage, Motion, Packet};
-use keybraid_core::{Config, MachineId, NodeId, Role, SECOND, Side};
+use keybraid_core::{AlarmKind, AlarmSubject, Config, MachineId, NodeId, Role, SECOND, Side};
 use keybraid_sim::world::{Crash, Cut, DiskFate, Fault, Which};
 
 use crate::net::*;
@@ -73,6 +72,7 @@ fn split_leaves_all_on_one_side(net: &mut Net, pair: &Pair, sites: &[NodeId]) {
 #[test]
 fn when_first_and_second_machines_are_parted_every_site_takes_the_same_side() {
     for on_second in [0, 1, 3, 5, 9, 10] {
+        println!("{on_second} on the second");
         let (mut net, pair, sites) = sites_with_standbys(10, on_second);
         split_leaves_all_on_one_side(&mut net, &pair, &sites);
     }
@@ -133,7 +133,7 @@ fn a_standby_that_slept_through_a_restore_does_not_take_its_records_for_current(
     restored.into_iter().for_each(|fault| net.end(fault));
     net.wait(3 * SECOND);
     assert_eq!(role(&mut net, A, Side::Second), Role::Active);
-    assert!(net.status(A).frozen_bytes > 0);
+    assert!(net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
 }
 
 #[test]
@@ -182,29 +182,6 @@ fn a_machine_restored_with_the_old_list_cannot_win_there() {
     net.wait(3 * SECOND);
     assert_eq!(role(&mut net, A, Side::Second), Role::Active);
     assert_eq!(role(&mut net, A, Side::First), Role::Waiting, "both machines serve");
-}
-
-/// A restart would take it back to the old list, and leave the new one open to a machine with an empty disk.
-#[test]
-fn a_new_list_is_cleared_only_by_a_machine_whose_disk_names_it() {
-    let (mut net, pair) = on_old_list();
-    let (slow, start) = (net.begin(Fault::SlowDisk { node: A, sync_time: 2 * SECOND }), net.sent.len());
-    net.wait(SECOND / 2);
-    net.world().reconfigure(A, |config| config.witnesses = NEW.into());
-    net.wait(SECOND);
-    let motions = |net: &Net, voters: &[NodeId]| {
-        let sent = net.sent[start..].iter().filter(|sent| sent.from == A && voters.contains(&sent.to));
-        Vec::from_iter(sent.filter_map(|sent| match sent.packet {
-            Packet::Machine(MachineMessage::Motion { motion, .. }) => Some(motion),
-            _ => None,
-        }))
-    };
-    assert!(motions(&net, OLD).iter().any(|motion| matches!(motion, Motion::Close { .. })));
-    assert!(!motions(&net, NEW).iter().any(|motion| matches!(motion, Motion::Release { .. })));
-    net.end(slow);
-    net.within(3 * SECOND, |net| net.status(A).machine.covered);
-    net.wait(SECOND);
-    net.rekey(&pair);
 }
 
 #[test]

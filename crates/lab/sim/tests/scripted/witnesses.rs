@@ -203,7 +203,7 @@ fn little_piles_up_for_a_witness_that_is_paused_for_long() {
     net.wait(20 * SECOND);
     net.sent.clear();
     net.wait(60 * SECOND);
-    let is_note = |sent: &&Sent| (sent.from, sent.to) == (A, R1) && matches!(sent.packet, Packet::Witness(_));
+    let is_note = |sent: &&Sent| (sent.from, sent.to) == (A, R1) && sent.to_voter().is_some();
     let notes = net.sent.iter().filter(is_note).count();
     assert!((1..=16).contains(&notes), "{notes}");
     net.end(pause);

@@ -1,24 +1,25 @@
-//! The active machine's role: runs the node, and lets its commits and replies count only once the
-//! partner has them too, or the witnesses have let this machine be alone.
+//! The active machine's role: runs the node, and lets its commits and replies count only once every
+//! member of the view has them.
 
 use super::api::Action;
-use super::canvass::Runs;
-use super::changeover::Changeover;
-use super::disk::{DISK_HANG, DISK_LAG};
+use super::disk::{DISK_HANG, DISK_LAG, TOO_SLOW};
+use super::election::Plan;
 use super::fence::Fence;
 use super::follower::{FIRST_MARK, Follower, Mark};
 use super::lag::Lag;
 use super::messages::{Call, Candidate, Follow, Order, ToPartner};
-use super::numbering::Numbering;
-use super::parts::Parts;
+use super::parts::{LATELY, Parts};
 use super::port::Port;
 use super::reach::ANSWER_WITHIN;
-use super::vote::Stance;
-use super::waiting::PATIENCE;
+use super::term::Term;
+use super::waiting::{LAST_RESORT, PATIENCE};
 use crate::env::Env;
 use crate::journal::decode;
 use crate::planted::{self, Bug};
-use crate::wire::{Incarnation, MachineMessage, Packet, Position};
+use crate::quorum::list_hash;
+use crate::succession::Aim;
+use crate::view::register::Member;
+use crate::wire::{Incarnation, MachineMessage, Position};
 use crate::{
     Batch, DamagedRecord, Denied, Grade, Input, MILLISECOND, Micros, Node, NodeId, Output, Refusal,
     RequestId, SECOND,
@@ -35,6 +36,9 @@ const PROBATION: Micros = SECOND;
 const STAND_ALONE_FOR: Micros = 60 * SECOND;
 /// A hand-over is refused if the witnesses have not shown by then that they would give the successor a lease.
 const HAND_OVER_WITHIN: Micros = SECOND;
+/// What the witnesses have shown of their disks counts for this long.
+const PROBE_LASTS: Micros = SECOND;
+const ADMITTED_WITHIN: Micros = 50 * MILLISECOND;
 const KEYS_PER_ORDER: usize = 4096;
 const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 
@@ -45,39 +49,50 @@ struct Commit {
     write: u64,
     mark: Mark,
     position: Position,
-    /// See [`Numbering::rival`]. It was known before the commit began.
-    rival: Option<u64>,
+}
+
+/// What the active machine wants of its partner. Commits wait for that in every state but the first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Partner {
+    /// No view that may be chosen names it. It may be catching up.
+    Out,
+    /// Once it has stored this, it has all that was done without it.
+    Joining(Mark),
+    /// It has every commit that the node has acted on, and a view names it or is to.
+    InStep,
+    /// Since then, a view without it has been wanted.
+    Dropping(Micros),
 }
 
 pub(super) struct Active {
+    /// What its peers know it by.
     pub incarnation: Incarnation,
-    numbering: Numbering,
-    /// It starts once both disks hold its records, or this machine is alone.
+    /// `None` until a view admits it. Only a node's sole machine is active before that, and only relays.
+    term: Option<Term>,
+    /// It starts once every member holds its records.
     pub node: Option<Node>,
+    /// What peers have sent a node that is about to be admitted, and until when that is kept from it. A peer with an old
+    /// disk would otherwise find their reserve still frozen, and discard it.
+    unread: Option<(Micros, Vec<Input>)>,
     /// See [`Waiting::is_heir`](super::waiting::Waiting::is_heir).
     is_heir: bool,
+    partner: Partner,
     follower: Option<Follower>,
-    /// The partner's life in the last session.
-    partner_life: Option<u64>,
     /// A session that the partner never confirmed, and until when its offers must not hold up a claim.
     unheard: Option<(u64, Micros)>,
-    /// The voters' processes that the follower has been told to count on, and when it will have heard.
-    runs: Option<(Runs, Mark)>,
     stands_alone_until: Micros,
     hands_over_until: Micros,
     fence: Fence,
-    changeover: Changeover,
+    /// When it began to find out whether the witnesses could store a successor's view.
+    probed_at: Option<Micros>,
     commit: Option<Commit>,
     /// What this disk holds and the partner's does not, when its commit began, and when it ended here.
     partner_behind: Option<(Mark, Micros, Micros)>,
-    /// What the partner's disk holds, and since when.
-    partner_synced: (Mark, Micros),
+    /// How many writes the partner's disk has ended, and since when.
+    partner_synced: (u64, Micros),
     own_behind_since: Option<Micros>,
     lag: Lag,
     probation_until: Micros,
-    /// Once the partner has synced this, it has all that was done without it, and has no claim under way.
-    release_at: Option<Mark>,
-    unconfirmed_since: Option<Micros>,
     /// The first of the calls that the node has not been given.
     withheld_from: Option<RequestId>,
     next_declaration: Micros,
@@ -88,41 +103,53 @@ pub(super) struct Active {
 
 impl Active {
     pub fn new(parts: &mut Parts, is_heir: bool) -> Self {
-        let numbering = Numbering::new(parts);
-        let incarnation = numbering.current;
-        parts.life = parts.port.random();
+        parts.incarnations = parts.election.view().name.number.max(parts.incarnations + 1);
+        let incarnation = Incarnation { number: parts.incarnations, nonce: parts.port.run };
         parts.replaced.begin(incarnation);
+        let term = parts.election.has_won().then(|| Term::begin(parts));
+        let has_follower = term.is_some() && parts.election.possible_follower().is_some();
         Self {
             incarnation,
-            numbering,
+            unread: term.is_none().then(|| (parts.port.time() + ADMITTED_WITHIN, Vec::new())),
+            term,
+            is_heir,
+            partner: if has_follower { Partner::Joining(FIRST_MARK) } else { Partner::Out },
+            probed_at: None,
             unheard: None,
-            runs: None,
             stands_alone_until: 0,
             hands_over_until: 0,
             node: None,
-            is_heir,
             follower: None,
             asked: Vec::new(),
-            partner_life: None,
             fence: Fence::default(),
-            changeover: Changeover::default(),
             commit: None,
             partner_behind: None,
             partner_synced: (0, 0),
             own_behind_since: None,
             lag: Lag::default(),
             probation_until: 0,
-            release_at: None,
-            unconfirmed_since: None,
             withheld_from: None,
             next_declaration: 0,
             outputs: Vec::new(),
         }
     }
 
+    /// Whether nothing waits for the partner.
+    pub fn is_alone(&self) -> bool {
+        self.partner == Partner::Out
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.commit.is_some()
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.term.is_some()
+    }
+
     /// Whether replies can leave.
-    pub fn is_serving(&self, parts: &Parts) -> bool {
-        self.node.is_some() && (parts.canvass.is_alone() || self.follower.is_some())
+    pub fn is_serving(&self) -> bool {
+        self.node.is_some() && (self.is_alone() || self.follower.is_some())
     }
 
     /// Whether the node has long waited for a commit, at either disk.
@@ -131,9 +158,11 @@ impl Active {
             || self.node.as_ref().is_some_and(Node::are_commits_too_slow)
     }
 
-    /// Whether the partner has every commit that the node has acted on.
+    /// Whether the partner is a member, and has every commit that the node has acted on.
     pub fn is_in_step(&self, parts: &Parts) -> bool {
-        self.follower.is_some() && parts.canvass.is_releasing()
+        self.follower.is_some()
+            && self.partner == Partner::InStep
+            && !parts.election.view().followers.is_empty()
     }
 
     pub fn followers_line(&self) -> Option<u64> {
@@ -141,7 +170,7 @@ impl Active {
     }
 
     pub fn is_covered(&self, parts: &Parts) -> bool {
-        let could_either_win = self.partner_could_win() && parts.canvass.could_win(&parts.port);
+        let could_either_win = self.partner_could_win() && parts.election.could_win(&parts.port);
         self.node.is_some() && self.is_in_step(parts) && could_either_win
     }
 
@@ -154,8 +183,10 @@ impl Active {
     }
 
     pub fn give(&mut self, parts: &Parts, input: Input) {
-        if let Some(node) = &mut self.node {
-            node.handle(parts.port.now, input);
+        match (&mut self.unread, &mut self.node) {
+            (Some((_, unread)), _) if matches!(input, Input::Message { .. }) => unread.push(input),
+            (_, Some(node)) => node.handle(parts.port.now, input),
+            (_, None) => {}
         }
     }
 
@@ -164,10 +195,10 @@ impl Active {
         self.is_backed(parts, SURE_FOR)
     }
 
-    /// Whether it is alone, or has heard its follower `within` this time.
+    /// Whether it has been admitted, and is alone or has heard its follower `within` this time.
     fn is_backed(&self, parts: &Parts, within: Micros) -> bool {
         let is_heard = |follower: &Follower| parts.port.time() < follower.heard + within;
-        parts.canvass.is_alone() || self.follower.as_ref().is_some_and(is_heard)
+        self.is_admitted() && (self.is_alone() || self.follower.as_ref().is_some_and(is_heard))
     }
 
     /// A node that may have been replaced is asked for no keys. It would store them for a retry, under IDs
@@ -185,38 +216,27 @@ impl Active {
         }
     }
 
-    /// Returns false if this incarnation must end.
-    pub fn on_candidate(&mut self, parts: &mut Parts, line: u64, candidate: Candidate) -> bool {
+    pub fn on_candidate(&mut self, parts: &mut Parts, line: u64, candidate: Candidate) {
         let now = parts.port.time();
         let is_deaf = |(session, until)| session == candidate.session && now < until;
         if self.follower.as_ref().is_some_and(|follower| follower.session == candidate.session)
-            || self.unheard.is_some_and(is_deaf) && !parts.canvass.is_alone()
+            || self.unheard.is_some_and(is_deaf) && !self.is_alone()
+            || !self.is_admitted()
         {
-            return true;
+            return;
         }
-        if self.partner_life == Some(candidate.life) {
+        if self.follower.as_ref().is_some_and(|follower| follower.run == candidate.run) {
             self.end_session();
         }
-        // Another life of the partner may have served since, which only the witnesses can rule out.
-        let is_current = parts.canvass.is_alone()
-            || self.partner_life.is_none_or(|life| life == candidate.life) && self.follower.is_none()
+        self.declare(parts, Some(line));
+        // Only the run that the view names can say that it has not taken over. Any other waits until that is dropped.
+        let is_welcome = parts.election.possible_follower().is_none_or(|member| member.run == candidate.run)
             || planted::has(Bug::ResumeAfterTakeover);
-        if self.follower.is_some() || !is_current || !parts.port.has_partner() {
-            self.declare(parts, Some(line));
-            return self.unconfirmed_since.is_none_or(|since| now < since + parts.port.patience(PATIENCE));
+        if self.follower.is_none() && is_welcome && parts.port.has_partner() {
+            let is_same = candidate.disk == parts.disk.place && !candidate.disk.has_more;
+            self.follower = Some(Follower::new(now, line, candidate, !is_same));
+            self.partner_behind = Some((FIRST_MARK, now, now));
         }
-        if !parts.canvass.is_alone() {
-            // The partner is about to give back grants that a claim under way may have counted.
-            parts.take_stance(Stance::Watching);
-        }
-        let is_same = candidate.position == parts.disk.position
-            && (candidate.position.incarnation != Incarnation::default()
-                || candidate.position == Position::default());
-        let voters = Order::Voters { list: parts.canvass.roll().voters.clone(), is_quiet: false };
-        self.follower.insert(Follower::new(now, line, candidate, !is_same)).push(&mut parts.port, voters);
-        self.tell_follower(parts);
-        (self.partner_life, self.partner_behind) = (Some(candidate.life), Some((FIRST_MARK, now, now)));
-        true
     }
 
     pub fn on_follow(&mut self, port: &mut Port, follow: Follow) {
@@ -246,15 +266,16 @@ impl Active {
     }
 
     pub fn end_session(&mut self) {
-        (self.follower, self.release_at, self.partner_behind, self.runs) = (None, None, None, None);
+        (self.follower, self.partner_behind) = (None, None);
+        if let Partner::Joining(_) | Partner::InStep = self.partner {
+            self.partner = Partner::Joining(FIRST_MARK);
+        }
         self.commit.iter_mut().for_each(|commit| commit.mark = FIRST_MARK);
         self.fence.on_session_ended();
-        self.changeover = Changeover::default();
     }
 
-    pub fn declare(&self, parts: &mut Parts, line: Option<u64>) {
-        let is_alone = parts.canvass.is_alone();
-        parts.port.tell_partner(line, &ToPartner::Active { incarnation: self.incarnation, is_alone });
+    fn declare(&self, parts: &mut Parts, line: Option<u64>) {
+        parts.port.tell_partner(line, &ToPartner::Active(parts.election.view().clone().into()));
     }
 
     pub fn announcement(&self, answers: u64) -> Option<MachineMessage> {
@@ -267,18 +288,19 @@ impl Active {
 
     pub fn start_node(&mut self, parts: &mut Parts) -> Result<(), DamagedRecord> {
         let is_shared = self.follower.as_ref().is_some_and(|follower| follower.synced >= FIRST_MARK);
-        if self.node.is_none()
-            && (is_shared || parts.canvass.is_alone())
-            && let Some(stored) = parts.disk.for_node(parts.port.has_partner())
-        {
+        if self.node.is_none() && (is_shared || self.is_alone()) {
+            let Some(stored) = parts.disk.for_node(parts.port.has_partner()) else { return Ok(()) };
             let env = Env::new(parts.port.config.clone(), (parts.entropy)(), parts.port.now);
             let mut node = Node::start(env, stored)?;
             node.inherit(std::mem::take(&mut parts.unissued), self.is_heir);
-            parts
-                .calls
-                .unanswered(parts.port.time())
-                .for_each(|call| node.handle(parts.port.now, call.into_input()));
+            self.term.iter_mut().for_each(|term| term.tell(parts, &mut node));
             self.node = Some(node);
+            for call in Vec::from_iter(parts.calls.unanswered(parts.port.time())) {
+                match self.is_admitted() {
+                    true => self.give(parts, call.into_input()),
+                    false => self.on_call(parts, call),
+                }
+            }
             parts.directory.renew_trust(parts.port.time());
             self.announcement(0)
                 .into_iter()
@@ -290,19 +312,24 @@ impl Active {
     /// Returns false if this incarnation must end.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
         let is_replaced = parts.replaced.is_replaced && !planted::has(Bug::ServeWhenReplaced);
-        if is_replaced || parts.port.is_shut_out() || parts.canvass.has_lost() || self.should_give_way(parts)
-        {
+        if self.term.is_none() && parts.election.has_won() {
+            self.term = Some(Term::begin(parts));
+        }
+        let holds_node = match self.term {
+            // The witnesses may have forgotten that its partner has led since, so its memory is no better than its disk.
+            Some(_) if parts.election.is_forgotten(&parts.port) => false,
+            Some(_) => parts.is_leader(parts.port.run),
+            None => parts.has_one_machine(),
+        };
+        if is_replaced || parts.port.is_shut_out() || !holds_node || self.should_give_way(parts) {
             return false;
         }
-        self.review_partner(parts);
-        self.tell_follower(parts);
-        self.follower.iter_mut().for_each(|follower| self.changeover.poll(parts, follower));
-        // There is no cover until the disks name the voters, and are ahead of any other history.
-        let is_outbid =
-            self.rival(parts).is_some() || parts.disk.position.incarnation < self.numbering.current;
-        if parts.port.has_partner() && (is_outbid || parts.disk.names(parts.canvass.roll()).is_none()) {
-            self.node.iter_mut().for_each(Node::commit_soon);
+        if let Some((term, node)) = self.term.as_mut().zip(self.node.as_mut()) {
+            term.tell(parts, node);
         }
+        let unread = self.unread.take_if(|(until, _)| self.term.is_some() || parts.port.reached(*until));
+        unread.into_iter().flat_map(|(_, inputs)| inputs).for_each(|input| self.give(parts, input));
+        self.review_partner(parts);
         // A partner of a later release may have stored what this one cannot read.
         if self.start_node(parts).is_err() {
             parts.disk.is_unreadable = true;
@@ -322,15 +349,18 @@ impl Active {
                 .for_each(|call| self.give(parts, call.into_input()));
         }
         self.run_node(parts);
+        match self.plan(parts) {
+            Some(plan) => parts.election.seek(&mut parts.port, plan),
+            None => parts.election.rest(),
+        }
         if let Some(node) = &mut self.node {
             parts.reach.doubt(&mut parts.port, &parts.directory, node.take_probed());
         }
         let is_ready = self.node.as_ref().is_some_and(Node::is_ready);
-        parts.replaced.may_have_partner &= !is_ready;
         let (is_covered, has_hung) = (self.is_covered(parts), self.has_hung(parts.port.time()));
         if let Some(follower) = &mut self.follower {
             (follower.is_ready, follower.is_covered, follower.has_hung) = (is_ready, is_covered, has_hung);
-            follower.is_rejoining = self.node.as_ref().is_some_and(Node::is_rejoining);
+            follower.is_rejoining = parts.notes.is_rejoining(&parts.port);
             for (destination, grade) in self.asked.drain(..) {
                 let bytes = self.node.as_ref().map_or(0, |node| node.stock_bytes(destination, grade));
                 follower.push(&mut parts.port, Order::Stock(destination, grade, bytes));
@@ -358,35 +388,44 @@ impl Active {
         parts.directory.tell_connected(&mut parts.port, MachineMessage::Vacated(self.incarnation));
     }
 
-    /// Keeps the follower told of this incarnation's number, and both machines counting on the same voters.
-    fn tell_follower(&mut self, parts: &mut Parts) {
-        let Parts { port, canvass, .. } = parts;
-        let Some(follower) = &mut self.follower else {
-            if canvass.is_alone() && port.has_partner() {
-                canvass.runs = canvass.heard_runs().collect();
-            }
-            return;
+    /// The next view, if it wants one now.
+    fn plan(&self, parts: &mut Parts) -> Option<Plan> {
+        let Some(term) = &self.term else {
+            let aim = Aim::Lead { disk: parts.disk.place, in_doubt: false };
+            let plan = Plan { aim, follower: None, may_change_list: true, has_word: false };
+            return self.node.as_ref().map(|_| plan);
         };
-        follower.incarnation = self.numbering.current.number;
-        let is_told = |runs: &Runs| canvass.heard_runs().all(|(voter, run)| runs.get(&voter) == Some(&run));
-        match &self.runs {
-            Some((runs, mark)) if is_told(runs) => {
-                if follower.confirmed >= *mark && canvass.runs != *runs {
-                    canvass.runs = runs.clone();
-                }
-            }
-            _ => {
-                let runs = canvass.heard_runs().collect();
-                canvass.narrow_runs(&runs);
-                follower.push(port, Order::Runs(runs.clone()));
-                self.runs = Some((runs, follower.mark()));
-            }
-        }
+        let member = parts.election.view().followers.first().copied();
+        let follower = match (self.partner, &self.follower) {
+            (Partner::Dropping(since), _) if !may_drop_partner(parts, since) => return None,
+            (Partner::Dropping(_) | Partner::Out, _) => None,
+            (Partner::InStep, Some(it)) => Some(Member { machine: parts.port.me().partner(), run: it.run }),
+            _ => member,
+        };
+        let Parts { port, election, .. } = parts;
+        // A machine that has been restored with old settings does not undo a change while its partner is there.
+        let may_change_list = match &self.follower {
+            Some(follower) => follower.wanted == list_hash(&port.config.witnesses),
+            None => self.is_alone(),
+        };
+        let floor = self.node.as_ref().and_then(Node::wanted_serials);
+        let is_wanted = election.is_seeking()
+            || follower != member
+            || follower != election.possible_follower()
+            || floor.is_some()
+            || term.wants_base()
+            || election.is_outdated(port, may_change_list)
+            || self
+                .probed_at
+                .is_some_and(|at| port.time() < at + PROBE_LASTS && !election.has_stored_since(at));
+        is_wanted.then(|| Plan { aim: term.aim(floor), follower, may_change_list, has_word: false })
     }
 
-    fn rival(&self, parts: &Parts) -> Option<u64> {
-        let noted = self.node.as_ref().map_or(0, Node::noted_incarnation);
-        self.numbering.rival(parts, noted).filter(|_| parts.disk.is_shared(&parts.port))
+    /// Whether the witnesses have just shown that they could store a successor's view. If not, they are asked.
+    fn could_be_succeeded(&mut self, parts: &Parts) -> bool {
+        let now = parts.port.time();
+        self.probed_at.take_if(|at| now >= *at + PROBE_LASTS);
+        parts.election.has_stored_since(*self.probed_at.get_or_insert(now))
     }
 
     fn partner_could_win(&self) -> bool {
@@ -415,16 +454,15 @@ impl Active {
         }
         self.own_behind_since = is_behind.then(|| self.own_behind_since.unwrap_or(now));
         // The partner may only have asked longer ago, so both ask again.
-        if could && !parts.canvass.could_win(&parts.port) {
-            parts.canvass.silent(now).for_each(|voter| parts.reach.suspect(&mut parts.port, voter));
+        if could && !parts.election.could_win(&parts.port) {
+            parts.election.lapsed(now).for_each(|voter| parts.reach.suspect(&mut parts.port, voter));
         }
-        let is_asked = now < self.hands_over_until && self.is_in_step(parts);
-        if is_asked && self.node.as_mut().is_none_or(|node| !node.is_ready() || node.could_successor_lease())
-        {
+        let is_asked = now < self.hands_over_until && could;
+        if is_asked && self.could_be_succeeded(parts) {
             return true;
         }
         could
-            && (self.has_stalled(&mut parts.port)
+            && (self.has_stalled(parts)
                 || parts.port.is_expiring
                 || parts.port.is_stopping
                 || parts.reach.is_outdone(&mut parts.port, &parts.directory))
@@ -432,15 +470,18 @@ impl Active {
 
     /// Whether this disk is too far behind the partner's. One that is only slowish still serves some calls, which is
     /// better than none from a successor that gets no lease. The witnesses are asked in time to have answered.
-    fn has_stalled(&mut self, port: &mut Port) -> bool {
+    fn has_stalled(&mut self, parts: &mut Parts) -> bool {
         let Some(since) = self.own_behind_since else { return false };
         let began = self.commit.map_or(since, |commit| commit.began.min(since));
-        let (other, allowed) = (since - began, self.lag.time_allowed(port.machines.side, since - began));
-        let mut has_taken = |time| port.has_waited_until(began + port.patience(time));
-        let holds_on = (self.node.as_mut()).is_some_and(|node| {
-            node.needs_lease() && has_taken(allowed / 2) && !node.could_successor_lease()
-        });
-        has_taken(if holds_on { other + DISK_LAG } else { allowed })
+        // The commit may have queued behind a note.
+        let busy_since = parts.disk.busy_since().unwrap_or(began);
+        let has_taken = |port: &mut Port, time| port.has_waited_until(busy_since + port.patience(time));
+        let (other, allowed) =
+            (since - began, self.lag.time_allowed(parts.port.machines.side, since - began));
+        let holds_on = self.node.as_ref().is_some_and(Node::needs_lease)
+            && has_taken(&mut parts.port, allowed / 2)
+            && !self.could_be_succeeded(parts);
+        has_taken(&mut parts.port, if holds_on { other + DISK_LAG } else { allowed })
     }
 
     /// Moves between being alone and being in step.
@@ -448,7 +489,7 @@ impl Active {
         let now = parts.port.time();
         let silent_since = self.follower.as_ref().and_then(|follower| follower.silent_since);
         // Nothing waits for a lone machine's follower, which may be busy with its copy.
-        let silence = if parts.canvass.is_alone() { PATIENCE } else { SILENCE };
+        let silence = if self.is_alone() { PATIENCE } else { SILENCE };
         if silent_since.is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(silence)))
             || (self.follower.is_some() && !parts.port.has_partner())
         {
@@ -478,10 +519,11 @@ impl Active {
         {
             follower.mark();
         }
-        if self.partner_synced.0 != synced {
-            self.partner_synced = (synced, now);
+        let writes = self.follower.as_ref().map_or(0, |follower| follower.writes);
+        if self.partner_synced.0 != writes {
+            self.partner_synced = (writes, now);
         }
-        // Commits that did not wait for the partner may have queued behind one sync of its own, as no other does.
+        // A commit may have queued there behind one other sync: of a note, or of commits that did not wait for it.
         let lags = self.partner_behind.is_some_and(|(_, began, ended)| {
             let began_there = self.partner_synced.1.clamp(began, ended + DISK_LAG);
             parts.port.has_waited_until(
@@ -494,57 +536,58 @@ impl Active {
         let stands_alone = !parts.port.reached(self.stands_alone_until) && !parts.port.is_stopping;
         let is_on_probation = now < self.probation_until && !parts.port.is_stopping;
         // A claim takes a sync, during which a disk that is only just too slow catches up.
-        let is_claiming =
-            is_on_probation && !parts.canvass.is_alone() && parts.canvass.could_win(&parts.port);
-        match self.follower.as_mut().filter(|_| !lags && !stands_alone && !is_claiming) {
-            None if parts.canvass.is_alone() => {}
-            None => {
-                self.release_at = None;
-                parts.claim();
-            }
-            Some(_) if parts.canvass.is_alone() && (synced == 0 || is_on_probation) => {}
-            Some(follower) => match self.release_at {
-                None => {
-                    parts.take_stance(Stance::Watching);
-                    self.release_at = Some(follower.mark());
+        let is_claiming = is_on_probation && !self.is_alone() && parts.election.could_win(&parts.port);
+        // It would wait for nothing, while no view can name the partner.
+        let is_too_soon = synced == 0 || is_on_probation || parts.election.is_overdue(now);
+        let may_be_named = self.is_admitted() && parts.election.possible_follower().is_some();
+        self.partner =
+            match (self.follower.as_mut().filter(|_| !lags && !stands_alone && !is_claiming), self.partner) {
+                (None, _) | (_, Partner::Dropping(_)) if !may_be_named => Partner::Out,
+                (None, Partner::Dropping(since)) => Partner::Dropping(since),
+                (None, _) => {
+                    parts.election.ask_now(&parts.port);
+                    Partner::Dropping(now)
                 }
-                Some(mark) if synced >= mark => parts.take_stance(Stance::Releasing),
-                Some(_) => {}
-            },
-        }
-        let is_unconfirmed = self.follower.is_none() && !parts.canvass.is_alone();
-        self.unconfirmed_since = is_unconfirmed.then(|| self.unconfirmed_since.unwrap_or(now));
+                (Some(_), _) if planted::has(Bug::JoinBehind) => Partner::InStep,
+                (Some(_), Partner::Out) if is_too_soon => Partner::Out,
+                (Some(follower), Partner::Out | Partner::Dropping(_)) => Partner::Joining(follower.mark()),
+                (Some(_), Partner::Joining(mark)) if synced < mark => Partner::Joining(mark),
+                (Some(_), _) => Partner::InStep,
+            };
+        assert!(!(self.is_alone() && may_be_named), "invariant 2: a commit waits for every possible member");
     }
 
     fn run_node(&mut self, parts: &mut Parts) {
         let synced = self.follower.as_ref().map_or(0, |follower| follower.synced);
-        let needs_partner = !parts.canvass.is_alone() && !planted::has(Bug::CommitToOneDisk);
+        let needs_partner = !self.is_alone() && !planted::has(Bug::CommitToOneDisk);
         let is_done = |commit: &mut Commit| {
             parts.disk.is_durable(commit.write) && (!needs_partner || synced >= commit.mark)
         };
         if let Some(commit) = self.commit.take_if(is_done) {
-            parts.canvass.reached = commit.position;
-            self.numbering.outbid(parts, commit.rival);
+            self.term.iter_mut().for_each(|term| term.on_stored(commit.position));
             self.give(parts, Input::Synced);
         }
-        let mut outputs = std::mem::take(&mut self.outputs);
+        let (mut outputs, is_alone) = (std::mem::take(&mut self.outputs), self.is_alone());
         while let Some(node) = &mut self.node {
             self.fence
                 .for_node
                 .drain(..)
                 .map(Call::into_input)
                 .for_each(|input| node.handle(parts.port.now, input));
-            if parts.disk.is_shared(&parts.port) {
-                node.set_incarnation(self.numbering.current.number);
-            }
-            node.set_alone(parts.canvass.is_alone(), parts.port.time() < self.stands_alone_until);
-            node.set_gone(&parts.port.machines.gone);
-            parts.replaced.set_witnesses(node.witnesses());
+            node.set_alone(is_alone, parts.port.time() < self.stands_alone_until);
+            parts.election.end_roll_call().into_iter().for_each(|as_of| node.on_confirmed(as_of));
+            parts.replaced.set_witnesses(parts.election.witnesses());
+            // A batch that queued behind a note would make later calls wait for three syncs.
+            let note_began = parts.disk.busy_since().filter(|_| self.commit.is_none());
+            node.hold_commit(note_began.is_some_and(|at| !parts.port.reached(at + TOO_SLOW)));
             node.set_slack(parts.port.lateness.round_trip());
             node.poll(parts.port.now, &mut outputs);
+            if node.take_wish_to_confirm() && self.term.is_some() {
+                parts.election.call_roll(&parts.port);
+            }
             parts.port.wake = parts.port.wake.min(node.wake_at());
             outputs.drain(..).for_each(|output| self.perform(parts, output));
-            self.fence.release(parts, self.follower.as_mut());
+            self.fence.release(parts, self.follower.as_mut(), is_alone);
             if self.fence.for_node.is_empty() {
                 break;
             }
@@ -555,10 +598,8 @@ impl Active {
     fn perform(&mut self, parts: &mut Parts, output: Output) {
         match output {
             Output::Send { to, bytes } => {
-                if Packet::vouches(&bytes) {
-                    parts.replaced.ask_about_partner(&mut parts.port, &parts.directory, to);
-                }
-                self.fence.send(parts, self.follower.as_mut(), to, bytes)
+                let is_alone = self.is_alone();
+                self.fence.send(parts, self.follower.as_mut(), is_alone, to, bytes)
             }
             Output::Commit(batch) => self.commit = Some(self.write(parts, batch)),
             Output::Reply(id, Err(Denied::NotFound)) if parts.replaced.is_in_doubt(parts.port.time()) => {
@@ -573,18 +614,22 @@ impl Active {
     }
 
     fn write(&mut self, parts: &mut Parts, mut batch: Batch) -> Commit {
-        let rival = self.rival(parts);
-        self.numbering.outbid(parts, rival.filter(|_| parts.canvass.is_alone()));
-        self.tell_follower(parts);
-        let mut incarnation = self.numbering.current;
-        // Until it has a lease it acts on nothing, and must not come to outrank a partner that it knows nothing of.
-        if parts.replaced.may_have_partner {
-            incarnation.number = parts.disk.position.incarnation.number;
-        }
-        parts.disk.mark(&parts.port, &mut batch, incarnation, parts.canvass.roll());
+        let awaits = self.node.as_ref().and_then(Node::commit_to_witness);
+        parts.disk.mark(&mut batch, self.term.as_mut().and_then(|term| term.place(parts, awaits)));
         let mark =
             self.follower.as_mut().map_or(FIRST_MARK, |follower| follower.commit(&mut parts.port, &batch));
         let (began, write) = (parts.port.time(), parts.disk.write(batch));
-        Commit { began, write, mark, position: parts.disk.position, rival }
+        Commit { began, write, mark, position: parts.disk.place.position }
     }
+}
+
+/// A sole member that could not serve would stop its site. So it first shows that its disk works, and that it hears its
+/// witnesses.
+fn may_drop_partner(parts: &mut Parts, wanted_since: Micros) -> bool {
+    let (since, yields) = (wanted_since.saturating_sub(LATELY), parts.should_yield(wanted_since));
+    let Parts { port, disk, hurries_until, .. } = parts;
+    let is_fit = !port.is_stopping && (port.time() < *hurries_until || disk.has_worked_since(since));
+    (is_fit || planted::has(Bug::ClaimUnfit))
+        && !yields
+        && (!port.is_expiring || port.reached(wanted_since + LAST_RESORT))
 }

@@ -3,34 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
+pub(super) use crate::names::MachineId;
 use crate::wire::Busy;
 use crate::{Input, NodeId, Output, RecordKey, Secret, Side};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct MachineId {
-    pub node: NodeId,
-    pub side: Side,
-}
-
-impl MachineId {
-    /// The machine that every node has.
-    pub fn first(node: NodeId) -> Self {
-        Self { node, side: Side::First }
-    }
-
-    pub fn partner(self) -> Self {
-        Self { side: self.side.other(), ..self }
-    }
-}
-
-/// A node's number also stands for its first machine.
-impl From<NodeId> for MachineId {
-    fn from(node: NodeId) -> Self {
-        Self::first(node)
-    }
-}
 
 /// One connection. Two copies of a machine differ only in the connections that they use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -129,8 +129,12 @@ impl Directory {
         port.send(to.into(), self.line_to(to.into()), message);
     }
 
+    /// Their partners are told too, which would otherwise not know whom to call when they miss those.
     pub fn tell_connected(&self, port: &mut Port, message: MachineMessage) {
-        self.connected.iter().for_each(|machine| port.send(*machine, self.line_to(*machine), message));
+        let partners = self.connected.iter().filter(|it| port.is_paired(it.node)).map(|it| it.partner());
+        for machine in BTreeSet::from_iter(partners.chain(self.connected.iter().copied())) {
+            port.send(machine, self.line_to(machine), message.clone());
+        }
     }
 
     /// Returns whether it may be a connection to the holder.

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use super::api::Action;
 use super::port::Port;
-use super::roll::Roll;
 use crate::encoding::encode_secret;
 use crate::env::REQUEST_DEADLINE;
 use crate::journal::{self, Record};
-use crate::wire::{Incarnation, Note, Position};
-use crate::witness::mark_as_behind;
+use crate::succession::Place;
+use crate::view::register::Note;
 use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey, Secret};
 
 /// A commit that takes this much longer at one machine than at the other has stalled.
@@ -20,28 +19,26 @@ pub(super) const TOO_SLOW: Micros = REQUEST_DEADLINE / 2;
 /// One that takes this long has hung, whatever the other machine's does.
 pub(super) const DISK_HANG: Micros = 1000 * MILLISECOND;
 
+/// Two disks that are alike end a commit within this long of each other.
+const NOTES_WAIT: Micros = 2 * MILLISECOND;
+
 /// Shared with the node that starts from them, so that a takeover need not copy the reserves.
 pub(super) type Records = BTreeMap<RecordKey, Arc<Secret>>;
 
-/// With the voters in force, and whether the node had two machines. Store format 4 does not say that.
-type Stored = (Position, Option<Vec<NodeId>>, Option<bool>);
-
 #[derive(Default)]
 pub(super) struct Disk {
-    /// Every record, with the writes that are not yet durable. A node that is serving without a
+    /// Every record but the notes, with the writes that are not yet durable. A node that is serving without a
     /// standby has no use for it.
     records: Option<Records>,
-    pub position: Position,
-    /// The voters that the position names, and the first write that did.
-    voters: Option<(Option<Vec<NodeId>>, u64)>,
-    /// Whether the node had two machines at that position.
-    was_paired: Option<bool>,
+    pub place: Place,
     /// A node could not start from it, so this process takes no further role.
     pub is_unreadable: bool,
     queued: Batch,
     /// Counts writes, of which several may share a commit.
     written: u64,
     durable: u64,
+    /// The last that was not of a note.
+    records_written: u64,
     /// The last write of the outstanding commit, and when that began.
     committing: Option<(u64, Micros)>,
     /// When the last commit ended.
@@ -50,37 +47,30 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    /// Also returns the voters in force, which are the `witnesses` unless the disk names others.
+    /// Also returns the notes, which are this machine's own. They are in no copy, and its node never sees them.
     pub fn new(
-        stored: Vec<(RecordKey, Secret)>,
-        witnesses: &[NodeId],
-    ) -> Result<(Self, Roll), DamagedRecord> {
+        mut stored: Vec<(RecordKey, Secret)>,
+    ) -> Result<(Self, BTreeMap<NodeId, Note>), DamagedRecord> {
+        let notes = stored.extract_if(.., |(key, _)| noted_node(key).is_some());
+        let notes = notes.map(|(key, value)| {
+            noted_node(&key).zip(journal::decode(value.expose())).ok_or(DamagedRecord(key))
+        });
+        let notes = notes.collect::<Result<_, _>>()?;
         let (records, key) = (records_of(stored), Record::Position.key());
-        let (position, voters, was_paired): Stored = match records.get(&key) {
-            Some(value) => journal::decode(value.expose()).ok_or(DamagedRecord(key))?,
-            None => (
-                Position { commits: u64::from(!records.is_empty()), ..Position::default() },
-                Some(witnesses.into()),
-                Some(false),
-            ),
-        };
-        let roll = Roll::of(voters.as_deref().unwrap_or(witnesses));
-        let voters = records.contains_key(&Record::Position.key()).then_some((voters, 0));
-        Ok((Self { records: Some(records), position, voters, was_paired, ..Self::default() }, roll))
+        let place = records.get(&key).map_or(Some(Place::default()), |value| journal::decode(value.expose()));
+        Ok((
+            Self { place: place.ok_or(DamagedRecord(key))?, records: Some(records), ..Self::default() },
+            notes,
+        ))
     }
 
     pub fn records(&self) -> Option<&Records> {
         self.records.as_ref()
     }
 
-    pub fn serial_ceiling(&self) -> Option<u64> {
-        let note: Note = journal::decode(self.records()?.get(&Record::OwnNote.key())?.expose())?;
-        Some(note.serial_ceiling)
-    }
-
     /// The records for a node to start from, once all of them are durable.
     pub fn for_node(&mut self, keep: bool) -> Option<impl Iterator<Item = (RecordKey, Arc<Secret>)>> {
-        if self.durable < self.written || self.records.is_none() {
+        if self.durable < self.records_written || self.records.is_none() {
             return None;
         }
         let (taken, position) = (self.records.take_if(|_| !keep), Record::Position.key());
@@ -88,53 +78,30 @@ impl Disk {
         Some(kept.chain(taken.into_iter().flatten()).filter(move |(key, _)| *key != position))
     }
 
-    /// Whether its node has, or ever had, two machines.
-    pub fn is_shared(&self, port: &Port) -> bool {
-        port.has_partner() || self.position.incarnation != Incarnation::default()
-    }
-
-    /// Whether a partner could have gone on from this disk. Store format 4 has a position only if there ever was one.
-    pub fn was_paired(&self) -> bool {
-        self.was_paired != Some(false)
-    }
-
-    /// Call before becoming active with nothing to show that no partner has gone on from this disk. The mark is
-    /// stored ahead of any copy, so it outlasts restarts and changes of role until the witnesses have been heard.
-    pub fn doubt(&mut self) {
-        let key = Record::OwnNote.key();
-        if self.was_paired()
-            && let Some(note) = self.records().and_then(|records| mark_as_behind(records.get(&key)?.expose()))
-        {
-            self.write(Batch { writes: vec![(key, Some(note))], ..Batch::default() });
-        }
-    }
-
-    /// The first of the writes that have named these voters since, unless the last named others.
-    pub fn names(&self, roll: &Roll) -> Option<u64> {
-        let (voters, write) = self.voters.as_ref()?;
-        (voters.as_ref() == Some(&roll.voters)).then_some(*write)
-    }
-
-    /// Makes `batch` move the position on, and name the voters. A disk that was never shared needs neither.
-    pub fn mark(&self, port: &Port, batch: &mut Batch, incarnation: Incarnation, roll: &Roll) {
-        if self.is_shared(port) {
-            let position = Position { incarnation, commits: self.position.commits.saturating_add(1) };
-            let stored: Stored = (position, Some(roll.voters.clone()), Some(port.has_partner()));
-            batch.writes.push((Record::Position.key(), Some(encode_secret(&stored))));
+    /// Makes `batch` take the disk to this place, or with none say that it is past its last.
+    pub fn mark(&self, batch: &mut Batch, place: Option<Place>) {
+        let place = place.unwrap_or(Place { has_more: true, ..self.place });
+        if place != self.place {
+            batch.writes.push((Record::Position.key(), Some(encode_secret(&place))));
         }
     }
 
     /// Returns a number for [`is_durable`](Self::is_durable).
+    pub fn write_note(&mut self, node: NodeId, note: &Note) -> u64 {
+        self.queued.writes.push((Record::Note(node).key(), Some(encode_secret(note))));
+        self.written += 1;
+        self.written
+    }
+
+    /// Likewise.
     pub fn write(&mut self, mut batch: Batch) -> u64 {
         if let Some((key, Some(value))) = batch.writes.last()
             && *key == Record::Position.key()
         {
-            let (position, voters, was_paired): Stored = journal::decode(value.expose()).unwrap_or_default();
-            self.voters.take_if(|(named, _)| *named != voters);
-            self.voters.get_or_insert((voters, self.written + 1));
-            (self.position, self.was_paired) = (position, was_paired);
-        } else if !batch.writes.is_empty() {
-            self.position.commits = self.position.commits.max(1);
+            self.place = journal::decode(value.expose()).unwrap_or_default();
+        }
+        if !batch.writes.is_empty() {
+            self.records_written = self.written + 1;
         }
         if let Some(records) = &mut self.records {
             apply(records, batch.writes.iter().cloned());
@@ -158,7 +125,7 @@ impl Disk {
         }
         batch.writes.extend(copy.into_iter().map(|(key, value)| (key, Some(Arc::unwrap_or_clone(value)))));
         batch.writes.extend(position.map(|position| (key, Some(Arc::unwrap_or_clone(position)))));
-        (self.position, self.voters) = (Position::default(), None);
+        self.place = Place::default();
         self.write(batch)
     }
 
@@ -209,11 +176,12 @@ impl Disk {
 
     pub fn on_loaded(&mut self, stored: Vec<(RecordKey, Secret)>) {
         let mut records = records_of(stored);
-        apply(&mut records, self.queued.writes.iter().cloned());
+        apply(&mut records, self.queued.writes.iter().filter(|(key, _)| noted_node(key).is_none()).cloned());
         (self.records, self.loading) = (Some(records), false);
     }
 
-    pub fn poll(&mut self, port: &mut Port, wants_records: bool) {
+    /// If it `expects_batch`, notes wait a moment to share that one's sync.
+    pub fn poll(&mut self, port: &mut Port, wants_records: bool, expects_batch: bool) {
         if self.committing.is_some() || self.loading {
             return;
         }
@@ -221,6 +189,13 @@ impl Disk {
             self.loading = true;
             port.out.push(Action::Load);
         } else if self.durable < self.written {
+            let has_only_notes = self.is_durable(self.records_written);
+            if expects_batch
+                && has_only_notes
+                && self.synced_at.is_some_and(|at| !port.reached(at + NOTES_WAIT))
+            {
+                return;
+            }
             self.committing = Some((self.written, port.time()));
             port.out.push(Action::Node(Output::Commit(std::mem::take(&mut self.queued))));
         }
@@ -233,7 +208,13 @@ impl Disk {
 }
 
 fn records_of(stored: Vec<(RecordKey, Secret)>) -> Records {
-    stored.into_iter().map(|(key, value)| (key, Arc::new(value))).collect()
+    let records = stored.into_iter().filter(|(key, _)| noted_node(key).is_none());
+    records.map(|(key, value)| (key, Arc::new(value))).collect()
+}
+
+fn noted_node(key: &[u8]) -> Option<NodeId> {
+    let Record::Note(node) = journal::decode(key)? else { return None };
+    Some(node)
 }
 
 pub(super) fn apply(records: &mut Records, writes: impl IntoIterator<Item = (RecordKey, Option<Secret>)>) {

@@ -8,7 +8,7 @@ use super::messages::{Call, Order};
 use super::parts::Parts;
 use crate::planted::{self, Bug};
 use crate::wire::Packet;
-use crate::{Denied, KeyId, NodeId, Progress, Refusal, RequestId, Served};
+use crate::{Denied, KeyId, NodeId, Progress, RequestId, Served};
 
 /// The node sends again whatever is dropped beyond this.
 const MAX_HELD_FOR_PEER: usize = 256;
@@ -73,9 +73,15 @@ impl Fence {
 
     /// A session or a witness's word outlasts this machine's turn, and a peer whose disk has been restored would
     /// believe what it says of stored key. So each begins only with a confirmation, which what follows must not pass.
-    pub fn send(&mut self, parts: &mut Parts, follower: Option<&mut Follower>, to: NodeId, bytes: Vec<u8>) {
-        let asks =
-            !parts.canvass.is_alone() && Packet::vouches(&bytes) && !planted::has(Bug::VouchUnconfirmed);
+    pub fn send(
+        &mut self,
+        parts: &mut Parts,
+        follower: Option<&mut Follower>,
+        is_alone: bool,
+        to: NodeId,
+        bytes: Vec<u8>,
+    ) {
+        let asks = !is_alone && Packet::vouches(&bytes) && !planted::has(Bug::VouchUnconfirmed);
         let queue = (to, asks && matches!(Packet::decode(&bytes), Some((Packet::Witness(_), _))));
         if !asks && !self.packets.contains_key(&queue) {
             return parts.directory.send(&mut parts.port, to, bytes);
@@ -87,23 +93,19 @@ impl Fence {
     }
 
     /// Lets go, in order, of all that may go.
-    pub fn release(&mut self, parts: &mut Parts, mut follower: Option<&mut Follower>) {
+    pub fn release(&mut self, parts: &mut Parts, mut follower: Option<&mut Follower>, is_alone: bool) {
         let taken = follower.as_ref().map_or(0, |follower| follower.confirmed);
         while self.issuing.pop_front_if(|(mark, _)| *mark <= taken).is_some() {}
-        let confirmed = if parts.canvass.is_alone() { Mark::MAX } else { taken };
+        let confirmed = if is_alone { Mark::MAX } else { taken };
         self.packets.retain(|(to, _), held| {
             while let Some((_, bytes)) = held.pop_front_if(|(mark, _)| *mark <= confirmed) {
                 parts.directory.send(&mut parts.port, *to, bytes);
             }
             !held.is_empty()
         });
-        while let Some((_, id, mut reply)) =
+        while let Some((_, id, reply)) =
             self.replies.pop_front_if(|(mark, ..)| *mark <= confirmed || planted::has(Bug::ReplyUnconfirmed))
         {
-            if reply.is_ok() && parts.replaced.is_map_disputed() {
-                self.for_node.extend(Call::unsent(&reply));
-                reply = Err(Denied::Refused(Refusal::CatchingUp));
-            }
             match id.0 {
                 ..PARTNERS_CALLS => self.for_node.extend(parts.calls.answer(&mut parts.port, id, reply)),
                 _ => match self.passed.remove(&id).zip(follower.as_mut()) {

@@ -8,6 +8,7 @@ use super::lateness::Transit;
 use super::messages::{Candidate, Follow, Lead, Order, ToPartner};
 use super::port::Port;
 use crate::encoding::encode_secret;
+use crate::wire::RunId;
 use crate::{Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey, SECOND, Secret};
 
 /// A standby takes over once a beat is overdue, so a machine beats faster while it has calls to serve.
@@ -38,6 +39,7 @@ struct Copying {
 }
 
 pub(super) struct Follower {
+    pub run: RunId,
     pub line: u64,
     pub session: u64,
     /// When it last showed that it follows. An offer does not, nor an answer that waited through a stall here.
@@ -50,12 +52,12 @@ pub(super) struct Follower {
     pub synced: Mark,
     pub could_win: bool,
     pub wanted: u64,
+    pub writes: u64,
     /// What the next `Lead` will say of the node.
     pub is_ready: bool,
     pub is_covered: bool,
     pub has_hung: bool,
     pub is_rejoining: bool,
-    pub incarnation: u64,
     pub sent: Mark,
     received: u64,
     orders: Vec<Secret>,
@@ -77,6 +79,7 @@ pub(super) struct Follower {
 impl Follower {
     pub fn new(now: Micros, line: u64, candidate: Candidate, needs_copy: bool) -> Self {
         Self {
+            run: candidate.run,
             line,
             session: candidate.session,
             heard: 0,
@@ -86,11 +89,11 @@ impl Follower {
             synced: 0,
             could_win: false,
             wanted: 0,
+            writes: 0,
             is_ready: false,
             is_covered: false,
             has_hung: false,
             is_rejoining: false,
-            incarnation: 0,
             sent: 0,
             received: 0,
             orders: Vec::from_iter(needs_copy.then(|| encode_secret(&Order::Copy))),
@@ -150,7 +153,7 @@ impl Follower {
         if follow.confirmed >= self.first_since_stall {
             self.heard = now;
         }
-        (self.could_win, self.wanted) = (follow.could_win, follow.wanted);
+        (self.could_win, self.wanted, self.writes) = (follow.could_win, follow.wanted, follow.writes);
         (self.confirmed, self.synced) = (follow.confirmed.min(self.sent), follow.synced.min(self.sent));
         self.silent_since = (self.confirmed < self.answer_owed).then_some(now);
         follow.number == self.received
@@ -208,7 +211,7 @@ impl Follower {
         // A machine that runs late is waited for longer anyway, and has no time to spare.
         let is_brisk = self.needed_at.is_some_and(|at| self.sent_at < at + BRISK_FOR);
         self.beat = if is_brisk && port.lateness.allowance() == 0 { BRISK_BEAT } else { IDLE_BEAT };
-        let Self { session, sent: number, is_ready, is_covered, sent_at, beat, incarnation, .. } = *self;
+        let Self { session, sent: number, is_ready, is_covered, sent_at, beat, .. } = *self;
         let (orders, moves) = (std::mem::take(&mut self.orders), port.config.moves.count());
         let lead = Lead {
             session,
@@ -222,7 +225,7 @@ impl Follower {
             needs_no_answer,
             sent_at,
             beat,
-            incarnation,
+            leader: port.run,
         };
         port.tell_partner(Some(self.line), &ToPartner::Lead(lead));
     }

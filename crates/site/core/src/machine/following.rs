@@ -3,18 +3,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::canvass::Runs;
 use super::disk::{Records, apply};
 use super::follower::{IDLE_BEAT, OVERDUE};
 use super::lateness::Transit;
 use super::messages::{Call, Follow, Lead, Order, ToPartner};
 use super::parts::Parts;
 use super::reach::ANSWER_WITHIN;
-use super::roll::Roll;
-use super::vote::Stance;
 use crate::encoding::encode_secret;
 use crate::env::STARVED_SLACK;
 use crate::journal::decode;
+use crate::quorum::list_hash;
+use crate::wire::RunId;
 use crate::{Batch, Denied, Grade, Micros, NodeId, Refusal, SECOND};
 
 /// Commits must not pile up in memory behind a disk that has hung.
@@ -23,6 +22,7 @@ const DISK_HUNG: Micros = 5 * SECOND;
 const CALLS_PER_MESSAGE: usize = 512;
 
 pub(super) struct Following {
+    leader: RunId,
     pub line: u64,
     pub session: u64,
     /// What the active machine last said of the node.
@@ -39,6 +39,8 @@ pub(super) struct Following {
     sent: u64,
     /// The last `synced`, `could_win` and `wanted` that were sent.
     reported: (u64, bool, u64),
+    /// How many writes the disk had ended at the last poll.
+    writes: u64,
     owes_answer: bool,
     transit: Transit,
     /// The commit that is arriving.
@@ -47,17 +49,15 @@ pub(super) struct Following {
     copy: Option<Records>,
     /// Each write that is not yet durable, and the last `Lead` that does not depend on it.
     unsynced: VecDeque<(u64, u64)>,
-    /// The voters' processes that the active machine counts on, until this one has caught up and may too.
-    runs: Option<Runs>,
     calls: Vec<Call>,
 }
 
 impl Following {
-    /// The active machine has begun this session, and dropped any claim of its own to do so.
-    pub fn new(parts: &mut Parts, line: u64, session: u64) -> Self {
-        parts.take_stance(Stance::Releasing);
+    /// The active machine has begun a session with this message.
+    pub fn new(parts: &mut Parts, line: u64, &Lead { session, leader, .. }: &Lead) -> Self {
         parts.unissued.clear();
         Self {
+            leader,
             line,
             session,
             is_ready: false,
@@ -71,11 +71,11 @@ impl Following {
             received: 0,
             sent: 0,
             reported: (0, false, 0),
+            writes: 0,
             owes_answer: false,
             transit: Transit::default(),
             batch: Batch::default(),
             copy: None,
-            runs: None,
             unsynced: VecDeque::from([(parts.disk.written(), 0)]),
             calls: parts.calls.unanswered(parts.port.time()).collect(),
         }
@@ -92,9 +92,9 @@ impl Following {
         self.calls.push(call);
     }
 
-    /// Returns false if a message has been lost.
+    /// Returns false if a message has been lost, or its sender replaced.
     pub fn on_lead(&mut self, parts: &mut Parts, lead: Lead) -> bool {
-        if lead.number != self.received + 1 {
+        if lead.number != self.received + 1 || !parts.is_leader(self.leader) {
             return false;
         }
         let (now, beat) = (parts.port.time(), if lead.beat == 0 { IDLE_BEAT } else { lead.beat.min(SECOND) });
@@ -107,7 +107,6 @@ impl Following {
         }
         self.owes_answer |= !lead.needs_no_answer;
         self.known_moves = lead.moves;
-        parts.learn_of(lead.incarnation);
         lead.orders
             .iter()
             .filter_map(|order| decode(order.expose()))
@@ -131,8 +130,6 @@ impl Following {
                 self.unsynced.push_back((write, 0));
                 self.copy = None;
             }
-            (Order::Voters { list, is_quiet }, _) => parts.canvass.adopt(Roll::of(&list), is_quiet),
-            (Order::Runs(runs), _) => parts.canvass.narrow_runs(self.runs.insert(runs)),
             (Order::Unissued(keys), _) => parts.unissued.extend(keys),
             (Order::Stock(node, grade, bytes), _) => {
                 self.asked.remove(&(node, grade));
@@ -144,7 +141,13 @@ impl Following {
 
     /// Returns false once this machine should stop following.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
-        let Parts { port, disk, canvass, calls, .. } = parts;
+        if !parts.is_leader(self.leader) {
+            return false;
+        }
+        let Parts { port, disk, election, calls, .. } = parts;
+        election.rest();
+        self.owes_answer |=
+            std::mem::replace(&mut self.writes, disk.durable()) != self.writes && !self.unsynced.is_empty();
         while self.unsynced.pop_front_if(|(write, _)| disk.is_durable(*write)).is_some() {
             self.owes_answer = true;
         }
@@ -152,10 +155,6 @@ impl Following {
             Some(_) => 0,
             None => self.unsynced.front().map_or(self.received, |(_, before)| *before),
         };
-        if let Some(runs) = self.runs.take_if(|_| synced > 0) {
-            canvass.runs = runs;
-        }
-        canvass.disk = disk.position;
         // The active machine would answer some as if nobody had moved, and has served those that piled up in a pause.
         let (moves, has_just_woken) = (&port.config.moves, port.has_just_woken());
         let is_starved = port.lateness.round_trip() >= STARVED_SLACK;
@@ -169,11 +168,8 @@ impl Following {
                 calls.answer(port, id, Err(Denied::Refused(Refusal::CatchingUp)));
             }
         }
-        let (could_win, wanted) = (canvass.could_win(port), canvass.wanted.name);
-        // The node may have acted on all that is stored here, and a claim must tell the voters so as it wins.
-        if could_win && synced == self.received {
-            canvass.reached = disk.position;
-        }
+        let could_win = election.view().followers.contains(&port.member()) && election.could_win(port);
+        let wanted = list_hash(&port.config.witnesses);
         self.owes_answer |= (could_win, wanted) != (self.reported.1, self.reported.2);
         while std::mem::take(&mut self.owes_answer) || !self.calls.is_empty() {
             (self.reported, self.sent) = ((synced, could_win, wanted), self.sent + 1);
@@ -184,6 +180,7 @@ impl Following {
                 synced,
                 could_win,
                 wanted,
+                writes: disk.durable(),
                 sent_at: port.time(),
                 calls: self
                     .calls

@@ -5,8 +5,9 @@ use super::messages::{Call, ToPartner};
 use super::parts::Parts;
 use super::reach::UNHEARD;
 use super::{Machine, State};
-use crate::wire::{Busy, MachineMessage, Motion, Packet};
-use crate::{Input, NodeId, Side};
+use crate::view::register::{Request, Verb};
+use crate::wire::{Busy, MachineMessage, Packet, ViewMessage};
+use crate::{Input, NodeId};
 
 impl Machine {
     pub(super) fn give(&mut self, input: Input) {
@@ -16,7 +17,7 @@ impl Machine {
     }
 
     pub(super) fn on_input(&mut self, input: Input) {
-        let Parts { port, disk, directory, canvass, calls, .. } = &mut self.parts;
+        let Parts { port, disk, election, notes, calls, .. } = &mut self.parts;
         match Call::of(input) {
             Ok(call) => {
                 calls.note(port.time(), &call);
@@ -26,14 +27,17 @@ impl Machine {
                     State::Waiting(_) => {}
                 }
             }
-            Err(Input::Synced) => disk.on_synced(port.time()),
             Err(Input::Amend(config)) => {
                 port.config = config.clone();
                 self.give(Input::Amend(config));
             }
+            Err(Input::Synced) => {
+                disk.on_synced(port.time());
+                notes.on_synced(port, disk);
+            }
             Err(Input::Reconfigure(config)) => {
                 if std::mem::replace(&mut port.config, config.clone()).witnesses != config.witnesses {
-                    canvass.on_new_witnesses(port, directory, disk.is_shared(port));
+                    election.on_new_settings(port);
                 }
                 self.give(Input::Reconfigure(config));
             }
@@ -65,20 +69,32 @@ impl Machine {
 
     pub(super) fn on_connected(&mut self, line: Line) {
         self.announce(line, 0);
+        self.parts.election.on_connected(line.machine);
         if self.parts.directory.on_connected(line) {
-            self.on_reached(line.machine.node);
-        } else if line.machine.side == Side::First {
-            self.parts.canvass.on_connected(&mut self.parts.port, &self.parts.directory, line.machine.node);
+            self.give(Input::Connected(line.machine.node));
         }
     }
 
-    fn on_reached(&mut self, node: NodeId) {
-        self.parts.canvass.on_connected(&mut self.parts.port, &self.parts.directory, node);
-        self.give(Input::Connected(node));
+    /// Takes a message from any machine, even its partner or itself.
+    pub(super) fn on_view_message(&mut self, from: Line, message: ViewMessage) {
+        let Parts { port, disk, election, notes, replaced, .. } = &mut self.parts;
+        match message {
+            // The nodes that it is a witness for would name it, and then its original again.
+            ViewMessage::Request { .. } if replaced.is_copy => {}
+            ViewMessage::Request { question, request, .. } => {
+                if from.machine == port.me().partner() {
+                    election.learn(port, &request.after);
+                }
+                notes.on_request(port, disk, from, question, &request)
+            }
+            ViewMessage::Answer { question, answer, is_stored } => {
+                election.on_answer(port, from, question, answer, is_stored)
+            }
+        }
     }
 
     pub(super) fn on_message(&mut self, from: Line, bytes: Vec<u8>) {
-        let Parts { port, directory, canvass, reach, replaced, votes, .. } = &mut self.parts;
+        let Parts { port, directory, election, reach, replaced, .. } = &mut self.parts;
         let node = from.machine.node;
         match Packet::machine_message(&bytes) {
             None => {
@@ -96,28 +112,24 @@ impl Machine {
             Some(Ok(MachineMessage::Here { incarnation, answers, .. })) => {
                 let is_new = directory.on_here(port, from, incarnation, answers);
                 for bytes in directory.take_deferred(port.time(), from) {
-                    self.give(Input::Message { from: node, bytes });
+                    self.on_message(from, bytes);
                 }
                 if is_new {
-                    self.on_reached(node);
+                    self.parts.election.on_connected(from.machine);
+                    self.give(Input::Connected(node));
                 }
             }
             Some(Ok(MachineMessage::Who { has_copy, challenge })) => {
                 if has_copy {
                     replaced.on_copy_seen(port.time());
                 }
-                if let State::Active(active) = &mut self.state {
-                    active.node.iter_mut().for_each(|own| own.on_identity_doubted(node));
-                }
+                // It may know of a later view.
+                election.on_connected(from.machine);
                 self.announce(from, challenge);
             }
             Some(Ok(MachineMessage::Replaced { incarnation, by })) => {
                 replaced.on_word(port, node, incarnation, by)
             }
-            Some(Ok(MachineMessage::Unpaired(incarnation))) if port.is_paired(node) => {
-                port.answer(from, MachineMessage::Replaced { incarnation, by: from.machine.side.other() })
-            }
-            Some(Ok(MachineMessage::Unpaired(_))) => {}
             Some(Ok(MachineMessage::Seat(seat))) => self.on_seat(from, seat),
             Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
@@ -127,11 +139,24 @@ impl Machine {
             Some(Ok(MachineMessage::PartnerRevoked)) => {
                 reach.callers.on_partner_revoked(port.time(), from.machine)
             }
-            Some(Ok(MachineMessage::Motion { motion: Motion::Claim { .. }, .. }))
-                if reach.callers.puts_off_claim(port, directory, from.machine) => {}
-            Some(Ok(motion @ MachineMessage::Motion { .. })) => {
-                votes.iter_mut().for_each(|votes| votes.decide(port, from, motion))
-            }
+            Some(Ok(MachineMessage::View(message))) => match &*message {
+                // Such a run needs no other machine's consent. So it must not have an old map, or depose its original.
+                ViewMessage::Request { request, has_partner: false, .. }
+                    if matches!(request.verb, Verb::Prepare(_)) =>
+                {
+                    if port.is_paired(node) {
+                        return;
+                    }
+                    match request.after.machines.len() > 1 || directory.admits(port, from) {
+                        true => self.on_view_message(from, *message),
+                        false => directory.defer(port.time(), from, bytes),
+                    }
+                }
+                ViewMessage::Request { request, .. }
+                    if may_drop_member(request)
+                        && reach.callers.puts_off_claim(port, directory, from.machine) => {}
+                _ => self.on_view_message(from, *message),
+            },
             Some(Ok(MachineMessage::Ping { nonce, misses_partner })) => {
                 reach.callers.on_ping(port, from, nonce, misses_partner);
                 match (&mut self.state, misses_partner) {
@@ -148,7 +173,7 @@ impl Machine {
             }
             Some(Ok(MachineMessage::Missed)) => {
                 let has_role = match &mut self.state {
-                    State::Active(active) => active.ask_follower() || canvass.is_alone(),
+                    State::Active(active) => active.ask_follower() || active.is_alone(),
                     State::Following(following) => following.is_covered,
                     State::Waiting(_) => false,
                 };
@@ -156,11 +181,15 @@ impl Machine {
                     self.parts.miss_partner();
                 }
             }
-            // A first machine votes whether or not it holds its node.
-            Some(Ok(tally @ MachineMessage::Tally { .. })) if from.machine.side == Side::First => {
-                canvass.on_tally(port, from, tally)
-            }
-            Some(Ok(MachineMessage::Tally { .. })) => {}
         }
     }
+}
+
+fn may_drop_member(Request { after, verb }: &Request) -> bool {
+    !after.followers.is_empty()
+        && match verb {
+            Verb::Ask => false,
+            Verb::Prepare(_) => true,
+            Verb::Accept(ballot, next) => ballot.round == 0 && next.followers.is_empty(),
+        }
 }

@@ -1,25 +1,24 @@
 //! The messages between a node's two machines. They hold key, which never leaves the site.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use super::api::MachineId;
-use crate::wire::{Busy, Incarnation, Position, Seat};
+use crate::succession::Place;
+use crate::view::register::View;
+use crate::wire::{Busy, Incarnation, Position, RunId, Seat, ViewMessage};
 use crate::{AuditEntry, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, RecordKey, RequestId};
 use crate::{KeyId, Micros, Moves, Progress, Secret, Served};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToPartner {
-    /// The sender has no role, and offers to follow.
-    Waiting(Candidate),
+    /// The sender has no role, and offers to follow. This is the last view that it knows.
+    Waiting(Candidate, Box<View>),
     /// The sender's disk has stalled, so it will take no role for now.
     Unfit,
-    /// The sender is active, and does not lead the receiver.
-    Active {
-        incarnation: Incarnation,
-        is_alone: bool,
-    },
+    /// The sender leads this view.
+    Active(Box<View>),
     Seat(Seat),
     Lead(Lead),
     Follow(Follow),
@@ -37,15 +36,17 @@ pub(crate) enum ToPartner {
     Disk(Position),
     /// Answers `Disk`. Another process of the receiver's machine has a later one than both.
     Outdone,
+    View(Box<ViewMessage>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Candidate {
-    /// Drawn afresh when its process starts, and each time that it has been active.
-    pub life: u64,
+    pub run: RunId,
     /// Drawn afresh each time that it begins to wait.
     pub session: u64,
-    pub position: Position,
+    /// The name of the last view that it knows.
+    pub view: Incarnation,
+    pub disk: Place,
     /// It has just handed over.
     pub gives_way: bool,
 }
@@ -68,8 +69,7 @@ pub(crate) struct Lead {
     pub sent_at: Micros,
     /// The next is due within this long. 0 from a release that does not say.
     pub beat: Micros,
-    /// The number of the incarnation that the sender's commits name.
-    pub incarnation: u64,
+    pub leader: RunId,
     /// A commit has waited so long, for either disk, that no call can be served.
     pub has_hung: bool,
     /// The node has just started, and some for which it is a witness do not count on it yet.
@@ -88,15 +88,8 @@ pub(crate) enum Order {
     Reply(RequestId, Result<Served, Denied>),
     /// Answers [`Call::Expect`] with the bytes in that stock.
     Stock(NodeId, Grade, u64),
-    /// Vote with this list. If `is_quiet`, do not clear it.
-    Voters {
-        list: Vec<NodeId>,
-        is_quiet: bool,
-    },
     /// The node has stopped, and never issued these. Each has its destination.
     Unissued(Vec<(NodeId, KeyId)>),
-    /// Count on these processes of the voters, and no others.
-    Runs(BTreeMap<NodeId, u64>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -107,12 +100,14 @@ pub(crate) struct Follow {
     pub confirmed: u64,
     /// Every commit up to this `Lead` is on its disk. 0 until it has caught up.
     pub synced: u64,
-    /// A majority of the witnesses answer it, and would grant its claim.
+    /// It knows that it is a member, and a quorum of named runs answers it.
     pub could_win: bool,
     /// Each a [`Call`], likewise.
     pub calls: Vec<Secret>,
-    /// The name of the list of voters that it is configured with.
+    /// The name of the list of witnesses that it is configured with.
     pub wanted: u64,
+    /// How many writes of any kind its disk has ended.
+    pub writes: u64,
     pub sent_at: Micros,
 }
 

@@ -3,15 +3,14 @@
 //!
 //! Each start of the node is an incarnation, whether it follows a restart, a takeover or the end of
 //! a second copy. Other nodes keep track of them in their [`directory`]. Between a node's own two
-//! machines, the [`fence`] and the witnesses' [`vote`] see to it that only one serves at a time.
+//! machines, the [`fence`] and the [views](crate::view) see to it that only one serves at a time.
 
 mod active;
 mod api;
 mod calls;
-mod canvass;
-mod changeover;
 mod directory;
 mod disk;
+mod election;
 mod fence;
 mod follower;
 mod following;
@@ -20,30 +19,28 @@ mod lag;
 mod lateness;
 mod latest;
 pub(crate) mod messages;
-mod numbering;
+mod notes;
 mod parts;
 mod port;
 mod reach;
 mod replaced;
 mod roles;
-mod roll;
 mod seat;
+mod term;
 #[cfg(test)]
 mod tests;
-pub mod vote;
-mod votes;
+mod voters;
 mod waiting;
 
 use active::Active;
 pub use api::*;
-use canvass::Canvass;
 use disk::Disk;
+use election::Election;
 use following::Following;
+use notes::Notes;
 use parts::Parts;
 use port::Port;
-use roll::Roll;
 use seat::Seeking;
-use vote::Stance;
 use waiting::{PATIENCE, Waiting};
 
 use crate::journal::decode;
@@ -54,7 +51,7 @@ use crate::{
 };
 
 enum State {
-    Waiting(Waiting),
+    Waiting(Box<Waiting>),
     Following(Box<Following>),
     Active(Box<Active>),
 }
@@ -80,32 +77,26 @@ impl Machine {
         now: Now,
     ) -> Result<Self, DamagedRecord> {
         let mut port = Port::new(config, machines, entropy(), now);
-        let (directory, reach, votes, calls, replaced, latest_disk) = Default::default();
-        let (disk, roll) = Disk::new(stored, &port.config.witnesses)?;
-        let canvass = Canvass::new(roll, Roll::of(&port.config.witnesses), disk.position);
-        let (life, entropy) = (port.random(), Box::new(entropy));
-        let latest = Incarnation { number: 0, nonce: life };
+        let (directory, reach, calls, replaced, latest_disk) = Default::default();
+        let (disk, notes) = Disk::new(stored)?;
         let mut parts = Parts {
+            election: Election::new(&port, notes.get(&port.config.id).map(|note| note.view.clone())),
+            notes: Notes::new(&mut port, notes),
             port,
             disk,
             directory,
-            canvass,
             reach,
-            votes,
             calls,
             replaced,
             latest_disk,
-            entropy,
-            life,
-            latest,
+            entropy: Box::new(entropy),
+            incarnations: 0,
+            hurries_until: 0,
             unissued: Vec::new(),
         };
-        parts.replaced.may_have_partner = !parts.port.has_partner();
         let mut waiting = Waiting::new(&mut parts, false);
         waiting.seeking = Seeking::at_start();
-        let is_unpaired = !parts.port.has_partner() && waiting.poll(&mut parts);
-        let state = if is_unpaired && !parts.disk.was_paired() {
-            parts.take_stance(Stance::Alone);
+        let state = if parts.has_one_machine() && !parts.is_out() {
             let mut active = Active::new(&mut parts, false);
             active.start_node(&mut parts)?;
             State::Active(active.into())
@@ -113,7 +104,7 @@ impl Machine {
             // A damaged record must show now, and not in a takeover.
             let stored = parts.disk.for_node(true).into_iter().flatten();
             Node::new(parts.port.config.clone(), stored, (parts.entropy)(), now)?;
-            State::Waiting(waiting)
+            State::Waiting(waiting.into())
         };
         Ok(Self {
             parts,
@@ -137,6 +128,7 @@ impl Machine {
                 }
             }
             Event::Connected(line) if line.machine == me.partner() => {
+                self.parts.election.on_connected(line.machine);
                 if let State::Waiting(waiting) = &mut self.state {
                     waiting.on_connected(&self.parts.port);
                 }
@@ -172,7 +164,7 @@ impl Machine {
             }
             Event::PartnerRevoked => {
                 self.end_session();
-                self.parts.canvass.is_last_resort = true;
+                self.parts.on_partner_revoked();
             }
             Event::StandAlone(is_wanted) => {
                 if let State::Active(active) = &mut self.state {
@@ -192,17 +184,28 @@ impl Machine {
         for input in self.parts.directory.poll(&mut self.parts.port) {
             self.give(input);
         }
-        while !self.poll_role() {}
+        loop {
+            while !self.poll_role() {}
+            self.parts.election.poll(&mut self.parts.port, &self.parts.directory);
+            if self.parts.port.own_mail.is_empty() {
+                break;
+            }
+            while let Some(message) = self.parts.port.own_mail.pop() {
+                self.on_view_message(Line { machine: self.parts.port.me(), serial: 0 }, message);
+            }
+        }
         self.review_service();
-        self.review_votes();
         self.tell_of_disk();
         let is_running = self.node().is_some();
         let wants_records = self.parts.port.has_partner() || !is_running;
-        let Parts { port, disk, directory, canvass, reach, replaced, .. } = &mut self.parts;
+        let Parts { port, disk, directory, reach, replaced, .. } = &mut self.parts;
         reach.poll(port, directory);
-        canvass.poll(port, directory);
         replaced.poll(port, directory, is_running);
-        disk.poll(port, wants_records);
+        disk.poll(
+            port,
+            wants_records,
+            matches!(&self.state, State::Active(active) if active.is_committing()),
+        );
         // A waiting machine must notice that what it was told has lapsed.
         port.wake = port.wake.min(port.time() + PATIENCE).min(port.lateness.next_check(port.time()));
         out.append(&mut port.out);
@@ -229,12 +232,20 @@ impl Machine {
 
     /// As [`Node::testimony`]. A machine that may have been replaced does not speak for its node.
     pub fn testimony(&self, application: &str, home: crate::NodeId) -> crate::Testimony {
-        match self.node().filter(|_| self.is_serving()) {
+        let Parts { port, notes, .. } = &self.parts;
+        let said = match self.node().filter(|_| self.is_serving()) {
             Some(node) => node.testimony(application, home),
-            None => crate::Testimony {
-                stored_ceiling: self.parts.disk.serial_ceiling().unwrap_or(0),
-                ..crate::Testimony::of_configuration(&self.parts.port.config.moves, application)
-            },
+            None => crate::Testimony::of_configuration(&port.config.moves, application),
+        };
+        let (view, is_own) = (notes.latest(home), home == port.config.id);
+        let named = view.and_then(|view| view.voters().find(|it| it.node == port.config.id));
+        let is_voter = is_own || named.unwrap_or(port.config.id.into()) == port.me();
+        crate::Testimony {
+            noted_ceiling: is_voter.then(|| view.map_or(0, |view| view.serials.end)),
+            witnesses: view
+                .filter(|_| !is_own || self.is_serving())
+                .map(|view| (view.name.number, view.witness_nodes())),
+            ..said
         }
     }
 
@@ -271,7 +282,7 @@ impl Machine {
     }
 
     pub fn status(&self) -> NodeStatus {
-        let Parts { port, calls, canvass, disk, .. } = &self.parts;
+        let Parts { port, calls, election, notes, disk, .. } = &self.parts;
         let mut status = self.node().map(Node::status).unwrap_or_default();
         let (has_role, is_ready) = match &self.state {
             State::Following(it) => (!port.has_just_woken() && !it.has_hung, it.is_ready && !it.is_rejoining),
@@ -279,8 +290,10 @@ impl Machine {
             State::Waiting(_) => (false, false),
         };
         let is_serving = has_role && !disk.has_hung(port.time());
-        status.ready = is_serving && is_ready;
-        let (in_force, is_changing) = (canvass.roll().voters.clone(), *canvass.roll() != canvass.wanted);
+        status.ready = is_serving && is_ready && !notes.is_rejoining(port);
+        status.silent_witnesses = self.node().map_or(Vec::new(), |_| election.silent(port));
+        let (in_force, is_changing) =
+            (election.witnesses().to_vec(), election.witnesses() != port.config.witnesses);
         status.voters = port.has_partner().then_some(Voters { in_force, is_changing });
         status.alarms.extend(&port.alarms);
         for (refusal, count) in &calls.refused {

@@ -3,21 +3,22 @@
 use rand::CryptoRng;
 
 use super::calls::Calls;
-use super::canvass::Canvass;
 use super::directory::Directory;
-use super::disk::{DISK_LAG, Disk};
+use super::disk::Disk;
+use super::election::Election;
 use super::latest::Latest;
+use super::notes::Notes;
 use super::port::Port;
 use super::reach::Reach;
 use super::replaced::Replaced;
-use super::vote::Stance;
-use super::votes::Votes;
 use crate::planted::{self, Bug};
 use crate::stock::Unissued;
-use crate::wire::{Incarnation, MachineMessage, Position};
-use crate::{Micros, SECOND};
+use crate::wire::{MachineMessage, RunId};
+use crate::{MILLISECOND, Micros, SECOND};
 
-/// A machine that is well, and has still not won by then, stops holding up its partner's claim.
+/// Shorter than either machine's patience with the other, so what was heard within it came after the silence began.
+pub(super) const LATELY: Micros = 40 * MILLISECOND;
+/// A machine that is well, and has still not won by then, stops holding up its partner.
 const PREFERRED_FOR: Micros = SECOND / 2;
 
 pub(super) type Entropy = Box<dyn FnMut() -> Box<dyn CryptoRng + Send> + Send>;
@@ -26,60 +27,65 @@ pub(super) struct Parts {
     pub port: Port,
     pub disk: Disk,
     pub directory: Directory,
-    pub canvass: Canvass,
+    pub election: Election,
     pub reach: Reach,
-    /// This process's own votes for other nodes. `None` while it may be a second copy, which would vote twice.
-    pub votes: Option<Votes>,
+    pub notes: Notes,
     pub calls: Calls,
     pub replaced: Replaced,
     pub latest_disk: Latest,
     pub entropy: Entropy,
-    /// See [`Candidate::life`](super::messages::Candidate::life).
-    pub life: u64,
-    /// The highest number that this process knows its node to have had, and the nonce of its own incarnations.
-    pub latest: Incarnation,
+    /// The number of this process's last incarnation.
+    pub incarnations: u64,
+    /// Until then its partner, which has been revoked, must not be let go first.
+    pub hurries_until: Micros,
     /// What the partner's last run left. It is in one process's memory only, so only one run can issue it.
     pub unissued: Unissued,
 }
 
 impl Parts {
-    pub fn take_stance(&mut self, stance: Stance) {
-        self.canvass.take(&mut self.port, &self.directory, stance);
+    /// Whether this run leads the last view that is known.
+    pub fn is_leader(&self, run: RunId) -> bool {
+        self.election.view().leader.is_some_and(|leader| leader.run == run)
+            || run != self.port.run && planted::has(Bug::ResumeAfterTakeover)
     }
 
-    /// Call on every poll for as long as this machine should be alone. A grant is kept until both machines give it
-    /// back, so one that could not serve must take none.
-    pub fn claim(&mut self) {
-        let Self { port, disk, directory, canvass, reach, .. } = self;
-        let is_rash = planted::has(Bug::ClaimUnfit);
-        if (port.is_stopping || disk.has_taken(port, DISK_LAG)) && !is_rash {
-            return canvass.take(port, directory, Stance::Watching);
+    /// Whether the map and the last view agree that the node has no other machine.
+    pub fn has_one_machine(&self) -> bool {
+        !self.port.has_partner() && self.election.view().machines.len() < 2
+    }
+
+    /// Whether to let the partner, which it has missed since then, try for the next view first. That one may reach more
+    /// of the network, and this one may be deaf.
+    pub fn should_yield(&mut self, since: Micros) -> bool {
+        if self.reach.has_stale_success(&self.port) && self.port.time() < since + PREFERRED_FOR {
+            self.reach.miss_partner(&mut self.port, &self.directory, self.election.witnesses());
         }
-        for voter in canvass.roll().voters.iter().filter(|_| canvass.is_last_resort) {
-            directory.tell_first_machine(port, *voter, MachineMessage::PartnerRevoked);
-        }
-        let since = canvass.want(port.time());
-        let may_claim = (is_rash || disk.has_worked_since(since)) && !reach.should_yield(port);
-        canvass.claim(port, directory, may_claim, disk.position == Position::default());
-        if reach.has_stale_success(port) && port.time() < since + PREFERRED_FOR {
-            reach.miss_partner(port, directory, &canvass.roll().voters);
-        }
+        self.port.time() >= self.hurries_until
+            && (self.reach.should_yield(&mut self.port)
+                || !self.election.is_heard_since(since.saturating_sub(LATELY)))
     }
 
     /// Call on every poll while the partner is silent. What a claim must first show is then known in time.
     pub fn miss_partner(&mut self) {
-        if self.reach.miss_partner(&mut self.port, &self.directory, &self.canvass.roll().voters) {
-            self.canvass.ask_now();
+        if self.reach.miss_partner(&mut self.port, &self.directory, self.election.witnesses()) {
+            self.election.ask_now(&self.port);
             self.disk.try_out();
+        }
+    }
+
+    pub fn on_partner_revoked(&mut self) {
+        self.hurries_until = self.port.time() + PREFERRED_FOR;
+        for witness in &self.election.view().witnesses {
+            self.port.send(
+                witness.machine,
+                self.directory.line_to(witness.machine),
+                MachineMessage::PartnerRevoked,
+            );
         }
     }
 
     /// Whether this process must take no role.
     pub fn is_out(&self) -> bool {
         self.replaced.is_copy || self.disk.is_unreadable || self.port.is_shut_out()
-    }
-
-    pub fn learn_of(&mut self, number: u64) {
-        self.latest.number = self.latest.number.max(number);
     }
 }

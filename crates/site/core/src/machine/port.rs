@@ -8,7 +8,8 @@ use super::api::{Action, Line, MachineId, Machines};
 use super::lateness::Lateness;
 use super::messages::ToPartner;
 use crate::encoding::encode_secret;
-use crate::wire::{MachineMessage, Packet};
+use crate::view::register::Member;
+use crate::wire::{MachineMessage, Packet, RunId, ViewMessage};
 use crate::{Alarm, AlarmKind, AlarmSubject, Config, MILLISECOND, Micros, NodeId, Now, Output, Side};
 
 const STALL: Micros = 7 * MILLISECOND;
@@ -20,6 +21,8 @@ const PAUSE: Micros = 200 * MILLISECOND;
 pub(super) struct Port {
     pub config: Config,
     pub machines: Machines,
+    /// Names this life of the process.
+    pub run: RunId,
     pub is_expiring: bool,
     pub is_stopping: bool,
     pub is_dismissed: bool,
@@ -27,6 +30,8 @@ pub(super) struct Port {
     pub partners_line: Option<u64>,
     pub now: Now,
     pub out: Vec<Action>,
+    /// What it has sent to itself, as one of its own voters.
+    pub own_mail: Vec<ViewMessage>,
     pub alarms: BTreeSet<Alarm>,
     /// The earliest time at which some part has asked to run again.
     pub wake: Micros,
@@ -40,11 +45,13 @@ pub(super) struct Port {
 }
 
 impl Port {
-    pub fn new(config: Config, machines: Machines, rng: Box<dyn CryptoRng + Send>, now: Now) -> Self {
+    pub fn new(config: Config, machines: Machines, mut rng: Box<dyn CryptoRng + Send>, now: Now) -> Self {
         let (out, alarms, lateness) = Default::default();
         Self {
             config,
             machines,
+            run: rng.next_u64(),
+            own_mail: Vec::new(),
             is_expiring: false,
             is_stopping: false,
             is_dismissed: false,
@@ -88,6 +95,16 @@ impl Port {
 
     pub fn me(&self) -> MachineId {
         MachineId { node: self.config.id, side: self.machines.side }
+    }
+
+    pub fn member(&self) -> Member {
+        Member { machine: self.me(), run: self.run }
+    }
+
+    /// Those that its map gives its node.
+    pub fn own_machines(&self) -> Vec<MachineId> {
+        let first = MachineId::first(self.config.id);
+        [first].into_iter().chain(self.has_partner().then(|| first.partner())).collect()
     }
 
     pub fn is_paired(&self, node: NodeId) -> bool {
@@ -145,6 +162,17 @@ impl Port {
 
     pub fn tell_partner(&mut self, line: Option<u64>, message: &ToPartner) {
         self.out.push(Action::ToPartner { line: line.or(self.partners_line), bytes: encode_secret(message) });
+    }
+
+    /// To any machine, even its partner or itself.
+    pub fn tell_voter(&mut self, to: MachineId, line: Option<u64>, message: ViewMessage) {
+        if to == self.me() {
+            self.own_mail.push(message);
+        } else if to == self.me().partner() {
+            self.tell_partner(line, &ToPartner::View(message.into()));
+        } else {
+            self.send(to, line, MachineMessage::View(message.into()));
+        }
     }
 
     pub fn set_alarm(&mut self, kind: AlarmKind, raised: bool) {

@@ -112,7 +112,9 @@ impl Reach {
             let first = MachineId::first(node);
             if port.is_paired(node) {
                 let ping = MachineMessage::Ping { nonce: UNHEARD, misses_partner: false };
-                [first, first.partner()].into_iter().for_each(|machine| port.send(machine, None, ping));
+                [first, first.partner()]
+                    .into_iter()
+                    .for_each(|machine| port.send(machine, None, ping.clone()));
             }
         }
     }
@@ -255,7 +257,7 @@ impl Reach {
             if port.is_due(&mut call.next_ping, PING_EVERY) {
                 let misses_partner = matches!(call.purpose, Purpose::Vote(_));
                 let ping = MachineMessage::Ping { nonce: now, misses_partner };
-                call.silent.iter().for_each(|machine| port.send(*machine, None, ping));
+                call.silent.iter().for_each(|machine| port.send(*machine, None, ping.clone()));
             }
         } else if !call.is_over
             && (call.silent.is_empty() || port.reached(call.began + furthest + ANSWER_WITHIN))

@@ -35,10 +35,6 @@ pub(super) struct Replaced {
     /// The other is a copy of this very machine. Nothing can tell a copy that has gone from one that is paused, and
     /// it may have acknowledged keys that only its disk has. So this process never takes a role again.
     pub is_copy: bool,
-    /// This process started with no partner in its map, which may be old. No quorum of witnesses has yet let that pass.
-    pub may_have_partner: bool,
-    /// Some peer, which need be no witness, has said that the other machine holds the node.
-    has_heard_of_partner: bool,
     next_ask: Micros,
     alarm_until: Micros,
     doubt_until: Micros,
@@ -49,7 +45,7 @@ impl Replaced {
         self.own = own;
         self.words.clear();
         self.wanted_words.clear();
-        (self.is_replaced, self.has_heard_of_partner, self.doubt_until) = (false, false, 0);
+        (self.is_replaced, self.doubt_until) = (false, 0);
     }
 
     pub fn set_witnesses(&mut self, witnesses: &[NodeId]) {
@@ -64,7 +60,6 @@ impl Replaced {
             return;
         }
         self.doubt_until = port.time() + DOUBT_LASTS;
-        self.has_heard_of_partner |= by != port.machines.side;
         if self.witnesses.contains(&from) {
             self.words.insert(from, (port.time(), by));
             self.is_replaced |= self.is_said(port, |_| true);
@@ -86,23 +81,6 @@ impl Replaced {
         self.is_copy = true;
     }
 
-    /// Goes ahead of whatever could win this process a lease, so that it hears first if it has a partner.
-    pub fn ask_about_partner(&self, port: &mut Port, directory: &Directory, peer: NodeId) {
-        if self.may_have_partner {
-            directory.tell(port, peer, MachineMessage::Unpaired(self.own));
-        }
-    }
-
-    /// Whether the witnesses still say that it has one. That ends once either they or it has a later edition.
-    pub fn has_unknown_partner(&self, port: &Port) -> bool {
-        self.may_have_partner && self.is_said(port, |by| by != port.machines.side)
-    }
-
-    /// Whether it must wait for its witnesses' word on that, before it gives anyone a key.
-    pub fn is_map_disputed(&self) -> bool {
-        self.may_have_partner && self.has_heard_of_partner
-    }
-
     /// Whether some peer may have given another process keys that this one has not heard of.
     pub fn is_in_doubt(&self, now: Micros) -> bool {
         now < self.doubt_until
@@ -117,9 +95,6 @@ impl Replaced {
         let is_waiting = self.is_copy;
         if is_waiting {
             self.on_copy_seen(port.time());
-        }
-        if self.has_unknown_partner(port) && port.is_due(&mut self.next_ask, ASK_EVERY) {
-            self.witnesses.iter().for_each(|witness| self.ask_about_partner(port, directory, *witness));
         }
         if (is_waiting || is_running && self.is_in_doubt(port.time()))
             && port.is_due(&mut self.next_ask, ASK_EVERY)

@@ -1,6 +1,6 @@
 //! Stops a waiting process for good if another process of its own machine has a role.
 //!
-//! Two waiting machines agree with no vote, so a copy that went on waiting could pair up behind the back of the one
+//! A view names runs, so a copy that went on waiting could pass for a restart, and take the node from the process
 //! that serves. A process therefore asks its partner and its voters, who challenge the process that they deal with.
 //! An answer names one spell of waiting, all through which the asker had no role. So it comes from another process,
 //! which was alive meanwhile, and no two processes can stop each other.
@@ -49,9 +49,9 @@ impl Seeking {
 
     /// Returns whether its quiet has just ended.
     pub fn poll(&mut self, parts: &mut Parts, session: u64) -> bool {
-        let Parts { port, directory, canvass, .. } = parts;
+        let Parts { port, directory, election, .. } = parts;
         if port.is_due(&mut self.next_ask, ASK_EVERY) {
-            for &voter in &canvass.roll().voters {
+            for &voter in election.witnesses() {
                 directory.tell_first_machine(port, voter, MachineMessage::Seat(Seat::Wanted { session }));
             }
         }
@@ -62,7 +62,7 @@ impl Seeking {
 impl Machine {
     /// Takes a message from the partner or from another node.
     pub(super) fn on_seat(&mut self, from: Line, seat: Seat) {
-        let Parts { port, directory, canvass, replaced, .. } = &mut self.parts;
+        let Parts { port, directory, election, replaced, .. } = &mut self.parts;
         let is_partners = from.machine == port.me().partner();
         if is_partners && let State::Waiting(waiting) = &mut self.state {
             waiting.seeking.on_partner_reached(port);
@@ -83,7 +83,7 @@ impl Machine {
             }
             (Seat::Held { session, asker }, _) => (asker, Seat::Taken { session }),
             (Seat::Taken { session }, State::Waiting(waiting)) if session == waiting.session => {
-                let (voters, taken_at) = (&canvass.roll().voters, &mut waiting.seeking.taken_at);
+                let (voters, taken_at) = (election.witnesses(), &mut waiting.seeking.taken_at);
                 taken_at.extend(voters.iter().filter(|voter| **voter == from.machine.node));
                 if is_partners || taken_at.len() >= quorum::half(voters.len()).max(1) {
                     replaced.on_refused(voters);

@@ -1,21 +1,45 @@
-//! A machine with no role. It becomes active by agreement with its partner, by a vote of the
-//! witnesses or on an operator's word, unless the partner leads it first.
+//! A machine with no role. It proposes itself as the next leader if it has a [`Title`], unless its partner leads it first.
 
-use super::disk::TOO_SLOW;
+use super::disk::{DISK_LAG, TOO_SLOW};
+use super::election::Plan;
 use super::messages::{Candidate, ToPartner};
 use super::parts::Parts;
 use super::port::Port;
 use super::seat::Seeking;
-use super::vote::Stance;
-use crate::wire::Seat;
-use crate::{MILLISECOND, Micros, Side};
+use crate::planted::{self, Bug};
+use crate::succession::Aim;
+use crate::view::register::Member;
+use crate::wire::{Incarnation, RunId, Seat};
+use crate::{MILLISECOND, Micros, SECOND, Side};
 
 const OFFER_EVERY: Micros = 50 * MILLISECOND;
-/// An heir tries the vote for this long before it agrees with a partner that has restarted, which could freeze key.
-const VOTE_FIRST_FOR: Micros = 20 * MILLISECOND;
 const HEIR_ANSWERS_WITHIN: Micros = 80 * MILLISECOND;
 /// A machine that may be behind lets its partner go first for this long.
 pub(super) const PATIENCE: Micros = 300 * MILLISECOND;
+/// And one whose certificate is running out, for this long.
+pub(super) const LAST_RESORT: Micros = SECOND;
+
+/// Why a run may succeed the last view. Each but the last shows that the view can complete no more commits, and that
+/// this disk has all that it did complete, unless more than one machine is bad.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Title {
+    /// The view names this run, which stores none of its commits while it waits.
+    Member,
+    /// The view names neither machine's run, and this one has the later disk. Or the node has no other machine.
+    WholeSite,
+    /// The view's only member ran on this machine, whose disk has reached the base.
+    SoleMachine,
+    /// An operator says that the other machine has stopped.
+    Word,
+}
+
+/// The partner's last offer to follow.
+#[derive(Clone, Copy)]
+pub(super) struct Offer {
+    pub candidate: Candidate,
+    pub line: u64,
+    at: Micros,
+}
 
 pub(super) struct Waiting {
     pub session: u64,
@@ -23,29 +47,36 @@ pub(super) struct Waiting {
     claim_at: Micros,
     /// Its disk was in step when its partner was last active.
     was_in_step: bool,
-    /// It holds in memory the records of a run that had judged its disk. They are that run's last if the
-    /// voters agree that the partner has not been alone since, or the partner hands over from them.
+    /// It has been a member of every view since it followed in step, so its memory has all that the last run stored.
     pub is_heir: bool,
+    has_word: bool,
     gives_way_until: Micros,
     next_offer: Micros,
+    /// An offer is good only for the view that it names.
+    offered_in: Incarnation,
     pub seeking: Seeking,
-    /// When the partner was first and last heard.
-    partner_heard: Option<(Micros, Micros)>,
+    /// When the partner was last heard.
+    partner_heard: Option<Micros>,
+    offer: Option<Offer>,
 }
 
 impl Waiting {
     pub fn new(parts: &mut Parts, was_in_step: bool) -> Self {
-        parts.take_stance(Stance::Watching);
+        parts.election.forget_proposals();
+        parts.election.ask_now(&parts.port);
         Self {
             session: parts.port.random(),
-            began: parts.port.time(),
             claim_at: parts.port.time() + if was_in_step { 0 } else { parts.port.patience(PATIENCE) },
+            began: parts.port.time(),
             was_in_step,
-            is_heir: false,
+            is_heir: was_in_step,
+            has_word: false,
             gives_way_until: 0,
             next_offer: 0,
+            offered_in: Incarnation::default(),
             seeking: Seeking::again(parts.port.time()),
             partner_heard: None,
+            offer: None,
         }
     }
 
@@ -54,11 +85,8 @@ impl Waiting {
         self.gives_way_until = port.time() + PATIENCE;
         if hands_over {
             self.claim_at = port.time() + port.patience(HEIR_ANSWERS_WITHIN);
+            self.partner_heard = Some(port.time());
         }
-    }
-
-    pub fn tries_vote_first(&self, port: &mut Port) -> bool {
-        self.is_heir && !port.reached(self.began + VOTE_FIRST_FOR)
     }
 
     pub fn on_connected(&mut self, port: &Port) {
@@ -66,76 +94,144 @@ impl Waiting {
         self.next_offer = 0;
     }
 
-    /// The partner is running, so there is no need for a vote. Unless nothing comes of it: it may be deaf.
-    pub fn on_partner_heard(&mut self, parts: &mut Parts) {
-        let now = parts.port.time();
-        let first = self.partner_heard.map_or(now, |(first, _)| first);
-        self.partner_heard = Some((first, now));
-        if first == now {
-            parts.take_stance(Stance::Watching);
-            self.claim_at = now + parts.port.patience(PATIENCE);
+    /// The partner is running, and may lead. Unless nothing comes of it: it may be deaf.
+    pub fn on_partner_heard(&mut self, port: &Port) {
+        self.has_word = false;
+        if self.partner_heard.replace(port.time()).is_none() {
+            self.claim_at = port.time() + port.patience(PATIENCE);
         }
     }
 
-    /// The partner is about to follow a copy of this machine, and so to give back grants that would let this one win.
-    pub fn on_outdone(&mut self, parts: &mut Parts) {
-        if !parts.canvass.is_alone() {
-            parts.take_stance(Stance::Watching);
-            self.claim_at = parts.port.time() + parts.port.patience(PATIENCE);
-        }
+    pub fn on_offer(&mut self, port: &Port, line: u64, candidate: Candidate) {
+        self.on_partner_heard(port);
+        self.offer = Some(Offer { candidate, line, at: port.time() });
+    }
+
+    /// The partner is about to follow a copy of this machine, which has a later disk.
+    pub fn on_outdone(&mut self, port: &Port) {
+        (self.claim_at, self.offer) = (port.time() + port.patience(PATIENCE), None);
     }
 
     pub fn on_partner_unfit(&mut self) {
+        self.offer = None;
         if self.was_in_step {
             self.claim_at = 0;
         }
     }
 
-    pub fn hears_partner(&self, now: Micros) -> bool {
-        self.partner_heard.is_some_and(|(_, last)| now < last + PATIENCE)
+    pub fn on_word(&mut self, now: Micros) {
+        self.has_word = self.partner_heard.is_none_or(|last| now >= last + PATIENCE);
     }
 
-    /// Whether this machine should be the active one, and not its partner, which is waiting too.
-    pub fn outranks(&self, parts: &Parts, partner: &Candidate) -> bool {
-        let rank =
-            |candidate: &Candidate, side| (candidate.position, !candidate.gives_way, side == Side::First);
-        let side = parts.port.machines.side;
-        is_fit(parts)
-            && !self.seeking.is_quiet()
-            && rank(&self.candidate(parts), side) > rank(partner, side.other())
+    pub fn offer(&self, port: &Port) -> Option<Offer> {
+        self.offer.filter(|offer| port.time() < offer.at + port.patience(PATIENCE) && port.has_partner())
     }
 
-    /// Returns whether this machine is now to be active on its own.
+    /// Returns whether this machine is now to be active.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
-        if parts.is_out() || parts.replaced.has_unknown_partner(&parts.port) {
-            parts.take_stance(Stance::Watching);
+        if parts.is_out() {
+            parts.election.rest();
             return false;
         }
-        if parts.canvass.is_alone() || !parts.port.has_partner() {
+        self.is_heir &= is_member(parts, parts.port.run);
+        if parts.election.has_won() || parts.has_one_machine() {
             return true;
         }
-        let has_just_settled = self.seeking.poll(parts, self.session);
-        if !self.tries_vote_first(&mut parts.port)
-            && (parts.port.is_due(&mut self.next_offer, OFFER_EVERY) || has_just_settled)
-        {
-            if !self.seeking.is_quiet() {
-                let offer =
-                    if is_fit(parts) { ToPartner::Waiting(self.candidate(parts)) } else { ToPartner::Unfit };
-                let line = parts.latest_disk.ahead_of(&parts.port, parts.disk.position);
-                parts.port.tell_partner(line, &offer);
-            }
-            parts.port.tell_partner(None, &ToPartner::Seat(Seat::Wanted { session: self.session }));
+        if parts.port.has_partner() {
+            self.make_offer(parts);
         }
-        if parts.disk.records().is_some() && parts.port.has_waited_until(self.claim_at) {
-            parts.claim();
+        match self.plan(parts) {
+            Some(plan) => parts.election.seek(&mut parts.port, plan),
+            None => parts.election.rest(),
         }
         false
     }
 
-    fn candidate(&self, parts: &Parts) -> Candidate {
-        let gives_way = parts.port.time() < self.gives_way_until || parts.port.is_stopping;
-        Candidate { life: parts.life, session: self.session, position: parts.disk.position, gives_way }
+    fn make_offer(&mut self, parts: &mut Parts) {
+        let has_just_settled = self.seeking.poll(parts, self.session);
+        let view = parts.election.view().name;
+        let has_news = std::mem::replace(&mut self.offered_in, view) != view || has_just_settled;
+        if parts.port.is_due(&mut self.next_offer, OFFER_EVERY) || has_news {
+            if !self.seeking.is_quiet() {
+                let offer = match is_fit(parts) {
+                    true => ToPartner::Waiting(self.candidate(parts), parts.election.view().clone().into()),
+                    false => ToPartner::Unfit,
+                };
+                let line = parts.latest_disk.ahead_of(&parts.port, parts.disk.place.position);
+                parts.port.tell_partner(line, &offer);
+            }
+            parts.port.tell_partner(None, &ToPartner::Seat(Seat::Wanted { session: self.session }));
+        }
     }
+
+    fn plan(&self, parts: &mut Parts) -> Option<Plan> {
+        let partner = self.offer(&parts.port).map(|offer| offer.candidate);
+        let (title, disk) = (self.title(parts, partner)?, parts.disk.place);
+        let is_unfit = parts.port.is_stopping
+            || !parts.election.is_seeking() && parts.disk.has_taken(&parts.port, DISK_LAG);
+        if is_unfit && !planted::has(Bug::ClaimUnfit) || parts.disk.records().is_none() {
+            return None;
+        }
+        let is_agreed = partner.is_some_and(|partner| self.outranks(parts, &partner));
+        if !is_agreed && !self.has_word && parts.port.has_partner() {
+            let claim_at = self.claim_at + if parts.port.is_expiring { LAST_RESORT } else { 0 };
+            if !parts.port.has_waited_until(claim_at) || parts.should_yield(self.began) {
+                return None;
+            }
+        }
+        // An empty disk, or one of another history, may have replaced one that was ahead.
+        let is_of_this_history = |it: Candidate| it.disk.position.incarnation == disk.position.incarnation;
+        let in_doubt = match title {
+            Title::Member | Title::SoleMachine => false,
+            Title::WholeSite | Title::Word => !partner.is_some_and(is_of_this_history),
+        };
+        let follower = partner.filter(|it| is_agreed && it.disk == disk && !disk.has_more);
+        Some(Plan {
+            aim: Aim::Lead { disk, in_doubt },
+            follower: follower.map(|it| Member { machine: parts.port.me().partner(), run: it.run }),
+            may_change_list: title != Title::Member,
+            has_word: self.has_word,
+        })
+    }
+
+    fn title(&self, parts: &Parts, partner: Option<Candidate>) -> Option<Title> {
+        let (view, disk) = (parts.election.view(), parts.disk.place.position);
+        let is_sealed = |it: Candidate| it.view == view.name && self.outranks(parts, &it);
+        let is_sole =
+            view.leader.is_some_and(|it| it.machine == parts.port.me()) && view.followers.is_empty();
+        if is_member(parts, parts.port.run) || planted::has(Bug::ClaimWithAnyDisk) {
+            Some(Title::Member)
+        } else if is_sole && disk >= view.base && partner.is_none_or(|it| it.disk.position <= disk) {
+            Some(Title::SoleMachine)
+        } else if !parts.port.has_partner() || partner.is_some_and(is_sealed) {
+            Some(Title::WholeSite)
+        } else {
+            self.has_word.then_some(Title::Word)
+        }
+    }
+
+    /// Whether this machine should be the active one, and not its partner, which is waiting too.
+    fn outranks(&self, parts: &Parts, partner: &Candidate) -> bool {
+        let rank = |it: &Candidate, side| {
+            (is_member(parts, it.run), it.disk.position, it.disk.has_more, !it.gives_way, side == Side::First)
+        };
+        let side = parts.port.machines.side;
+        !self.seeking.is_quiet() && rank(&self.candidate(parts), side) > rank(partner, side.other())
+    }
+
+    fn candidate(&self, parts: &Parts) -> Candidate {
+        Candidate {
+            run: parts.port.run,
+            session: self.session,
+            view: parts.election.view().name,
+            disk: parts.disk.place,
+            gives_way: parts.port.time() < self.gives_way_until || parts.port.is_stopping,
+        }
+    }
+}
+
+fn is_member(parts: &Parts, run: RunId) -> bool {
+    parts.election.view().members().any(|member| member.run == run)
 }
 
 /// One that has just given way for its disk is not.

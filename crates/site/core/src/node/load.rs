@@ -12,8 +12,6 @@ impl Node {
     pub(super) fn load(&mut self, record: Record, stored: Arc<Secret>) -> Option<()> {
         let (env, value) = (&mut self.env, stored.expose());
         match record {
-            Record::OwnNote => self.witnesses.load(&mut self.stocks.common.serials, value)?,
-            Record::WitnessNote(node) => self.notes_for_others.load(node, value)?,
             Record::Intake { .. } | Record::Taken { .. } | Record::Suspects => {
                 self.carrier.spent.load(record, value)?
             }
@@ -38,8 +36,8 @@ impl Node {
             Record::LostDisk => env.tenure.load_lost_history(env.now, value)?,
             Record::Blind(number) => env.blind.load(number, value)?,
             Record::Debts => self.service.caps.load(env.now, value)?,
-            Record::Position => {}
-            Record::Retired7 => return None,
+            Record::Position | Record::Note(_) => {}
+            Record::Retired0 | Record::Retired7 => return None,
         }
         Some(())
     }

@@ -2,9 +2,12 @@
 
 mod load;
 mod packets;
+mod standing;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+
+use standing::Standing;
 
 use crate::carrier::Carrier;
 use crate::env::{Env, REQUEST_DEADLINE};
@@ -13,8 +16,9 @@ use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::service::Service;
 use crate::stock::{Stocks, Unissued};
-use crate::wire::StockId;
-use crate::witness::{NotesForOthers, Witnesses};
+use crate::succession::Place;
+use crate::view::register::View;
+use crate::wire::{RunId, StockId};
 use crate::{
     AlarmKind, AlarmSubject, Batch, Config, DamagedRecord, Grade, Input, MILLISECOND, Micros, NodeId,
     NodeStatus, Now, Output, RecordKey, SECOND, Secret, Testimony,
@@ -33,8 +37,11 @@ pub struct Node {
     carrier: Carrier,
     stocks: Stocks,
     service: Service,
-    witnesses: Witnesses,
-    notes_for_others: NotesForOthers,
+    /// A thaw names it.
+    run: RunId,
+    standing: Standing,
+    /// The disk is busy with something else, so the batch stays open.
+    holds_commit: bool,
     /// As they are stored, and as they were on the disk that this run started from.
     generations: Generations,
     first_generations: Generations,
@@ -61,19 +68,19 @@ impl Node {
         mut env: Env,
         stored: impl IntoIterator<Item = (RecordKey, impl Into<Arc<Secret>>)>,
     ) -> Result<Self, DamagedRecord> {
-        let witness_run = env.random();
         let mut node = Self {
             carrier: Carrier::new(&mut env),
             stocks: Stocks::new(env.now),
             service: Service::new(),
-            witnesses: Witnesses::new(&mut env, witness_run),
-            notes_for_others: NotesForOthers::new(witness_run, env.now),
+            run: env.random(),
+            standing: Standing::new(env.now),
             generations: Generations::default(),
             first_generations: Generations::default(),
             next_tick: env.now,
             next_expiry: env.now,
             env,
             progress: true,
+            holds_commit: false,
             has_masters: false,
         };
         for (key, value) in stored {
@@ -123,7 +130,7 @@ impl Node {
                 stocks.expect(env, StockId { source: env.me(), destination: node, grade });
             }
             Input::Expect { grade, .. } => stocks.expect_within_node(env, grade),
-            Input::Thaw { run, discard } if run == self.witnesses.run => {
+            Input::Thaw { run, discard } if run == self.run => {
                 self.apply(if discard { Ruling::DiscardFrozen } else { Ruling::Thaw })
             }
             Input::Thaw { .. } => {}
@@ -139,9 +146,6 @@ impl Node {
                 let before = std::mem::replace(&mut env.config, config);
                 stocks.on_reconfigured(env, &before);
                 self.service.caps.follow_moves(env);
-                if before.witnesses != env.config.witnesses {
-                    env.config.witnesses.iter().for_each(|it| self.witnesses.on_connected(env, *it));
-                }
                 self.progress = true;
                 carrier.reconfigure(env);
                 self.follow_links();
@@ -164,7 +168,6 @@ impl Node {
             self.review_waiting();
         }
         self.service.advance(&mut self.env, &mut self.stocks);
-        self.witnesses.call_roll(&mut self.env);
         self.move_key();
         self.commit(out);
         out.append(&mut self.env.out);
@@ -179,9 +182,6 @@ impl Node {
     }
 
     pub(crate) fn inherit(&mut self, unissued: Unissued, is_heir: bool) {
-        if is_heir {
-            self.witnesses.inherit(&mut self.notes_for_others);
-        }
         self.stocks.common.ledger.inherit_comparisons(&mut self.env, is_heir);
         self.stocks.inherit(&mut self.env, unissued);
         if self.first_generations != self.generations {
@@ -221,10 +221,10 @@ impl Node {
     /// What an operator sees.
     pub fn status(&self) -> NodeStatus {
         NodeStatus {
-            run: self.witnesses.run,
+            run: self.run,
             frozen_bytes: self.frozen_bytes(),
-            silent_witnesses: self.witnesses.silent(&self.env),
-            ready: self.is_ready() && !self.is_rejoining(),
+            silent_witnesses: Vec::new(),
+            ready: self.is_ready(),
             links: self.carrier.status(self.env.now),
             stocks: self.stocks.status(self.env.now),
             alarms: self.env.alarms.iter().copied().collect(),
@@ -244,17 +244,8 @@ impl Node {
 
     /// For an operator who has moved `application` away from `home`.
     pub fn testimony(&self, application: &str, home: NodeId) -> Testimony {
-        let me = self.env.me();
-        let noted = if home == me {
-            self.witnesses.serial_ceiling()
-        } else {
-            self.notes_for_others.serial_ceiling(home)
-        };
-        let roster =
-            if home == me { Some(self.witnesses.roster()) } else { self.notes_for_others.roster(home) };
         Testimony {
-            roster: roster.cloned(),
-            ceiling: Some(noted.max(self.stocks.ceiling_of(home))),
+            ceiling: Some(self.stocks.ceiling_of(home)),
             is_leased: self.is_ready(),
             debt: self.service.caps.debt(&self.env, application),
             sole_copies: self.stocks.common.ledger.sole_copies(&self.env, application),
@@ -262,44 +253,56 @@ impl Node {
         }
     }
 
-    /// A witness that asks which process this is may have noted another's lease, above this one's.
-    pub(crate) fn on_identity_doubted(&mut self, peer: NodeId) {
-        self.witnesses.on_connected(&self.env, peer);
+    /// Its machine leads this view. The first one admits the node, and judges the `disk` that it started from.
+    pub(crate) fn on_view(&mut self, now: Now, view: &View, disk: Place, has_abandoned_list: bool) {
+        self.set_time(now);
+        let serials = &mut self.stocks.common.serials;
+        for ruling in self.standing.on_view(&mut self.env, serials, (view, disk), has_abandoned_list) {
+            self.apply(ruling);
+        }
         self.progress = true;
     }
 
-    /// The highest number under which the witnesses know an earlier run to have written.
-    pub(crate) fn noted_incarnation(&self) -> u64 {
-        self.witnesses.noted_incarnation()
+    /// Call just after a commit. Returns a number for [`on_witnessed`](Self::on_witnessed), if that is awaited.
+    pub(crate) fn commit_to_witness(&self) -> Option<u64> {
+        self.env.journal.commit_to_witness()
     }
 
-    pub(crate) fn set_incarnation(&mut self, number: u64) {
-        self.witnesses.set_incarnation(&mut self.env, number);
+    /// Has a base reach the next commit, so that the views show any disk without it to be behind.
+    pub(crate) fn witness_next_commit(&mut self) {
+        _ = self.env.journal.once_witnessed(());
     }
 
-    /// The list in force.
-    pub(crate) fn witnesses(&self) -> &[NodeId] {
-        &self.witnesses.roster().list
+    pub(crate) fn on_witnessed(&mut self, commit: u64) {
+        self.standing.on_witnessed(&mut self.env, commit);
+        self.progress = true;
+    }
+
+    /// Where the next view's serials must start, if it needs others.
+    pub(crate) fn wanted_serials(&self) -> Option<u64> {
+        self.stocks.common.serials.wanted()
+    }
+
+    /// Whether a call has waited to hear that the node has no rival, since this was last asked.
+    pub(crate) fn take_wish_to_confirm(&mut self) -> bool {
+        self.env.tenure.take_wish_to_confirm()
+    }
+
+    pub(crate) fn on_confirmed(&mut self, as_of: Micros) {
+        self.env.tenure.on_confirmed(as_of);
+        self.progress = true;
     }
 
     pub(crate) fn set_alone(&mut self, is_alone: bool, stands_alone: bool) {
         self.progress |= self.env.tenure.set_alone(is_alone, stands_alone);
     }
 
-    pub(crate) fn set_gone(&mut self, gone: &Arc<BTreeSet<NodeId>>) {
-        self.witnesses.gone.clone_from(gone);
-    }
-
-    pub(crate) fn set_stopping(&mut self, is_stopping: bool) {
-        self.witnesses.is_stopping = is_stopping;
-    }
-
-    pub(crate) fn commit_soon(&mut self) {
-        self.env.journal.hurry();
-    }
-
     pub(crate) fn take_probed(&mut self) -> [BTreeSet<NodeId>; 2] {
         [&mut self.env.probed, &mut self.env.probed_by_links].map(std::mem::take)
+    }
+
+    pub(crate) fn hold_commit(&mut self, holds: bool) {
+        self.holds_commit = holds;
     }
 
     pub(crate) fn set_slack(&mut self, slack: Micros) {
@@ -315,18 +318,8 @@ impl Node {
         self.has_masters && self.is_ready()
     }
 
-    /// Whether the witnesses have just shown that they could give the next run one. If not, they are asked.
-    pub(crate) fn could_successor_lease(&mut self) -> bool {
-        self.progress |= self.witnesses.probe(self.env.now);
-        self.witnesses.could_lease()
-    }
-
     pub(crate) fn are_commits_too_slow(&self) -> bool {
         self.env.journal.is_too_slow()
-    }
-
-    pub(crate) fn is_rejoining(&self) -> bool {
-        !self.notes_for_others.has_rejoined(&self.env)
     }
 
     fn frozen_bytes(&self) -> u64 {
@@ -340,7 +333,7 @@ impl Node {
     }
 
     fn review_frozen(&mut self) {
-        let is_frozen = self.witnesses.has_settled(self.env.now) && self.frozen_bytes() > 0;
+        let is_frozen = self.standing.has_settled(&self.env) && self.frozen_bytes() > 0;
         self.env.set_alarm(AlarmKind::FrozenKey, AlarmSubject::Node(self.env.me()), is_frozen);
     }
 
@@ -354,10 +347,7 @@ impl Node {
             link.on_connection(&mut self.env, is_open);
         }
         self.stocks.on_connection(&mut self.env, peer, is_open);
-        if is_open {
-            self.witnesses.on_connected(&self.env, peer);
-            self.progress = true;
-        }
+        self.progress |= is_open;
     }
 
     /// Runs the layers in turn, until none has more for another.
@@ -383,11 +373,9 @@ impl Node {
 
     fn commit(&mut self, out: &mut Vec<Output>) {
         let env = &mut self.env;
-        if env.journal.awaits_witnesses() {
-            // A new stamp joins the same commit as the erasure that it is to cover.
-            self.witnesses.advance(env, &mut self.stocks.common.serials);
-        }
-        if let Some(batch) = env.journal.take_batch(env.now) {
+        if !self.holds_commit
+            && let Some(batch) = env.journal.take_batch(env.now)
+        {
             env.counters.commits += 1;
             out.push(Output::Commit(batch));
         }
@@ -397,7 +385,7 @@ impl Node {
         let Self { env, carrier, stocks, .. } = self;
         self.next_tick = env.now + TICK;
         carrier.each_link(|link| link.tick(env));
-        self.witnesses.tick(env);
+        self.standing.tick(env);
         if env.now >= self.next_expiry {
             self.next_expiry = env.now + EXPIRE_EVERY;
             carrier.each_link(|link| link.expire(env));
@@ -408,12 +396,8 @@ impl Node {
     }
 
     fn review_waiting(&mut self) {
-        while let Some(ruling) = self.witnesses.judge(&mut self.env) {
-            self.apply(ruling);
-        }
-        let Self { env, carrier, stocks, witnesses, .. } = self;
-        witnesses.advance(env, &mut stocks.common.serials);
-        self.notes_for_others.advance(env);
+        let Self { env, carrier, stocks, standing, .. } = self;
+        standing.advance(env);
         carrier.each_link(|link| link.on_progress());
         stocks.on_progress(env);
     }

@@ -45,21 +45,15 @@ impl Node {
     }
 
     fn on_witness_message(&mut self, from: NodeId, message: WitnessMessage) {
-        let (env, witnesses, serials) = (&mut self.env, &mut self.witnesses, &mut self.stocks.common.serials);
+        let env = &mut self.env;
         match message {
             WitnessMessage::AskKept { nonce, wants_tokens } => {
-                return self.stocks.common.ledger.on_asked_what_is_kept(env, from, nonce, wants_tokens);
+                self.stocks.common.ledger.on_asked_what_is_kept(env, from, nonce, wants_tokens)
             }
             WitnessMessage::Kept { nonce, kept } => {
                 self.service.news.from_peers = true;
-                return self.stocks.on_kept(env, from, nonce, kept);
+                self.stocks.on_kept(env, from, nonce, kept)
             }
-            WitnessMessage::Ask { run } => self.notes_for_others.answer(env, from, run),
-            WitnessMessage::Record { run, note, witness_run, roster } => {
-                self.notes_for_others.record(env, (from, run), note, roster, witness_run)
-            }
-            reply => witnesses.on_reply(env, serials, from, reply),
         }
-        self.progress = true;
     }
 }

@@ -22,6 +22,7 @@ mod restoring;
 mod shipping;
 mod spans;
 mod terms;
+mod views;
 mod witness;
 
 pub use self::binding::*;
@@ -43,6 +44,7 @@ pub use self::restoring::*;
 pub use self::shipping::*;
 pub use self::spans::*;
 pub use self::terms::*;
+pub use self::views::*;
 pub use self::witness::*;
 pub use crate::StockId;
 pub use crate::encoding::Unreadable;

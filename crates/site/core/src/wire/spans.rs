@@ -12,8 +12,7 @@ pub type BlockId = u64;
 /// An HMAC secret is named after the block that it came from.
 pub type SecretId = BlockId;
 
-/// Drawn afresh whenever one end of a channel starts, so it names that end's incarnation.
-pub type RunId = u64;
+pub use crate::names::RunId;
 
 /// A range of a block's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -21,7 +21,10 @@ pub fn convert(
     node: NodeId,
     last_holders: Revocations,
 ) {
-    for (name, value) in (Conversion { node, last_holders }).changes(&*records).unwrap() {
+    // The rest of the disk is of today's format.
+    const NOTE_AND_POSITION: [u8; 2] = [1, 9];
+    let old = records.iter().filter(|(name, _)| !NOTE_AND_POSITION.contains(&name[0]));
+    for (name, value) in (Conversion { node, last_holders }).changes(old).unwrap() {
         _ = if let Some(value) = value { records.insert(name, value) } else { records.remove(&name) };
     }
 }

@@ -312,18 +312,19 @@ fn evidence_counts_although_a_second_reply_is_on_its_way() {
 
     let (topology, moves, revocations, limits) = Default::default();
     let config = Config { id: A, topology, moves, revocations, witnesses: vec![], limits, own_mask: None };
-    let (rng, mut now) = (Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0)), Now { micros: 0, unix_ms: 0 });
-    let mut node = Node::new(config, Vec::<(_, keybraid_core::Secret)>::new(), rng, now).unwrap();
+    let entropy = || Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0)) as _;
+    let mut now = Now { micros: 0, unix_ms: 0 };
+    let mut node = Machine::new(config, Machines::default(), Vec::new(), entropy, now).unwrap();
     let mut give = |input| {
-        let (mut outputs, mut reply) = (Vec::new(), None);
-        node.handle(now, input);
+        let (mut actions, mut reply) = (Vec::new(), None);
+        node.handle(now, Event::Node(input));
         for _ in 0..100 {
             now.micros += MILLISECOND;
-            node.poll(now, &mut outputs);
-            for output in outputs.drain(..) {
-                match output {
-                    Output::Commit(_) => node.handle(now, Input::Synced),
-                    Output::Reply(_, answer) => reply = Some(answer),
+            node.poll(now, &mut actions);
+            for action in actions.drain(..) {
+                match action {
+                    Action::Node(Output::Commit(_)) => node.handle(now, Event::Node(Input::Synced)),
+                    Action::Node(Output::Reply(_, answer)) => reply = Some(answer),
                     _ => {}
                 }
             }

@@ -23,7 +23,7 @@ pub use quorum::Quorum;
 use serde::{Deserialize, Serialize};
 
 use crate::MachineId;
-use crate::wire::{Incarnation, Position, RunId};
+use crate::names::{Incarnation, Position, RunId};
 
 /// A run that stores each of a view's commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

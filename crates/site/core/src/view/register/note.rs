@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::View;
-use crate::wire::RunId;
+use crate::names::RunId;
 
 /// One try at choosing a view's successor. Round 0 belongs to the run that leads the view.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{Answer, Ballot, Member, Quorum, Request, Verb, View};
 use crate::MachineId;
-use crate::wire::RunId;
+use crate::names::RunId;
 
 /// A run keeps one for its whole life, so that it never uses a ballot twice.
 ///

@@ -1,0 +1,77 @@
+//! One run's spell as leader, which lasts for as long as each view's successor is its own.
+//!
+//! It numbers the node's commits, and tells the node what each view has made safe.
+
+use std::collections::VecDeque;
+
+use super::parts::Parts;
+use crate::Node;
+use crate::planted::{self, Bug};
+use crate::succession::{Aim, Place};
+use crate::view::register::View;
+use crate::wire::{Incarnation, Position};
+
+pub(super) struct Term {
+    /// The number of its first view, and its run.
+    name: Incarnation,
+    /// The last that the node has been told of.
+    told: Option<View>,
+    /// The last commit that every member has stored.
+    reached: Position,
+    /// The commits that the node may not act on until a base has reached them, each with its number for it.
+    unwitnessed: VecDeque<(Position, u64)>,
+}
+
+impl Term {
+    /// This run has just won.
+    pub fn begin(parts: &Parts) -> Self {
+        let (view, disk) = (parts.election.view(), parts.disk.place.position);
+        assert_eq!(view.leader, Some(parts.port.member()), "invariant 1: only a view's leader serves");
+        let name = Incarnation { number: view.name.number, nonce: parts.port.run };
+        Self { name, told: None, reached: disk, unwitnessed: VecDeque::new() }
+    }
+
+    /// Call before each poll of the node, so that a ruling is in the first commit that names the new lineage.
+    pub fn tell(&mut self, parts: &Parts, node: &mut Node) {
+        let view = parts.election.view();
+        if planted::has(Bug::GrantWithoutBase) {
+            self.witness(node, self.reached);
+        }
+        if self.told.as_ref().is_some_and(|told| told.name == view.name) {
+            return;
+        }
+        node.on_view(parts.port.now, view, parts.disk.place, parts.election.has_abandoned_list());
+        self.witness(node, view.base);
+        if self.told.replace(view.clone()).is_some_and(|last| last.followers.len() > view.followers.len()) {
+            node.witness_next_commit();
+        }
+    }
+
+    fn witness(&mut self, node: &mut Node, base: Position) {
+        while let Some((_, commit)) = self.unwitnessed.pop_front_if(|(at, _)| *at <= base) {
+            node.on_witnessed(commit);
+        }
+    }
+
+    /// Where the next commit takes the disk. Without a partner, only one that `awaits` a base needs a position.
+    pub fn place(&mut self, parts: &Parts, awaits: Option<u64>) -> Option<Place> {
+        let lineage = self.told.as_ref().filter(|_| awaits.is_some() || parts.port.has_partner())?.lineage;
+        let commits = parts.disk.place.position.commits.saturating_add(1);
+        let position = Position { incarnation: self.name, commits };
+        self.unwitnessed.extend(awaits.map(|commit| (position, commit)));
+        Some(Place { position, lineage, has_more: false })
+    }
+
+    pub fn on_stored(&mut self, position: Position) {
+        self.reached = position;
+    }
+
+    /// Whether a base could now reach a commit that waits for one.
+    pub fn wants_base(&self) -> bool {
+        self.unwitnessed.front().is_some_and(|(at, _)| *at <= self.reached)
+    }
+
+    pub fn aim(&self, floor: Option<u64>) -> Aim {
+        Aim::Renew { base: self.reached, floor }
+    }
+}

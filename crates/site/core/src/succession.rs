@@ -1,0 +1,108 @@
+//! What a run puts in the view that it proposes, and what a chosen view says of a disk. There is no I/O here.
+
+use serde::{Deserialize, Serialize};
+
+use crate::planted::{self, Bug};
+use crate::pool::Ruling;
+use crate::view::register::{Member, View, Witness};
+use crate::wire::{Incarnation, Position};
+use crate::{MachineId, NodeId, serials};
+
+/// A leader's first number rises with its serials, which the clock keeps rising even if every disk goes back.
+const SERIALS_PER_NUMBER: u64 = 1 << 17;
+
+/// Where a disk stands in its node's history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub position: Position,
+    /// That of the view in which it got there.
+    pub lineage: u64,
+    /// It has commits beyond its position, so another disk at the same one may differ.
+    pub has_more: bool,
+}
+
+/// Why a run proposes a view.
+#[derive(Clone, Copy)]
+pub(crate) enum Aim {
+    /// To begin to lead, from this disk. It is `in_doubt` if nothing shows that no other machine has gone on from it.
+    Lead { disk: Place, in_doubt: bool },
+    /// To go on leading, once every member has reached `base`. It may want serials from a `floor` up.
+    Renew { base: Position, floor: Option<u64> },
+}
+
+pub(crate) struct Draft {
+    pub aim: Aim,
+    pub nonce: u64,
+    pub leader: Member,
+    pub follower: Option<Member>,
+    pub machines: Vec<MachineId>,
+    pub witnesses: Vec<Witness>,
+    pub begins_lineage: bool,
+    pub unix_ms: u64,
+}
+
+impl Witness {
+    pub(crate) fn unnamed(node: NodeId) -> Self {
+        Self { machine: node.into(), run: None }
+    }
+}
+
+impl View {
+    pub(crate) fn successor(&self, draft: Draft) -> Self {
+        let (mut name, mut base) =
+            (Incarnation { number: self.name.number + 1, nonce: draft.nonce }, self.base);
+        let serials = match draft.aim {
+            Aim::Renew { base: reached, floor } => {
+                base = base.max(reached);
+                floor.map_or(self.serials.clone(), |floor| serials::lease_from(floor, self.serials.end))
+            }
+            Aim::Lead { disk, in_doubt } => {
+                let is_vouched = !draft.begins_lineage && disk.lineage == self.lineage;
+                let floor = serials::clock_floor(draft.unix_ms, is_vouched).max(self.serials.end);
+                let serials = serials::lease_from(floor, self.serials.end);
+                let above_disk = disk.position.incarnation.number.saturating_add(1);
+                name.number = name.number.max(above_disk).max(serials.end / SERIALS_PER_NUMBER);
+                let was_left_out =
+                    self.leader.is_some() && self.members().all(|it| it.machine != draft.leader.machine);
+                // No disk is at a base of the new view until a commit has applied its ruling, so that outlasts a restart.
+                base = match in_doubt && disk.position >= base {
+                    true if was_left_out => {
+                        Position { incarnation: Incarnation { nonce: 0, ..name }, commits: 1 }
+                    }
+                    true if !is_vouched => Position { incarnation: name, commits: 0 },
+                    _ => base.max(disk.position),
+                };
+                serials
+            }
+        };
+        assert!(base >= self.base, "invariant 4: a base never falls");
+        assert!(serials.end >= self.serials.end, "invariant 6: serials never fall");
+        let Draft { leader, follower, machines, witnesses, .. } = draft;
+        let (leader, followers) = (Some(leader), Vec::from_iter(follower));
+        Self { name, lineage: self.lineage, leader, followers, machines, witnesses, base, serials }
+    }
+
+    /// What becomes of the reserves on the disk from which its leader starts.
+    pub(crate) fn ruling(&self, disk: Place) -> Ruling {
+        if disk.position >= self.base {
+            let is_vouched = disk.lineage == self.lineage || planted::has(Bug::OneLineage);
+            if is_vouched { Ruling::Vouched } else { Ruling::Unvouched }
+        } else if self.base.commits == 0 {
+            Ruling::Abandoned
+        } else {
+            Ruling::RolledBack
+        }
+    }
+
+    pub(crate) fn witness_nodes(&self) -> Vec<NodeId> {
+        self.witnesses.iter().map(|witness| witness.machine.node).collect()
+    }
+
+    /// Whether it is a view of this node, and leaves room for successors. Only a damaged or false one is not.
+    pub(crate) fn is_plausible(&self, node: NodeId) -> bool {
+        self.machines.iter().all(|it| it.node == node)
+            && self.name.number < 1 << 62
+            && self.base.incarnation.number <= self.name.number
+            && serials::leaves_room(self.serials.end)
+    }
+}
