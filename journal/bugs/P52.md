@@ -1,6 +1,6 @@
 # P52: a lossy standby can cost its healthy partner a rekey
 
-**Known issue.** A standby whose own interface loses 40% of its packets can hold up the active machine for over 200 ms, in about 1 spell of 60.
+**Known issue.** A standby whose own interface loses 40% of its packets can hold up the active machine for over 200 ms, in about 1 spell of 400.
 
 **Found by** a model whose change added packets, and so changed which ones the test loses. No shipment is involved.
 

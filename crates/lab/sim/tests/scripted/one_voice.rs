@@ -116,7 +116,7 @@ fn a_confirmation_that_waited_through_a_pause_does_not_let_the_machine_store_key
     assert!(net.rekey(&retrying).keys[0].0 > last);
 }
 
-fn cut_off_until_its_partner_restarts(disk: DiskFate) {
+fn cut_off_until_its_partner_restarts((disk, does_partner_hear_others): (DiskFate, bool)) {
     let (mut net, pair) = covered(NEW);
     net.rekey(&pair);
     let [from_partner, from_others] =
@@ -124,6 +124,7 @@ fn cut_off_until_its_partner_restarts(disk: DiskFate) {
     net.wait(SECOND);
     let waiting = net.ask(&pair).unwrap();
     let down = net.begin(power_cut(A, disk).at(SECOND_MACHINE));
+    let deaf = (!does_partner_hear_others).then(|| net.begin(Fault::Cut(A, Cut::OtherNodes).at(SECOND_MACHINE)));
     [from_partner, down].into_iter().for_each(|fault| net.end(fault));
     for _ in 0..100 {
         let request = Request::Issue(pair.request.clone());
@@ -133,14 +134,15 @@ fn cut_off_until_its_partner_restarts(disk: DiskFate) {
         }
         net.wait(20 * MILLISECOND);
     }
-    net.end(from_others);
+    deaf.into_iter().chain([from_others]).for_each(|fault| net.end(fault));
     net.collect_within(5 * SECOND, &pair, &waiting);
 }
 
 /// The first machine hears no other node. If its partner's disk is empty, only that one's new life shows what it missed.
 #[test]
 fn a_machine_that_was_cut_off_does_not_resume_with_a_partner_that_has_served_since() {
-    [DiskFate::Kept, DiskFate::Empty].into_iter().for_each(cut_off_until_its_partner_restarts);
+    let cases = [DiskFate::Kept, DiskFate::Empty].into_iter().flat_map(|disk| [(disk, true), (disk, false)]);
+    cases.for_each(cut_off_until_its_partner_restarts);
 }
 
 #[cfg(debug_assertions)]

@@ -23,7 +23,8 @@ const REPORT_BATCH: usize = 256;
 const ASK_SPACING: Micros = 30 * MILLISECOND;
 /// A call waits for a new memo, so the answer is asked for again this often.
 const NUDGE: Micros = 40 * MILLISECOND;
-const LATE_MEMOS_IN_FLIGHT: usize = 128;
+/// A call may wait behind them twice, on a slow line.
+const LATE_MEMOS_IN_FLIGHT: usize = 48;
 const IDS_PER_REPORT: usize = 512;
 /// A destination that has lost keys is told whose the newest so many are.
 const OWNERS_TOLD_AGAIN: usize = 2048;

@@ -271,10 +271,10 @@ impl Shipping {
         self.silent_relays().any(|relay| path.contains(&relay)).then_some(oldest.started + URGENT_STALL)
     }
 
-    /// It is silent on both lanes, so no path is to blame and another booking would fare no better.
+    /// It has been silent on both lanes, so no path is to blame and another booking would fare no better. It comes back
+    /// on one lane after the other.
     fn is_destination_away(&self) -> bool {
-        let is_away =
-            |lanes: &[Lane]| lanes.len() > 1 && lanes.iter().all(|lane| lane.awaits_last && !lane.booked);
+        let is_away = |lanes: &[Lane]| lanes.len() > 1 && lanes.iter().all(|lane| lane.awaits_last);
         self.shipments.iter().any(|shipment| is_away(&shipment.lanes))
     }
 
