@@ -101,11 +101,6 @@ impl Serials {
         self.leased.is_some()
     }
 
-    /// Whether it is beyond this run's lease.
-    pub fn may_be_a_rivals(&self, serial: u64) -> bool {
-        self.leased.is_some_and(|ceiling| serial >= ceiling)
-    }
-
     /// Whether an earlier run may have used it, or a copy that this one has heard of.
     pub fn may_be_anothers(&self, serial: u64) -> bool {
         self.first_leased.is_none_or(|first| serial < first.max(self.rivals_ceiling))

@@ -1,8 +1,8 @@
 //! Bugs that the fault search found, each cut down to its cause.
 
-use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Priority, Refusal, Role, SECOND};
+use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Priority, Refusal, Role, SECOND, Side};
 use keybraid_model::LinkFault;
-use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
 
 use crate::net::*;
 
@@ -263,5 +263,54 @@ fn a_key_that_a_copy_gave_to_a_retry_outlives_the_return_of_the_original() {
         }
         net.call(B, pair.collection(&keys), Delivery::Whole).unwrap().err()
     });
+    assert_eq!(denial, None, "its master has the key");
+}
+
+/// The original has told the keepers of the key, and has not stored it. Its copy has it from them.
+#[test]
+fn an_original_that_is_cut_off_does_not_deny_a_key_that_its_copy_gave_under_its_serial() {
+    let (plain, mut has_shown) = (Pair::new(0, A, A), false);
+    let pair = plain.clone().with(|request| request.retry = Some([1; 16]));
+    for cut_after in (200..2000).step_by(200) {
+        let (mut net, request) = (Net::warm(), Request::Issue(pair.request.clone()));
+        net.rekey_for(SECOND, &plain);
+        let last = net.rekey(&plain).keys[0].0;
+        net.world().call(A, request.clone(), Delivery::Unread);
+        net.wait(cut_after);
+        net.begin(Fault::Cut(A, Cut::OriginalFromEveryone));
+        net.begin(Fault::SecondCopy { node: A, copy_is_left: false });
+        net.wait(2 * SECOND);
+        let retry = net.world().call_copy(A, request, Delivery::Whole);
+        let keys = net.finish_asking(&pair, retry).unwrap().unwrap();
+        has_shown |= keys.keys[0].0.serial() < last.serial() + 1000;
+        let call = net.world().call_machine(A.into(), pair.collection(&keys), Delivery::Whole);
+        let reply = net.finish_collecting(&pair, &keys, call).unwrap();
+        assert_ne!(reply.err(), Some(Denied::NotFound), "cut off after {cut_after} µs");
+    }
+    assert!(has_shown, "the copy never gave a key under the original's serial");
+}
+
+/// The original wakes with no follower to confirm it, among witnesses that have restarted and know of the copy.
+#[test]
+fn a_copys_key_outlives_the_return_of_an_original_that_has_a_standby() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let (first, second) = (Which::Side(Side::First), Which::Side(Side::Second));
+    net.world().add_standby(A);
+    net.rekey_for(5 * SECOND, &pair);
+    let [cut, pause] = [Fault::Cut(A, Cut::OriginalFromEveryone), Fault::Pause(A)].map(|it| net.begin(it.at(first)));
+    net.wait(SECOND);
+    let keys = net.ask(&pair).unwrap();
+    net.end(pause);
+    let apart = net.begin(Fault::Partition(Partition::of(vec![B])));
+    let standby = net.begin(Fault::Kill(A, Crash::default()).at(second));
+    net.restart(&[R1, R2, R3, R4], DiskFate::Kept);
+    net.end(cut);
+    for pair in [&Pair::new(1, A, A), &pair].repeat(4) {
+        _ = net.ask(pair);
+        net.wait(50 * MILLISECOND);
+    }
+    [standby, apart].into_iter().for_each(|fault| net.end(fault));
+    net.wait(5 * SECOND);
+    let denial = net.call(B, pair.collection(&keys), Delivery::Whole).unwrap().err();
     assert_eq!(denial, None, "its master has the key");
 }

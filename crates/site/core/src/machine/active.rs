@@ -67,8 +67,10 @@ enum Partner {
 pub(super) struct Active {
     /// What its peers know it by.
     pub incarnation: Incarnation,
-    /// `None` until a view admits it. Only a node's sole machine is active before that, and only relays.
+    /// `None` until a view admits it. Before that it only relays, and only if no other machine can be running the node.
     term: Option<Term>,
+    /// An operator has said that the partner has stopped, and that has not been heard since.
+    pub has_word: bool,
     /// It starts once every member holds its records.
     pub node: Option<Node>,
     /// What peers have sent a node that is about to be admitted, and until when that is kept from it. A peer with an old
@@ -112,6 +114,7 @@ impl Active {
             incarnation,
             unread: term.is_none().then(|| (parts.port.time() + ADMITTED_WITHIN, Vec::new())),
             term,
+            has_word: false,
             is_heir,
             partner: if has_follower { Partner::Joining(FIRST_MARK) } else { Partner::Out },
             probed_at: None,
@@ -319,7 +322,7 @@ impl Active {
             // The witnesses may have forgotten that its partner has led since, so its memory is no better than its disk.
             Some(_) if parts.election.is_forgotten(&parts.port) => false,
             Some(_) => parts.is_leader(parts.port.run),
-            None => parts.has_one_machine(),
+            None => parts.has_one_machine() || self.has_word,
         };
         if is_replaced || parts.port.is_shut_out() || !holds_node || self.should_give_way(parts) {
             return false;
@@ -391,8 +394,8 @@ impl Active {
     /// The next view, if it wants one now.
     fn plan(&self, parts: &mut Parts) -> Option<Plan> {
         let Some(term) = &self.term else {
-            let aim = Aim::Lead { disk: parts.disk.place, in_doubt: false };
-            let plan = Plan { aim, follower: None, may_change_list: true, has_word: false };
+            let aim = Aim::Lead { disk: parts.disk.place, in_doubt: self.has_word };
+            let plan = Plan { aim, follower: None, may_change_list: true, has_word: self.has_word };
             return self.node.as_ref().map(|_| plan);
         };
         let member = parts.election.view().followers.first().copied();

@@ -46,7 +46,7 @@ impl Machine {
         };
         match &self.state {
             _ if keeps_role => {}
-            State::Waiting(waiting) => self.lead(waiting.offer(&self.parts.port), waiting.is_heir),
+            State::Waiting(waiting) => self.lead(waiting.offer(&self.parts.port), waiting.is_heir, waiting.has_word),
             _ => self.step_down(),
         }
         keeps_role
@@ -92,8 +92,9 @@ impl Machine {
         }
     }
 
-    fn lead(&mut self, offer: Option<Offer>, is_heir: bool) {
+    fn lead(&mut self, offer: Option<Offer>, is_heir: bool, has_word: bool) {
         let mut active = Active::new(&mut self.parts, is_heir);
+        active.has_word = has_word;
         self.takeovers += u64::from(offer.is_none_or(|offer| offer.candidate.gives_way));
         if let Some(Offer { line, candidate, .. }) = offer {
             active.on_candidate(&mut self.parts, line, candidate);
@@ -151,6 +152,9 @@ impl Machine {
 
     pub(super) fn on_partner_message(&mut self, line: u64, message: ToPartner) {
         let parts = &mut self.parts;
+        if let State::Active(active) = &mut self.state {
+            active.has_word = false;
+        }
         let from = Line { machine: parts.port.me().partner(), serial: line };
         let message = match (message, &mut self.state) {
             (ToPartner::Seat(seat), _) => return self.on_seat(from, seat),

@@ -49,7 +49,7 @@ pub(super) struct Waiting {
     was_in_step: bool,
     /// It has been a member of every view since it followed in step, so its memory has all that the last run stored.
     pub is_heir: bool,
-    has_word: bool,
+    pub has_word: bool,
     gives_way_until: Micros,
     next_offer: Micros,
     /// An offer is good only for the view that it names.
@@ -135,6 +135,11 @@ impl Waiting {
         }
         self.is_heir &= is_member(parts, parts.port.run);
         if parts.election.has_won() || parts.has_one_machine() {
+            return true;
+        }
+        // It relays while it waits for its witnesses, as a sole machine does.
+        if self.has_word && parts.election.is_overdue(parts.port.time()) {
+            self.is_heir = false;
             return true;
         }
         if parts.port.has_partner() {

@@ -126,11 +126,9 @@ impl Stocks {
         since: Micros,
     ) -> bool {
         if inbound.source == env.me() {
-            let (serials, serial) = (&self.common.serials, untagged.serial());
-            let (may_be_a_rivals, may_be_anothers) =
-                (serials.may_be_a_rivals(serial), serials.may_be_anothers(serial));
+            let may_be_anothers = self.common.serials.may_be_anothers(untagged.serial());
             let may_be_kept = may_be_anothers && self.may_be_kept(env, inbound.grade, since);
-            return may_be_a_rivals && !env.tenure.confirm_since(since) || may_be_kept;
+            return !env.tenure.confirm_since(since) || may_be_kept;
         }
         let stocks = [inbound].into_iter().chain(StockId::of_guest(untagged));
         let mut accounts = stocks.filter_map(|stock| self.common.ledger.find_account(stock));
