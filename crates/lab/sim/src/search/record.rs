@@ -7,7 +7,7 @@ use keybraid_core::{Micros, NodeId, SECOND};
 
 use super::mishaps::Planned;
 use crate::seconds;
-use crate::world::{DiskFate, Fault, Notice};
+use crate::world::{DiskFate, Fault, Notice, Which, World};
 
 /// A master's node may hand out keys for this long after the slave's node has silently failed.
 const UNNOTICED_FAILURE_S: f64 = 3.0;
@@ -142,8 +142,8 @@ impl Recorder {
         }
     }
 
-    pub fn note(&self, now: Micros, notice: &Notice, outages: &mut Outages) {
-        let at_s = seconds(now);
+    pub fn note(&self, world: &World, notice: &Notice, outages: &mut Outages) {
+        let at_s = seconds(world.now());
         // Faults here can leave no link key to restore with, so only a calm shows that a key must be back.
         let (unnoticed_until_s, restorable_s) = (at_s + UNNOTICED_FAILURE_S, f64::INFINITY);
         let crash = |node, loses_from_s| Crash { node, at_s, loses_from_s, unnoticed_until_s, restorable_s };
@@ -161,6 +161,13 @@ impl Recorder {
             }
             Notice::Began(Fault::Kill(node, how)) => {
                 outages.crashes.push(crash(node, loses_from_s(how.disk)))
+            }
+            // Its lazy writes are lost now, however long the next start waits for its witnesses.
+            Notice::Began(Fault::At(which, ref fault))
+                if let Fault::Kill(node, _) = **fault
+                    && world.resolve(node, which) == world.resolve(node, Which::Active) =>
+            {
+                outages.crashes.push(crash(node, f64::INFINITY))
             }
             Notice::Started(node) => {
                 if self.changeable.contains(&node) {

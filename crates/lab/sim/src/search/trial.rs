@@ -227,7 +227,7 @@ impl Run {
                     }
                 }
                 Some((notice, _)) => {
-                    recorder.note(lab.world.now(), &notice, &mut lab.safety.outages);
+                    recorder.note(&lab.world, &notice, &mut lab.safety.outages);
                     if let Notice::Started(node) = notice
                         && let Some(id) =
                             must_keep_keys.then(|| clients.left_behind(&lab.world, node)).flatten()
