@@ -9,7 +9,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [mixed-sizes](decisions/mixed-sizes.md): keeping that speed with mixed key sizes and an `Idempotency-Key`.
 - [witnesses](decisions/witnesses.md): telling an old disk from a current one.
 - [loans](decisions/loans.md): why no serial number is issued without a quorum.
-- [views](unfinished/views.md): one register in place of votes, stamps and rosters, as an unfinished patch.
+- [views](decisions/views.md): one register in place of votes, stamps and rosters.
 - [frozen-key](decisions/frozen-key.md): what to do with stored key when every disk may be a copy.
 - [takeover](decisions/takeover.md): one process at a time, and the vote between two machines.
 - [voters](decisions/voters.md): who votes, changing the list, and losing a machine at every site.

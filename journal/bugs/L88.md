@@ -1,8 +1,6 @@
 # L88: an original that was cut off erases the keys that its copy issued
 
-**Known issue.** At a site with a standby, one second copy of a machine can lose an acknowledged key.
-
-**Found by** the fault search, in seed 5497558140345, once it could cut off an original and spare its copy. Seed 5497558144240 looks the same, at a site with a standby. It has been shown only in virtual time.
+**Found by** the fault search, in seed 5497558140345, once it could cut off an original and spare its copy. Seed 5497558144240 showed it at a site with a standby. It has been shown only in virtual time.
 
 **How it showed.** The copy issued a key and stopped. The original reached its witnesses before the slave's node, and that node then erased the key. Its slave got 400.
 
@@ -11,8 +9,9 @@ Its next listing says that every unlisted key up to its highest is finished, and
 
 **Fix.** A lone source that hears of a rival binds and renumbers nothing in a stock until the destination has answered a later `Check` in the same session. A destination that has dealt with the rival opens a new session instead, in which the ledgers are compared first.
 
-**Still open.** Seed 5497558144240 still fails, and has not been traced. The fix makes only a lone source wait.
+**With a standby.** That original was not alone, so it asked no `Check`. Its witnesses restarted, and so no longer called it replaced, but they gave it a lease above the copy's. It renumbered in its dead session, as above.
+Under [views](../decisions/views.md) a lease is part of a view, and a leader stops at the first view that is not its own. Its next run compares ledgers before it binds.
 
 **Not taken.** Ending every session would also empty the working pools, each time that the witnesses restart together.
 
-**Test.** `a_copys_key_outlives_the_return_of_an_original_that_was_cut_off` in `crates/lab/sim/tests/scripted/found.rs`.
+**Tests.** Two `a_copys_key_outlives_the_return_of_an_original_…` in `crates/lab/sim/tests/scripted/found.rs`.

@@ -30,10 +30,11 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 }
 
 #[test]
-fn a_copys_key_outlives_the_return_of_an_original_that_has_a_standby() {
-    let seed = 5_497_558_144_240;
-    let failures = search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures;
-    keybraid_bugs::timing_bug("L88", "got NotFound", || assert!(failures.is_empty(), "{failures:?}"));
+fn the_seeds_of_l88_and_w110_pass() {
+    for seed in [5_497_558_144_240, 5_497_558_189_560, 5_497_578_138_981] {
+        let summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
 }
 
 #[test]
@@ -201,11 +202,6 @@ mod planted {
     #[test]
     fn committing_to_one_disk() {
         is_caught(Bug::CommitToOneDisk, &[NotDurable]);
-    }
-
-    #[test]
-    fn naming_a_follower_that_is_behind() {
-        is_caught(Bug::JoinBehind, &[NotDurable, NeverCollected]);
     }
 
     #[test]

@@ -1,0 +1,50 @@
+# Views
+
+**Problem.** Votes, stamps, leases and rosters each answered "who is current?", each with its own rule for a restart. [L84](../bugs/L84.md), [L85](../bugs/L85.md), [L86](../bugs/L86.md) and [L88](../bugs/L88.md) lay between them.
+
+| Option | Outcome |
+|---|---|
+| A rule for each case | Closed each bug as shown, and left a narrower one. It could give a lone site no second member. |
+| A Raft library | Each trusts its disk, and a majority of such voters chooses twice with one old disk |
+| **One register on the witnesses,** whose members are runs | Kept. It came to 2,573 lines added and 3,787 removed. [Its models](modelling-views.md) came first. |
+
+[Who holds a node](../../docs/takeover.md) has the states, titles, timers and invariants. Paths here are under `crates/site/core/src`.
+
+| File | Job |
+|---|---|
+| `view/register` | Paxos and quorums |
+| `succession.rs` | What the next view holds, and what a view says of a disk |
+| `machine/election.rs`, `voters.rs` | Ballots, retries, going wide, naming runs and changing lists |
+| `machine/notes.rs` | The voter. Its notes are outside the node's commits and copies. |
+| `machine/waiting.rs` | Who may propose: `Title` |
+| `machine/active.rs`, `term.rs` | The leader's `Partner` states, positions, and which commits a base has reached |
+| `node/standing.rs` | Applies rulings and leases to the node |
+| `crates/site/store/src/convert/views.rs` | Turns the records of formats 2 to 5 into a first view with no leader |
+
+## Choices that the code does not explain
+
+- **There is no `Seal` message.** A member seals a view by waiting, and an offer to follow does so for a restarted machine. A run may follow again unless it has proposed a view with another member, who could lead from the old base (`is_sealed`).
+- **A leader stops at any view that is not its own,** so pad whose grant is pending dies with it.
+- **A base never falls,** so an old disk that leads needs no new lineage. Doubt is a base above every disk, so it needs no stored flag.
+- **`take-over` keeps the lineage** if a named quorum agrees, since the base covers every grant.
+- **A lone machine moves its position only in commits that await a base.** `Place::has_more` then stops it from passing for its partner's equal.
+- **Challenges, seats and `latest.rs` remain.** They only choose which of two copies stops.
+- **A leader that restarts while its dead standby is still a member waits** for that or for `take-over`, as in release 0.2.0.
+
+## What failed
+
+| First try | What went wrong | Now |
+|---|---|---|
+| A note's sync ahead of the node's batch | Calls waited for three syncs, and 3 of 200 were refused at 85 ms | The batch stays open meanwhile, and notes wait 2 ms to share a sync |
+| A wide quorum without the partner | Two copies of a sole witness let both machines win | It needs both machines, or the operator's word |
+| A sleeper that goes on from memory among restored witnesses | 124 of 600 seeds that aim at roles failed | It starts again from its disk (`is_forgotten`) |
+| A lone node reads its peers before it is admitted | A peer with an old disk discarded their frozen reserve | It reads nothing for up to 50 ms |
+| `take-over` does nothing without a quorum | An operator could not see a lone survivor's reserves, and the site did not relay | It relays after a second, as a sole machine does |
+
+Six scripted tests failed only because views changed the timing. Each showed an older race:
+
+| Test | Cause | Mend |
+|---|---|---|
+| Four single faults | A destination came back on one lane before the other, so for an instant a relay seemed to blame, and key went by one path | A shipment that was silent on both lanes blames no path until it arrives |
+| A flood elsewhere | The second lane was sought only for the largest lot, so a pair that refuses one path was refused | It is sought for the least lot too |
+| A change of role on a slow line | A rekey took 200.6 ms, of which 55 were behind two pages of late memos | 48 are in flight, for 128 |
