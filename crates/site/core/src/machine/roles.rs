@@ -116,7 +116,7 @@ impl Machine {
     }
 
     pub(super) fn take_over_on_word(&mut self) {
-        if !self.is_serving() {
+        if !self.is_serving() && !matches!(&self.state, State::Waiting(waiting) if waiting.has_word) {
             self.step_down();
             self.parts.election.rest();
         }
