@@ -19,6 +19,6 @@ The second kind goes as normal traffic, up to [16 kB for each stock](../decision
 **What was tried.** With a bound of 1 kB the seed recovers after 23 s, which confirms the cause. It was not kept: a key whose reply was lost would have one copy for longer, and could go with a second disk. That is worse than a refusal.
 The search's limit was left as it is.
 
-**Test.** `a_site_on_a_thin_link_…` in `scripted/restoring.rs` stages it, and is expected to fail. The seed took another course once retries waited for a commit, and now passes with nothing mended.
+**Test.** `a_site_on_a_thin_link_…` in `scripted/restoring.rs` stages it, and is expected to fail. The seed passed for a time with nothing mended, and is expected to fail in `search.rs`.
 
 Seed 1391 showed the same while keys were being made hybrid, with 1,171 keys to send again. A later change of timing hid it, and mended nothing.

@@ -39,7 +39,7 @@ fn a_link_that_waits_for_its_next_burst_is_gone_around() {
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
     assert!(report.violations.is_empty(), "{report}");
     assert!(report.rekeys.asked - report.rekeys.served < report.rekeys.asked / 100, "{report}");
-    open_bug("P53", "too many refused", || {
+    keybraid_bugs::timing_bug("P53", "too many refused", || {
         assert!(report.rekeys.refused < report.rekeys.asked / 200, "too many refused\n{report}")
     });
 }

@@ -97,6 +97,8 @@ pub(super) struct Active {
     probation_until: Micros,
     /// The first of the calls that the node has not been given.
     withheld_from: Option<RequestId>,
+    /// Calls whose peer is silent, and that the partner may be about to serve.
+    unreached: Vec<RequestId>,
     next_declaration: Micros,
     /// The stocks whose size the follower wants to know.
     asked: Vec<(NodeId, Grade)>,
@@ -132,6 +134,7 @@ impl Active {
             lag: Lag::default(),
             probation_until: 0,
             withheld_from: None,
+            unreached: Vec::new(),
             next_declaration: 0,
             outputs: Vec::new(),
         }
@@ -561,6 +564,9 @@ impl Active {
     }
 
     fn run_node(&mut self, parts: &mut Parts) {
+        for id in std::mem::take(&mut self.unreached) {
+            self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::PeerUnreachable))));
+        }
         let synced = self.follower.as_ref().map_or(0, |follower| follower.synced);
         let needs_partner = !self.is_alone() && !planted::has(Bug::CommitToOneDisk);
         let is_done = |commit: &mut Commit| {
@@ -607,6 +613,11 @@ impl Active {
             Output::Commit(batch) => self.commit = Some(self.write(parts, batch)),
             Output::Reply(id, Err(Denied::NotFound)) if parts.replaced.is_in_doubt(parts.port.time()) => {
                 self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::CatchingUp))))
+            }
+            Output::Reply(id, Err(Denied::Refused(Refusal::PeerUnreachable)))
+                if parts.reach.may_be_outdone(&mut parts.port) =>
+            {
+                self.unreached.push(id)
             }
             Output::Reply(id, reply) => {
                 self.follower.iter_mut().for_each(|follower| follower.needed_at = Some(parts.port.time()));

@@ -81,6 +81,8 @@ pub(super) struct Reach {
     suspects: BTreeSet<NodeId>,
     call: RollCall,
     rest_until: Micros,
+    /// When the partner last turned out to reach no more.
+    level_at: Option<Micros>,
     history: History,
     pub callers: Callers,
 }
@@ -190,6 +192,7 @@ impl Reach {
                     };
                     let gives_way = is_outdone && (lost.len() > 1 || lost.iter().any(cannot_wait));
                     (*purpose, self.rest_until) = (Purpose::Done, now + if is_outdone { 0 } else { REST });
+                    self.level_at = (!gives_way).then_some(now);
                     match gives_way {
                         true if let [only] = lost[..] => self.history.on_given_way(now, only.node),
                         true => {}
@@ -210,6 +213,13 @@ impl Reach {
         port.tell_partner(None, &ToPartner::Ping { nonce, machines: called.clone() });
         self.begin(port, nonce, called, Purpose::Compare { is_wide, theirs: None });
         false
+    }
+
+    /// Whether it is about to hear if the partner reaches a peer that has just fallen silent.
+    pub fn may_be_outdone(&self, port: &mut Port) -> bool {
+        matches!(self.call.purpose, Purpose::Compare { .. })
+            && self.level_at.is_none_or(|at| port.time() >= at + SECOND)
+            && !port.reached(self.call.began + 2 * ANSWER_WITHIN)
     }
 
     pub fn call_for_partner(&mut self, port: &Port, nonce: u64, called: BTreeSet<MachineId>) {
