@@ -297,7 +297,8 @@ fn a_copys_key_outlives_the_return_of_an_original_that_has_a_standby() {
     let (first, second) = (Which::Side(Side::First), Which::Side(Side::Second));
     net.world().add_standby(A);
     net.rekey_for(5 * SECOND, &pair);
-    let [cut, pause] = [Fault::Cut(A, Cut::OriginalFromEveryone), Fault::Pause(A)].map(|it| net.begin(it.at(first)));
+    let [cut, pause] =
+        [Fault::Cut(A, Cut::OriginalFromEveryone), Fault::Pause(A)].map(|it| net.begin(it.at(first)));
     net.wait(SECOND);
     let keys = net.ask(&pair).unwrap();
     net.end(pause);

@@ -124,7 +124,8 @@ fn cut_off_until_its_partner_restarts((disk, does_partner_hear_others): (DiskFat
     net.wait(SECOND);
     let waiting = net.ask(&pair).unwrap();
     let down = net.begin(power_cut(A, disk).at(SECOND_MACHINE));
-    let deaf = (!does_partner_hear_others).then(|| net.begin(Fault::Cut(A, Cut::OtherNodes).at(SECOND_MACHINE)));
+    let deaf =
+        (!does_partner_hear_others).then(|| net.begin(Fault::Cut(A, Cut::OtherNodes).at(SECOND_MACHINE)));
     [from_partner, down].into_iter().for_each(|fault| net.end(fault));
     for _ in 0..100 {
         let request = Request::Issue(pair.request.clone());

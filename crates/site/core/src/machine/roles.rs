@@ -46,7 +46,9 @@ impl Machine {
         };
         match &self.state {
             _ if keeps_role => {}
-            State::Waiting(waiting) => self.lead(waiting.offer(&self.parts.port), waiting.is_heir, waiting.has_word),
+            State::Waiting(waiting) => {
+                self.lead(waiting.offer(&self.parts.port), waiting.is_heir, waiting.has_word)
+            }
             _ => self.step_down(),
         }
         keeps_role
