@@ -118,11 +118,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L81](L81.md): with a relay down, a master's node never heard that its slave uses SKIP
 - [L82](L82.md): a copy that led nobody could overwrite its partner's later disk
 - [L83](L83.md): a rollback that no witness sees still gave a retry keys that were erased
-- [L84](L84.md) (**open**): an old process of a machine won the vote as its partner paired with a later copy
+- [L84](L84.md): an old process of a machine won the vote as its partner paired with a later copy
 - [L85](L85.md): just after a takeover, an old disk won the vote and overwrote a key that both disks had
 - [L86](L86.md): a key with a borrowed ID is erased when its source goes back to a disk with a later lease
 - [L87](L87.md): the operator's own DNS made a running site look dead
-- [L88](L88.md) (**open**): an original that was cut off erases the keys that its copy issued
+- [L88](L88.md): an original that was cut off erases the keys that its copy issued
 - [L89](L89.md): an original that was cut off ends keys that its copy gave to a retry
 - [L90](L90.md): `replace` took a serving machine for dead if its partner could not tell
 - [L95](L95.md): an heir to a restored disk gave a retry new keys
@@ -287,6 +287,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W94](W94.md): the dashboard misled
 - [W95](W95.md): `sync` reports success while nodes wait for a lost edition
 - [W98](W98.md): a restart ends a token's last 3 s
+- [W110](W110.md): an original that was cut off denied a key that its copy had issued
 
 ## Limits of the design
 
@@ -427,7 +428,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P40](P40.md): shares of keys that had been sent were restored at any price
 - [P41](P41.md): a slow device's link stayed down long after its far end was back
 - [P42](P42.md): a dropped key was sent again over and over
-- [P43](P43.md) (**open**): stopping every machine for an upgrade discarded reserves
+- [P43](P43.md): stopping every machine for an upgrade discarded reserves
 - [P44](P44.md): late keys and a small far store throttle their link
 - [P45](P45.md) (**open**): disks within the limit refuse local calls with an `Idempotency-Key` at a node with a standby
 - [P46](P46.md) (**open**): a split between first and second machines can leave sites on both sides
@@ -436,6 +437,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P51](P51.md) (**open**): an active machine that loses some packets can keep the node
 - [P52](P52.md) (**open**): a lossy standby can cost its healthy partner a rekey
 - [P53](P53.md) (**open**): longer check values cost capacity where key is thin
+- [P110](P110.md) (**open**): bulk is refused on young links that have key to spare
 
 ## Checks that judge wrongly
 
