@@ -4,8 +4,10 @@
 //! The second gives the [ceiling](Stay::ceiling) of the old home's serial numbers, and the new home issues
 //! above it. Keys stay where they are, until the slave asks its new home for them.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -49,34 +51,51 @@ impl History {
         self.earlier.iter().all(|stay| stay.is_revoked || stay.ceiling.is_some())
     }
 
+    /// Its home, and those that have yet to testify.
+    fn concerned(&self) -> BTreeSet<NodeId> {
+        let unsettled = self.earlier.iter().filter(|stay| stay.ceiling.is_none());
+        unsettled.map(|stay| stay.node).chain([self.home]).collect()
+    }
+
     fn floor(&self) -> Option<u64> {
         self.earlier.iter().try_fold(0, |floor, stay| Some(stay.ceiling?.max(floor)))
     }
 }
 
-/// Only the applications that have ever changed node.
+/// Only the applications that have ever changed node. Copies share all that they have in common.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Moves {
-    histories: BTreeMap<SmolStr, History>,
+    histories: RedBlackTreeMapSync<SmolStr, Arc<History>>,
+    /// The same, under each node that is [concerned](History::concerned).
+    by_node: RedBlackTreeMapSync<(NodeId, SmolStr), Arc<History>>,
     count: u64,
 }
 
 impl FromIterator<(SmolStr, History)> for Moves {
     fn from_iter<Histories: IntoIterator<Item = (SmolStr, History)>>(histories: Histories) -> Self {
-        let histories: BTreeMap<_, _> =
-            histories.into_iter().filter(|(_, history)| !history.earlier.is_empty()).collect();
-        Self { count: histories.values().map(|history| history.earlier.len() as u64).sum(), histories }
+        let mut moves = Self::default();
+        let moved = histories.into_iter().filter(|(_, history)| !history.earlier.is_empty());
+        moved.for_each(|(name, history)| moves.insert(name, history));
+        moves
     }
 }
 
 impl Moves {
     pub fn of(&self, application: &str) -> Option<&History> {
-        self.histories.get(application)
+        self.histories.get(application).map(Arc::as_ref)
     }
 
     pub fn insert(&mut self, application: SmolStr, history: History) {
+        if let Some(old) = self.histories.get(&application) {
+            self.count -= old.earlier.len() as u64;
+            old.concerned().into_iter().for_each(|node| _ = self.by_node.remove_mut(&(node, application.clone())));
+        }
+        let history = Arc::new(history);
         self.count += history.earlier.len() as u64;
-        self.count -= self.histories.insert(application, history).map_or(0, |old| old.earlier.len() as u64);
+        for node in history.concerned() {
+            self.by_node.insert_mut((node, application.clone()), history.clone());
+        }
+        self.histories.insert_mut(application, history);
     }
 
     /// It only grows, so two nodes with the same count know of the same moves, unless their editions have raced.
@@ -108,7 +127,7 @@ impl Moves {
 
     /// The debt with which each application last came to this node, and how many stays it had had by then.
     pub(crate) fn debts_brought_to(&self, node: NodeId) -> impl Iterator<Item = (&SmolStr, usize, Debt)> {
-        self.histories.iter().filter_map(move |(name, History { home, earlier })| {
+        self.concerning(node).filter_map(move |(name, History { home, earlier })| {
             let last_here = earlier.iter().rposition(|stay| stay.node == node);
             // A former home needs it only for its testimony.
             let unsettled = last_here.filter(|stay| earlier[*stay].ceiling.is_none());
@@ -130,6 +149,11 @@ impl Moves {
     }
 
     fn at(&self, node: NodeId) -> impl Iterator<Item = (&SmolStr, &History)> {
-        self.histories.iter().filter(move |(_, history)| history.home == node)
+        self.concerning(node).filter(move |(_, history)| history.home == node)
+    }
+
+    fn concerning(&self, node: NodeId) -> impl Iterator<Item = (&SmolStr, &History)> {
+        let from_here = self.by_node.range((node, SmolStr::default())..);
+        from_here.map_while(move |((at, name), history)| (*at == node).then_some((name, &**history)))
     }
 }

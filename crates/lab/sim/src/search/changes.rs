@@ -113,7 +113,8 @@ impl Changing {
             Change::TellLifetime(machine) => self.tell_lifetime(lab, machine),
             Change::AdvanceClock { node, by_ms } => lab.world.advance_clock(node, by_ms),
             Change::Revoke(name) => {
-                *self.revocations.counts.entry(name).or_default() += 1;
+                let [count, _] = self.revocations.of(&name, "");
+                self.revocations.counts.insert(name, count + 1);
                 self.announce(now..Micros::MAX, machines, Change::Tell);
             }
             Change::ReplaceDevices { link, by } => {

@@ -195,7 +195,7 @@ impl Ledger {
         let account = self.account(stock);
         let longest = TermsMessage::LongestLifetime(account.terms.longest_since(0)).into();
         let Some(Upgrade { last_key, counts }) = &account.terms.upgrade else { return vec![longest] };
-        let mut counts = counts.counts.clone();
+        let mut counts = BTreeMap::from_iter(counts.counts.iter().map(|(name, count)| (name.clone(), *count)));
         // A name that was first revoked later must be listed, since no part says that another lacks it.
         if account.has_bytes_up_to(*last_key) {
             env.config.revocations.counts.keys().for_each(|name| _ = counts.entry(name.clone()).or_default());
@@ -217,7 +217,7 @@ impl Ledger {
         if has_own {
             let is_lower = |(name, count): &(AppName, u32)| upgrade.counts.counts.get(name) > Some(count);
             account.terms.lower_counts.extend(counts.into_iter().filter(is_lower));
-        } else if upgrade.counts.counts.len() + counts.len() <= MAX_NAMES {
+        } else if upgrade.counts.counts.size() + counts.len() <= MAX_NAMES {
             let counts = counts.into_iter().filter(|(name, _)| name.len() <= MAX_NAME_BYTES);
             Arc::make_mut(&mut upgrade.counts).counts.extend(counts);
         }
