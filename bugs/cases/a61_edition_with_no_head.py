@@ -3,6 +3,7 @@
 That release signed no heads, so the script takes them out of the nodes' files. The control leaves them in.
 """
 
+import json
 import re
 
 from bugs.rig import Faults, bug, ring, stage
@@ -14,13 +15,18 @@ def the_first_start_after_an_upgrade(control: bool) -> Faults:
     yield from a_start_with_no_head_at("" if control else "abc")
 
 
-@bug("A61", "open", "the revoked carol got", seconds=25)
+@bug("A61", "fixed", seconds=25)
 def the_old_release_signs_after_the_new(control: bool) -> Faults:
-    yield from a_start_with_no_head_at("" if control else "ab")
+    """It can do that only during an upgrade, through nodes that have yet to hear of the new."""
+    yield from a_start_with_no_head_at("" if control else "ab", is_upgrading=True)
 
 
-def a_start_with_no_head_at(names: str) -> Faults:
+def a_start_with_no_head_at(names: str, is_upgrading: bool = False) -> Faults:
     with with_large_editions(ring(a=["alice"], b=[], c=["carol"])) as (net, lines):
+        if is_upgrading:
+            file = net.dir / "map.json"
+            file.write_text(json.dumps(json.loads(file.read_text()) | {"format": 1}))
+            net.must("sync")
         carol = net.caller("carol")
         carol.issue("alice")
         net.stop("c")

@@ -1,17 +1,19 @@
 # A61: an edition from release 0.2.0 holds up no start
 
-**Known issue.** If release 0.2.0's command signs a revocation after a later release has signed a change, a node that missed it serves that application while the edition arrives. Upgrade every operator's command together.
+**Closed.** A starting machine takes its contacts' word for an edition with no head for as long as one can exist that it lacks (`spread/hearsay.rs`).
 
-**Fixed for an upgrade.** A starting machine whose own edition has no head takes its contacts' word for a later one (`spread/hearsay.rs`). No timer ends that wait. The edition does, or the contact's next word, or any edition with a head. A head signed by the first command would have left open each start before that command. On a network that release 0.2.0 itself set up and changed, the revoked application got `catching_up` 205 times, then 401, and no key.
+- The directory's format is now 2, which release 0.2.0's command refuses to open or pull. So it can change only machines that have yet to get such a map.
+- The map says `is_upgrading` from when the format is raised until a command has seen every machine hold that map, and no rival. A new network never says it.
+- No timer ends the wait. The edition does, or the contact's next word. A head signed by the first command would have left open each start before that command.
 
-**Limits.** Until the first change after an upgrade, a contact that lies, or dies as the only holder, keeps a starting machine shut. The word is kept only in memory, and goes two steps from the holder.
+**Limits.** During the upgrade, a contact that lies, or dies as the only holder, keeps a starting machine shut. The word is kept only in memory, and goes two steps from the holder.
 
 **Found by** a model [testing signed heads](../reviews/heads-and-atomic-changes.md). It came from [A45](A45.md)'s fix.
 
-**How it showed.** Release 0.2.0 set a network up, and revoked `bob` while his node was down. After the upgrade that node started on lines of 0.5 Mbit/s, and gave him 237 keys in 12 s. Running `sync` first changed nothing. Release 0.2.0 itself gave him none.
+**How it showed.** Release 0.2.0 set a network up, and revoked `bob` while his node was down. After the upgrade that node started on lines of 0.5 Mbit/s, and gave him 237 keys in 12 s. The first fix took words only while the machine's own edition had no head, which left out the old command signing after the new.
 
-**Cause.** Only a head shuts the gate. That release signed none, and nothing signs one for its last edition.
+**Cause.** Only a head shuts the gate, and that release signed none.
 
-**What stays open.** A machine whose own edition has a head takes nobody's word, or any contact could stop its start.
+**What lost.** Taking words for ever lets any contact stop a start. Raising the format alone leaves the old command the machines that missed the first change.
 
-**Test.** `bugs/cases/a61_edition_with_no_head.py`. As first written it left the starting node its own head, which no node has just after an upgrade. That case is kept as `the_old_release_signs_after_the_new`, and still fails.
+**Tests.** `bugs/cases/a61_edition_with_no_head.py`, and `an_upgrade_lasts_until_every_machine_has_…`. Release 0.2.0's own binary exited with 2 on a directory of format 2.

@@ -13,7 +13,7 @@ The operator also signs a **head** of about 3 kB, with the edition's ID, its tim
 - A machine keeps each head whose edition it lacks, on disk, and gives no final denial meanwhile.
 - If it may have missed that edition while it was down, it serves nobody until the edition is in force. No timer and no reply ends that.
 - It may have missed one that a contact's first word shows, or whose time is before its start ([A60](../bugs/A60.md)).
-- While its own edition has no head, a contact's word stands for one ([A61](../bugs/A61.md)).
+- Until an upgrade from release 0.2.0 has reached every machine, a contact's word stands for one ([A61](../bugs/A61.md)).
 - It takes only pieces whose digests are signed. So size needs no limit, a broken transfer goes on from the byte at which it stopped ([S89](../bugs/S89.md)), and two contacts share one.
 
 `crates/site/config/src/spread` has this without I/O.

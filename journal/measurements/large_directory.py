@@ -1,30 +1,39 @@
-"""What a change costs four real nodes with this many applications: python3 -m journal.measurements.large_directory COUNT
+"""What changes cost four real nodes: python3 -m journal.measurements.large_directory APPLICATIONS [SECONDS]
 
-Each has its line and the record of its key, as after `enrol`. Their certificates are not made, since no node holds those.
+Each application has a certificate and a key of its own, so a million need 9 GB under TMPDIR. Changes stream in for SECONDS.
 """
 
 import json
 import re
+import shutil
 import statistics
 import subprocess
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
-from bugs.rig import Background, Net, Shape, bundle, links, now
+from bugs.rig import Background, Net, Shape, links, now
 from bugs.rig.client import rekey
-from bugs.rig.tools import KEYBRAID
+from bugs.rig.net import BASE_PORT
+from bugs.rig.tools import KEYBRAID, keybraid, must, wait_for
 
-RATE, STREAM_S = 100, 30
+RATE = 100
 
 
-def fill(net: Net, count: int) -> None:
-    names = [f"application-{number:07}" for number in range(count)]
-    with (net.dir / "applications.jsonl").open("a") as file:
-        file.writelines(f'{{"name":"{name}","node":"{"abcd"[number % 4]}"}}\n' for number, name in enumerate(names))
-    inventory = json.loads((net.dir / "inventory.json").read_text())
-    inventory["keys"]["applications"] |= {name: {f"{number:016x}": 0} for number, name in enumerate(names)}
-    (net.dir / "inventory.json").write_text(json.dumps(inventory))
+def create(net: Net, count: int) -> None:
+    apps = {node: [f"application-{number:07}" for number in range(place, count, 4)] for place, node in enumerate("abcd")}
+    for node, name in zip("abd", ["alice", "bob", "dora"], strict=True):
+        apps[node].append(name)
+    net.file.write_text(Shape(apps, links("a-b b-c c-d d-a", 100)).text(net.new_host))
+    began = now()
+    must(keybraid("bundle", net.file, "--dir", net.dir, "--base-port", BASE_PORT, "--link-hosts", net.new_host(), timeout=1200))
+    report(f"bundle: {now() - began:.1f} s")
+
+
+def report(*words: object) -> None:
+    """The rig logs each command on standard output."""
+    print(*words, file=sys.stderr)
 
 
 def timed(net: Net, *words: object) -> float:
@@ -43,54 +52,69 @@ def memory(net: Net) -> str:
     return ", ".join(f"{name} {int(kb) // 1024} MiB" for name, kb in re.findall(r"Vm(RSS|HWM):\s*(\d+)", status))
 
 
-def stream(net: Net, count: int) -> None:
+def enrol(net: Net, prefix: str) -> None:
+    times = [timed(net, "enrol", f"{prefix}-{number}", "--node", "a") for number in range(21)]
+    report(f"one enrol: median {statistics.median(times) * 1000:.0f} ms, beside {log_bytes(net)} bytes of deltas")
+
+
+def log_bytes(net: Net) -> int:
+    log = net["d"].folder / "deltas.jsonl"
+    return log.stat().st_size if log.exists() else 0
+
+
+def stream(net: Net, count: int, seconds: int) -> None:
     """Of every ten changes, one is a move, two are revocations and the rest enrolments."""
     batch = subprocess.Popen([KEYBRAID, "admin", "--dir", net.dir, "batch", "-"], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
     assert batch.stdin
     began = now()
-    for number in range(RATE * STREAM_S):
-        old = f"application-{(number // 10 * 3 + number % 10) * (count // 1000):07}"
-        lines = [f"move {old} --node c", f"revoke {old}", f"revoke {old}", f"enrol new-{number} --node {'abcd'[number % 4]}"]
+    for number in range(RATE * seconds):
+        old = f"application-{(number // 10 * 3 + number % 10) * 7919 % count:07}"
+        lines = [f"move {old} --node {'ccd'[number % 3]}", f"revoke {old}", f"revoke {old}", f"enrol new-{number} --node {'abcd'[number % 4]}"]
         batch.stdin.write(lines[min(number % 10, 3)].encode() + b"\n")
         batch.stdin.flush()
         time.sleep(max(0, began + number / RATE - now()))
     batch.stdin.close()
-    print(f"the stream ended with {batch.wait()}, {now() - began - STREAM_S:.1f} s after its last line")
+    report(f"the stream ended with {batch.wait()}, {now() - began - seconds:.1f} s after its last line was due")
 
 
-def measure(count: int) -> None:
-    with bundle(Shape({"a": ["alice"], "b": ["bob"], "c": [], "d": ["dora"]}, links("a-b b-c c-d d-a", 100))) as net:
-        fill(net, count)
-        print(f"a whole edition, offline: {timed(net, '--offline', 'sync'):.1f} s")
-        net.install_all()
-        log = net["d"].folder / "deltas.jsonl"
-        times = [timed(net, "enrol", f"single-{number}", "--node", "a") for number in range(21)]
-        size = log.stat().st_size if log.exists() else 0
-        print(f"one enrol: median {statistics.median(times) * 1000:.0f} ms, {size // 21} bytes of delta")
+def under_load(net: Net, count: int, seconds: int) -> None:
+    alice, bob, dora = (net.client(*each) for each in [("alice", "a"), ("bob", "b"), ("dora", "d")])
+    wait_for("key", lambda: rekey(alice, bob) == "ok")
+    with (
+        Background(40, lambda: rekey(alice, bob)) as rekeys,
+        Background(20, lambda: dora.call("nobody", "enc_keys").outcome) as denials,
+    ):
+        before = cpu_s(net)
+        time.sleep(10)
+        idle, before, size, began = (cpu_s(net) - before) / 10, cpu_s(net), log_bytes(net), now()
+        stream(net, count, seconds)
+        spent, changes = cpu_s(net) - before - idle * (now() - began), RATE * seconds
+    report(f"each change: {spent * 1000 / changes:.2f} ms of CPU, {(log_bytes(net) - size) // changes} bytes of delta")
+    for name, calls, good in ("rekeys", rekeys.since(began), "ok"), ("denials", denials.since(began), "400"):
+        missed = Counter(call.outcome for call in calls if not call.outcome.startswith(good) or call.took > 0.2)
+        report(f"{name}: {missed.total()} of {len(calls)} missed {json.dumps(missed)}, longest {max(it.took for it in calls) * 1000:.0f} ms")
 
-        alice, bob, dora = (net.client(name) for name in ("alice", "bob", "dora"))
-        with (
-            Background(40, lambda: rekey(alice, bob)) as rekeys,
-            Background(20, lambda: dora.call("nobody", "enc_keys").outcome) as denials,
-        ):
-            before = cpu_s(net)
-            time.sleep(10)
-            idle, before, began = (cpu_s(net) - before) / 10, cpu_s(net), now()
-            stream(net, count)
-            spent = cpu_s(net) - before - idle * (now() - began)
-        size = (log.stat().st_size if log.exists() else 0) - size
-        print(f"each change: {spent * 1000 / RATE / STREAM_S:.2f} ms of CPU, {size // RATE // STREAM_S} bytes of delta")
-        for name, calls, good in ("rekeys", rekeys.since(began), "ok"), ("denials", denials.since(began), "400"):
-            missed = [call.outcome for call in calls if not call.outcome.startswith(good) or call.took > 0.2]
-            print(f"{name}: {len(missed)} of {len(calls)} missed {set(missed)}, longest {max(it.took for it in calls) * 1000:.0f} ms")
-        print("running:", memory(net))
-        net.stop("d")
-        began = now()
-        net.start("d")
-        net.settle("d")
-        print(f"ready {now() - began:.1f} s after a start:", memory(net))
-        print(f"a whole edition, sent: {timed(net, 'sync'):.1f} s;", memory(net))
+
+def measure(net: Net, count: int, seconds: int = 30) -> None:
+    create(net, count)
+    net.install_all()
+    report("started:", memory(net))
+    enrol(net, "early")
+    under_load(net, count, seconds)
+    report("running:", memory(net))
+    enrol(net, "late")
+    net.stop("d")
+    began = now()
+    net.start("d")
+    net.settle("d")
+    report(f"ready {now() - began:.1f} s after a start:", memory(net))
+    before = cpu_s(net)
+    report(f"a whole edition: {timed(net, 'sync'):.1f} s, with {cpu_s(net) - before:.1f} s of a node's CPU;", memory(net))
 
 
 if __name__ == "__main__":
-    measure(int(sys.argv[1]))
+    with Net() as network:
+        try:
+            measure(network, *map(int, sys.argv[1:]))
+        finally:
+            shutil.rmtree(network.root)

@@ -63,14 +63,18 @@ async fn serve(dashboard: Dashboard, network: LiveNetwork) -> Result<()> {
 pub struct LiveNetwork(Mutex<Opened>);
 
 struct Opened {
-    edited: Option<SystemTime>,
+    edited: [Option<SystemTime>; 2],
     operator: Arc<Operator>,
     applications: Option<Arc<[Application]>>,
 }
 
+fn last_changes(layout: &Layout) -> [Option<SystemTime>; 2] {
+    [layout.last_edit(), layout.last_delta()]
+}
+
 impl Opened {
     fn new(dir: &Path) -> Result<Self> {
-        let (edited, operator) = (Layout::new(dir)?.last_edit(), Operator::open(dir)?);
+        let (edited, operator) = (last_changes(&Layout::new(dir)?), Operator::open(dir)?);
         // A slip in an edit to that file is for `admin` to report, and must not blind the operator.
         let applications = operator.applications().inspect_err(|error| tracing::warn!("{error:#}"));
         Ok(Self {
@@ -94,7 +98,7 @@ impl LiveNetwork {
 impl Source for LiveNetwork {
     fn map(&self) -> Result<NetworkMap> {
         let mut opened = self.0.lock().expect("no holder panics");
-        if opened.operator.layout.last_edit() != opened.edited {
+        if last_changes(&opened.operator.layout) != opened.edited {
             *opened = Opened::new(opened.operator.layout.root())?;
         }
         Ok(opened.operator.map.clone())

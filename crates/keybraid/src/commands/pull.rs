@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use keybraid_cluster::{Deployment, Operator, Survey, Verdict, changes_beyond, pull};
-use keybraid_config::{Change, Editions};
+use keybraid_config::{Change};
 use keybraid_dashboard::printable;
 use keybraid_model::first_lines;
 
@@ -24,7 +24,7 @@ pub async fn current_operator(dir: &Path) -> Result<Operator> {
 
 async fn survey_if_current(operator: &Operator, offline: bool) -> Result<Survey> {
     let (survey, root) = (operator.survey(offline).await?, operator.layout.root());
-    let own = Editions::read(&operator.layout.edition_folder())?.in_force;
+    let own = operator.layout.editions()?.in_force;
     ensure!(
         survey.missed.is_empty(),
         "nothing was changed, since this directory has missed changes that the nodes have:\n{}\

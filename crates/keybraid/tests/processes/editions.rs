@@ -508,3 +508,23 @@ async fn the_trail_says_who_was_given_control_and_how_a_setting_changed() {
     }
     assert!(run_in(dir, "admin certs").stdout.contains("operator \"newcomer\""));
 }
+
+/// A61. Release 0.2.0 rewrites no map above format 1.
+#[tokio::test]
+async fn an_upgrade_lasts_until_every_machine_has_a_map_that_shuts_out_the_earlier_release() {
+    let mut net = Running::start().await;
+    let (dir, path) = (net.dir().to_owned(), net.dir().join("map.json"));
+    let map = || Operator::open(&dir).unwrap().map;
+    assert!(map().format > 1 && !map().is_upgrading);
+    std::fs::write(&path, keybraid_config::NetworkMap { format: 1, ..map() }.to_text()).unwrap();
+    net.kill("east").await;
+    for change in ["sync", "cap bob 1000"] {
+        run_in(&dir, &format!("admin {change}")).fails(1, "node \"east\"");
+        assert!(map().format > 1 && map().is_upgrading);
+    }
+    net.revive("east");
+    let last = last_edition(&dir).0;
+    until("it has caught up", async || net.report("east").await.revision.editions == [last.id()]).await;
+    run_in(&dir, "admin uncap bob").succeeds();
+    assert!(!map().is_upgrading);
+}

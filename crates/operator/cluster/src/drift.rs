@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use keybraid_config::{Edition, Editions, Revision, SharedFile, parse_directory, sha256_hex};
+use keybraid_config::{Edition, Revision, SharedFile, parse_directory, sha256_hex};
 use keybraid_core::MachineId;
 use keybraid_model::{Network, first_few};
 use keybraid_tls::Identity;
@@ -28,7 +28,7 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
         });
         return Ok(outdated.iter().map(ToString::to_string).collect());
     }
-    let edition = Editions::read(&layout.edition_folder())?.in_force;
+    let edition = layout.editions()?.in_force;
     let digest = |file| (file, layout.saved_file(edition.as_ref(), file).map(|text| sha256_hex(&text)));
     let directory = layout.saved_file(edition.as_ref(), SharedFile::Directory).unwrap_or_default();
     let directory =

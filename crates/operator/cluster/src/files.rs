@@ -3,6 +3,8 @@
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::MetadataExt;
+use std::time::SystemTime;
 use std::path::{Component, Path};
 
 use anyhow::{Context, Result, ensure};
@@ -41,6 +43,14 @@ pub(crate) fn parse<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Re
 
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     parse(path, |text| Ok(serde_json::from_str(text)?))
+}
+
+/// A file's inode, size and time. It tells whether the file has been touched, or is a copy.
+pub(crate) type Stamp = (u64, u64, SystemTime);
+
+pub(crate) fn stamp(path: &Path) -> Option<Stamp> {
+    let file = path.metadata().ok()?;
+    Some((file.ino(), file.len(), file.modified().ok()?))
 }
 
 /// Once it returns, a power cut cannot take the folder away.

@@ -27,6 +27,8 @@ mod process;
 mod pull;
 mod race;
 mod roles;
+mod sample;
+mod signed;
 mod snapshot;
 mod survey;
 mod sync;

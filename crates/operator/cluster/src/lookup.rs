@@ -6,7 +6,6 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
 use std::path::PathBuf;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use keybraid_config::{Application, EDITION_FILE};
@@ -14,11 +13,12 @@ use keybraid_model::normal_name;
 use rayon::prelude::*;
 
 use crate::entry::Entry;
+use crate::files::Stamp;
 use crate::inventory::Inventory;
 use crate::{Layout, files};
 
 /// With fewer, a whole edition takes under half a second, and keeps every file and bundle up to date.
-const LARGE: usize = 10_000;
+pub(crate) const LARGE: usize = 10_000;
 
 pub(crate) struct Lookup {
     /// Without any application's notes.
@@ -32,13 +32,9 @@ fn path(layout: &Layout) -> PathBuf {
     layout.edition_folder().join("lookup")
 }
 
-fn sources(layout: &Layout) -> Option<Vec<(u64, SystemTime)>> {
+fn sources(layout: &Layout) -> [Option<Stamp>; 5] {
     let edition = layout.edition_folder().join(EDITION_FILE);
-    let state = |path: PathBuf| path.metadata().and_then(|file| Ok((file.len(), file.modified()?))).ok();
-    [layout.applications(), layout.inventory(), layout.map(), layout.ca(), edition]
-        .into_iter()
-        .map(state)
-        .collect()
+    [layout.applications(), layout.inventory(), layout.map(), layout.ca(), edition].map(|path| files::stamp(&path))
 }
 
 /// How each line for this name begins, or for one that reads the same.
@@ -64,8 +60,8 @@ impl Lookup {
     pub fn open(layout: &Layout) -> Option<Self> {
         let (mut file, mut first) = (BufReader::new(File::open(path(layout)).ok()?), String::new());
         let offsets = file.read_line(&mut first).ok()? as u64..file.get_ref().metadata().ok()?.len();
-        let (made_from, inventory): (Vec<_>, _) = serde_json::from_str(&first).ok()?;
-        (Some(made_from) == sources(layout)).then_some(Self { inventory, file, offsets })
+        let (made_from, inventory): ([Option<Stamp>; 5], _) = serde_json::from_str(&first).ok()?;
+        (made_from == sources(layout)).then_some(Self { inventory, file, offsets })
     }
 
     /// Those whose names read the same as this.

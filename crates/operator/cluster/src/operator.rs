@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
 use keybraid_config::admin_api::{CERTIFICATES_PATH, CertificatesReport, STATUS_PATH, StatusReport};
-use keybraid_config::{Application, Editions, NetworkMap, NodeSettings, parse_directory};
+use keybraid_config::{Application, NetworkMap, NodeSettings, parse_directory};
 use keybraid_core::{MachineId, NodeId};
 use keybraid_etsi::{Endpoint, KeepAlive, Reply, Request};
 use keybraid_links::Control;
@@ -220,7 +220,7 @@ impl Operator {
         let all = files::parse(&self.layout.applications(), |text| {
             parse_directory(text).collect::<Result<Vec<_>>>()
         })?;
-        let last = Editions::read(&self.layout.edition_folder())?.in_force;
+        let last = self.layout.editions()?.in_force;
         let later = last.as_ref().map(amendments).transpose()?.unwrap_or_default();
         let all = all.into_iter().map(|(_, app)| app).filter(|app| !later.contains_key(&app.name));
         Ok(Some(all.chain(later.values().map(|entry| entry.0.clone())).filter(|app| !app.revoked).collect()))

@@ -64,7 +64,7 @@ impl Operator {
         let silent = self.map.machines().filter(|machine| !survey.certificates.contains_key(machine));
         let shown: Vec<_> = stream::iter(silent).map(ask).buffered(NODES_AT_ONCE).collect().await;
         let shown = BTreeMap::from_iter(shown.iter().flatten().map(|edition| (edition.id(), edition)));
-        let own = Editions::read(&self.layout.edition_folder())?.network();
+        let own = self.layout.editions()?.network();
         let after = shown
             .values()
             .fold(before.clone(), |trust, edition| edition.leads_on_from(own, &trust, &revoked));
@@ -97,7 +97,7 @@ impl Operator {
 
     /// Looks in the bundles, which nodes under `up` write to, and unless `offline` asks every node.
     pub async fn survey(&self, offline: bool) -> Result<Survey> {
-        let (own, mut survey) = (Editions::read(&self.layout.edition_folder())?, Survey::default());
+        let (own, mut survey) = (self.layout.editions()?, Survey::default());
         let mut revoked = Revocations::of(&self.map, &[]);
         let (cas, listed) = (Trust::load([self.layout.ca()])?, revoked.clone());
         let trust = cas.without(&self.map.revoked_certs)?;

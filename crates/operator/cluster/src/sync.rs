@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::maybe_done;
 use futures_util::{StreamExt, stream};
 use keybraid_config::admin_api::{AWAITED_PATH, Revision, STATUS_PATH, StatusReport, Update};
-use keybraid_config::{Edition, Editions, Head, NetworkMap, NodeSettings, SharedFile, sha256_hex};
+use keybraid_config::{Edition, Head, NetworkMap, NodeSettings, SharedFile, sha256_hex};
 use keybraid_core::{AlarmKind, MachineId};
 use keybraid_etsi::{ClientError, Request, StatusCode};
 use keybraid_tls::{Identity, Role};
@@ -35,7 +35,7 @@ struct Shared {
 
 impl Shared {
     fn read(layout: &Layout) -> Result<Self> {
-        let (edition, mut files) = (Editions::read(&layout.edition_folder())?.in_force, BTreeMap::new());
+        let (edition, mut files) = (layout.editions()?.in_force, BTreeMap::new());
         for file in
             SharedFile::ALL.into_iter().filter(|file| edition.is_some() || *file != SharedFile::Records)
         {
@@ -75,7 +75,7 @@ impl Operator {
     pub(crate) async fn sync_machines(&self, machines: &[MachineId]) -> Result<Vec<Result<()>>> {
         let (mut outcomes, mut rest) = (Vec::new(), machines.to_vec());
         if let Some(last) =
-            &Editions::read(&self.layout.edition_folder())?.in_force.filter(|it| it.deltas_bytes() > 0)
+            &self.layout.editions()?.in_force.filter(|it| it.deltas_bytes() > 0)
         {
             let send = async |machine| {
                 (

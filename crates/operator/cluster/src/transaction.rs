@@ -1,12 +1,12 @@
 //! Changes many files of a network's directory, all of them or none, whenever the program or the disk fails.
 //!
 //! Everything that needs room is first made in a folder of its own. Renaming that folder commits the
-//! change. Only renames are then left, and whoever next opens the directory finishes them if we do not.
+//! change. Only renames and appends are then left, and whoever next opens the directory finishes them if we do not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -35,6 +35,7 @@ pub(crate) struct Transaction {
 
 enum Step {
     Write(Zeroizing<String>),
+    Append(u64, String),
     Link(PathBuf),
     Remove,
 }
@@ -45,11 +46,19 @@ struct Planned {
     /// Relative, since the directory may be moved before it is next opened.
     path: PathBuf,
     remove: bool,
+    /// Its text goes after this many bytes of the file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    append_at: Option<u64>,
 }
 
 impl Transaction {
     pub fn write(&mut self, path: PathBuf, text: impl Into<Zeroizing<String>>) {
         self.steps.insert(path, Step::Write(text.into()));
+    }
+
+    /// Puts the text in the place of whatever follows the first `at` bytes. Links to the file get it too.
+    pub fn append(&mut self, path: PathBuf, at: u64, text: String) {
+        self.steps.insert(path, Step::Append(at, text));
     }
 
     /// Leaves a file alone that already holds the text, and with it the links to that file.
@@ -75,6 +84,7 @@ impl Transaction {
     pub fn read(&self, path: &Path) -> Option<Zeroizing<String>> {
         match self.steps.get(path) {
             Some(Step::Write(text)) => Some(text.clone()),
+            Some(Step::Append(at, text)) => Some((fs::read_to_string(path).ok()?.get(..*at as usize)?.to_owned() + text).into()),
             Some(Step::Link(original)) => self.read(original),
             Some(Step::Remove) => None,
             None => fs::read_to_string(path).ok().map(Into::into),
@@ -123,7 +133,11 @@ impl Transaction {
         let places: BTreeMap<&Path, PathBuf> =
             self.steps.keys().zip(0..).map(|(path, n)| (&**path, scratch.join(format!("{n}")))).collect();
         self.steps.par_iter().try_for_each(|(path, step)| {
-            let Step::Write(text) = step else { return Ok(()) };
+            let text = match step {
+                Step::Write(text) => &**text,
+                Step::Append(_, text) => text,
+                Step::Link(_) | Step::Remove => return Ok(()),
+            };
             let written = write_new(&places[&**path], text);
             written.with_context(|| format!("cannot write {}", path.display()))
         })?;
@@ -139,7 +153,8 @@ impl Transaction {
                 anyhow::ensure!(!path.is_dir(), "cannot write {}: it is a folder", path.display());
                 files::create_folder(&path.with_file_name(""))?;
             }
-            plan.push(Planned { path: path.strip_prefix(root)?.into(), remove });
+            let append_at = if let Step::Append(at, _) = step { Some(*at) } else { None };
+            plan.push(Planned { path: path.strip_prefix(root)?.into(), remove, append_at });
         }
         write_new(&scratch.join(PLAN), &serde_json::to_string(&plan)?)
             .with_context(|| format!("cannot write in {}", scratch.display()))?;
@@ -181,11 +196,11 @@ pub(crate) fn finish(root: &Path) -> Result<()> {
         "{} is damaged",
         committed.display()
     );
-    for (Planned { path, remove }, n) in plan.iter().zip(0..) {
+    for (Planned { path, remove, append_at }, n) in plan.iter().zip(0..) {
         let (path, place) = (root.join(path), committed.join(format!("{n}")));
         // Whether its place is taken says whether a step is done.
         let moved = match (remove, place.symlink_metadata().is_ok()) {
-            (false, true) => fs::rename(place, &path),
+            (false, true) => append_at.map_or_else(|| fs::rename(&place, &path), |at| append(&place, &path, at)),
             (true, false) => unless_absent(fs::rename(&path, place)),
             _ => Ok(()),
         };
@@ -210,6 +225,14 @@ fn write_new(path: &Path, text: &str) -> io::Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()
+}
+
+/// Doing it twice does no harm.
+fn append(from: &Path, to: &Path, at: u64) -> io::Result<()> {
+    let (file, text) = (File::options().write(true).create(true).truncate(false).mode(0o600).open(to)?, fs::read(from)?);
+    file.write_all_at(&text, at)?;
+    file.set_len(at + text.len() as u64)?;
+    file.sync_data()
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {
@@ -243,6 +266,19 @@ mod tests {
         change.prepare(root, &root.join(SCRATCH)).unwrap();
         let names = ["bundle/cert", "cert", "gone", "key"];
         (dir, move |root: &Path| names.map(|name| fs::read_to_string(root.join(name)).ok()))
+    }
+
+    #[test]
+    fn an_append_that_is_torn_or_repeated_is_made_once() {
+        for left in ["old", "oldn", "old\0\0\0\0", "oldnew"] {
+            let dir = tempfile::tempdir().unwrap();
+            let (root, log, mut change) = (dir.path(), dir.path().join("log"), Transaction::default());
+            change.append(log.clone(), 3, "new".into());
+            change.prepare(root, &root.join(COMMITTED)).unwrap();
+            fs::write(&log, left).unwrap();
+            finish(root).unwrap();
+            assert_eq!(fs::read_to_string(log).unwrap(), "oldnew");
+        }
     }
 
     #[test]

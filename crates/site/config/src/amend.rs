@@ -14,14 +14,9 @@ use super::loaded::Loaded;
 pub fn amended(old: &Loaded, deltas: &[Delta]) -> Result<Option<(Loaded, Vec<Delta>)>, Refused> {
     let lacks = || Refused::Lacks(Default::default());
     let last = old.editions.in_force.as_ref().ok_or_else(lacks)?;
-    let news = deltas
-        .iter()
-        .skip_while(|delta| delta.number() <= last.number() && last.has_reached(delta.id(), delta.number()));
-    let news = Vec::from_iter(news.cloned());
-    match news.first() {
-        None => return Ok(None),
-        Some(first) if first.after() != last.id() => return Err(lacks()),
-        Some(_) => {}
+    let news = last.news_among(deltas).ok_or_else(lacks)?.to_vec();
+    if news.is_empty() {
+        return Ok(None);
     }
     let edition = last.extended_by_others(&news).map_err(Refused::Invalid)?;
     if !old.believes(&edition) {
@@ -54,11 +49,11 @@ impl Loaded {
         if times > known || is_vacant != self.core.revocations.vacant.contains(&*name) {
             let revocations = Arc::make_mut(&mut self.core.revocations);
             revocations.counts.insert(name.as_str().into(), times.max(known));
-            _ = if is_vacant {
-                revocations.vacant.insert(name.into())
+            if is_vacant {
+                revocations.vacant.insert_mut(name.into());
             } else {
-                revocations.vacant.remove(&*name)
-            };
+                revocations.vacant.remove_mut(&*name);
+            }
         }
         Ok(())
     }
@@ -88,7 +83,7 @@ impl Loaded {
             Some(deltas) => {
                 revision.edition = now.edition;
                 revision == *now
-                    && !deltas.iter().flat_map(|it| it.body().applications).any(|app| matters(&app.name))
+                    && !deltas.iter().flat_map(Delta::names).any(matters)
             }
         }
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use keybraid_core::AppName;
 use keybraid_tls::Credentials;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::{RawValue, to_raw_value};
@@ -38,13 +39,14 @@ struct Parts<'a> {
     body: &'a RawValue,
 }
 
-/// A node holds thousands, so it keeps their text and reads that when it must.
+/// A node holds thousands, so it keeps their applications as text, and reads that when it must.
 #[derive(Debug)]
 struct Line {
     id: String,
     after: String,
-    number: u64,
-    revokes: bool,
+    change: Change,
+    revocations: Revocations,
+    names: Vec<AppName>,
     text: Box<RawValue>,
 }
 
@@ -93,11 +95,24 @@ impl Delta {
     }
 
     pub fn number(&self) -> u64 {
-        self.0.number
+        self.0.change.number
     }
 
     pub fn revokes(&self) -> bool {
-        self.0.revokes
+        !is_default(self.revocations())
+    }
+
+    pub fn change(&self) -> &Change {
+        &self.0.change
+    }
+
+    pub fn revocations(&self) -> &Revocations {
+        &self.0.revocations
+    }
+
+    /// Of its applications.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.names.iter().map(AppName::as_str)
     }
 
     fn parts(&self) -> Parts<'_> {
@@ -114,7 +129,7 @@ impl Delta {
 
     /// Checks the signature, which is slow.
     pub fn head(&self) -> Result<Head> {
-        let (head, body): (Head, _) = (serde_json::from_str(self.head_text())?, self.body());
+        let (head, body): (Head, _) = (serde_json::from_str(self.head_text())?, &self.0);
         let fits = (&*head.id, head.number, head.unix_ms) == (self.id(), self.number(), body.change.unix_ms)
             && head.delta.as_ref().is_some_and(|delta| delta.revocations == body.revocations);
         ensure!(fits, "its head is another edition's");
@@ -138,15 +153,10 @@ impl TryFrom<Box<RawValue>> for Delta {
     fn try_from(text: Box<RawValue>) -> Result<Self> {
         ensure!(!text.get().contains('\n'), "a delta is one line");
         let body = serde_json::from_str::<Parts>(text.get())?.body.get();
-        let (id, DeltaBody { after, change, revocations, .. }) = (id_of(body), serde_json::from_str(body)?);
+        let (id, DeltaBody { after, change, revocations, applications, .. }) = (id_of(body), serde_json::from_str(body)?);
         ensure!(revocations.are_of_applications(), "a delta revokes only applications");
-        Ok(Self(Arc::new(Line {
-            id,
-            after,
-            number: change.number,
-            revokes: !is_default(&revocations),
-            text,
-        })))
+        let names = applications.iter().map(|application| AppName::new(&application.name)).collect();
+        Ok(Self(Arc::new(Line { id, after, change, revocations, names, text })))
     }
 }
 

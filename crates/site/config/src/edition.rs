@@ -286,6 +286,13 @@ impl Edition {
         Some(later)
     }
 
+    /// Those of these deltas that it lacks. `None` if they do not follow it.
+    pub fn news_among<'a>(&self, deltas: &'a [Delta]) -> Option<&'a [Delta]> {
+        let is_held = |delta: &&Delta| delta.number() <= self.number() && self.has_reached(delta.id(), delta.number());
+        let news = &deltas[deltas.iter().take_while(is_held).count()..];
+        news.first().is_none_or(|first| first.after() == self.id()).then_some(news)
+    }
+
     /// The first delta follows it, its base or any delta of its own, whose later ones then give way.
     pub fn extended(&self, more: &[Delta]) -> Result<Self> {
         let [first, ..] = more else { return Ok(self.clone()) };
@@ -479,11 +486,10 @@ impl Deref for Edition {
         tail.contents.get_or_init(|| {
             let mut contents = self.0.contents.clone();
             contents.history.reverse();
-            for (delta, body) in self.deltas().map(|delta| (delta, delta.body())) {
-                contents
-                    .history
-                    .push((delta.after().into(), std::mem::replace(&mut contents.change, body.change)));
-                contents.revocations.add(&body.revocations);
+            for delta in self.deltas() {
+                let before = std::mem::replace(&mut contents.change, delta.change().clone());
+                contents.history.push((delta.after().into(), before));
+                contents.revocations.add(delta.revocations());
             }
             contents.history.reverse();
             contents

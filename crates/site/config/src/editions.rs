@@ -30,6 +30,8 @@ pub struct Editions {
     pub aside: Vec<Edition>,
     /// The heads of editions that none of those is or follows.
     pub awaited: Vec<Head>,
+    /// As the [map](crate::NetworkMap::is_upgrading) in force says.
+    pub is_upgrading: bool,
 }
 
 impl Editions {

@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -141,12 +142,13 @@ impl Folder {
         [self.join(DELTAS_FILE)].into_iter().chain(in_data)
     }
 
-    /// `news` are the edition's last. Only they are written, if the file has the rest.
+    /// `news` are the edition's last. Only they are written, if the file has the rest and is not the directory's too.
     pub fn save_deltas(&self, edition: &Edition, news: &[Delta]) -> Result<()> {
         let path =
             self.deltas_paths().take(1 + usize::from(self.is_read_only())).last().expect("there is one");
         let (text, size) = (deltas_text(news), path.metadata().map_or(0, |file| file.len() as usize));
-        if size + text.len() != edition.deltas_bytes() || size == 0 && !news.is_empty() {
+        let is_own = path.symlink_metadata().is_ok_and(|file| file.is_file() && file.nlink() == 1);
+        if size + text.len() != edition.deltas_bytes() || !is_own && !news.is_empty() {
             return write_durably(&path, deltas_text(edition.deltas()).as_bytes());
         }
         let append = || {

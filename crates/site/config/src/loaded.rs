@@ -72,7 +72,7 @@ impl Loaded {
     pub(super) fn read_under(
         folder: &Folder,
         update: &Update,
-        editions: Editions,
+        mut editions: Editions,
     ) -> Result<(Self, Vec<Replacement>)> {
         let settings_path = folder.settings_path();
         let mut files = Files::new(folder, update);
@@ -85,6 +85,7 @@ impl Loaded {
             let (ids, topology) = (map.ids()?, map.topology()?);
             Ok((map, ids, Arc::new(topology)))
         })?;
+        editions.is_upgrading = map.is_upgrading;
         let id_of = |name: &String| {
             let id = ids.get(name).copied();
             id.with_context(|| format!("{}: the map has no node called {name:?}", settings_path.display()))
@@ -162,8 +163,8 @@ impl Loaded {
         let mut listed =
             Revocations { applications: directory.times_revoked(), ..Revocations::of(&map, &[]) };
         // The deltas' lines are counted there, so their marks are no further revocations.
-        for delta in editions.in_force.iter().flat_map(Edition::deltas).filter(|delta| delta.revokes()) {
-            listed.withdrawn.applications.add(&delta.body().revocations.withdrawn.applications);
+        for delta in editions.in_force.iter().flat_map(Edition::deltas) {
+            listed.withdrawn.applications.add(&delta.revocations().withdrawn.applications);
         }
         let listed = Arc::new(listed);
         let loaded = Self {

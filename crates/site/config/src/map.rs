@@ -12,14 +12,18 @@ use super::withdrawn::Withdrawn;
 /// A node's first machine has the node's name, and its second has that name with this ending.
 pub const STANDBY_SUFFIX: &str = ".standby";
 /// That of the operator's whole directory. It is kept in the map, since every release refuses to rewrite a map
-/// with a member that it does not know.
-pub const MAP_FORMAT: u32 = 1;
+/// with a member that it does not know. Format 2 keeps out the commands that signed no heads, and knew no deltas.
+pub const MAP_FORMAT: u32 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NetworkMap {
     /// 0 if it is from before [`MAP_FORMAT`], or was written by hand. Nodes do not use this.
     #[serde(default, skip_serializing_if = "is_default")]
     pub format: u32,
+    /// The directory had an earlier format, and some machine has yet to be seen with this one. Until then an earlier
+    /// release's command could give that machine an edition with no head.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_upgrading: bool,
     pub name: String,
     /// A node's place in this list is its [`NodeId`], so nodes are appended and never removed.
     pub nodes: Vec<MapNode>,

@@ -64,7 +64,7 @@ impl ChangeTrail {
 
     /// All before them has been entered.
     fn record_deltas(&mut self, deltas: &[Delta]) {
-        if self.enter(deltas.iter().flat_map(|delta| events_of(&delta.body().change)).collect()) {
+        if self.enter(deltas.iter().flat_map(|delta| events_of(delta.change())).collect()) {
             self.note(
                 deltas.iter().map(|delta| delta.id().into()).collect(),
                 File::options().append(true).open(&self.path),

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
-use keybraid_cluster::{Begun, Deployment};
+use keybraid_cluster::{Begun, Deployment, Layout};
 
 use super::Manner;
 use super::change::{self, Change};
-use super::publish::Publication;
+use super::publish::{Publication, send_deltas};
 use crate::commands::{certificates, pull};
 
 /// Keeps a delta well within one message between nodes.
@@ -86,30 +86,42 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
             let last = batch.last().and_then(|(line, _)| *line);
             anyhow::Ok((last, make(batch, dir, manner).await?))
         };
-        // Each edition brings those before it.
-        (made, is_done) = make_next.await.map_err(|cause| match made {
+        let (last, is_whole) = make_next.await.map_err(|cause| match made {
             Some(last) => cause.context(format!("the changes up to line {last} are made")).context(Begun),
             None => cause,
         })?;
+        (made, is_done) = (last, is_done && is_whole);
         if is_stream {
             tokio::time::sleep_until((began + SPACING).into()).await;
         }
     }
+    if made.is_some() && Layout::new(dir)?.editions()?.in_force.is_some_and(|last| last.deltas_bytes() > 0) {
+        is_done &= send_deltas(dir).await?;
+    }
     Ok(reader.join().is_ok() && is_done)
 }
 
-/// All or none of them, each with its line in a batch. Returns whether they are whole, and in force everywhere.
+/// All or none of them, each with its line in a batch. Returns whether they are whole, and in force everywhere, which
+/// for a batch's deltas is checked at its end.
 pub async fn make(mut changes: Vec<(Option<usize>, Change)>, dir: &Path, manner: Manner) -> Result<bool> {
     let names = Vec::from_iter(changes.iter_mut().filter_map(|(_, change)| change.names()).flatten());
-    // A bundle has no deltas, and is all that a node of a stopped network gets.
+    let is_urgent = changes.iter().all(|(_, change)| matches!(change, Change::Revoke { .. }));
     let mut deployment =
-        if manner.offline { Deployment::open(dir) } else { Deployment::open_for(dir, &names) }?;
-    let survey = pull::check_is_current(&deployment, manner.offline).await?;
+        if manner.offline { Deployment::open(dir) } else { Deployment::open_for(dir, &names, is_urgent) }?;
+    let new_homes = Vec::from_iter(changes.iter().filter_map(|(_, change)| match change {
+        Change::Move { node, .. } => Some(&**node),
+        _ => None,
+    }));
+    let may_move = !new_homes.is_empty();
+    let survey = match deployment.glance(&new_homes).await? {
+        Some(survey) => survey,
+        None => pull::check_is_current(&deployment, manner.offline).await?,
+    };
     deployment = deployment.suited_to(&survey)?;
     let mut notes =
         if deployment.saves_deltas() { Vec::new() } else { deployment.take_renewals(&survey).await? };
     let mut publication = Publication::begin(&deployment, manner);
-    let may_move = changes.iter().any(|(_, change)| matches!(change, Change::Move { .. }));
+    publication.last_line = changes.last().and_then(|(line, _)| *line);
     for (line, mut change) in changes {
         change.applications().into_iter().for_each(|name| deployment.respell(name));
         match &change {

@@ -2,7 +2,7 @@
 //! From there on, every step is tried whatever has failed.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use keybraid_cluster::{Begun, Departures, Deployment, Operator, Staged, Survey, Unfinished};
@@ -23,6 +23,8 @@ pub struct Publication {
     pub is_about_removals: bool,
     /// An application whose old node has stopped, on the operator's word.
     pub stopped: Option<String>,
+    /// How far a batch gets with this edit. Its deltas are sent to every machine only at its end.
+    pub last_line: Option<usize>,
 }
 
 impl Publication {
@@ -35,6 +37,7 @@ impl Publication {
             is_about_removals: false,
             simulators,
             stopped: None,
+            last_line: None,
         }
     }
 
@@ -52,6 +55,7 @@ impl Publication {
     ) -> Result<(Vec<String>, Staged, Departures)> {
         let witnesses = deployment.review_witnesses()?;
         deployment.note_keys_left_behind(survey).await?;
+        deployment.note_upgraded(survey)?;
         if deployment.revokes_an_application() {
             // A revocation does not wait a second time for a machine that is silent.
             deployment.ask_what_is_in_use(Some(survey)).await?;
@@ -142,10 +146,20 @@ impl Publication {
         }
         deployment.save()?;
         let announced = announce(deployment);
-        let settled = moves::settle(deployment, false, self.stopped.as_deref()).await;
-        let sent = async { Operator::open(deployment.layout().root())?.send_deltas().await };
-        let is_sent = report(deployment, &sent.await.context(Begun)?);
-        Ok(announced.and(settled).context(Begun)? && is_sent)
+        let root = deployment.layout().root().to_owned();
+        let finish = async {
+            let (operator, first) = (Operator::open(&root)?, deployment.edition().map(Edition::number));
+            // A revocation does not wait for the second half of a move.
+            let mut holders = operator.seed_deltas(survey).await?;
+            let settled = moves::settle(deployment, false, self.stopped.as_deref()).await;
+            let Some(line) = self.last_line else { return Ok(send_deltas(&root).await? & settled?) };
+            if deployment.edition().map(Edition::number) != first {
+                holders = operator.seed_deltas(survey).await?;
+            }
+            println!("Up to line {line}: saved, and spreading from {holders} machines.");
+            settled
+        };
+        finish.await.and_then(|is_done| announced.map(|()| is_done)).context(Begun)
     }
 
     /// Returns the names of the machines that are yet to be installed.
@@ -205,11 +219,17 @@ fn report_revocations(outcomes: &[Result<()>], cause: anyhow::Error) -> anyhow::
 
 /// Whether every process now agrees with the directory. `newcomers` are not running yet.
 pub async fn send(deployment: &Deployment, newcomers: &[String], survey: &Survey) -> Result<bool> {
-    Ok(report(deployment, &Operator::open(deployment.layout().root())?.sync(newcomers, survey).await?))
+    Ok(report(deployment.layout().root(), &Operator::open(deployment.layout().root())?.sync(newcomers, survey).await?))
+}
+
+/// The same, for a directory whose last edition is a delta.
+pub async fn send_deltas(dir: &Path) -> Result<bool> {
+    let operator = Operator::open(dir).context(Begun)?;
+    Ok(report(operator.layout.root(), &operator.send_deltas().await.context(Begun)?))
 }
 
 /// Whether all are successes.
-fn report(deployment: &Deployment, outcomes: &[Result<()>]) -> bool {
+fn report(root: &Path, outcomes: &[Result<()>]) -> bool {
     let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     for failure in &failures {
         eprintln!("not updated: {failure:#}");
@@ -218,7 +238,7 @@ fn report(deployment: &Deployment, outcomes: &[Result<()>]) -> bool {
     if !failures.is_empty() {
         println!(
             "Run `keybraid admin --dir {} sync` when the rest are back.",
-            deployment.layout().root().display()
+            root.display()
         );
     }
     failures.is_empty()

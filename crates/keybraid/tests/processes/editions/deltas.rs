@@ -1,18 +1,25 @@
 //! A large directory changes by deltas.
 
 use std::fs::{read, read_to_string, write};
+use std::time::{Duration, Instant};
 
 use keybraid_config::admin_api::DELTAS_PATH;
+
+use keybraid_cluster::ClusterFile;
 
 use super::*;
 
 async fn large() -> Running {
     let net = Running::start().await;
-    let (path, line) =
-        (net.dir().join("applications.jsonl"), |n| format!("{{\"name\":\"app{n}\",\"node\":\"east\"}}\n"));
-    write(&path, read_to_string(&path).unwrap() + &String::from_iter((0..10_000).map(line))).unwrap();
-    admin(net.dir(), &["sync"]);
+    enlarge(net.dir());
     net
+}
+
+fn enlarge(dir: &Path) {
+    let (path, line) =
+        (dir.join("applications.jsonl"), |n| format!("{{\"name\":\"app{n}\",\"node\":\"east\"}}\n"));
+    write(&path, read_to_string(&path).unwrap() + &String::from_iter((0..10_000).map(line))).unwrap();
+    admin(dir, &["sync"]);
 }
 
 fn admin(dir: &Path, changes: &[&str]) {
@@ -209,4 +216,57 @@ async fn a_batch_is_one_edition_and_a_mistake_in_it_changes_nothing() {
         Pair::enrolled(net.dir(), "alice", "Zoë B").rekey().await;
         batch(&net, "enrol 'Zoe\u{308} B' --node west").fails(2, "reads the same");
     }
+}
+
+#[tokio::test]
+async fn a_bundle_has_the_deltas_even_for_a_node_that_starts_alone() {
+    let mut net = large().await;
+    let carol = App::enrolled(net.dir(), "carol");
+    admin(net.dir(), &["revoke carol", "enrol dave --node east"]);
+    for node in NODES {
+        net.kill(node).await;
+    }
+    let _east = net.deployed.install("node", "nodes/east");
+    assert_eq!(net.report("east").await.revision.editions, [last_edition(net.dir()).0.id()]);
+    assert!(deltas(net.dir()) == 2 && !is_admitted(&carol).await);
+}
+
+#[tokio::test]
+async fn under_up_the_cluster_file_the_dashboard_and_status_follow_deltas() {
+    let scratch = Scratch::new();
+    let up = Up::start(scratch.path(), SMALL).await;
+    enlarge(&up.dir);
+    let url = read_to_string(Layout::new(&up.dir).unwrap().dashboard_url()).unwrap();
+    let shows = |name: &str| {
+        let (page, token) = url.trim().split_once("/#").unwrap();
+        let get = |path: &str| {
+            let header = format!("Authorization: Bearer {}", token.trim_start_matches("token="));
+            let curl = std::process::Command::new("curl").args(["-sS", "-H", &header, &format!("{page}/api/{path}")]).output();
+            String::from_utf8(curl.unwrap().stdout).unwrap()
+        };
+        get("overview");
+        get(&format!("applications?name={name}")).contains(&format!("\"{name}\""))
+    };
+    until("the dashboard has the whole edition", async || shows("app9999")).await;
+    admin(&up.dir, &["enrol dave --node east", "revoke alice", "move bob --node west"]);
+
+    let apps = ClusterFile::read(&up.dir).unwrap().apps;
+    assert_eq!(Vec::from_iter(apps.iter().map(|(name, app)| [&**name, &app.node])), [["bob", "west"], ["dave", "east"]]);
+    until("the dashboard has the deltas", async || shows("dave") && !shows("alice")).await;
+    assert!(!run_in(&up.dir, "status").stdout.contains("admin sync"));
+    assert_eq!(deltas(&up.dir), 4, "nodes that share the directory's log must not write to it");
+    Pair::enrolled(&up.dir, "bob", "dave").rekey().await;
+}
+
+#[tokio::test]
+async fn a_revocation_does_not_wait_for_a_machine_that_hangs() {
+    let net = large().await;
+    let (dir, carol) = (net.dir().to_owned(), App::enrolled(net.dir(), "carol"));
+    net.processes["nodes/north"].signal(Signal::STOP);
+    let began = Instant::now();
+    let command = std::thread::spawn(move || run_in(&dir, "admin revoke carol"));
+    until("she is shut out", async || carol.enc_keys_status("alice").await == Some(401)).await;
+    // A machine has 5 s to answer.
+    assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
+    command.join().unwrap().fails(1, "node \"north\"");
 }

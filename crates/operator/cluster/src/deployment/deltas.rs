@@ -6,33 +6,33 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use keybraid_config::{
-    DELTAS_FILE, Delta, Editions, NetworkMap, Revocations, SharedFile, Vouched, deltas_text, parse_directory,
+    DELTAS_FILE, Delta, NetworkMap, Revocations, SharedFile, Vouched, deltas_text, parse_directory,
 };
 use keybraid_model::normal_name;
 use keybraid_tls::Trust;
 use serde_json::value::to_raw_value;
 
 use super::Deployment;
-use crate::entry::{Entry, amendments};
+use crate::entry::{Entry, amendments, amendments_of};
 use crate::lookup::Lookup;
 use crate::transaction::{self, Transaction};
-use crate::{Layout, Survey, differences, files};
+use crate::{Layout, Operator, Survey, differences, files};
 
 /// Past this, the next edition is a whole one. It bounds what nodes hold, and what each command reads.
 const MAX_DELTAS_BYTES: usize = 16 << 20;
 
 impl Deployment {
     /// For edits of these applications alone, for a running network. It opens all of a directory that is small, has been
-    /// edited by hand, or is due a whole edition.
-    pub fn open_for(dir: &Path, names: &[String]) -> Result<Self> {
+    /// edited by hand, or is due a whole edition. That is slow, so an edit that `is_urgent` has twice the room.
+    pub fn open_for(dir: &Path, names: &[String], is_urgent: bool) -> Result<Self> {
         let layout = Layout::new(dir)?;
         layout.require_provisioned()?;
         let lock = transaction::lock(layout.root())?;
         let Some(mut lookup) = Lookup::open(&layout) else { return Self::read(layout, lock) };
-        let (editions, trust) = (Editions::read(&layout.edition_folder())?, Trust::load([layout.ca()])?);
+        let (editions, trust) = (layout.editions()?, Trust::load([layout.ca()])?);
         let is_settled = editions.aside.is_empty() && !layout.losers().exists();
         let last = editions.in_force.clone().filter(|last| {
-            is_settled && last.deltas_bytes() < MAX_DELTAS_BYTES && last.base().is_signed_under(&trust)
+            is_settled && last.deltas_bytes() < MAX_DELTAS_BYTES << u8::from(is_urgent) && last.base().is_signed_under(&trust)
         });
         let Some(last) = last else { return Self::read(layout, lock) };
 
@@ -41,7 +41,7 @@ impl Deployment {
         for name in &names {
             entries.extend(lookup.find(name)?.into_iter().map(|entry| (entry.0.name.clone(), entry)));
         }
-        entries.extend(amendments(&last)?.into_iter().filter(|(name, _)| names.contains(&normal_name(name))));
+        entries.extend(amendments_of(&last, |name| names.contains(&normal_name(name)))?);
         let (mut inventory, mut map) =
             (lookup.inventory, files::parse(&layout.map(), NetworkMap::parse_known)?);
         map.withdrawn.applications.add(&last.revocations.withdrawn.applications);
@@ -53,6 +53,17 @@ impl Deployment {
             opened: Some(entries),
             ..Self::assemble(layout, inventory, map, applications, authority, lock)?
         })
+    }
+
+    /// A survey that is enough for a delta, if the machines asked show nothing unusual. Applications are to move to
+    /// the nodes `wanted`.
+    pub async fn glance(&self, wanted: &[&str]) -> Result<Option<Survey>> {
+        if !self.saves_deltas() {
+            return Ok(None);
+        }
+        let homes = self.applications.iter().flat_map(|app| self.node_id(&app.node)).collect();
+        let needed = wanted.iter().flat_map(|name| self.node_id(name)).collect();
+        Operator::open(self.layout.root())?.glance(&homes, &needed).await
     }
 
     /// All of it, if a machine lacks the last whole edition. That may remove a machine, which needs its checks.
@@ -90,15 +101,18 @@ impl Deployment {
         }
         let (mut change, last) = (Transaction::default(), self.edition().expect("deltas follow an edition"));
         self.stage_files(&mut change);
+        self.stage_cluster_file(&mut change)?;
         let what = differences::of_applications(&self.last_saved_applications()?, &changed.0);
         let what = what.into_iter().map(|difference| difference.text).chain(self.certified()?).collect();
         let revocations = Revocations::of(&self.map, &changed.0).of_applications_beyond(&last.revocations);
         let signer = self.operator_credentials(&change)?;
-        let edition = last.extended(&[Delta::sign(&signer, last, what, changed, revocations)?])?;
-        change.write(self.layout.edition_folder().join(DELTAS_FILE), deltas_text(edition.deltas()));
+        let delta = [Delta::sign(&signer, last, what, changed, revocations)?];
+        let edition = last.extended(&delta)?;
+        change.append(self.layout.edition_folder().join(DELTAS_FILE), last.deltas_bytes() as u64, deltas_text(&delta));
         change.commit(self.layout.root())?;
         (self.editions.in_force, self.opened, self.unsaved) =
             (Some(edition), Some(opened), Default::default());
+        self.layout.note_editions(&self.editions);
         Ok(())
     }
 

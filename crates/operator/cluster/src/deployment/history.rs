@@ -4,6 +4,7 @@ use anyhow::Result;
 use keybraid_config::{Application, Edition, NetworkMap, SharedFile, parse_directory};
 
 use super::{Deployment, Records};
+use crate::Survey;
 use crate::entry::amended;
 use crate::snapshot::{Files, Snapshot};
 
@@ -11,6 +12,15 @@ impl Deployment {
     /// The last edition that this directory signed or took from the nodes.
     pub fn edition(&self) -> Option<&Edition> {
         self.editions.in_force.as_ref()
+    }
+
+    /// Ends an upgrade once every machine has an edition that an earlier release cannot follow, and no other.
+    pub fn note_upgraded(&mut self, survey: &Survey) -> Result<()> {
+        let holders = self.edition().and_then(|last| survey.holders.get(last.id())).map_or(0, Vec::len);
+        if self.map.is_upgrading && survey.silent.is_empty() && holders > 0 && holders == survey.certificates.len() {
+            self.map.is_upgrading = !self.last_saved_map()?.is_upgrading || !self.editions.aside.is_empty();
+        }
+        Ok(())
     }
 
     /// With any deltas.

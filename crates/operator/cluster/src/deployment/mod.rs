@@ -225,13 +225,14 @@ impl Deployment {
     fn read(layout: Layout, lock: File) -> Result<Self> {
         let mut map = files::parse(&layout.map(), NetworkMap::parse_known)?;
         let mut inventory = Inventory::read(&layout)?;
+        map.is_upgrading |= map.format < MAP_FORMAT;
         let is_earlier = std::mem::replace(&mut map.format, MAP_FORMAT) == 0;
         inventory.commands_are_unknown |= is_earlier;
         inventory.check_covers(&map)?;
         let directory = files::read(&layout.applications())?;
         let applications: Result<_> = parse_directory(&directory).map(|line| Ok(line?.1)).collect();
         let applications = applications.with_context(|| layout.applications().display().to_string())?;
-        let editions = Editions::read(&layout.edition_folder())?;
+        let editions = layout.editions()?;
         let authority = Self::load_authority(&layout)?;
         let mut deployment =
             Self { editions, ..Self::assemble(layout, inventory, map, applications, authority, lock)? };

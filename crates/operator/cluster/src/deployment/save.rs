@@ -17,7 +17,7 @@ use super::Deployment;
 use super::records::Records;
 use crate::cluster_file::app_entries;
 use crate::differences::{self, Difference};
-use crate::lookup::Lookup;
+use crate::lookup::{LARGE, Lookup};
 use crate::transaction::Transaction;
 use crate::{ClusterFile, files};
 
@@ -66,6 +66,9 @@ impl Deployment {
             change.update(signed.join(EDITION_FILE), &edition.to_text());
             change.remove(signed.join(ASIDE_FILE));
             change.remove(signed.join(DELTAS_FILE));
+        }
+        if self.applications.len() >= LARGE {
+            change.update(signed.join(DELTAS_FILE), "");
         }
         if self.layout.losers().exists() {
             change.remove(self.layout.losers());
@@ -151,12 +154,18 @@ impl Deployment {
         change.update(layout.applications(), directory);
         // Written even if it is the same, since `up` watches its time.
         change.write(layout.inventory(), self.inventory.to_text()?);
+        self.stage_cluster_file(&mut change).map(|()| change)
+    }
+
+    pub(super) fn stage_cluster_file(&self, change: &mut Transaction) -> Result<()> {
+        let layout = &self.layout;
         if layout.is_provisioned() && layout.cluster_file().exists() {
-            let apps = app_entries(layout, &self.applications, |cert| change.will_exist(cert));
-            let running = ClusterFile { apps, ..ClusterFile::read(layout.root())? };
+            let mut running = ClusterFile::read(layout.root())?;
+            running.apps.retain(|name, _| self.saves_deltas() && !self.application_places.contains_key(name));
+            running.apps.extend(app_entries(layout, &self.applications, |cert| change.will_exist(cert)));
             change.write(layout.cluster_file(), running.to_text()?);
         }
-        Ok(change)
+        Ok(())
     }
 
     pub(super) fn stage_files(&self, change: &mut Transaction) {
@@ -276,7 +285,7 @@ impl Deployment {
             names.iter().for_each(|name| change.link(&signed.join(name), folder.join(name)));
         };
         let mut of_nodes = SharedFile::ALL.map(SharedFile::name).to_vec();
-        of_nodes.extend(change.will_exist(&signed.join(EDITION_FILE)).then_some(EDITION_FILE));
+        of_nodes.extend([EDITION_FILE, DELTAS_FILE].into_iter().filter(|name| change.will_exist(&signed.join(name))));
         let nodes = machines.iter().map(|machine| (self.host(*machine), self.bundle(*machine)));
         nodes.clone().for_each(|(_, bundle)| share(change, &of_nodes, &bundle.folder));
         // Any other machine has a key already, which a new one must not be copied over.

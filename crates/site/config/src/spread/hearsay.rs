@@ -1,5 +1,5 @@
-//! Release 0.2.0 signed no heads. So a machine whose own edition has none may have missed one that nothing proves, and
-//! takes its contacts' word for that. The first edition with a head ends this for good.
+//! Release 0.2.0 signed no heads. So while its command could still change some machine, any machine may have missed an
+//! edition that nothing proves, and takes its contacts' word for that. The end of the upgrade ends this for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -51,7 +51,7 @@ impl Hearsay {
     }
 
     fn lacks(&self, held: &Editions, id: &Id) -> bool {
-        held.in_force.iter().all(|own| own.head().is_none())
+        (held.is_upgrading || held.in_force.iter().all(|own| own.head().is_none()))
             && !self.judged.contains(id)
             && !held.has_heard_of(id)
     }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::editions::MAX_EDITIONS;
 use super::head::Head;
 pub use gate::{Gate, Heard};
-pub use relay::{Batch, MAX_OVERTAKING, Relay};
+pub use relay::{Reaction, Relay, Unread};
 pub use rounds::{Call, Rounds};
 pub use transfer::{Offer, Pieces, Step, Transfer};
 

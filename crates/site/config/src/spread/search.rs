@@ -5,23 +5,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use keybraid_core::wire::EditionsMessage;
 use keybraid_core::{MachineId, NodeId};
 use keybraid_tls::{Authority, Role};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::relay::Batch;
 use super::*;
 use crate::{Delta, Edition, Editions, PIECE_BYTES, Piece, PieceText, Revocations, SharedFile};
 
 const FAULTS_LAST: Duration = Duration::from_secs(400);
 const SETTLES_IN: Duration = Duration::from_secs(900);
 
+/// How many editions can be signed among the faults. A delta follows the last.
+const DRAWN: usize = 16;
+/// On sound lines.
+const DELTA_SPREADS_IN: Duration = Duration::from_millis(200);
+
 /// Each edition, with the pieces of its files.
 static HISTORY: LazyLock<Vec<(Edition, Vec<PieceText>)>> = LazyLock::new(|| {
     let operator = Authority::create("test").unwrap().issue(Role::Operator, "ann", &[]).unwrap();
     let mut history = Vec::<(Edition, Vec<PieceText>)>::new();
-    for number in 1..=16 {
+    for number in 1..=DRAWN + 1 {
         // Each has a time of its own.
         std::thread::sleep(Duration::from_millis(1));
         if let Some((last, pieces)) = history.last().cloned().filter(|_| number % 5 > 1) {
@@ -66,12 +73,15 @@ enum Planted {
     ServesAfterAMinute,
     KeepsAwaitedHeadsToItself,
     ForgetsHeadsInACrash,
+    IgnoresHeadsAcrossAGap,
+    PassesNoDeltaOn,
 }
 
 struct Run {
     started: Instant,
     gate: Gate,
     rounds: Rounds,
+    relay: Relay,
     pieces: Pieces,
     wake_at: Instant,
     /// The rest is the checker's. It may not serve with an earlier edition than this.
@@ -101,6 +111,16 @@ struct Exchange {
     transfer: Option<(usize, Transfer, Option<Piece>)>,
 }
 
+/// One of the relay's, from the first end to the second.
+struct Packet {
+    ends: [usize; 2],
+    /// It is lost with either.
+    runs: [Option<Instant>; 2],
+    message: EditionsMessage,
+    /// What the sender had in force.
+    theirs: Edition,
+}
+
 struct World {
     random: ChaCha8Rng,
     planted: Planted,
@@ -109,6 +129,7 @@ struct World {
     /// A line is cut if it has no delay.
     lines: BTreeMap<BTreeSet<usize>, Option<Duration>>,
     exchanges: Vec<(Instant, Exchange)>,
+    packets: Vec<(Instant, Packet)>,
     signed: usize,
 }
 
@@ -127,6 +148,13 @@ fn latest_known(held: &Editions) -> u64 {
     held.all().map(Edition::number).chain(held.awaited.iter().map(|head| head.number)).max().unwrap()
 }
 
+fn has_revocations_of(held: &Editions, theirs: &Edition) -> bool {
+    theirs.deltas().flat_map(|delta| delta.revocations().applications.keys()).all(|name| {
+        let of_heads = held.awaited.iter().filter_map(|head| Some(&head.delta.as_ref()?.revocations));
+        held.all().map(|edition| &edition.revocations).chain(of_heads).any(|it| it.applications.contains_key(name))
+    })
+}
+
 impl World {
     fn new(seed: u64, planted: Planted) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -137,7 +165,7 @@ impl World {
             run: None,
         };
         let (machines, lines, exchanges) = ((0..count).map(machine).collect(), BTreeMap::new(), Vec::new());
-        Self { random, planted, now: Instant::now(), machines, lines, exchanges, signed: 1 }
+        Self { random, planted, now: Instant::now(), machines, lines, exchanges, packets: Vec::new(), signed: 1 }
     }
 
     fn start(&mut self, own: usize) {
@@ -150,6 +178,7 @@ impl World {
             started: now,
             gate,
             rounds,
+            relay: Relay::default(),
             pieces,
             wake_at: now,
             owes,
@@ -179,7 +208,7 @@ impl World {
             2..=4 => self.start(own),
             5 => self.connect([own, other]),
             10 | 11 => self.relay(own, other),
-            6 | 12 if self.machines[own].run.is_some() && self.signed < HISTORY.len() => {
+            6 | 12 if self.machines[own].run.is_some() && self.signed < DRAWN => {
                 self.machines[own].held.put_in_force(HISTORY[self.signed].0.clone());
                 self.signed += 1;
             }
@@ -199,12 +228,43 @@ impl World {
         let Batch { next, overtaking } = Batch::of(&theirs, in_force(held).id(), in_force(held).number());
         held.put_in_force(in_force(held).extended(&next).unwrap());
         overtaking.iter().for_each(|delta| held.expect(&delta.head().unwrap()));
-        for name in theirs.deltas().flat_map(|delta| delta.body().revocations.applications.into_keys()) {
-            let of_heads = held.awaited.iter().filter_map(|head| Some(&head.delta.as_ref()?.revocations));
-            let mut known = held.all().map(|edition| &edition.revocations).chain(of_heads);
-            assert!(known.any(|it| it.applications.contains_key(&name)), "a revocation waits behind a gap");
-        }
+        assert!(has_revocations_of(held, &theirs), "a revocation waits behind a gap");
         run.wake_at = self.now;
+    }
+
+    /// `None` if the line is cut.
+    fn delay(&self, ends: [usize; 2]) -> Option<Duration> {
+        self.lines.get(&ends.into()).copied().unwrap_or(Some(Duration::from_millis(5)))
+    }
+
+    fn send(&mut self, ends: [usize; 2], message: EditionsMessage) {
+        let (runs, theirs) = (ends.map(|end| self.started(end)), in_force(&self.machines[ends[0]].held).clone());
+        let arrival = self.delay(ends).map(|delay| self.now + delay / 10);
+        self.packets.extend(arrival.map(|at| (at, Packet { ends, runs, message, theirs })));
+    }
+
+    fn receive(&mut self, Packet { ends: ends @ [from, own], runs, message, theirs }: Packet) -> Result<(), String> {
+        let is_lost = self.delay(ends).is_none() || ends.map(|end| self.started(end)) != runs;
+        let (false, Machine { held, run: Some(run), .. }) = (is_lost, &mut self.machines[own]) else { return Ok(()) };
+        match run.relay.on_message(held, id(from), message) {
+            Some(Reaction::Answer(answer)) => self.send([own, from], answer),
+            Some(Reaction::Compare) => run.rounds.differs(self.now, id(from)),
+            Some(Reaction::Take(unread)) => {
+                let (heads, next) = unread.read().unwrap();
+                heads.iter().filter(|_| self.planted != Planted::IgnoresHeadsAcrossAGap).for_each(|head| held.expect(head));
+                let news = in_force(held).news_among(&next).filter(|_| !next.is_empty());
+                news.inspect(|news| held.put_in_force(in_force(held).extended(news).unwrap()));
+                run.relay.taken(id(from), heads.last().map(|head| head.number), news.is_some());
+                if news.is_none() {
+                    run.rounds.differs(self.now, id(from));
+                }
+                if !has_revocations_of(held, &theirs) {
+                    return Err(format!("at machine {own}, a revocation waits behind a gap"));
+                }
+            }
+            None => {}
+        }
+        Ok(())
     }
 
     /// A stranger names editions that nobody signed, shows old heads, and sends noise.
@@ -227,8 +287,7 @@ impl World {
     fn advance(&mut self, exchange: &mut Exchange) -> Result<Duration, bool> {
         let Exchange { call, ends, runs, words, transfer } = exchange;
         let is_alive = |end: usize| runs[end].is_some() && self.started(ends[end]) == runs[end];
-        let line = self.lines.get(&BTreeSet::from(*ends)).copied().unwrap_or(Some(Duration::from_millis(5)));
-        let delay = line.filter(|_| is_alive(0) && is_alive(1) && ends[0] != MUTE).ok_or(true)?;
+        let delay = self.delay(*ends).filter(|_| is_alive(0) && is_alive(1) && ends[0] != MUTE).ok_or(true)?;
         let Some(words) = words else {
             let word = |Machine { held, run, .. }: &Machine| {
                 (run.as_ref().unwrap().gate.word(self.now, held), latest_known(held))
@@ -311,7 +370,9 @@ impl World {
         run.rounds.review(now, held, contacts.iter().copied().map(id).collect(), &run.gate);
         let start_ends = run.gate.review(now, held, run.rounds.has_compared_with_all());
         let (calls, wake_at) = run.rounds.poll(now);
-        run.wake_at = start_ends.map_or(wake_at, |ends| ends.min(wake_at));
+        let is_heard = self.planted != Planted::PassesNoDeltaOn;
+        let messages = run.relay.poll(now, held, || contacts.iter().filter(|_| is_heard).copied().map(id).collect());
+        run.wake_at = start_ends.into_iter().chain(run.relay.wake_at()).fold(wake_at, Instant::min);
 
         let gives_up =
             self.planted == Planted::ServesAfterAMinute && now > run.started + Duration::from_secs(60);
@@ -330,15 +391,31 @@ impl World {
             let runs = ends.map(|end| self.started(end));
             self.exchanges.push((now, Exchange { call, ends, runs, words: None, transfer: None }));
         }
+        for (to, message) in messages {
+            to.iter().for_each(|to| self.send([own, to.node.index()], message.clone()));
+        }
         Ok(())
+    }
+
+    fn check_is_current(&self, fault: &str) -> Result<(), String> {
+        let is_current = |Machine { held, run, .. }: &Machine| {
+            in_force(held).number() == self.signed as u64 && run.as_ref().is_some_and(|run| run.gate.is_open(held))
+        };
+        self.machines.iter().position(|it| !is_current(it)).map_or(Ok(()), |own| Err(format!("machine {own} {fault}")))
     }
 
     fn run_for(&mut self, time: Duration) -> Result<(), String> {
         let end = self.now + time;
         while self.now < end {
             (0..self.machines.len()).try_for_each(|own| self.poll(own))?;
+            if let Some(due) = self.packets.iter().position(|(at, _)| *at <= self.now) {
+                let (_, packet) = self.packets.remove(due);
+                self.receive(packet)?;
+                continue;
+            }
             let Some(due) = self.exchanges.iter().position(|(at, _)| *at <= self.now) else {
                 let wakes = self.machines.iter().filter_map(|machine| Some(machine.run.as_ref()?.wake_at));
+                let wakes = wakes.chain(self.packets.iter().map(|(at, _)| *at));
                 self.now = self.exchanges.iter().map(|(at, _)| *at).chain(wakes).fold(end, Instant::min);
                 continue;
             };
@@ -378,15 +455,13 @@ fn try_seed(seed: u64, planted: Planted) -> Result<(), String> {
         }
     }
     world.run_for(SETTLES_IN)?;
-    let is_current = |Machine { held, run, .. }: &Machine| {
-        in_force(held).number() == world.signed as u64
-            && run.as_ref().is_some_and(|run| run.gate.is_open(held))
-    };
-    world
-        .machines
-        .iter()
-        .position(|it| !is_current(it))
-        .map_or(Ok(()), |own| Err(format!("machine {own} never caught up")))
+    world.check_is_current("never caught up")?;
+    if HISTORY[world.signed].0.deltas_bytes() > 0 {
+        world.machines[count - 1].held.put_in_force(HISTORY[world.signed].0.clone());
+        world.signed += 1;
+        world.run_for(DELTA_SPREADS_IN)?;
+    }
+    world.check_is_current("was slow to get a delta")
 }
 
 /// `KEYBRAID_SEEDS` sets how many.
@@ -398,10 +473,14 @@ fn no_machine_serves_without_an_edition_that_it_was_shown_at_its_start_and_all_c
 
 #[test]
 fn the_search_finds_each_planted_mistake() {
-    for planted in
-        [Planted::ServesAfterAMinute, Planted::KeepsAwaitedHeadsToItself, Planted::ForgetsHeadsInACrash]
-    {
+    for (planted, sign) in [
+        (Planted::ServesAfterAMinute, "serves without"),
+        (Planted::KeepsAwaitedHeadsToItself, "serves without"),
+        (Planted::ForgetsHeadsInACrash, "serves without"),
+        (Planted::IgnoresHeadsAcrossAGap, "behind a gap"),
+        (Planted::PassesNoDeltaOn, "slow to get a delta"),
+    ] {
         let found = (0..300).find_map(|seed| try_seed(seed, planted).err());
-        assert!(found.is_some_and(|fault| fault.contains("serves without")));
+        assert!(found.as_ref().is_some_and(|fault| fault.contains(sign)), "{found:?}");
     }
 }
