@@ -1,9 +1,11 @@
 """A node takes every change, and starts again, although some or all of its files cannot be replaced (docs/configuration.md)."""
 
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 
 from bugs.rig import Faults, Shape, bug, bundle, links, must, run, scratch
+from bugs.rig.tools import wait_for
 
 
 def take_changes(mount: Callable[[Path], object]) -> Faults:
@@ -42,3 +44,35 @@ def its_configuration_is_read_only() -> Faults:
         must(run("mount", "--bind", data, folder / "data"))
 
     yield from take_changes(mount)
+
+
+@bug("A58", "fixed", "refuses a change", seconds=20, root=True)
+def its_bundle_is_a_kubernetes_secret() -> Faults:
+    """Links to read-only files, without the two that would not fit (docs/deploy.md). Its directory changes by deltas."""
+    with bundle(Shape({"a": ["alice"], "b": ["bob", "carol"]}, links("a-b", 100))) as net:
+        with (net.dir / "applications.jsonl").open("a") as file:
+            file.writelines(f'{{"name":"app{number}","node":"a"}}\n' for number in range(10_000))
+        net.must("--offline", "sync")
+        net.install_all()
+        net.must("cap", "app1", 1000)
+        net.stop("b")
+        folder, data = net["b"].folder, scratch()
+        shutil.rmtree(folder)
+        shutil.copytree(net.dir / "nodes" / "b", folder / "..data", ignore=shutil.ignore_patterns("records.json"))
+        (folder / "..data" / "applications.jsonl").write_text("")
+        for source in (folder / "..data").iterdir():
+            (folder / source.name).symlink_to(f"..data/{source.name}")
+        must(run("mount", "--bind", "-o", "ro", folder, folder))
+        net["b"].command += ["--data", str(data / "data")]
+        net.start("b")
+        bob, carol, statuses = net.caller("bob", "b"), net.caller("carol", "b"), set()
+        wait_for("a key", lambda: statuses.add(status := carol.call("alice", "enc_keys").status) or status == 200)
+        if statuses & {400, 401}:
+            yield "it gave a final answer before it had the applications"
+        if (done := net.admin("revoke", "carol")).returncode:
+            yield f"it refuses a change: {done.stderr}"
+        net.kill("a", "b")
+        net.start("b")
+        wait_for("it to know bob", lambda: bob.call("alice", "status").status == 200)
+        if carol.call("alice", "status").status == 200:
+            yield "a restart has undone a change"
