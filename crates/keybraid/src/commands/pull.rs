@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use keybraid_cluster::{Deployment, Operator, Survey, Verdict, changes_beyond, pull};
-use keybraid_config::{Change};
+use keybraid_config::Change;
 use keybraid_dashboard::printable;
 use keybraid_model::first_lines;
 

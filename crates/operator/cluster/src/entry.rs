@@ -58,7 +58,10 @@ pub(crate) fn amendments(edition: &Edition) -> Result<BTreeMap<String, Entry>> {
     amendments_of(edition, |_| true)
 }
 
-pub(crate) fn amendments_of(edition: &Edition, is_wanted: impl Fn(&str) -> bool) -> Result<BTreeMap<String, Entry>> {
+pub(crate) fn amendments_of(
+    edition: &Edition,
+    is_wanted: impl Fn(&str) -> bool,
+) -> Result<BTreeMap<String, Entry>> {
     let mut entries = BTreeMap::new();
     for body in edition.deltas().filter(|delta| delta.names().any(&is_wanted)).map(|delta| delta.body()) {
         for application in body.applications.into_iter().filter(|application| is_wanted(&application.name)) {

@@ -4,8 +4,8 @@ use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::fs::MetadataExt;
-use std::time::SystemTime;
 use std::path::{Component, Path};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use pem::{EncodeConfig, LineEnding};

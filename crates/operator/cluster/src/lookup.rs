@@ -34,7 +34,8 @@ fn path(layout: &Layout) -> PathBuf {
 
 fn sources(layout: &Layout) -> [Option<Stamp>; 5] {
     let edition = layout.edition_folder().join(EDITION_FILE);
-    [layout.applications(), layout.inventory(), layout.map(), layout.ca(), edition].map(|path| files::stamp(&path))
+    [layout.applications(), layout.inventory(), layout.map(), layout.ca(), edition]
+        .map(|path| files::stamp(&path))
 }
 
 /// How each line for this name begins, or for one that reads the same.

@@ -22,9 +22,14 @@ const GRACE: Duration = Duration::from_millis(250);
 impl Operator {
     /// Asks some machines, with those of the `homes`, and waits for an answer from each node that is `needed`.
     /// `None` unless all that answer have just this directory's last whole edition and its deltas.
-    pub(crate) async fn glance(&self, homes: &BTreeSet<NodeId>, needed: &BTreeSet<NodeId>) -> Result<Option<Survey>> {
+    pub(crate) async fn glance(
+        &self,
+        homes: &BTreeSet<NodeId>,
+        needed: &BTreeSet<NodeId>,
+    ) -> Result<Option<Survey>> {
         let Some(own) = self.layout.editions()?.in_force else { return Ok(None) };
-        let concerned = self.map.machines().filter(|it| homes.contains(&it.node) || needed.contains(&it.node));
+        let concerned =
+            self.map.machines().filter(|it| homes.contains(&it.node) || needed.contains(&it.node));
         let drawn = self.map.machines().choose_multiple(&mut rand::rng(), DRAWN);
         let (asked, mut survey) = (BTreeSet::from_iter(concerned.chain(drawn)), Survey::default());
         for (machine, report) in briefly(asked, needed.clone(), |it| self.machine_status(it)).await {
@@ -41,7 +46,9 @@ impl Operator {
     /// Gives the deltas to the machines that answered the survey. Returns how many have them in force.
     pub async fn seed_deltas(&self, survey: &Survey) -> Result<usize> {
         let Some(last) = &self.layout.editions()?.in_force else { return Ok(0) };
-        let send = async |machine| deliver_deltas(async |request| self.call_machine(machine, &request).await, last).await;
+        let send = async |machine| {
+            deliver_deltas(async |request| self.call_machine(machine, &request).await, last).await
+        };
         let outcomes = briefly(survey.certificates.keys().copied().collect(), BTreeSet::new(), send).await;
         Ok(outcomes.iter().filter(|(_, is_in_force)| *is_in_force).count())
     }
@@ -54,7 +61,8 @@ async fn briefly<T>(
     call: impl AsyncFn(MachineId) -> Result<T>,
 ) -> Vec<(MachineId, T)> {
     let call = &call;
-    let mut calls = FuturesUnordered::from_iter(machines.iter().map(async |machine| (*machine, call(*machine).await)));
+    let mut calls =
+        FuturesUnordered::from_iter(machines.iter().map(async |machine| (*machine, call(*machine).await)));
     let (mut answers, mut until) = (Vec::new(), Instant::now() + CALL_LIMIT);
     while let Ok(Some((machine, outcome))) = timeout_at(until, calls.next()).await {
         let Ok(answer) = outcome else { continue };

@@ -74,9 +74,7 @@ impl Operator {
     /// Like [`sync`](Self::sync) for these machines alone. One that lacks only deltas is sent nothing else.
     pub(crate) async fn sync_machines(&self, machines: &[MachineId]) -> Result<Vec<Result<()>>> {
         let (mut outcomes, mut rest) = (Vec::new(), machines.to_vec());
-        if let Some(last) =
-            &self.layout.editions()?.in_force.filter(|it| it.deltas_bytes() > 0)
-        {
+        if let Some(last) = &self.layout.editions()?.in_force.filter(|it| it.deltas_bytes() > 0) {
             let send = async |machine| {
                 (
                     machine,

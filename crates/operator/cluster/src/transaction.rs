@@ -84,7 +84,9 @@ impl Transaction {
     pub fn read(&self, path: &Path) -> Option<Zeroizing<String>> {
         match self.steps.get(path) {
             Some(Step::Write(text)) => Some(text.clone()),
-            Some(Step::Append(at, text)) => Some((fs::read_to_string(path).ok()?.get(..*at as usize)?.to_owned() + text).into()),
+            Some(Step::Append(at, text)) => {
+                Some((fs::read_to_string(path).ok()?.get(..*at as usize)?.to_owned() + text).into())
+            }
             Some(Step::Link(original)) => self.read(original),
             Some(Step::Remove) => None,
             None => fs::read_to_string(path).ok().map(Into::into),
@@ -200,7 +202,9 @@ pub(crate) fn finish(root: &Path) -> Result<()> {
         let (path, place) = (root.join(path), committed.join(format!("{n}")));
         // Whether its place is taken says whether a step is done.
         let moved = match (remove, place.symlink_metadata().is_ok()) {
-            (false, true) => append_at.map_or_else(|| fs::rename(&place, &path), |at| append(&place, &path, at)),
+            (false, true) => {
+                append_at.map_or_else(|| fs::rename(&place, &path), |at| append(&place, &path, at))
+            }
             (true, false) => unless_absent(fs::rename(&path, place)),
             _ => Ok(()),
         };
@@ -229,7 +233,8 @@ fn write_new(path: &Path, text: &str) -> io::Result<()> {
 
 /// Doing it twice does no harm.
 fn append(from: &Path, to: &Path, at: u64) -> io::Result<()> {
-    let (file, text) = (File::options().write(true).create(true).truncate(false).mode(0o600).open(to)?, fs::read(from)?);
+    let (file, text) =
+        (File::options().write(true).create(true).truncate(false).mode(0o600).open(to)?, fs::read(from)?);
     file.write_all_at(&text, at)?;
     file.set_len(at + text.len() as u64)?;
     file.sync_data()

@@ -82,8 +82,7 @@ impl Loaded {
             None => earlier.revision == *now,
             Some(deltas) => {
                 revision.edition = now.edition;
-                revision == *now
-                    && !deltas.iter().flat_map(Delta::names).any(matters)
+                revision == *now && !deltas.iter().flat_map(Delta::names).any(matters)
             }
         }
     }

@@ -153,7 +153,8 @@ impl TryFrom<Box<RawValue>> for Delta {
     fn try_from(text: Box<RawValue>) -> Result<Self> {
         ensure!(!text.get().contains('\n'), "a delta is one line");
         let body = serde_json::from_str::<Parts>(text.get())?.body.get();
-        let (id, DeltaBody { after, change, revocations, applications, .. }) = (id_of(body), serde_json::from_str(body)?);
+        let (id, DeltaBody { after, change, revocations, applications, .. }) =
+            (id_of(body), serde_json::from_str(body)?);
         ensure!(revocations.are_of_applications(), "a delta revokes only applications");
         let names = applications.iter().map(|application| AppName::new(&application.name)).collect();
         Ok(Self(Arc::new(Line { id, after, change, revocations, names, text })))

@@ -288,7 +288,8 @@ impl Edition {
 
     /// Those of these deltas that it lacks. `None` if they do not follow it.
     pub fn news_among<'a>(&self, deltas: &'a [Delta]) -> Option<&'a [Delta]> {
-        let is_held = |delta: &&Delta| delta.number() <= self.number() && self.has_reached(delta.id(), delta.number());
+        let is_held =
+            |delta: &&Delta| delta.number() <= self.number() && self.has_reached(delta.id(), delta.number());
         let news = &deltas[deltas.iter().take_while(is_held).count()..];
         news.first().is_none_or(|first| first.after() == self.id()).then_some(news)
     }

@@ -88,7 +88,9 @@ impl Moves {
     pub fn insert(&mut self, application: SmolStr, history: History) {
         if let Some(old) = self.histories.get(&application) {
             self.count -= old.earlier.len() as u64;
-            old.concerned().into_iter().for_each(|node| _ = self.by_node.remove_mut(&(node, application.clone())));
+            old.concerned()
+                .into_iter()
+                .for_each(|node| _ = self.by_node.remove_mut(&(node, application.clone())));
         }
         let history = Arc::new(history);
         self.count += history.earlier.len() as u64;

@@ -219,7 +219,10 @@ fn report_revocations(outcomes: &[Result<()>], cause: anyhow::Error) -> anyhow::
 
 /// Whether every process now agrees with the directory. `newcomers` are not running yet.
 pub async fn send(deployment: &Deployment, newcomers: &[String], survey: &Survey) -> Result<bool> {
-    Ok(report(deployment.layout().root(), &Operator::open(deployment.layout().root())?.sync(newcomers, survey).await?))
+    Ok(report(
+        deployment.layout().root(),
+        &Operator::open(deployment.layout().root())?.sync(newcomers, survey).await?,
+    ))
 }
 
 /// The same, for a directory whose last edition is a delta.
@@ -236,10 +239,7 @@ fn report(root: &Path, outcomes: &[Result<()>]) -> bool {
     }
     println!("In force on {} of {} processes.", outcomes.len() - failures.len(), outcomes.len());
     if !failures.is_empty() {
-        println!(
-            "Run `keybraid admin --dir {} sync` when the rest are back.",
-            root.display()
-        );
+        println!("Run `keybraid admin --dir {} sync` when the rest are back.", root.display());
     }
     failures.is_empty()
 }

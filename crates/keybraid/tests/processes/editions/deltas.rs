@@ -241,7 +241,9 @@ async fn under_up_the_cluster_file_the_dashboard_and_status_follow_deltas() {
         let (page, token) = url.trim().split_once("/#").unwrap();
         let get = |path: &str| {
             let header = format!("Authorization: Bearer {}", token.trim_start_matches("token="));
-            let curl = std::process::Command::new("curl").args(["-sS", "-H", &header, &format!("{page}/api/{path}")]).output();
+            let curl = std::process::Command::new("curl")
+                .args(["-sS", "-H", &header, &format!("{page}/api/{path}")])
+                .output();
             String::from_utf8(curl.unwrap().stdout).unwrap()
         };
         get("overview");
@@ -251,7 +253,10 @@ async fn under_up_the_cluster_file_the_dashboard_and_status_follow_deltas() {
     admin(&up.dir, &["enrol dave --node east", "revoke alice", "move bob --node west"]);
 
     let apps = ClusterFile::read(&up.dir).unwrap().apps;
-    assert_eq!(Vec::from_iter(apps.iter().map(|(name, app)| [&**name, &app.node])), [["bob", "west"], ["dave", "east"]]);
+    assert_eq!(
+        Vec::from_iter(apps.iter().map(|(name, app)| [&**name, &app.node])),
+        [["bob", "west"], ["dave", "east"]]
+    );
     until("the dashboard has the deltas", async || shows("dave") && !shows("alice")).await;
     assert!(!run_in(&up.dir, "status").stdout.contains("admin sync"));
     assert_eq!(deltas(&up.dir), 4, "nodes that share the directory's log must not write to it");

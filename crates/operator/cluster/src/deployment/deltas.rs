@@ -32,7 +32,9 @@ impl Deployment {
         let (editions, trust) = (layout.editions()?, Trust::load([layout.ca()])?);
         let is_settled = editions.aside.is_empty() && !layout.losers().exists();
         let last = editions.in_force.clone().filter(|last| {
-            is_settled && last.deltas_bytes() < MAX_DELTAS_BYTES << u8::from(is_urgent) && last.base().is_signed_under(&trust)
+            is_settled
+                && last.deltas_bytes() < MAX_DELTAS_BYTES << u8::from(is_urgent)
+                && last.base().is_signed_under(&trust)
         });
         let Some(last) = last else { return Self::read(layout, lock) };
 
@@ -108,7 +110,11 @@ impl Deployment {
         let signer = self.operator_credentials(&change)?;
         let delta = [Delta::sign(&signer, last, what, changed, revocations)?];
         let edition = last.extended(&delta)?;
-        change.append(self.layout.edition_folder().join(DELTAS_FILE), last.deltas_bytes() as u64, deltas_text(&delta));
+        change.append(
+            self.layout.edition_folder().join(DELTAS_FILE),
+            last.deltas_bytes() as u64,
+            deltas_text(&delta),
+        );
         change.commit(self.layout.root())?;
         (self.editions.in_force, self.opened, self.unsaved) =
             (Some(edition), Some(opened), Default::default());

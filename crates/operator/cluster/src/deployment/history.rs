@@ -17,7 +17,11 @@ impl Deployment {
     /// Ends an upgrade once every machine has an edition that an earlier release cannot follow, and no other.
     pub fn note_upgraded(&mut self, survey: &Survey) -> Result<()> {
         let holders = self.edition().and_then(|last| survey.holders.get(last.id())).map_or(0, Vec::len);
-        if self.map.is_upgrading && survey.silent.is_empty() && holders > 0 && holders == survey.certificates.len() {
+        if self.map.is_upgrading
+            && survey.silent.is_empty()
+            && holders > 0
+            && holders == survey.certificates.len()
+        {
             self.map.is_upgrading = !self.last_saved_map()?.is_upgrading || !self.editions.aside.is_empty();
         }
         Ok(())

@@ -285,7 +285,9 @@ impl Deployment {
             names.iter().for_each(|name| change.link(&signed.join(name), folder.join(name)));
         };
         let mut of_nodes = SharedFile::ALL.map(SharedFile::name).to_vec();
-        of_nodes.extend([EDITION_FILE, DELTAS_FILE].into_iter().filter(|name| change.will_exist(&signed.join(name))));
+        of_nodes.extend(
+            [EDITION_FILE, DELTAS_FILE].into_iter().filter(|name| change.will_exist(&signed.join(name))),
+        );
         let nodes = machines.iter().map(|machine| (self.host(*machine), self.bundle(*machine)));
         nodes.clone().for_each(|(_, bundle)| share(change, &of_nodes, &bundle.folder));
         // Any other machine has a key already, which a new one must not be copied over.

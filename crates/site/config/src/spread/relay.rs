@@ -54,7 +54,10 @@ impl Unread {
     /// Checks the heads' signatures, which is slow.
     pub fn read(self) -> Result<(Vec<Head>, Vec<Delta>)> {
         let heads = self.heads.iter().take(MAX_OVERTAKING).map(|head| serde_json::from_str(head));
-        Ok((heads.collect::<Result<_, _>>()?, self.next.iter().map(|line| Delta::parse(line)).collect::<Result<_>>()?))
+        Ok((
+            heads.collect::<Result<_, _>>()?,
+            self.next.iter().map(|line| Delta::parse(line)).collect::<Result<_>>()?,
+        ))
     }
 }
 
@@ -101,14 +104,21 @@ impl Relay {
         out
     }
 
-    pub fn on_message(&mut self, held: &Editions, from: MachineId, message: EditionsMessage) -> Option<Reaction> {
+    pub fn on_message(
+        &mut self,
+        held: &Editions,
+        from: MachineId,
+        message: EditionsMessage,
+    ) -> Option<Reaction> {
         let own = held.in_force.as_ref()?;
         match message {
             EditionsMessage::Reached(number, _) if number > own.number() => {
                 self.told.insert(from, number);
                 None
             }
-            EditionsMessage::Reached(number, id) => (!own.has_reached(&id, number)).then_some(Reaction::Compare),
+            EditionsMessage::Reached(number, id) => {
+                (!own.has_reached(&id, number)).then_some(Reaction::Compare)
+            }
             EditionsMessage::After(id, heard) => {
                 let Batch { next, overtaking } = Batch::of(own, &id, heard);
                 let next = next.iter().map(|delta| delta.text().into()).collect();

@@ -151,7 +151,10 @@ fn latest_known(held: &Editions) -> u64 {
 fn has_revocations_of(held: &Editions, theirs: &Edition) -> bool {
     theirs.deltas().flat_map(|delta| delta.revocations().applications.keys()).all(|name| {
         let of_heads = held.awaited.iter().filter_map(|head| Some(&head.delta.as_ref()?.revocations));
-        held.all().map(|edition| &edition.revocations).chain(of_heads).any(|it| it.applications.contains_key(name))
+        held.all()
+            .map(|edition| &edition.revocations)
+            .chain(of_heads)
+            .any(|it| it.applications.contains_key(name))
     })
 }
 
@@ -165,7 +168,16 @@ impl World {
             run: None,
         };
         let (machines, lines, exchanges) = ((0..count).map(machine).collect(), BTreeMap::new(), Vec::new());
-        Self { random, planted, now: Instant::now(), machines, lines, exchanges, packets: Vec::new(), signed: 1 }
+        Self {
+            random,
+            planted,
+            now: Instant::now(),
+            machines,
+            lines,
+            exchanges,
+            packets: Vec::new(),
+            signed: 1,
+        }
     }
 
     fn start(&mut self, own: usize) {
@@ -238,20 +250,29 @@ impl World {
     }
 
     fn send(&mut self, ends: [usize; 2], message: EditionsMessage) {
-        let (runs, theirs) = (ends.map(|end| self.started(end)), in_force(&self.machines[ends[0]].held).clone());
+        let (runs, theirs) =
+            (ends.map(|end| self.started(end)), in_force(&self.machines[ends[0]].held).clone());
         let arrival = self.delay(ends).map(|delay| self.now + delay / 10);
         self.packets.extend(arrival.map(|at| (at, Packet { ends, runs, message, theirs })));
     }
 
-    fn receive(&mut self, Packet { ends: ends @ [from, own], runs, message, theirs }: Packet) -> Result<(), String> {
+    fn receive(
+        &mut self,
+        Packet { ends: ends @ [from, own], runs, message, theirs }: Packet,
+    ) -> Result<(), String> {
         let is_lost = self.delay(ends).is_none() || ends.map(|end| self.started(end)) != runs;
-        let (false, Machine { held, run: Some(run), .. }) = (is_lost, &mut self.machines[own]) else { return Ok(()) };
+        let (false, Machine { held, run: Some(run), .. }) = (is_lost, &mut self.machines[own]) else {
+            return Ok(());
+        };
         match run.relay.on_message(held, id(from), message) {
             Some(Reaction::Answer(answer)) => self.send([own, from], answer),
             Some(Reaction::Compare) => run.rounds.differs(self.now, id(from)),
             Some(Reaction::Take(unread)) => {
                 let (heads, next) = unread.read().unwrap();
-                heads.iter().filter(|_| self.planted != Planted::IgnoresHeadsAcrossAGap).for_each(|head| held.expect(head));
+                heads
+                    .iter()
+                    .filter(|_| self.planted != Planted::IgnoresHeadsAcrossAGap)
+                    .for_each(|head| held.expect(head));
                 let news = in_force(held).news_among(&next).filter(|_| !next.is_empty());
                 news.inspect(|news| held.put_in_force(in_force(held).extended(news).unwrap()));
                 run.relay.taken(id(from), heads.last().map(|head| head.number), news.is_some());
@@ -287,7 +308,8 @@ impl World {
     fn advance(&mut self, exchange: &mut Exchange) -> Result<Duration, bool> {
         let Exchange { call, ends, runs, words, transfer } = exchange;
         let is_alive = |end: usize| runs[end].is_some() && self.started(ends[end]) == runs[end];
-        let delay = self.delay(*ends).filter(|_| is_alive(0) && is_alive(1) && ends[0] != MUTE).ok_or(true)?;
+        let delay =
+            self.delay(*ends).filter(|_| is_alive(0) && is_alive(1) && ends[0] != MUTE).ok_or(true)?;
         let Some(words) = words else {
             let word = |Machine { held, run, .. }: &Machine| {
                 (run.as_ref().unwrap().gate.word(self.now, held), latest_known(held))
@@ -371,7 +393,8 @@ impl World {
         let start_ends = run.gate.review(now, held, run.rounds.has_compared_with_all());
         let (calls, wake_at) = run.rounds.poll(now);
         let is_heard = self.planted != Planted::PassesNoDeltaOn;
-        let messages = run.relay.poll(now, held, || contacts.iter().filter(|_| is_heard).copied().map(id).collect());
+        let messages =
+            run.relay.poll(now, held, || contacts.iter().filter(|_| is_heard).copied().map(id).collect());
         run.wake_at = start_ends.into_iter().chain(run.relay.wake_at()).fold(wake_at, Instant::min);
 
         let gives_up =
@@ -399,9 +422,13 @@ impl World {
 
     fn check_is_current(&self, fault: &str) -> Result<(), String> {
         let is_current = |Machine { held, run, .. }: &Machine| {
-            in_force(held).number() == self.signed as u64 && run.as_ref().is_some_and(|run| run.gate.is_open(held))
+            in_force(held).number() == self.signed as u64
+                && run.as_ref().is_some_and(|run| run.gate.is_open(held))
         };
-        self.machines.iter().position(|it| !is_current(it)).map_or(Ok(()), |own| Err(format!("machine {own} {fault}")))
+        self.machines
+            .iter()
+            .position(|it| !is_current(it))
+            .map_or(Ok(()), |own| Err(format!("machine {own} {fault}")))
     }
 
     fn run_for(&mut self, time: Duration) -> Result<(), String> {

@@ -195,7 +195,8 @@ impl Ledger {
         let account = self.account(stock);
         let longest = TermsMessage::LongestLifetime(account.terms.longest_since(0)).into();
         let Some(Upgrade { last_key, counts }) = &account.terms.upgrade else { return vec![longest] };
-        let mut counts = BTreeMap::from_iter(counts.counts.iter().map(|(name, count)| (name.clone(), *count)));
+        let mut counts =
+            BTreeMap::from_iter(counts.counts.iter().map(|(name, count)| (name.clone(), *count)));
         // A name that was first revoked later must be listed, since no part says that another lacks it.
         if account.has_bytes_up_to(*last_key) {
             env.config.revocations.counts.keys().for_each(|name| _ = counts.entry(name.clone()).or_default());
