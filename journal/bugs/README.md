@@ -189,7 +189,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A58](A58.md): a file that could not be replaced left a change half made
 - [A59](A59.md): `audit verify` passed an export by anyone
 - [A60](A60.md): a node two steps from the holder serves a revoked application
-- [A61](A61.md) (**open**): an edition from release 0.2.0 holds up no start
+- [A61](A61.md): an edition from release 0.2.0 holds up no start
 
 ## Wrong answers
 
