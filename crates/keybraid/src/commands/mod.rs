@@ -31,4 +31,5 @@ pub mod simulate;
 pub mod status;
 mod thaw;
 mod trace;
+pub mod tunnel;
 pub mod up;

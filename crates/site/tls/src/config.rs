@@ -65,6 +65,12 @@ pub fn peer_client(own: &Credentials, trust: &Trust, peer: &str) -> Result<Arc<C
     client(own, trust, Expected::Node(peer.into()), &PEER_CRYPTO, PEER_VERSIONS)
 }
 
+/// For dialling the application called `peer`, which listens with [`peer_server`] under the certificate that it
+/// shows its node.
+pub fn application_client(own: &Credentials, trust: &Trust, peer: &str) -> Result<Arc<ClientConfig>, Error> {
+    client(own, trust, Expected::Application(peer.into()), &PEER_CRYPTO, PEER_VERSIONS)
+}
+
 fn server(
     own: &Credentials,
     trust: &Trust,

@@ -45,6 +45,8 @@ pub(crate) enum Expected {
     Host(Role),
     /// The node of this name.
     Node(String),
+    /// The application of this name, whose certificate is a client's.
+    Application(String),
     /// Under any CA.
     Anyone,
 }
@@ -70,9 +72,13 @@ impl ServerCertVerifier for ServerVerifier {
             return Err(refusal(Error::invalid(format!("its certificate is revoked: {revoked}"))));
         }
         // Its CA must be trusted for the role that it is taken in, whatever the certificate says.
-        let role = if let Expected::Host(role) = self.expected { role } else { Role::Node };
+        let (role, purpose) = match self.expected {
+            Expected::Host(role) => (role, Purpose::Server),
+            Expected::Application(_) => (Role::Application, Purpose::Client),
+            Expected::Node(_) | Expected::Anyone => (Role::Node, Purpose::Server),
+        };
         if !matches!(self.expected, Expected::Anyone) {
-            self.trust.validate(&shown, role, Purpose::Server, now.as_secs() as i64)?;
+            self.trust.validate(&shown, role, purpose, now.as_secs() as i64)?;
         }
 
         // Devices often name themselves in the common name alone.
@@ -81,8 +87,8 @@ impl ServerCertVerifier for ServerVerifier {
         let identity = Identity::from_chain(shown).ok();
         let impostor = match &self.expected {
             Expected::Anyone => false,
-            Expected::Node(name) => {
-                !identity.as_ref().is_some_and(|is| is.role == Role::Node && *is.name == **name)
+            Expected::Node(name) | Expected::Application(name) => {
+                !identity.as_ref().is_some_and(|is| is.role == role && *is.name == **name)
             }
             Expected::Host(role) => {
                 if !(goes_by_common_name && identity.as_ref().is_some_and(|is| *is.name == host.to_str())) {

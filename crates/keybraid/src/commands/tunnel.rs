@@ -1,0 +1,37 @@
+//! `keybraid tunnel`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use keybraid_tunnel::Agent;
+use keybraid_tunnel::config::Config;
+
+use super::interrupt::interruption;
+
+/// Keep WireGuard or IPsec tunnels under fresh keys, until SIGTERM or SIGINT
+///
+/// Run one at each end. A tunnel whose key has passed its greatest age is stopped until a new key comes.
+/// Restarting the agent does not interrupt its tunnels.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The agent's tunnel.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+
+    /// Only check the configuration
+    #[arg(long)]
+    check: bool,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let agent = Agent::new(Config::read(&args.config)?)?;
+    if args.check {
+        println!("{} is valid", args.config.display());
+        return Ok(ExitCode::SUCCESS);
+    }
+    tokio::select! {
+        _ = interruption()? => Ok(ExitCode::SUCCESS),
+        Err(cause) = agent.run() => Err(cause),
+    }
+}

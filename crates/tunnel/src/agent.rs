@@ -1,0 +1,185 @@
+//! Runs each tunnel's [`End`] in a task of its own.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use keybraid_client::{Client, Uuid, Want};
+use keybraid_https::listen;
+use keybraid_tls::{Credentials, Trust, application_client, peer_server};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::sync::Semaphore;
+use tokio::sync::mpsc::{Receiver, Sender, channel};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tracing::{info, warn};
+
+use crate::clock;
+use crate::config::Config;
+use crate::devices::Device;
+use crate::devices::ipsec::{Charon, Ipsec};
+use crate::devices::wireguard::{Interface, WireGuard};
+use crate::lines::{self, Delivery, Inboxes, PROTOCOL, QUEUE};
+use crate::metrics::Metrics;
+use crate::protocol::{End, Event, Job, Message, Outcome, Step, Terms};
+use crate::records::Records;
+
+/// Calls to the node at a time, for one peer. Each needs a connection.
+const MAX_CALLS: usize = 8;
+/// Messages that wait for one tunnel.
+const INBOX: usize = 64;
+
+pub struct Agent {
+    config: Config,
+    own: Credentials,
+    peers_trust: Trust,
+    client: Client,
+}
+
+struct Shared {
+    client: Client,
+    records: Records,
+    metrics: Metrics,
+}
+
+impl Agent {
+    /// Reads the certificates, and changes nothing.
+    pub fn new(config: Config) -> Result<Self> {
+        let own = Credentials::load(&config.cert, &config.key)?;
+        let client = Client::new(&config.url, &own, &Trust::load([&config.ca])?).context("`url`")?;
+        let peers_trust = Trust::load([config.peer_ca.as_ref().unwrap_or(&config.ca)])?;
+        for tunnel in &config.tunnels {
+            ensure!(tunnel.peer != *own.identity.name, "tunnel {:?}: `peer` is this agent's own name", tunnel.name);
+        }
+        Ok(Self { config, own, peers_trust, client })
+    }
+
+    /// Returns only if it cannot start. Dropping it leaves the tunnels as they are, for the next run.
+    pub async fn run(self) -> Result<std::convert::Infallible> {
+        let Self { config, own, peers_trust, client } = self;
+        let shared = Arc::new(Shared { client, records: Records::open(&config.state)?, metrics: Metrics::new()? });
+        let (listener, monitor) = (config.listen.map(listen).transpose()?, config.monitor_listen.map(listen).transpose()?);
+        let (charon, mut interfaces) = (Arc::new(Charon::new(config.vici.clone())), HashMap::new());
+        let (mut called, mut callers, mut calls) = (HashMap::new(), HashMap::<String, Inboxes>::new(), HashMap::new());
+        let mut tasks = JoinSet::new();
+        for tunnel in &config.tunnels {
+            let (name, peer, is_master) = (tunnel.name.clone(), tunnel.peer.clone(), tunnel.connect.is_some());
+            let (post, inbox) = channel(INBOX);
+            let (inboxes, line) = match &tunnel.connect {
+                Some(address) => {
+                    let new = || (Inboxes::new(), channel(QUEUE));
+                    let (inboxes, (line, _)) = called.entry((address, &tunnel.peer)).or_insert_with(new);
+                    (inboxes, Some(line.clone()))
+                }
+                None => (callers.entry(peer.clone()).or_default(), None),
+            };
+            inboxes.insert(name.clone(), post);
+            let ([interval, max_age], me) = (config.times(tunnel), own.identity.name.to_string());
+            let (master, slave) = if is_master { (me, peer.clone()) } else { (peer.clone(), me) };
+            let terms = Terms { name: name.clone(), master, slave, interval, max_age };
+            let end = End::new(terms, is_master, shared.records.read(&name, &peer), StdRng::from_os_rng());
+            shared.metrics.add(&name, max_age);
+            let calls = Arc::clone(calls.entry(&tunnel.peer).or_insert_with(|| Arc::new(Semaphore::new(MAX_CALLS))));
+            let keeper = Keeper { name: name.clone(), peer, shielded: tunnel.shielded, calls, shared: shared.clone() };
+            if let Some(settings) = tunnel.ipsec.clone() {
+                let device = Ipsec { charon: charon.clone(), name, settings, is_master };
+                tasks.spawn(keeper.run(end, device, inbox, line));
+            } else if let Some(settings) = &tunnel.wireguard {
+                let new = || Arc::new(Interface::new(&settings.interface));
+                let interface = interfaces.entry(&settings.interface).or_insert_with(new).clone();
+                let device = WireGuard { interface, peer: settings.peer.clone(), is_master };
+                tasks.spawn(keeper.run(end, device, inbox, line));
+            }
+        }
+        for ((address, peer), (inboxes, queue)) in called {
+            let mut tls = application_client(&own, &peers_trust, peer)?;
+            Arc::make_mut(&mut tls).alpn_protocols = vec![PROTOCOL.into()];
+            tasks.spawn(lines::dial(address.clone(), tls, inboxes, queue));
+        }
+        if let Some(listener) = listener {
+            let mut tls = peer_server(&own, &peers_trust)?;
+            Arc::make_mut(&mut tls).alpn_protocols = vec![PROTOCOL.into()];
+            tasks.spawn(lines::answer(listener, tls, callers));
+        }
+        if let Some(monitor) = monitor {
+            tasks.spawn(shared.metrics.clone().serve(monitor));
+        }
+        info!("keeping {} tunnels, as {}", config.tunnels.len(), own.identity.name);
+        bail!("a task has ended: {:?}", tasks.join_next().await)
+    }
+}
+
+struct Keeper {
+    name: String,
+    peer: String,
+    shielded: bool,
+    calls: Arc<Semaphore>,
+    shared: Arc<Shared>,
+}
+
+impl Keeper {
+    /// A slave's `line` is the one that it last heard on.
+    async fn run(self, mut end: End, device: impl Device, mut inbox: Receiver<Delivery>, mut line: Option<Sender<Message>>) {
+        let mut last_event = None;
+        loop {
+            let now = clock::now();
+            self.shared.metrics.set_age(&self.name, end.held().map(|held| now.saturating_sub(held.since)));
+            let message = match end.next(now) {
+                Step::Send(message) => Some(message),
+                Step::Do(job) => {
+                    let outcome = self.carry_out(job, &device).await;
+                    end.finish(clock::now(), outcome.unwrap_or_else(|cause| Outcome::Failed(format!("{cause:#}"))));
+                    None
+                }
+                Step::Report(event) => {
+                    self.shared.metrics.count(&self.name, &event);
+                    match &event {
+                        event if last_event.as_ref() == Some(event) => {}
+                        Event::InUse(id) => info!(tunnel = self.name, "key {id} is in use"),
+                        Event::Stopped(why) => warn!(tunnel = self.name, "stopped, since {why}"),
+                        Event::Failed(cause) => warn!(tunnel = self.name, "{cause}"),
+                    }
+                    last_event = Some(event);
+                    None
+                }
+                Step::Wait(time) => match timeout(clock::until(time), inbox.recv()).await {
+                    Ok(Some((message, way_back))) => {
+                        line = Some(way_back);
+                        end.receive(clock::now(), message)
+                    }
+                    Ok(None) => return,
+                    Err(_) => None,
+                },
+            };
+            if let Some((line, message)) = line.as_ref().zip(message) {
+                let _ = line.try_send(message);
+            }
+        }
+    }
+
+    async fn carry_out(&self, job: Job, device: &impl Device) -> Result<Outcome> {
+        let done = |()| Outcome::Done;
+        match job {
+            Job::Fetch { id, until } => timeout(clock::until(until), self.fetch(id)).await.context("no key came in time")?,
+            Job::Save(record) => self.shared.records.write(&self.name, &self.peer, record).await.map(done),
+            Job::Load(trial) => device.load(&trial).await.map(done),
+            Job::Try(trial) => device.try_out(&trial).await.map(Outcome::Seen),
+            Job::Settle { keep, withdrawn } => device.settle(keep.as_ref(), withdrawn.as_ref()).await.map(done),
+            Job::Audit(keep) => device.audit(keep.as_ref()).await.map(Outcome::Seen),
+        }
+    }
+
+    /// A possible repeat will do, since each round derives its own key.
+    async fn fetch(&self, id: Option<Uuid>) -> Result<Outcome> {
+        let (client, _turn) = (&self.shared.client, self.calls.acquire().await?);
+        let key = match id {
+            Some(id) => client.collect_key(&self.peer, id).await.context("cannot collect the key")?,
+            None => {
+                let want = Want { shielded: self.shielded, ..Want::default() };
+                client.new_keys(&self.peer, want).await.context("cannot get a key")?.keys.remove(0)
+            }
+        };
+        Ok(Outcome::Fetched(key.id, key.bytes))
+    }
+}

@@ -1,0 +1,123 @@
+//! The agent's configuration file.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+
+use crate::devices::{ipsec, wireguard};
+use crate::protocol::{Millis, SECOND};
+
+const DEFAULT_INTERVAL_S: u32 = 120;
+const DEFAULT_MAX_AGE_S: u32 = 600;
+/// A round can take most of this.
+const LEAST_SPARE_S: u32 = 3;
+/// It is part of a file's name, and of strongSwan's names.
+const MAX_NAME_BYTES: usize = 64;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub url: String,
+    pub ca: PathBuf,
+    pub cert: PathBuf,
+    pub key: PathBuf,
+    pub peer_ca: Option<PathBuf>,
+    pub listen: Option<SocketAddr>,
+    pub monitor_listen: Option<SocketAddr>,
+    #[serde(default = "default_state")]
+    pub state: PathBuf,
+    #[serde(default = "default_vici")]
+    pub vici: PathBuf,
+    interval_s: Option<u32>,
+    max_age_s: Option<u32>,
+    #[serde(rename = "tunnel")]
+    pub tunnels: Vec<Tunnel>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tunnel {
+    pub name: String,
+    pub peer: String,
+    /// The end that has this is the master.
+    pub connect: Option<String>,
+    #[serde(default)]
+    pub shielded: bool,
+    interval_s: Option<u32>,
+    max_age_s: Option<u32>,
+    pub wireguard: Option<wireguard::Settings>,
+    pub ipsec: Option<ipsec::Settings>,
+}
+
+fn default_state() -> PathBuf {
+    "/run/keybraid-tunnel".into()
+}
+
+fn default_vici() -> PathBuf {
+    "/run/charon.vici".into()
+}
+
+impl Config {
+    pub fn read(path: &Path) -> Result<Self> {
+        let read = || Self::parse(&std::fs::read_to_string(path)?, path.parent().unwrap_or(path));
+        read().with_context(|| path.display().to_string())
+    }
+
+    /// Relative paths start from `folder`.
+    pub fn parse(text: &str, folder: &Path) -> Result<Self> {
+        let mut config: Self = toml::from_str(text.strip_prefix('\u{feff}').unwrap_or(text))?;
+        let Self { ca, cert, key, peer_ca, state, vici, .. } = &mut config;
+        [ca, cert, key, state, vici].into_iter().chain(peer_ca).for_each(|path| *path = folder.join(&path));
+        ensure!(!config.tunnels.is_empty(), "there is no [[tunnel]]");
+        let (mut names, mut peers) = (BTreeSet::new(), BTreeSet::new());
+        for tunnel in &config.tunnels {
+            let mut check = || {
+                ensure!(names.insert(&tunnel.name), "another tunnel has that name");
+                let peer = tunnel.wireguard.as_ref();
+                ensure!(peer.is_none_or(|peer| peers.insert(peer)), "another tunnel has that WireGuard peer");
+                config.check(tunnel)
+            };
+            check().with_context(|| format!("tunnel {:?}", tunnel.name))?;
+        }
+        Ok(config)
+    }
+
+    /// A tunnel's interval and greatest age.
+    pub fn times(&self, tunnel: &Tunnel) -> [Millis; 2] {
+        let interval = tunnel.interval_s.or(self.interval_s).unwrap_or(DEFAULT_INTERVAL_S);
+        let max_age = tunnel.max_age_s.or(self.max_age_s).unwrap_or(DEFAULT_MAX_AGE_S);
+        [interval, max_age].map(|seconds| Millis::from(seconds) * SECOND)
+    }
+
+    fn check(&self, tunnel: &Tunnel) -> Result<()> {
+        let is_plain = tunnel.name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+        ensure!(
+            is_plain && (1..=MAX_NAME_BYTES).contains(&tunnel.name.len()),
+            "a name is 1 to {MAX_NAME_BYTES} ASCII letters, digits, `-` and `_`"
+        );
+        let [interval, max_age] = self.times(tunnel).map(|time| time / SECOND);
+        ensure!(interval > 0, "`interval_s` must be at least 1");
+        ensure!(
+            max_age >= interval + Millis::from(LEAST_SPARE_S),
+            "`max_age_s`, {max_age}, must be at least {LEAST_SPARE_S} more than `interval_s`, {interval}"
+        );
+        match &tunnel.connect {
+            Some(address) => ensure!(
+                address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()),
+                "`connect` must be HOST:PORT"
+            ),
+            None => {
+                ensure!(self.listen.is_some(), "it has no `connect`, so the agent needs `listen`");
+                ensure!(!tunnel.shielded, "only the end with `connect` can ask for `shielded` keys");
+            }
+        }
+        match (&tunnel.wireguard, &tunnel.ipsec) {
+            (Some(wireguard), None) => wireguard.check(),
+            (None, Some(ipsec)) => ipsec.check(),
+            _ => bail!("it needs either `wireguard` or `ipsec`"),
+        }
+    }
+}

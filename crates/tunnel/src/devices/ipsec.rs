@@ -1,0 +1,246 @@
+//! strongSwan, with a post-quantum pre-shared key (PPK, RFC 8784) for each IKE session.
+//!
+//! Only a new session reads a PPK. So each key gets a connection of its own, `TUNNEL@MARK`, whose session comes up
+//! beside the old one. Both are unloaded once used, so that neither can open another. `TUNNEL@guard` drops the
+//! traffic that no session takes.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use super::vici::{self, Section, Value};
+use super::{Device, MAX_CALLS, SharedLook, TIMEOUT};
+use crate::protocol::{Key, Trial};
+
+/// For packets that are still on their way under the old session.
+const LINGER: Duration = Duration::from_millis(300);
+/// How long the other end has to agree that a session has ended.
+const GOODBYE_MS: &str = "500";
+const FIXED: [(&str, &str); 4] = [("version", "2"), ("ppk_required", "yes"), ("unique", "never"), ("reauth_time", "0")];
+/// These would open sessions behind the agent's back.
+const ACTIONS: [&str; 3] = ["start_action", "close_action", "dpd_action"];
+/// What says which packets a child is for.
+const SELECTORS: [&str; 7] = ["local_ts", "remote_ts", "mark_in", "mark_out", "if_id_in", "if_id_out", "interface"];
+
+/// A connection, as in `swanctl.conf`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "toml::Table")]
+pub struct Settings(Section);
+
+impl TryFrom<toml::Table> for Settings {
+    type Error = anyhow::Error;
+
+    fn try_from(table: toml::Table) -> Result<Self> {
+        section_of(table).map(Self)
+    }
+}
+
+fn section_of(table: toml::Table) -> Result<Section> {
+    let text = |value: toml::Value| match value {
+        toml::Value::String(text) => Ok(text.into_bytes()),
+        toml::Value::Integer(number) => Ok(number.to_string().into_bytes()),
+        toml::Value::Boolean(yes) => Ok(if yes { "yes" } else { "no" }.into()),
+        other => bail!("strongSwan takes no {} here", other.type_str()),
+    };
+    table.into_iter().try_fold(Section::default(), |section, (name, value)| {
+        let value = match value {
+            toml::Value::Table(table) => Value::Section(section_of(table)?),
+            toml::Value::Array(items) => Value::List(items.into_iter().map(text).collect::<Result<_>>()?),
+            value => Value::Bytes(text(value)?.into()),
+        };
+        Ok(section.and(&name, value))
+    })
+}
+
+impl Settings {
+    pub(crate) fn check(&self) -> Result<()> {
+        for name in FIXED.map(|(name, _)| name).into_iter().chain(["ppk_id"]) {
+            ensure!(self.0.get(name).is_none(), "the agent sets `{name}` itself");
+        }
+        ensure!(self.children().next().is_some(), "`ipsec` needs `children`");
+        for (child, settings) in self.children() {
+            for name in ACTIONS {
+                ensure!(settings.get(name).is_none(), "the agent starts each session, so `{name}` cannot be set");
+            }
+            for name in ["local_ts", "remote_ts"] {
+                let mut subnets = settings.list(name).peekable();
+                ensure!(
+                    subnets.peek().is_some() && subnets.all(|subnet| !subnet.starts_with("dynamic")),
+                    "child {child:?} needs `{name}`, a list of subnets, so that they can be guarded"
+                );
+            }
+        }
+        self.0.encode(&mut Vec::new())
+    }
+
+    fn children(&self) -> impl Iterator<Item = (&str, &Section)> {
+        self.0.section("children").into_iter().flat_map(Section::sections)
+    }
+}
+
+struct Session {
+    connection: String,
+    id: String,
+    /// Before 6.1, strongSwan as initiator goes on without a PPK that it was told to require.
+    is_under_ppk: bool,
+    children: Vec<String>,
+}
+
+struct Loaded {
+    connections: Vec<String>,
+    keys: Vec<String>,
+    sessions: Vec<Session>,
+}
+
+pub(crate) struct Charon {
+    socket: PathBuf,
+    loaded: SharedLook<Loaded>,
+    calls: Semaphore,
+}
+
+impl Charon {
+    pub fn new(socket: PathBuf) -> Self {
+        Self { socket, loaded: SharedLook::new(), calls: Semaphore::new(MAX_CALLS) }
+    }
+
+    async fn ask(&self, command: &str, message: Section, event: Option<&str>) -> Result<(Vec<Section>, Section)> {
+        let call = async { timeout(TIMEOUT, vici::call(&self.socket, command, &message, event)).await? };
+        call.await.with_context(|| format!("strongSwan, {command}"))
+    }
+
+    async fn change(&self, command: &str, message: Section) -> Result<()> {
+        let _turn = self.calls.acquire().await?;
+        self.ask(command, message, None).await.map(drop)
+    }
+
+    async fn look(&self) -> Result<Arc<Loaded>> {
+        self.loaded.get(self.list()).await
+    }
+
+    async fn list(&self) -> Result<Loaded> {
+        let (_, connections) = self.ask("get-conns", Section::default(), None).await?;
+        let (_, keys) = self.ask("get-shared", Section::default(), None).await?;
+        let (events, _) = self.ask("list-sas", Section::default(), Some("list-sa")).await?;
+        let session = |(connection, session): (&str, &Section)| {
+            let children = session.section("child-sas").into_iter().flat_map(Section::sections);
+            let working = children.filter(|(_, child)| matches!(child.text("state"), Some("INSTALLED" | "REKEYING")));
+            Session {
+                connection: connection.into(),
+                id: session.text("uniqueid").unwrap_or_default().into(),
+                is_under_ppk: session.text("ppk") == Some("yes"),
+                children: working.filter_map(|(_, child)| child.text("name")).map(Into::into).collect(),
+            }
+        };
+        Ok(Loaded {
+            connections: connections.list("conns").map(Into::into).collect(),
+            keys: keys.list("keys").map(Into::into).collect(),
+            sessions: events.iter().flat_map(Section::sections).map(session).collect(),
+        })
+    }
+}
+
+pub(crate) struct Ipsec {
+    pub charon: Arc<Charon>,
+    pub name: String,
+    pub settings: Settings,
+    pub is_master: bool,
+}
+
+impl Ipsec {
+    /// Of both the key and its connection.
+    fn name_of(&self, key: &Key) -> String {
+        format!("{}@{}", self.name, key.mark())
+    }
+
+    fn is_a_keys(&self, name: &str) -> bool {
+        name.split_once('@').is_some_and(|(tunnel, mark)| tunnel == self.name && mark != "guard")
+    }
+
+    fn is_up(&self, loaded: &Loaded, key: &Key) -> bool {
+        let name = self.name_of(key);
+        let sessions = || loaded.sessions.iter().filter(|session| session.connection == name && session.is_under_ppk);
+        self.settings.children().all(|(child, _)| sessions().any(|session| session.children.iter().any(|up| up == child)))
+    }
+
+    /// A restart of strongSwan removes the guard, and so does `swanctl --load-all`.
+    async fn guard(&self) -> Result<()> {
+        let dropping = |guards: Section, (name, child): (&str, &Section)| {
+            let selectors = child.0.iter().filter(|(name, _)| SELECTORS.contains(&&**name)).cloned().collect();
+            guards.with_section(name, Section(selectors).with("mode", "drop").with("start_action", "trap"))
+        };
+        let connection = Section::default()
+            // So that no caller matches it.
+            .and("remote_addrs", Value::List(vec![b"127.0.0.1".into()]))
+            .with_section("children", self.settings.children().fold(Section::default(), dropping));
+        self.charon.change("load-conn", Section::default().with_section(&self.guards_name(), connection)).await
+    }
+
+    fn guards_name(&self) -> String {
+        format!("{}@guard", self.name)
+    }
+}
+
+impl Device for Ipsec {
+    async fn load(&self, trial: &Trial) -> Result<()> {
+        let (name, key) = (self.name_of(&trial.held.key), trial.held.key.expose());
+        let ppk = Section::default().with("id", &name).with("type", "ppk").with("data", key);
+        self.charon.change("load-shared", ppk.and("owners", Value::List(vec![name.clone().into()]))).await?;
+        let connection = self.settings.0.clone().with("ppk_id", &name);
+        let connection = FIXED.iter().fold(connection, |connection, (name, value)| connection.with(name, value));
+        self.charon.change("load-conn", Section::default().with_section(&name, connection)).await?;
+        if self.is_master {
+            let children: Vec<&str> = self.settings.children().map(|(child, _)| child).collect();
+            for child in children {
+                let start = Section::default().with("ike", &name).with("child", child).with("timeout", "-1");
+                self.charon.change("initiate", start).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn try_out(&self, trial: &Trial) -> Result<bool> {
+        Ok(self.is_up(&*self.charon.look().await?, &trial.held.key))
+    }
+
+    async fn settle(&self, keep: Option<&Key>, _withdrawn: Option<&Key>) -> Result<()> {
+        self.guard().await?;
+        let loaded = self.charon.look().await?;
+        for name in loaded.connections.iter().filter(|name| self.is_a_keys(name)) {
+            self.charon.change("unload-conn", Section::default().with("name", name)).await?;
+        }
+        for name in loaded.keys.iter().filter(|name| self.is_a_keys(name)) {
+            self.charon.change("unload-shared", Section::default().with("id", name)).await?;
+        }
+        let keep = keep.map(|key| self.name_of(key));
+        if keep.is_some() {
+            sleep(LINGER).await;
+        }
+        let is_stale =
+            |session: &Session| self.is_a_keys(&session.connection) && Some(&session.connection) != keep.as_ref();
+        let loaded = self.charon.look().await?;
+        let stale: Vec<&Session> = loaded.sessions.iter().filter(|session| is_stale(session)).collect();
+        let mut failure = Ok(());
+        for session in stale {
+            let end = Section::default().with("ike-id", &session.id).with("force", "yes").with("timeout", GOODBYE_MS);
+            failure = failure.and(self.charon.change("terminate", end).await);
+        }
+        // The other end may have been quicker, or silent.
+        if failure.is_err() && self.charon.look().await?.sessions.iter().any(is_stale) { failure } else { Ok(()) }
+    }
+
+    async fn audit(&self, keep: Option<&Key>) -> Result<bool> {
+        let loaded = self.charon.look().await?;
+        if !loaded.connections.contains(&self.guards_name()) {
+            self.guard().await?;
+        }
+        Ok(match keep {
+            Some(key) => self.is_up(&loaded, key),
+            None => !loaded.sessions.iter().any(|session| self.is_a_keys(&session.connection)),
+        })
+    }
+}

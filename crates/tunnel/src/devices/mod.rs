@@ -1,0 +1,54 @@
+//! The programs that encrypt.
+
+pub mod ipsec;
+pub mod vici;
+pub mod wireguard;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::protocol::{Key, Trial};
+
+/// A device that says nothing for this long has failed.
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// Calls to one device at a time.
+const MAX_CALLS: usize = 4;
+const LEAST_BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+
+/// One end of one tunnel. Each method is the [`Job`](crate::protocol::Job) of that name.
+pub(crate) trait Device: Send + Sync + 'static {
+    fn load(&self, trial: &Trial) -> impl Future<Output = Result<()>> + Send;
+    fn try_out(&self, trial: &Trial) -> impl Future<Output = Result<bool>> + Send;
+    fn settle(&self, keep: Option<&Key>, withdrawn: Option<&Key>) -> impl Future<Output = Result<()>> + Send;
+    fn audit(&self, keep: Option<&Key>) -> impl Future<Output = Result<bool>> + Send;
+}
+
+type Seen<T> = Result<Arc<T>, String>;
+
+/// A device lists all its tunnels at once, so those that ask together share the answer.
+struct SharedLook<T>(Mutex<Option<(Instant, Seen<T>)>>);
+
+impl<T> SharedLook<T> {
+    fn new() -> Self {
+        Self(Mutex::new(None))
+    }
+
+    /// The result of a look that began after this call.
+    async fn get(&self, look: impl Future<Output = Result<T>>) -> Result<Arc<T>> {
+        let asked = Instant::now();
+        let mut last = self.0.lock().await;
+        let seen = match &*last {
+            Some((began, seen)) if *began > asked => seen,
+            earlier => {
+                sleep_until(earlier.as_ref().map_or(asked, |(began, _)| *began + LEAST_BETWEEN_LOOKS)).await;
+                let began = Instant::now();
+                &last.insert((began, look.await.map(Arc::new).map_err(|cause| format!("{cause:#}")))).1
+            }
+        };
+        seen.clone().map_err(|cause| anyhow!(cause))
+    }
+}

@@ -1,0 +1,180 @@
+//! WireGuard, in the kernel or not, by way of `wg`.
+//!
+//! A peer's pre-shared key enters only its next handshake. To end a session, or to force a handshake, the peer is
+//! removed and added again, in one call, so that no crash comes between.
+
+use std::collections::HashMap;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::Deserialize;
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use zeroize::Zeroizing;
+
+use super::{Device, MAX_CALLS, SharedLook, TIMEOUT};
+use crate::clock;
+use crate::protocol::{Key, Trial};
+
+/// Only a peer with a keepalive shakes hands without waiting for traffic.
+const KEEPALIVE_S: &str = "25";
+const NONE: &str = "(none)";
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub interface: String,
+    /// The other end's public key.
+    pub peer: String,
+}
+
+impl Settings {
+    pub(crate) fn check(&self) -> Result<()> {
+        let is_plain = self.interface.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_=+.-".contains(&byte));
+        let is_name = is_plain && (1..16).contains(&self.interface.len());
+        ensure!(is_name && !["all", "interfaces"].contains(&&*self.interface), "`interface` is no interface's name");
+        let is_key = BASE64_STANDARD.decode(&self.peer).is_ok_and(|key| key.len() == 32);
+        ensure!(is_key, "`wireguard.peer` must be the other end's public key, as `wg pubkey` prints it");
+        Ok(())
+    }
+}
+
+pub struct Peer {
+    key: Zeroizing<String>,
+    endpoint: String,
+    allowed_ips: String,
+    /// In whole seconds of the calendar, or 0.
+    handshake: u64,
+    keepalive: String,
+}
+
+/// Reads what `wg show INTERFACE dump` prints. No error quotes it, since it holds keys.
+pub fn parse_dump(text: &str) -> Result<HashMap<String, Peer>> {
+    let peer = |line: &str| {
+        let fields: Vec<&str> = line.split('\t').collect();
+        let [public, key, endpoint, allowed_ips, handshake, _, _, keepalive] = fields[..] else {
+            bail!("`wg show` printed a peer with {} fields", fields.len());
+        };
+        let peer = Peer {
+            key: Zeroizing::new(key.into()),
+            endpoint: endpoint.into(),
+            allowed_ips: allowed_ips.replace(NONE, ""),
+            handshake: handshake.parse().context("`wg show` printed a handshake with no time")?,
+            keepalive: keepalive.into(),
+        };
+        Ok((public.into(), peer))
+    };
+    text.lines().skip(1).map(peer).collect()
+}
+
+pub(crate) struct Interface {
+    name: String,
+    peers: SharedLook<HashMap<String, Peer>>,
+    calls: Semaphore,
+}
+
+impl Interface {
+    pub fn new(name: &str) -> Self {
+        Self { name: name.into(), peers: SharedLook::new(), calls: Semaphore::new(MAX_CALLS) }
+    }
+
+    async fn wg(&self, verb: &str, words: &[&str], input: &str) -> Result<Zeroizing<String>> {
+        let mut command = Command::new("wg");
+        command.args([verb, &self.name]).args(words).kill_on_drop(true);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn().context("cannot run `wg`, from wireguard-tools")?;
+        // If it has ended already, it says why.
+        let _ = child.stdin.take().expect("it is piped").write_all(input.as_bytes()).await;
+        let output = timeout(TIMEOUT, child.wait_with_output()).await.context("`wg` does not answer")??;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "wg {verb} {}: {}", self.name, complaint.trim());
+        Ok(Zeroizing::new(String::from_utf8(output.stdout)?))
+    }
+}
+
+pub(crate) struct WireGuard {
+    pub interface: Arc<Interface>,
+    pub peer: String,
+    pub is_master: bool,
+}
+
+impl WireGuard {
+    async fn look<T>(&self, read: impl FnOnce(&Peer) -> T) -> Result<T> {
+        let Interface { name, peers, .. } = &*self.interface;
+        let peers = peers.get(async { parse_dump(&self.interface.wg("show", &["dump"], "").await?) }).await?;
+        peers.get(&self.peer).map(read).with_context(|| format!("{name} has no peer {}", self.peer))
+    }
+
+    /// The session goes on.
+    async fn set(&self, key: &Key) -> Result<()> {
+        // `wg set` would add a peer that is missing.
+        self.look(|_| ()).await?;
+        self.change(&[], key, &[]).await
+    }
+
+    async fn reset(&self, key: &Key) -> Result<()> {
+        let settings = |peer: &Peer| [&peer.endpoint, &peer.allowed_ips, &peer.keepalive].map(String::clone);
+        let [endpoint, allowed_ips, keepalive] = self.look(settings).await?;
+        let keepalive = if self.is_master && keepalive == "off" { KEEPALIVE_S } else { &keepalive };
+        let mut rest = vec!["allowed-ips", &allowed_ips, "persistent-keepalive", keepalive];
+        if endpoint != NONE {
+            rest.extend(["endpoint", &endpoint]);
+        }
+        self.change(&["peer", &self.peer, "remove"], key, &rest).await
+    }
+
+    async fn change(&self, first: &[&str], key: &Key, rest: &[&str]) -> Result<()> {
+        let words = [first, &["peer", &self.peer, "preshared-key", "/dev/stdin"], rest].concat();
+        let _turn = self.interface.calls.acquire().await?;
+        self.interface.wg("set", &words, &encoded(key)).await.map(drop)
+    }
+}
+
+impl Device for WireGuard {
+    async fn load(&self, trial: &Trial) -> Result<()> {
+        if self.is_master {
+            ensure!(self.look(|peer| peer.endpoint != NONE).await?, "the end with `connect` needs its peer's endpoint");
+            return self.reset(&trial.held.key).await;
+        }
+        self.set(&trial.held.key).await?;
+        // Only a handshake in a later second is known to be under this key.
+        let next_second = Duration::from_secs(clock::unix(trial.began).as_secs() + 1);
+        sleep(next_second.saturating_sub(clock::unix(clock::now())) + Duration::from_millis(5)).await;
+        Ok(())
+    }
+
+    async fn try_out(&self, trial: &Trial) -> Result<bool> {
+        // The master's peer is as new as its key.
+        let after = if self.is_master { 0 } else { clock::unix(trial.began).as_secs() };
+        self.look(|peer| peer.key == encoded(&trial.held.key) && peer.handshake > after).await
+    }
+
+    async fn settle(&self, keep: Option<&Key>, withdrawn: Option<&Key>) -> Result<()> {
+        let Some(keep) = keep else {
+            let unknown = Key::random(&mut rand::rng());
+            return self.reset(&unknown).await;
+        };
+        match self.look(|peer| peer.key.clone()).await? {
+            key if key == encoded(keep) => Ok(()),
+            key if Some(&key) == withdrawn.map(encoded).as_ref() => self.set(keep).await,
+            _ => self.reset(keep).await,
+        }
+    }
+
+    async fn audit(&self, keep: Option<&Key>) -> Result<bool> {
+        self.look(|peer| match keep {
+            Some(key) => peer.key == encoded(key),
+            None => *peer.key != NONE && peer.handshake == 0,
+        })
+        .await
+    }
+}
+
+fn encoded(key: &Key) -> Zeroizing<String> {
+    Zeroizing::new(BASE64_STANDARD.encode(key.expose()))
+}

@@ -1,0 +1,15 @@
+//! The agent behind `keybraid tunnel`. One runs at each end of a tunnel, as an application of its own node.
+//!
+//! [`protocol`] decides everything and does no I/O. The agent carries out its jobs on the node, on
+//! [`devices`] and on the lines to other agents.
+
+mod agent;
+mod clock;
+pub mod config;
+pub mod devices;
+mod lines;
+mod metrics;
+pub mod protocol;
+mod records;
+
+pub use agent::Agent;

@@ -1,0 +1,90 @@
+# shellcheck shell=bash
+# Two sites, for the scripts that show tunnels. It moves the script that reads it into namespaces of its own, so
+# that nothing on the machine is touched, and no process outlives it.
+#
+#   10.1.0.1 [west] 192.0.2.1 ------ 192.0.2.2 [east] 10.2.0.1
+#
+# The key network and the agents use the script's own loopback. Alice is the agent of west, and Bob of east.
+set -euo pipefail
+: "${1:?usage: $0 NEW_DIRECTORY}"
+if (($$ != 1)); then
+    exec unshare --net --mount --pid --mount-proc --kill-child bash "$0" "$@"
+fi
+examples=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
+umask 077
+mkdir "$1"
+cd "$1" || exit
+trap 'exit 1' INT TERM
+
+fail() { tail -n 15 ./*.log && echo "FAILED: $*" && exit 1; } >&2
+say() { printf '%3d s  %s\n' "$SECONDS" "$*"; }
+at() { ip netns exec "$@"; }
+# Waits up to a minute for a command to succeed.
+await() {
+    local deadline=$((SECONDS + 60))
+    until "$@" >/dev/null 2>&1; do
+        ((SECONDS < deadline)) || fail "gave up waiting for: $*"
+        sleep 0.05
+    done
+}
+
+mount -t tmpfs none /run
+ip link set lo up
+ip netns add west
+ip netns add east
+ip link add wire netns west type veth peer wire netns east
+lay_out() {
+    ip -n "$1" link set lo up
+    ip -n "$1" link set wire up
+    ip -n "$1" address add "10.$2.0.1/32" dev lo
+    ip -n "$1" address add "192.0.2.$2/24" dev wire
+    ip -n "$1" route add default via "192.0.2.$((3 - $2))"
+}
+lay_out west 1
+lay_out east 2
+
+start_network() {
+    keybraid up "${1:-$examples/small.toml}" --dir net --standbys >up.log 2>&1 &
+    await test -e net/cluster.json
+}
+
+# The top of an agent's file: SITE APPLICATION METRICS_PORT
+identity() {
+    cat <<END
+url = "$(jq -r ".nodes.$1 | .url + \",\" + .standby.url" net/cluster.json)"
+ca = "net/ca.pem"
+cert = "net/apps/$2.pem"
+key = "net/apps/$2.key"
+state = "/run/$1-agent"
+monitor_listen = "127.0.0.1:$3"
+END
+}
+
+declare -A agents
+start_agent() {
+    keybraid tunnel --config "$1.toml" 2>>"$1-agent.log" &
+    agents[$1]=$!
+}
+crash_agent() {
+    kill -KILL "${agents[$1]}"
+    wait "${agents[$1]}" 2>/dev/null || true
+}
+
+# The values of a metric, one for each tunnel: METRICS_PORT NAME
+metric() { curl -fsS --noproxy '*' "http://127.0.0.1:$1/metrics" | awk "/^keybraid_tunnel_$2\\{/ { print \$2 }"; }
+
+start_charon() {
+    mkdir -p "/run/$1"
+    cat >"$1-strongswan.conf" <<END
+charon {
+    # With a kernel that has ESP, leave out kernel-libipsec.
+    load = random nonce openssl hmac kdf kernel-libipsec kernel-netlink socket-default vici
+    filelog { stderr { default = ${2:-1} } }
+}
+END
+    # shellcheck disable=SC2016
+    STRONGSWAN_CONF=$PWD/$1-strongswan.conf at "$1" \
+        sh -c 'mount --bind "/run/$0" /run && exec /usr/lib/ipsec/charon' "$1" 2>>"$1-charon.log" &
+    await swan "$1" --stats
+}
+swan() { STRONGSWAN_CONF=/dev/null swanctl "${@:2}" --uri "unix:///run/$1/charon.vici" 2>>swanctl.log; }

@@ -1,0 +1,32 @@
+#!/usr/bin/env bash
+# Keys a WireGuard tunnel between two network namespaces, and puts it through crashes, a takeover and a lack of key.
+# Needs root, `keybraid` on the path, and Debian's wireguard-go, wireguard-tools, nftables, iputils-ping, curl and jq.
+# Usage: examples/wireguard.sh NEW_DIRECTORY
+# shellcheck source-path=SCRIPTDIR source=tunnels/sites.sh
+source "$(dirname "$0")/tunnels/sites.sh"
+# shellcheck source-path=SCRIPTDIR source=tunnels/tour.sh
+source "$examples/tunnels/tour.sh"
+start_network
+
+declare -A far=([west]=east [east]=west) far_number=([west]=2 [east]=1)
+for site in west east; do wg genkey | tee "$site.key" | wg pubkey >"$site.pub"; done
+for site in west east; do
+    at "$site" wireguard-go --foreground "wg-$site" >"$site-wireguard.log" 2>&1 &
+    await wg show "wg-$site"
+    # Until the agents agree on a key, each end has one of its own, so nothing passes.
+    wg set "wg-$site" listen-port 51820 private-key "$site.key" peer "$(<"${far[$site]}.pub")" preshared-key <(wg genpsk) \
+        endpoint "192.0.2.${far_number[$site]}:51820" allowed-ips "10.${far_number[$site]}.0.0/16"
+    ip -n "$site" link set "wg-$site" up
+    ip -n "$site" route add "10.${far_number[$site]}.0.0/16" dev "wg-$site"
+done
+
+tunnel() { echo "wireguard = { interface = \"wg-$1\", peer = \"$(<"${far[$1]}.pub")\" }"; }
+
+# A key that was only loaded would show with the handshake of the key before.
+session() {
+    local key handshake
+    read -r _ key _ _ handshake _ < <(wg show "wg-$1" dump | tail -n 1)
+    ((handshake > 0)) && echo "$(sha256sum <<<"$key" | cut -c -16) $handshake"
+}
+
+tour
