@@ -11,7 +11,7 @@ start_network
 declare -A far=([west]=east [east]=west) far_number=([west]=2 [east]=1)
 for site in west east; do wg genkey | tee "$site.key" | wg pubkey >"$site.pub"; done
 for site in west east; do
-    at "$site" wireguard-go --foreground "wg-$site" >"$site-wireguard.log" 2>&1 &
+    start_wireguard "$site" "wg-$site"
     await wg show "wg-$site"
     # Until the agents agree on a key, each end has one of its own, so nothing passes.
     wg set "wg-$site" listen-port 51820 private-key "$site.key" peer "$(<"${far[$site]}.pub")" preshared-key <(wg genpsk) \

@@ -73,6 +73,10 @@ crash_agent() {
 # The values of a metric, one for each tunnel: METRICS_PORT NAME
 metric() { curl -fsS --noproxy '*' "http://127.0.0.1:$1/metrics" | awk "/^keybraid_tunnel_$2\\{/ { print \$2 }"; }
 
+start_wireguard() {
+    at "$1" wireguard-go --foreground "$2" >>"$1-wireguard.txt" 2>&1 &
+}
+
 start_charon() {
     mkdir -p "/run/$1"
     cat >"$1-strongswan.conf" <<END
@@ -81,10 +85,11 @@ charon {
     load = random nonce openssl hmac kdf kernel-libipsec kernel-netlink socket-default vici
     filelog { stderr { default = ${2:-1} } }
 }
+swanctl { load = random }
 END
     # shellcheck disable=SC2016
     STRONGSWAN_CONF=$PWD/$1-strongswan.conf at "$1" \
         sh -c 'mount --bind "/run/$0" /run && exec /usr/lib/ipsec/charon' "$1" 2>>"$1-charon.log" &
     await swan "$1" --stats
 }
-swan() { STRONGSWAN_CONF=/dev/null swanctl "${@:2}" --uri "unix:///run/$1/charon.vici" 2>>swanctl.log; }
+swan() { STRONGSWAN_CONF=$PWD/$1-strongswan.conf swanctl "${@:2}" --uri "unix:///run/$1/charon.vici" 2>>swanctl.log; }

@@ -61,17 +61,18 @@ END
         rekeyed
     done
     say "killing the active machine of each site's node"
-    local machines=() machine
+    local actives=() standbys=() machine
     for site in west east; do
         for machine in ".nodes.$site" ".nodes.$site.standby"; do
             if curl -fsS --noproxy '*' "$(jq -r "$machine.monitor" net/cluster.json)/metrics" | grep '^keybraid_role{.*"active"} 1' >/dev/null; then
-                kill -KILL "$(jq "$machine.pid" net/cluster.json)"
+                actives+=("$(jq "$machine.pid" net/cluster.json)")
             else
-                machines+=("$(jq "$machine.pid" net/cluster.json)")
+                standbys+=("$(jq "$machine.pid" net/cluster.json)")
             fi
         done
     done
-    ((${#machines[@]} == 2)) || fail "a node had no active machine"
+    ((${#actives[@]} == 2)) || fail "a node had no active machine"
+    kill -KILL "${actives[@]}"
     rekeyed
     rekeyed
     kill -INT "$ping"
@@ -84,12 +85,12 @@ END
     ! grep stopped ./*-agent.log || fail "the tunnel was stopped"
 
     say "pausing west's node, so that no key comes"
-    kill -STOP "${machines[0]}"
+    kill -STOP "${standbys[0]}"
     await is_stopped
     ! at west ping -c 3 -i 0.1 -W 0.3 -I 10.1.0.1 10.2.0.1 >/dev/null 2>&1 || fail "traffic passes under a stale key"
     ! at east ping -c 3 -i 0.1 -W 0.3 -I 10.2.0.1 10.1.0.1 >/dev/null 2>&1 || fail "traffic passes under a stale key"
     say "the tunnel has stopped"
-    kill -CONT "${machines[0]}"
+    kill -CONT "${standbys[0]}"
     rekeyed
     (($(in_clear) == 0)) || fail "$(in_clear) packets left in clear"
     # The watch does count what takes the wire.

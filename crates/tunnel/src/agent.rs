@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use keybraid_client::{Client, Uuid, Want};
 use keybraid_https::listen;
 use keybraid_tls::{Credentials, Trust, application_client, peer_server};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -61,7 +61,7 @@ impl Agent {
         let shared = Arc::new(Shared { client, records: Records::open(&config.state)?, metrics: Metrics::new()? });
         let (listener, monitor) = (config.listen.map(listen).transpose()?, config.monitor_listen.map(listen).transpose()?);
         let (charon, mut interfaces) = (Arc::new(Charon::new(config.vici.clone())), HashMap::new());
-        let (mut called, mut callers, mut calls) = (HashMap::new(), HashMap::<String, Inboxes>::new(), HashMap::new());
+        let (mut called, mut callers, mut turns) = (HashMap::new(), HashMap::<String, Inboxes>::new(), HashMap::new());
         let mut tasks = JoinSet::new();
         for tunnel in &config.tunnels {
             let (name, peer, is_master) = (tunnel.name.clone(), tunnel.peer.clone(), tunnel.connect.is_some());
@@ -80,8 +80,10 @@ impl Agent {
             let terms = Terms { name: name.clone(), master, slave, interval, max_age };
             let end = End::new(terms, is_master, shared.records.read(&name, &peer), StdRng::from_os_rng());
             shared.metrics.add(&name, max_age);
-            let calls = Arc::clone(calls.entry(&tunnel.peer).or_insert_with(|| Arc::new(Semaphore::new(MAX_CALLS))));
-            let keeper = Keeper { name: name.clone(), peer, shielded: tunnel.shielded, calls, shared: shared.clone() };
+            let max_rounds = if tunnel.ipsec.is_some() { Ipsec::MAX_ROUNDS } else { WireGuard::MAX_ROUNDS };
+            let new = || Arc::new(Turns { rounds: Semaphore::new(max_rounds), calls: Semaphore::new(MAX_CALLS) });
+            let turns = turns.entry((&tunnel.peer, max_rounds)).or_insert_with(new).clone();
+            let keeper = Keeper { name: name.clone(), peer, shielded: tunnel.shielded, turns, shared: shared.clone() };
             if let Some(settings) = tunnel.ipsec.clone() {
                 let device = Ipsec { charon: charon.clone(), name, settings, is_master };
                 tasks.spawn(keeper.run(end, device, inbox, line));
@@ -110,25 +112,31 @@ impl Agent {
     }
 }
 
+/// Shared by the tunnels of one kind to one peer, so that a peer in trouble delays no other.
+struct Turns {
+    rounds: Semaphore,
+    calls: Semaphore,
+}
+
 struct Keeper {
     name: String,
     peer: String,
     shielded: bool,
-    calls: Arc<Semaphore>,
+    turns: Arc<Turns>,
     shared: Arc<Shared>,
 }
 
 impl Keeper {
     /// A slave's `line` is the one that it last heard on.
     async fn run(self, mut end: End, device: impl Device, mut inbox: Receiver<Delivery>, mut line: Option<Sender<Message>>) {
-        let mut last_event = None;
+        let (mut last_event, mut turn) = (None, None);
         loop {
             let now = clock::now();
             self.shared.metrics.set_age(&self.name, end.held().map(|held| now.saturating_sub(held.since)));
             let message = match end.next(now) {
                 Step::Send(message) => Some(message),
                 Step::Do(job) => {
-                    let outcome = self.carry_out(job, &device).await;
+                    let outcome = self.carry_out(job, &device, &mut turn).await;
                     end.finish(clock::now(), outcome.unwrap_or_else(|cause| Outcome::Failed(format!("{cause:#}"))));
                     None
                 }
@@ -140,7 +148,7 @@ impl Keeper {
                         Event::Stopped(why) => warn!(tunnel = self.name, "stopped, since {why}"),
                         Event::Failed(cause) => warn!(tunnel = self.name, "{cause}"),
                     }
-                    last_event = Some(event);
+                    (last_event, turn) = (Some(event), None);
                     None
                 }
                 Step::Wait(time) => match timeout(clock::until(time), inbox.recv()).await {
@@ -158,12 +166,23 @@ impl Keeper {
         }
     }
 
-    async fn carry_out(&self, job: Job, device: &impl Device) -> Result<Outcome> {
+    async fn carry_out<'a>(&'a self, job: Job, device: &impl Device, turn: &mut Option<SemaphorePermit<'a>>) -> Result<Outcome> {
         let done = |()| Outcome::Done;
         match job {
-            Job::Fetch { id, until } => timeout(clock::until(until), self.fetch(id)).await.context("no key came in time")?,
+            Job::Fetch { id, until } => {
+                let fetch = async {
+                    if id.is_none() {
+                        *turn = Some(self.turns.rounds.acquire().await?);
+                    }
+                    self.fetch(id).await
+                };
+                timeout(clock::until(until), fetch).await.or(Err(anyhow!("no key came in time")))?
+            }
             Job::Save(record) => self.shared.records.write(&self.name, &self.peer, record).await.map(done),
-            Job::Load(trial) => device.load(&trial).await.map(done),
+            Job::Load { trial, until } => {
+                let _turn = turn.take();
+                timeout(clock::until(until), device.load(&trial)).await.or(Err(anyhow!("the key was not loaded in time")))?.map(done)
+            }
             Job::Try(trial) => device.try_out(&trial).await.map(Outcome::Seen),
             Job::Settle { keep, withdrawn } => device.settle(keep.as_ref(), withdrawn.as_ref()).await.map(done),
             Job::Audit(keep) => device.audit(keep.as_ref()).await.map(Outcome::Seen),
@@ -172,7 +191,7 @@ impl Keeper {
 
     /// A possible repeat will do, since each round derives its own key.
     async fn fetch(&self, id: Option<Uuid>) -> Result<Outcome> {
-        let (client, _turn) = (&self.shared.client, self.calls.acquire().await?);
+        let (client, _turn) = (&self.shared.client, self.turns.calls.acquire().await?);
         let key = match id {
             Some(id) => client.collect_key(&self.peer, id).await.context("cannot collect the key")?,
             None => {

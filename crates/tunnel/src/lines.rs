@@ -3,6 +3,7 @@
 //! A message that finds no room is dropped, since the master repeats itself.
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -112,8 +113,9 @@ async fn converse(
         loop {
             let mut line = Vec::new();
             let mut limited = (&mut reader).take(MAX_LINE_BYTES);
-            timeout(SILENCE, limited.read_until(b'\n', &mut line)).await.context("it has gone silent")??;
-            ensure!(!line.is_empty(), "it hung up");
+            let read = timeout(SILENCE, limited.read_until(b'\n', &mut line)).await.context("it has gone silent")?;
+            let has_ended = read.as_ref().is_err_and(|cause| cause.kind() == ErrorKind::UnexpectedEof);
+            ensure!(!has_ended && read? > 0, "it hung up: it has ended, or has no tunnel with this peer");
             let message: Message = serde_json::from_slice(&line).context("it sent a malformed message")?;
             if let Some(inbox) = inboxes.get(&message.tunnel) {
                 let _ = inbox.try_send((message, outbox.clone()));

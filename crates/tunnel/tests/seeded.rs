@@ -199,7 +199,7 @@ impl World {
                 return Outcome::Fetched(id, self.issued.entry(id).or_insert_with(new).1.clone());
             }
             Job::Save(record) => site.record = record,
-            Job::Load(Trial { held, .. }) => {
+            Job::Load { trial: Trial { held, .. }, .. } => {
                 let (mark, born) = (held.key.mark(), self.issued[&held.id].0);
                 assert!(born > site.newest || born == site.newest && self.born.contains_key(&mark), "an old key");
                 self.born.insert(mark, born);
@@ -246,7 +246,7 @@ fn name_of(step: &Step) -> &'static str {
     match step {
         Step::Do(Job::Fetch { .. }) => "fetch",
         Step::Do(Job::Save(_)) => "save",
-        Step::Do(Job::Load(_)) => "load",
+        Step::Do(Job::Load { .. }) => "load",
         Step::Do(Job::Try(_)) => "try",
         Step::Do(Job::Settle { .. }) => "settle",
         Step::Do(Job::Audit(_)) => "audit",

@@ -35,6 +35,7 @@ mod relay;
 mod skip;
 mod standbys;
 mod topology;
+mod tunnel;
 mod two_operators;
 mod up;
 mod upgrade;

@@ -14,6 +14,7 @@ mod http;
 mod machines;
 mod protocol;
 mod storage;
+mod tunnel;
 
 pub struct Target {
     pub name: &'static str,
@@ -25,7 +26,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 39] = [
+pub const TARGETS: [Target; 43] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -65,6 +66,10 @@ pub const TARGETS: [Target; 39] = [
     cluster::BACKUP,
     directory::RECORDS,
     directory::PLAN,
+    tunnel::CONFIG,
+    tunnel::MESSAGE,
+    tunnel::VICI,
+    tunnel::WIREGUARD_DUMP,
 ];
 
 pub fn target(name: &str) -> &'static Target {

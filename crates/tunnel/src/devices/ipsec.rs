@@ -19,8 +19,10 @@ use crate::protocol::{Key, Trial};
 
 /// For packets that are still on their way under the old session.
 const LINGER: Duration = Duration::from_millis(300);
-/// How long the other end has to agree that a session has ended.
-const GOODBYE_MS: &str = "500";
+/// How long a handshake keeps its turn.
+const HANDSHAKE_MS: &str = "2000";
+/// Each takes one of strongSwan's 16 threads.
+const MAX_HANDSHAKES: usize = 6;
 const FIXED: [(&str, &str); 4] = [("version", "2"), ("ppk_required", "yes"), ("unique", "never"), ("reauth_time", "0")];
 /// These would open sessions behind the agent's back.
 const ACTIONS: [&str; 3] = ["start_action", "close_action", "dpd_action"];
@@ -101,11 +103,12 @@ pub(crate) struct Charon {
     socket: PathBuf,
     loaded: SharedLook<Loaded>,
     calls: Semaphore,
+    handshakes: Semaphore,
 }
 
 impl Charon {
     pub fn new(socket: PathBuf) -> Self {
-        Self { socket, loaded: SharedLook::new(), calls: Semaphore::new(MAX_CALLS) }
+        Self { socket, loaded: SharedLook::new(), calls: Semaphore::new(MAX_CALLS), handshakes: Semaphore::new(MAX_HANDSHAKES) }
     }
 
     async fn ask(&self, command: &str, message: Section, event: Option<&str>) -> Result<(Vec<Section>, Section)> {
@@ -186,6 +189,9 @@ impl Ipsec {
 }
 
 impl Device for Ipsec {
+    /// strongSwan demands a cookie of an address that has three handshakes unfinished, and ignores one that has five.
+    const MAX_ROUNDS: usize = 2;
+
     async fn load(&self, trial: &Trial) -> Result<()> {
         let (name, key) = (self.name_of(&trial.held.key), trial.held.key.expose());
         let ppk = Section::default().with("id", &name).with("type", "ppk").with("data", key);
@@ -196,8 +202,13 @@ impl Device for Ipsec {
         if self.is_master {
             let children: Vec<&str> = self.settings.children().map(|(child, _)| child).collect();
             for child in children {
-                let start = Section::default().with("ike", &name).with("child", child).with("timeout", "-1");
-                self.charon.change("initiate", start).await?;
+                let start = Section::default().with("ike", &name).with("child", child).with("timeout", HANDSHAKE_MS);
+                let _turn = self.charon.handshakes.acquire().await?;
+                match self.charon.ask("initiate", start, None).await {
+                    // A slow one goes on.
+                    Err(cause) if !cause.root_cause().to_string().contains("not established after") => return Err(cause),
+                    _ => {}
+                }
             }
         }
         Ok(())
@@ -226,10 +237,10 @@ impl Device for Ipsec {
         let stale: Vec<&Session> = loaded.sessions.iter().filter(|session| is_stale(session)).collect();
         let mut failure = Ok(());
         for session in stale {
-            let end = Section::default().with("ike-id", &session.id).with("force", "yes").with("timeout", GOODBYE_MS);
+            let end = Section::default().with("ike-id", &session.id).with("force", "yes").with("timeout", "-1");
             failure = failure.and(self.charon.change("terminate", end).await);
         }
-        // The other end may have been quicker, or silent.
+        // The other end may have been quicker.
         if failure.is_err() && self.charon.look().await?.sessions.iter().any(is_stale) { failure } else { Ok(()) }
     }
 

@@ -17,20 +17,28 @@ use crate::protocol::{Key, Trial};
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Calls to one device at a time.
 const MAX_CALLS: usize = 4;
-const LEAST_BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+const LEAST_REST: Duration = Duration::from_millis(50);
+const LONGEST_REST: Duration = Duration::from_millis(500);
 
 /// One end of one tunnel. Each method is the [`Job`](crate::protocol::Job) of that name.
 pub(crate) trait Device: Send + Sync + 'static {
+    /// With one peer at a time, from the fetch to the handshake. The rest wait, before they have spent a key.
+    const MAX_ROUNDS: usize;
+
     fn load(&self, trial: &Trial) -> impl Future<Output = Result<()>> + Send;
     fn try_out(&self, trial: &Trial) -> impl Future<Output = Result<bool>> + Send;
     fn settle(&self, keep: Option<&Key>, withdrawn: Option<&Key>) -> impl Future<Output = Result<()>> + Send;
     fn audit(&self, keep: Option<&Key>) -> impl Future<Output = Result<bool>> + Send;
 }
 
-type Seen<T> = Result<Arc<T>, String>;
+struct Look<T> {
+    began: Instant,
+    next_not_before: Instant,
+    seen: Result<Arc<T>, String>,
+}
 
 /// A device lists all its tunnels at once, so those that ask together share the answer.
-struct SharedLook<T>(Mutex<Option<(Instant, Seen<T>)>>);
+struct SharedLook<T>(Mutex<Option<Look<T>>>);
 
 impl<T> SharedLook<T> {
     fn new() -> Self {
@@ -41,12 +49,15 @@ impl<T> SharedLook<T> {
     async fn get(&self, look: impl Future<Output = Result<T>>) -> Result<Arc<T>> {
         let asked = Instant::now();
         let mut last = self.0.lock().await;
-        let seen = match &*last {
-            Some((began, seen)) if *began > asked => seen,
+        let Look { seen, .. } = match &*last {
+            Some(last) if last.began > asked => last,
             earlier => {
-                sleep_until(earlier.as_ref().map_or(asked, |(began, _)| *began + LEAST_BETWEEN_LOOKS)).await;
+                sleep_until(earlier.as_ref().map_or(asked, |earlier| earlier.next_not_before)).await;
                 let began = Instant::now();
-                &last.insert((began, look.await.map(Arc::new).map_err(|cause| format!("{cause:#}")))).1
+                let seen = look.await.map(Arc::new).map_err(|cause| format!("{cause:#}"));
+                // The device has at least half its time for other work.
+                let rest = began.elapsed().clamp(LEAST_REST, LONGEST_REST);
+                last.insert(Look { began, next_not_before: Instant::now() + rest, seen })
             }
         };
         seen.clone().map_err(|cause| anyhow!(cause))

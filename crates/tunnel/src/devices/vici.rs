@@ -1,10 +1,13 @@
 //! strongSwan's control protocol.
 
+use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
+use tokio::time::sleep;
 use zeroize::Zeroizing;
 
 const COMMAND: u8 = 0;
@@ -155,7 +158,7 @@ pub(super) async fn call(
     message: &Section,
     event: Option<&str>,
 ) -> Result<(Vec<Section>, Section)> {
-    let mut stream = UnixStream::connect(socket).await.with_context(|| socket.display().to_string())?;
+    let mut stream = connect(socket).await.with_context(|| socket.display().to_string())?;
     if let Some(event) = event {
         send(&mut stream, REGISTER, event, &Section::default()).await?;
         ensure!(receive(&mut stream).await? == [REGISTERED], "it has no event {event}");
@@ -174,6 +177,16 @@ pub(super) async fn call(
                 return Ok((events, response));
             }
             _ => bail!("it has no such command"),
+        }
+    }
+}
+
+/// strongSwan's queue for callers is short, and a full one fails a connection that may not block.
+async fn connect(socket: &Path) -> io::Result<UnixStream> {
+    loop {
+        match UnixStream::connect(socket).await {
+            Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => sleep(Duration::from_millis(1)).await,
+            connected => return connected,
         }
     }
 }

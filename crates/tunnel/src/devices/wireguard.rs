@@ -136,6 +136,9 @@ impl WireGuard {
 }
 
 impl Device for WireGuard {
+    /// The slave takes up to a second over each.
+    const MAX_ROUNDS: usize = 128;
+
     async fn load(&self, trial: &Trial) -> Result<()> {
         if self.is_master {
             ensure!(self.look(|peer| peer.endpoint != NONE).await?, "the end with `connect` needs its peer's endpoint");

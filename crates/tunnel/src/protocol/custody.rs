@@ -83,6 +83,10 @@ impl Custody {
         self.record.trial.as_ref().map(|trial| &trial.held.key)
     }
 
+    pub fn has(&self, key: &Key) -> bool {
+        self.trial() == Some(key) || self.held().is_some_and(|held| held.key == *key)
+    }
+
     /// Whether a trial may begin.
     pub fn is_idle(&self) -> bool {
         self.record.trial.is_none() && self.is_settled && self.is_saved
@@ -113,11 +117,12 @@ impl Custody {
         }
         if let Some(trial) = &self.record.trial {
             let length = if self.is_master { MASTER_TRIAL } else { SLAVE_TRIAL };
-            self.is_cut_short |= now >= self.expiry().min(trial.began + length);
+            let end = self.expiry().min(trial.began + length);
+            self.is_cut_short |= now >= end;
             return match self.loading {
                 _ if self.is_cut_short => Step::Do(Job::Try(trial.clone())),
                 Loading::Due if !self.is_saved => Step::Do(Job::Save(self.record.clone())),
-                Loading::Due => Step::Do(Job::Load(trial.clone())),
+                Loading::Due => Step::Do(Job::Load { trial: trial.clone(), until: end }),
                 _ if now >= self.not_before => Step::Do(Job::Try(trial.clone())),
                 _ => Step::Wait(self.not_before.min(self.expiry())),
             };
@@ -158,7 +163,7 @@ impl Custody {
                 }
             }
             (Job::Save(_), _) => self.is_saved = true,
-            (Job::Load(_), _) => self.loading = Loading::Done,
+            (Job::Load { .. }, _) => self.loading = Loading::Done,
             (Job::Settle { .. }, _) => (self.is_settled, self.withdrawn) = (true, None),
             (Job::Audit(_), seen) => {
                 self.misses = if matches!(seen, Outcome::Seen(true)) { 0 } else { self.misses + 1 };

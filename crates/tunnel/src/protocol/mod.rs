@@ -78,8 +78,8 @@ pub enum Job {
     Fetch { id: Option<Uuid>, until: Millis },
     /// Keep this for the next run.
     Save(Record),
-    /// Take this key for new sessions. The master also starts one.
-    Load(Trial),
+    /// Take this key for new sessions. The master also starts one. Fail at `until`.
+    Load { trial: Trial, until: Millis },
     /// Is there a session under this key, at this end?
     Try(Trial),
     /// Leave only `keep` in force, or stop the tunnel. `withdrawn` was loaded after it.

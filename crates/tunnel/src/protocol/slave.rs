@@ -45,7 +45,7 @@ impl Slave {
                 return Step::Wait(now);
             }
             // Custody has nothing left to do, so it has loaded the key or given up.
-            Phase::Loading(derived) if custody.trial() == Some(&derived.key) => Says::Loaded(derived.slaves_proof),
+            Phase::Loading(derived) if custody.has(&derived.key) => Says::Loaded(derived.slaves_proof),
             Phase::Loading(_) => Says::Refused("it cannot load the key".into()),
             Phase::Refusing(cause) => Says::Refused(cause),
             phase => {
