@@ -9,20 +9,20 @@ use keybraid_https::listen;
 use keybraid_tls::{Credentials, Trust, application_client, peer_server};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use crate::clock;
 use crate::config::Config;
 use crate::devices::Device;
-use crate::devices::ipsec::{Charon, Ipsec};
+use crate::devices::ipsec::{Charon, Handshakes, Ipsec};
 use crate::devices::wireguard::{Interface, WireGuard};
 use crate::lines::{self, Delivery, Inboxes, PROTOCOL, QUEUE};
 use crate::metrics::Metrics;
-use crate::protocol::{End, Event, Job, Message, Outcome, Step, Terms};
+use crate::protocol::{End, Event, Job, Message, Millis, Outcome, Step, Terms};
 use crate::records::Records;
 
 /// Calls to the node at a time, for one peer. Each needs a connection.
@@ -62,7 +62,7 @@ impl Agent {
         let (listener, monitor) = (config.listen.map(listen).transpose()?, config.monitor_listen.map(listen).transpose()?);
         let (charon, mut interfaces) = (Arc::new(Charon::new(config.vici.clone())), HashMap::new());
         let (mut called, mut callers, mut turns) = (HashMap::new(), HashMap::<String, Inboxes>::new(), HashMap::new());
-        let mut tasks = JoinSet::new();
+        let (mut tasks, mut handshakes) = (JoinSet::new(), HashMap::new());
         for tunnel in &config.tunnels {
             let (name, peer, is_master) = (tunnel.name.clone(), tunnel.peer.clone(), tunnel.connect.is_some());
             let (post, inbox) = channel(INBOX);
@@ -85,7 +85,8 @@ impl Agent {
             let turns = turns.entry((&tunnel.peer, max_rounds)).or_insert_with(new).clone();
             let keeper = Keeper { name: name.clone(), peer, shielded: tunnel.shielded, turns, shared: shared.clone() };
             if let Some(settings) = tunnel.ipsec.clone() {
-                let device = Ipsec { charon: charon.clone(), name, settings, is_master };
+                let handshakes = handshakes.entry(&tunnel.peer).or_insert_with(Handshakes::new).clone();
+                let device = Ipsec { charon: charon.clone(), handshakes, name, settings, is_master };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             } else if let Some(settings) = &tunnel.wireguard {
                 let new = || Arc::new(Interface::new(&settings.interface));
@@ -130,13 +131,18 @@ impl Keeper {
     /// A slave's `line` is the one that it last heard on.
     async fn run(self, mut end: End, device: impl Device, mut inbox: Receiver<Delivery>, mut line: Option<Sender<Message>>) {
         let (mut last_event, mut turn) = (None, None);
+        let mut place_in_line = std::pin::pin!(self.turns.rounds.acquire());
         loop {
+            if !end.needs_turn() {
+                turn = None;
+                place_in_line.set(self.turns.rounds.acquire());
+            }
             let now = clock::now();
             self.shared.metrics.set_age(&self.name, end.held().map(|held| now.saturating_sub(held.since)));
             let message = match end.next(now) {
                 Step::Send(message) => Some(message),
                 Step::Do(job) => {
-                    let outcome = self.carry_out(job, &device, &mut turn).await;
+                    let outcome = self.carry_out(job, &device).await;
                     end.finish(clock::now(), outcome.unwrap_or_else(|cause| Outcome::Failed(format!("{cause:#}"))));
                     None
                 }
@@ -148,16 +154,20 @@ impl Keeper {
                         Event::Stopped(why) => warn!(tunnel = self.name, "stopped, since {why}"),
                         Event::Failed(cause) => warn!(tunnel = self.name, "{cause}"),
                     }
-                    (last_event, turn) = (Some(event), None);
+                    last_event = Some(event);
                     None
                 }
-                Step::Wait(time) => match timeout(clock::until(time), inbox.recv()).await {
-                    Ok(Some((message, way_back))) => {
+                Step::Wait(time) => tokio::select! {
+                    Some((message, way_back)) = inbox.recv() => {
                         line = Some(way_back);
                         end.receive(clock::now(), message)
                     }
-                    Ok(None) => return,
-                    Err(_) => None,
+                    given = &mut place_in_line, if turn.is_none() && end.needs_turn() => {
+                        turn = given.ok();
+                        end.take_turn(clock::now());
+                        None
+                    }
+                    () = sleep(clock::until(time)) => None,
                 },
             };
             if let Some((line, message)) = line.as_ref().zip(message) {
@@ -166,23 +176,12 @@ impl Keeper {
         }
     }
 
-    async fn carry_out<'a>(&'a self, job: Job, device: &impl Device, turn: &mut Option<SemaphorePermit<'a>>) -> Result<Outcome> {
+    async fn carry_out(&self, job: Job, device: &impl Device) -> Result<Outcome> {
         let done = |()| Outcome::Done;
         match job {
-            Job::Fetch { id, until } => {
-                let fetch = async {
-                    if id.is_none() {
-                        *turn = Some(self.turns.rounds.acquire().await?);
-                    }
-                    self.fetch(id).await
-                };
-                timeout(clock::until(until), fetch).await.or(Err(anyhow!("no key came in time")))?
-            }
+            Job::Fetch { id, until } => by(until, self.fetch(id), "no key came in time").await,
             Job::Save(record) => self.shared.records.write(&self.name, &self.peer, record).await.map(done),
-            Job::Load { trial, until } => {
-                let _turn = turn.take();
-                timeout(clock::until(until), device.load(&trial)).await.or(Err(anyhow!("the key was not loaded in time")))?.map(done)
-            }
+            Job::Load { trial, until } => by(until, device.load(&trial), "the key was not loaded in time").await.map(done),
             Job::Try(trial) => device.try_out(&trial).await.map(Outcome::Seen),
             Job::Settle { keep, withdrawn } => device.settle(keep.as_ref(), withdrawn.as_ref()).await.map(done),
             Job::Audit(keep) => device.audit(keep.as_ref()).await.map(Outcome::Seen),
@@ -201,4 +200,8 @@ impl Keeper {
         };
         Ok(Outcome::Fetched(key.id, key.bytes))
     }
+}
+
+async fn by<T>(time: Millis, work: impl Future<Output = Result<T>>, or_else: &'static str) -> Result<T> {
+    timeout(clock::until(time), work).await.map_err(|_| anyhow!(or_else))?
 }

@@ -68,8 +68,8 @@ for keys in 1 2 3; do
     await all_have $keys
     say "all $count tunnels have had $keys keys in use"
 done
-pings() { at west ping -q -c 1 -i 0.2 -w 2 -I "$(address 1 "$1")" "$(address 2 "$1")" >/dev/null || fail "nothing passes t$1"; }
-each pings
+ends() { address 1 "$1" && address 2 "$1"; }
+each ends | at west xargs -n 2 -P 8 ping -q -c 1 -i 0.2 -w 2 -I >pings.txt || fail "a tunnel passes nothing: see pings.txt"
 (($(total stops_total) == 0)) || fail "a tunnel was stopped"
 say "traffic passes all of them, after $(total rekeys_total) rekeys and $(total failures_total) failures at the two ends"
 for site in west east; do say "$site's agent: $(ps -o cputimes=,rss= "${agents[$site]}" | awk '{ print $1 " s of CPU and " $2 " kB" }')"; done

@@ -127,6 +127,7 @@ impl World {
         });
         let mut arrived = arrived.into_iter();
         for _ in 0..1000 {
+            agent.take_turn(now);
             let step = agent.next(now);
             let name = name_of(&step);
             if self.crashes_at(at, name, false) {

@@ -63,6 +63,7 @@ fn give_to_both_ends(input: &[u8]) -> bool {
         let terms = Terms { name, master, slave, interval: 120 * SECOND, max_age: 600 * SECOND };
         let mut end = End::new(terms, is_master, Record::default(), StdRng::seed_from_u64(1));
         for now in 0..30 {
+            end.take_turn(now);
             match end.next(now) {
                 Step::Do(Job::Audit(_)) => end.finish(now, Outcome::Seen(true)),
                 Step::Do(Job::Settle { .. }) => end.finish(now, Outcome::Done),

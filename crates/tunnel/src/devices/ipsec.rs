@@ -147,7 +147,19 @@ impl Charon {
     }
 }
 
+/// Those with one peer.
+#[derive(Clone)]
+pub(crate) struct Handshakes(Arc<Semaphore>);
+
+impl Handshakes {
+    /// strongSwan demands a cookie of an address that has three unfinished, and ignores one that has five.
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(2)))
+    }
+}
+
 pub(crate) struct Ipsec {
+    pub handshakes: Handshakes,
     pub charon: Arc<Charon>,
     pub name: String,
     pub settings: Settings,
@@ -189,8 +201,7 @@ impl Ipsec {
 }
 
 impl Device for Ipsec {
-    /// strongSwan demands a cookie of an address that has three handshakes unfinished, and ignores one that has five.
-    const MAX_ROUNDS: usize = 2;
+    const MAX_ROUNDS: usize = 16;
 
     async fn load(&self, trial: &Trial) -> Result<()> {
         let (name, key) = (self.name_of(&trial.held.key), trial.held.key.expose());
@@ -203,7 +214,7 @@ impl Device for Ipsec {
             let children: Vec<&str> = self.settings.children().map(|(child, _)| child).collect();
             for child in children {
                 let start = Section::default().with("ike", &name).with("child", child).with("timeout", HANDSHAKE_MS);
-                let _turn = self.charon.handshakes.acquire().await?;
+                let _turns = (self.handshakes.0.acquire().await?, self.charon.handshakes.acquire().await?);
                 match self.charon.ask("initiate", start, None).await {
                     // A slow one goes on.
                     Err(cause) if !cause.root_cause().to_string().contains("not established after") => return Err(cause),

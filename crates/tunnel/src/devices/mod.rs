@@ -22,7 +22,7 @@ const LONGEST_REST: Duration = Duration::from_millis(500);
 
 /// One end of one tunnel. Each method is the [`Job`](crate::protocol::Job) of that name.
 pub(crate) trait Device: Send + Sync + 'static {
-    /// With one peer at a time, from the fetch to the handshake. The rest wait, before they have spent a key.
+    /// How many tunnels to one peer may have a [turn](crate::protocol::End::needs_turn) at once.
     const MAX_ROUNDS: usize;
 
     fn load(&self, trial: &Trial) -> impl Future<Output = Result<()>> + Send;

@@ -87,6 +87,10 @@ impl Custody {
         self.trial() == Some(key) || self.held().is_some_and(|held| held.key == *key)
     }
 
+    pub fn is_loading(&self) -> bool {
+        self.record.trial.is_some() && self.loading == Loading::Due
+    }
+
     /// Whether a trial may begin.
     pub fn is_idle(&self) -> bool {
         self.record.trial.is_none() && self.is_settled && self.is_saved
@@ -163,7 +167,10 @@ impl Custody {
                 }
             }
             (Job::Save(_), _) => self.is_saved = true,
-            (Job::Load { .. }, _) => self.loading = Loading::Done,
+            (Job::Load { .. }, _) => {
+                // The slave has to answer before there can be anything to see.
+                (self.loading, self.not_before) = (Loading::Done, if self.is_master { 0 } else { now + TRY_EVERY });
+            }
             (Job::Settle { .. }, _) => (self.is_settled, self.withdrawn) = (true, None),
             (Job::Audit(_), seen) => {
                 self.misses = if matches!(seen, Outcome::Seen(true)) { 0 } else { self.misses + 1 };

@@ -13,6 +13,8 @@ const LONGEST_PAUSE: Millis = 30 * SECOND;
 
 enum Phase {
     Resting,
+    /// For its turn.
+    Queued,
     Asking,
     Fetching { nonce: Nonce, since: Millis },
     Offering { nonce: Nonce, since: Millis, derived: Derived },
@@ -37,13 +39,23 @@ impl Master {
         Self { phase: Phase::Resting, round, until: 0, send_at: 0, not_before: 0, pause: REPEAT_EVERY }
     }
 
+    pub fn needs_turn(&self) -> bool {
+        !matches!(self.phase, Phase::Resting | Phase::Trying(_))
+    }
+
+    pub fn take_turn(&mut self, now: Millis, rng: &mut StdRng) {
+        if matches!(self.phase, Phase::Queued) {
+            self.round = Nonce::random(rng);
+            self.enter(Phase::Asking, now + PATIENCE);
+        }
+    }
+
     pub fn next(&mut self, now: Millis, terms: &Terms, custody: &mut Custody, rng: &mut StdRng) -> Step {
         let (says, again) = match &self.phase {
             Phase::Resting => {
                 let due = if custody.held().is_some() { self.until } else { 0 }.max(self.not_before);
                 if now >= due && custody.is_idle() {
-                    self.round = Nonce::random(rng);
-                    self.enter(Phase::Asking, now + PATIENCE);
+                    self.enter(Phase::Queued, 0);
                     return Step::Wait(now);
                 }
                 if now < due && due < self.send_at {
@@ -51,6 +63,7 @@ impl Master {
                 }
                 (Says::Probe, PROBE_EVERY)
             }
+            Phase::Queued => (Says::Probe, PROBE_EVERY),
             Phase::Asking | Phase::Offering { .. } if now >= self.until => {
                 self.fail(now, custody, "the other agent does not answer".into());
                 return Step::Wait(now);

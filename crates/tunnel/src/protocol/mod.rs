@@ -140,6 +140,18 @@ impl End {
         self.custody.held()
     }
 
+    /// A device can take only so many rounds at once. The master begins none until [`take_turn`](Self::take_turn),
+    /// so it waits before it has spent a key, and needs its turn until it has loaded one.
+    pub fn needs_turn(&self) -> bool {
+        matches!(&self.part, Part::Master(master) if master.needs_turn() || self.custody.is_loading())
+    }
+
+    pub fn take_turn(&mut self, now: Millis) {
+        if let Part::Master(master) = &mut self.part {
+            master.take_turn(now, &mut self.rng);
+        }
+    }
+
     pub fn next(&mut self, now: Millis) -> Step {
         let Self { terms, custody, part, rng, .. } = self;
         let step = match custody.next(now) {
