@@ -7,7 +7,7 @@
 source "$(dirname "$0")/tunnels/sites.sh"
 # shellcheck source-path=SCRIPTDIR source=tunnels/tour.sh
 source "$examples/tunnels/tour.sh"
-start_network
+start_network "$examples/small.toml"
 
 # strongSwan keeps its own credentials. The agents add their keys to those.
 echo "secrets { ike { secret = 0s$(head -c 32 /dev/urandom | base64)

@@ -6,7 +6,7 @@
 source "$(dirname "$0")/tunnels/sites.sh"
 # shellcheck source-path=SCRIPTDIR source=tunnels/tour.sh
 source "$examples/tunnels/tour.sh"
-start_network
+start_network "$examples/small.toml"
 
 declare -A far=([west]=east [east]=west) far_number=([west]=2 [east]=1)
 for site in west east; do wg genkey | tee "$site.key" | wg pubkey >"$site.pub"; done

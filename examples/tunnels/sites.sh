@@ -44,7 +44,7 @@ lay_out west 1
 lay_out east 2
 
 start_network() {
-    keybraid up "${1:-$examples/small.toml}" --dir net --standbys >up.log 2>&1 &
+    keybraid up "$1" --dir net --standbys >up.log 2>&1 &
     await test -e net/cluster.json
 }
 
