@@ -50,7 +50,11 @@ impl Agent {
         let client = Client::new(&config.url, &own, &Trust::load([&config.ca])?).context("`url`")?;
         let peers_trust = Trust::load([config.peer_ca.as_ref().unwrap_or(&config.ca)])?;
         for tunnel in &config.tunnels {
-            ensure!(tunnel.peer != *own.identity.name, "tunnel {:?}: `peer` is this agent's own name", tunnel.name);
+            ensure!(
+                tunnel.peer != *own.identity.name,
+                "tunnel {:?}: `peer` is this agent's own name",
+                tunnel.name
+            );
         }
         Ok(Self { config, own, peers_trust, client })
     }
@@ -58,13 +62,17 @@ impl Agent {
     /// Returns only if it cannot start. Dropping it leaves the tunnels as they are, for the next run.
     pub async fn run(self) -> Result<std::convert::Infallible> {
         let Self { config, own, peers_trust, client } = self;
-        let shared = Arc::new(Shared { client, records: Records::open(&config.state)?, metrics: Metrics::new()? });
-        let (listener, monitor) = (config.listen.map(listen).transpose()?, config.monitor_listen.map(listen).transpose()?);
+        let shared =
+            Arc::new(Shared { client, records: Records::open(&config.state)?, metrics: Metrics::new()? });
+        let (listener, monitor) =
+            (config.listen.map(listen).transpose()?, config.monitor_listen.map(listen).transpose()?);
         let (charon, mut interfaces) = (Arc::new(Charon::new(config.vici.clone())), HashMap::new());
-        let (mut called, mut callers, mut turns) = (HashMap::new(), HashMap::<String, Inboxes>::new(), HashMap::new());
+        let (mut called, mut callers, mut turns) =
+            (HashMap::new(), HashMap::<String, Inboxes>::new(), HashMap::new());
         let (mut tasks, mut handshakes) = (JoinSet::new(), HashMap::new());
         for tunnel in &config.tunnels {
-            let (name, peer, is_master) = (tunnel.name.clone(), tunnel.peer.clone(), tunnel.connect.is_some());
+            let (name, peer, is_master) =
+                (tunnel.name.clone(), tunnel.peer.clone(), tunnel.connect.is_some());
             let (post, inbox) = channel(INBOX);
             let (inboxes, line) = match &tunnel.connect {
                 Some(address) => {
@@ -81,9 +89,11 @@ impl Agent {
             let end = End::new(terms, is_master, shared.records.read(&name, &peer), StdRng::from_os_rng());
             shared.metrics.add(&name, max_age);
             let max_rounds = if tunnel.ipsec.is_some() { Ipsec::MAX_ROUNDS } else { WireGuard::MAX_ROUNDS };
-            let new = || Arc::new(Turns { rounds: Semaphore::new(max_rounds), calls: Semaphore::new(MAX_CALLS) });
+            let new =
+                || Arc::new(Turns { rounds: Semaphore::new(max_rounds), calls: Semaphore::new(MAX_CALLS) });
             let turns = turns.entry((&tunnel.peer, max_rounds)).or_insert_with(new).clone();
-            let keeper = Keeper { name: name.clone(), peer, shielded: tunnel.shielded, turns, shared: shared.clone() };
+            let keeper =
+                Keeper { name: name.clone(), peer, shielded: tunnel.shielded, turns, shared: shared.clone() };
             if let Some(settings) = tunnel.ipsec.clone() {
                 let handshakes = handshakes.entry(&tunnel.peer).or_insert_with(Handshakes::new).clone();
                 let device = Ipsec { charon: charon.clone(), handshakes, name, settings, is_master };
@@ -129,7 +139,13 @@ struct Keeper {
 
 impl Keeper {
     /// A slave's `line` is the one that it last heard on.
-    async fn run(self, mut end: End, device: impl Device, mut inbox: Receiver<Delivery>, mut line: Option<Sender<Message>>) {
+    async fn run(
+        self,
+        mut end: End,
+        device: impl Device,
+        mut inbox: Receiver<Delivery>,
+        mut line: Option<Sender<Message>>,
+    ) {
         let (mut last_event, mut turn) = (None, None);
         let mut place_in_line = std::pin::pin!(self.turns.rounds.acquire());
         loop {
@@ -143,7 +159,10 @@ impl Keeper {
                 Step::Send(message) => Some(message),
                 Step::Do(job) => {
                     let outcome = self.carry_out(job, &device).await;
-                    end.finish(clock::now(), outcome.unwrap_or_else(|cause| Outcome::Failed(format!("{cause:#}"))));
+                    end.finish(
+                        clock::now(),
+                        outcome.unwrap_or_else(|cause| Outcome::Failed(format!("{cause:#}"))),
+                    );
                     None
                 }
                 Step::Report(event) => {
@@ -181,9 +200,13 @@ impl Keeper {
         match job {
             Job::Fetch { id, until } => by(until, self.fetch(id), "no key came in time").await,
             Job::Save(record) => self.shared.records.write(&self.name, &self.peer, record).await.map(done),
-            Job::Load { trial, until } => by(until, device.load(&trial), "the key was not loaded in time").await.map(done),
+            Job::Load { trial, until } => {
+                by(until, device.load(&trial), "the key was not loaded in time").await.map(done)
+            }
             Job::Try(trial) => device.try_out(&trial).await.map(Outcome::Seen),
-            Job::Settle { keep, withdrawn } => device.settle(keep.as_ref(), withdrawn.as_ref()).await.map(done),
+            Job::Settle { keep, withdrawn } => {
+                device.settle(keep.as_ref(), withdrawn.as_ref()).await.map(done)
+            }
             Job::Audit(keep) => device.audit(keep.as_ref()).await.map(Outcome::Seen),
         }
     }

@@ -106,7 +106,9 @@ impl Config {
         );
         match &tunnel.connect {
             Some(address) => ensure!(
-                address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()),
+                address
+                    .rsplit_once(':')
+                    .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()),
                 "`connect` must be HOST:PORT"
             ),
             None => {

@@ -36,7 +36,12 @@ pub type Delivery = (Message, Sender<Message>);
 pub type Inboxes = HashMap<String, Sender<Delivery>>;
 
 /// The master's side. It keeps one connection to `address`, for ever.
-pub async fn dial(address: String, tls: Arc<ClientConfig>, inboxes: Inboxes, mut queue: (Sender<Message>, Receiver<Message>)) {
+pub async fn dial(
+    address: String,
+    tls: Arc<ClientConfig>,
+    inboxes: Inboxes,
+    mut queue: (Sender<Message>, Receiver<Message>),
+) {
     let mut last_complaint = String::new();
     loop {
         let connect = async {
@@ -113,14 +118,16 @@ async fn converse(
         loop {
             let mut line = Vec::new();
             let mut limited = (&mut reader).take(MAX_LINE_BYTES);
-            let read = timeout(SILENCE, limited.read_until(b'\n', &mut line)).await.context("it has gone silent")?;
+            let read =
+                timeout(SILENCE, limited.read_until(b'\n', &mut line)).await.context("it has gone silent")?;
             let has_ended = read.as_ref().is_err_and(|cause| cause.kind() == ErrorKind::UnexpectedEof);
             ensure!(!has_ended && read? > 0, "it hung up: it has ended, or has no tunnel with this peer");
             let message: Message = serde_json::from_slice(&line).context("it sent a malformed message")?;
             if let Some(inbox) = inboxes.get(&message.tunnel) {
                 let _ = inbox.try_send((message, outbox.clone()));
             } else if message.says == Says::Ask {
-                let says = Says::Refused("it waits for no call from this peer about a tunnel of this name".into());
+                let says =
+                    Says::Refused("it waits for no call from this peer about a tunnel of this name".into());
                 let _ = outbox.try_send(Message { says, ..message });
             }
         }

@@ -47,9 +47,17 @@ impl Metrics {
             keyed: gauge(&registry, "keyed", "1 while a key is in force, and 0 while the tunnel is stopped")?,
             age: gauge(&registry, "key_age_seconds", "The age of the key in force, or 0")?,
             max_age: gauge(&registry, "key_max_age_seconds", "The age at which the tunnel stops")?,
-            rekeys: counter(&registry, "rekeys_total", "Keys under which this end has seen a session come up")?,
+            rekeys: counter(
+                &registry,
+                "rekeys_total",
+                "Keys under which this end has seen a session come up",
+            )?,
             stops: counter(&registry, "stops_total", "Times that the tunnel was stopped")?,
-            failures: counter(&registry, "failures_total", "Failures of the node, the other agent or the device")?,
+            failures: counter(
+                &registry,
+                "failures_total",
+                "Failures of the node, the other agent or the device",
+            )?,
             registry,
         })
     }
@@ -90,14 +98,17 @@ impl Metrics {
             let service = service_fn(move |request| {
                 std::future::ready(Ok::<_, Infallible>(metrics.answer(request.uri().path())))
             });
-            let call = http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service);
+            let call =
+                http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service);
             callers.spawn(timeout(CALL_LASTS, call));
         }
     }
 
     fn answer(&self, path: &str) -> Response<String> {
         let (status, body) = match path {
-            "/metrics" => (StatusCode::OK, TextEncoder.encode_to_string(&self.registry.gather()).unwrap_or_default()),
+            "/metrics" => {
+                (StatusCode::OK, TextEncoder.encode_to_string(&self.registry.gather()).unwrap_or_default())
+            }
             _ => (StatusCode::NOT_FOUND, "Only /metrics is here\n".into()),
         };
         let response = Response::builder().status(status).header("content-type", prometheus::TEXT_FORMAT);

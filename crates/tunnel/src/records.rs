@@ -41,7 +41,10 @@ impl Records {
     pub fn read(&self, tunnel: &str, peer: &str) -> Record {
         let text = Zeroizing::new(std::fs::read(self.path(tunnel)).unwrap_or_default());
         let saved = serde_json::from_slice::<Saved>(&text).ok();
-        saved.filter(|saved| saved.boot == self.boot && saved.peer == peer).map(|saved| saved.record).unwrap_or_default()
+        saved
+            .filter(|saved| saved.boot == self.boot && saved.peer == peer)
+            .map(|saved| saved.record)
+            .unwrap_or_default()
     }
 
     pub async fn write(&self, tunnel: &str, peer: &str, record: Record) -> Result<()> {

@@ -33,7 +33,8 @@ struct Faults {
     no_handshake: bool,
 }
 
-const ROUGH: Faults = Faults { crash: 0.03, loss: 0.3, replay: 0.02, failure: 0.0, no_key: false, no_handshake: false };
+const ROUGH: Faults =
+    Faults { crash: 0.03, loss: 0.3, replay: 0.02, failure: 0.0, no_key: false, no_handshake: false };
 
 #[derive(Default)]
 struct Site {
@@ -100,7 +101,8 @@ impl World {
                 self.in_flight.push((self.now, to, message));
             }
             [MASTER, SLAVE].into_iter().for_each(|at| self.turn(at));
-            let shared: Vec<Mark> = self.sites[MASTER].loaded.intersection(&self.sites[SLAVE].loaded).copied().collect();
+            let shared: Vec<Mark> =
+                self.sites[MASTER].loaded.intersection(&self.sites[SLAVE].loaded).copied().collect();
             if !faults.no_handshake {
                 self.sites.iter_mut().for_each(|site| site.sessions.extend(&shared));
             }
@@ -116,7 +118,8 @@ impl World {
 
     fn turn(&mut self, at: usize) {
         let (now, site) = (self.now, &mut self.sites[at]);
-        let arrived: Vec<_> = self.in_flight.extract_if(.., |(due, to, _)| *to == at && *due <= now).collect();
+        let arrived: Vec<_> =
+            self.in_flight.extract_if(.., |(due, to, _)| *to == at && *due <= now).collect();
         if now < site.starts_at {
             return;
         }
@@ -143,7 +146,9 @@ impl World {
                 Step::Report(_) => {}
                 Step::Wait(time) if time <= now => {}
                 Step::Wait(_) => match arrived.next() {
-                    Some((.., message)) => agent.receive(now, message).into_iter().for_each(|it| self.send(1 - at, it)),
+                    Some((.., message)) => {
+                        agent.receive(now, message).into_iter().for_each(|it| self.send(1 - at, it))
+                    }
                     None => return self.sites[at].agent = Some(agent),
                 },
             }
@@ -202,7 +207,10 @@ impl World {
             Job::Save(record) => site.record = record,
             Job::Load { trial: Trial { held, .. }, .. } => {
                 let (mark, born) = (held.key.mark(), self.issued[&held.id].0);
-                assert!(born > site.newest || born == site.newest && self.born.contains_key(&mark), "an old key");
+                assert!(
+                    born > site.newest || born == site.newest && self.born.contains_key(&mark),
+                    "an old key"
+                );
                 self.born.insert(mark, born);
                 site.newest = born;
                 if is_wireguard {
@@ -219,7 +227,9 @@ impl World {
             }
             Job::Audit(None) => return Outcome::Seen(site.sessions.is_empty()),
             Job::Audit(Some(key)) => {
-                return Outcome::Seen(if is_wireguard { &site.loaded } else { &site.sessions }.contains(&key.mark()));
+                return Outcome::Seen(
+                    if is_wireguard { &site.loaded } else { &site.sessions }.contains(&key.mark()),
+                );
             }
         }
         Outcome::Done
@@ -261,7 +271,8 @@ fn name_of(step: &Step) -> &'static str {
 fn for_each_seed(mut test: impl FnMut(&mut World)) {
     for seed in 0..std::env::var("SEEDS").map_or(100, |seeds| seeds.parse().unwrap()) {
         for kind in [Kind::WireGuard, Kind::Ipsec] {
-            let passed = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| test(&mut World::new(kind, seed))));
+            let passed =
+                std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| test(&mut World::new(kind, seed))));
             assert!(passed.is_ok(), "{kind:?}, seed {seed}");
         }
     }

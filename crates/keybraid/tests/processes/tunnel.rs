@@ -20,7 +20,8 @@ fn write_config(net: &Net, app: &str, files: &Net, rest: &str) -> PathBuf {
     let ([url, ca, ..], own) = (net.access(app), files.layout().application(app));
     let path = files.dir().join(format!("{app}.toml"));
     let (cert, key) = (own.cert, own.key);
-    let text = format!("url = {url:?}\nca = {ca:?}\ncert = {cert:?}\nkey = {key:?}\nstate = '{app}.state'\n{rest}");
+    let text =
+        format!("url = {url:?}\nca = {ca:?}\ncert = {cert:?}\nkey = {key:?}\nstate = '{app}.state'\n{rest}");
     std::fs::write(&path, text).unwrap();
     path
 }
@@ -32,7 +33,8 @@ struct Agent {
 
 impl Agent {
     fn start(net: &Net, app: &str, files: &Net, rest: &str) -> Self {
-        let (config, wg) = (write_config(net, app, files, &format!("{rest}\n{PEER}")), files.dir().join("wg"));
+        let (config, wg) =
+            (write_config(net, app, files, &format!("{rest}\n{PEER}")), files.dir().join("wg"));
         if !wg.exists() {
             std::fs::write(&wg, WG).unwrap();
             std::fs::set_permissions(&wg, std::fs::Permissions::from_mode(0o700)).unwrap();
@@ -40,7 +42,16 @@ impl Agent {
         let path = format!("PATH={}:/usr/bin:/bin", files.dir().display());
         let key_file = format!("KEY_FILE={}", config.with_extension("psk").display());
         let log = config.with_extension("log");
-        let command = ["env", &path, &key_file, KEYBRAID, "tunnel", "--log=debug", "--config", config.to_str().unwrap()];
+        let command = [
+            "env",
+            &path,
+            &key_file,
+            KEYBRAID,
+            "tunnel",
+            "--log=debug",
+            "--config",
+            config.to_str().unwrap(),
+        ];
         Self { _process: Daemon::start(&command, &log), log }
     }
 
@@ -60,8 +71,11 @@ async fn no_key_is_fetched_until_each_agent_has_shown_the_other_who_it_is() {
     let (net, foreign) = (Net::start(&network).await, Net::prepare(&network, Default::default()));
     let claim = claim_ports();
     let port = claim.local_addr().unwrap().port();
-    let calls = |peer: &str, name: &str| format!("[[tunnel]]\nname = '{name}'\npeer = '{peer}'\nconnect = '127.0.0.1:{port}'");
-    let waits_for = |peer: &str| format!("listen = '127.0.0.1:{port}'\n[[tunnel]]\nname = 'office'\npeer = '{peer}'");
+    let calls = |peer: &str, name: &str| {
+        format!("[[tunnel]]\nname = '{name}'\npeer = '{peer}'\nconnect = '127.0.0.1:{port}'")
+    };
+    let waits_for =
+        |peer: &str| format!("listen = '127.0.0.1:{port}'\n[[tunnel]]\nname = 'office'\npeer = '{peer}'");
 
     let alice = Agent::start(&net, "alice", &net, &calls("bob", "office"));
     let carol = Agent::start(&net, "carol", &net, &waits_for("alice"));
@@ -87,7 +101,8 @@ async fn no_key_is_fetched_until_each_agent_has_shown_the_other_who_it_is() {
     let alice = Agent::start(&net, "alice", &net, &calls("bob", "office"));
     alice.says("is in use").await;
     bob.says("is in use").await;
-    let [ours, theirs] = ["alice", "bob"].map(|app| std::fs::read(net.dir().join(format!("{app}.psk"))).unwrap());
+    let [ours, theirs] =
+        ["alice", "bob"].map(|app| std::fs::read(net.dir().join(format!("{app}.psk"))).unwrap());
     assert!(ours.len() == 44 && ours == theirs && issued_keys(&net) > 0);
     let config = net.dir().join("alice.toml");
     keybraid(&["tunnel", "--config", config.to_str().unwrap()]).fails(2, "another agent is using it");
@@ -98,13 +113,16 @@ fn a_wrong_file_is_refused_with_its_cause() {
     let net = Net::prepare(SMALL, Default::default());
     let check = |rest: &str| {
         let path = write_config(&net, "alice", &net, rest);
-        let as_from_notepad = format!("\u{feff}{}", std::fs::read_to_string(&path).unwrap().replace('\n', "\r\n"));
+        let as_from_notepad =
+            format!("\u{feff}{}", std::fs::read_to_string(&path).unwrap().replace('\n', "\r\n"));
         std::fs::write(&path, as_from_notepad).unwrap();
         keybraid(&["tunnel", "--check", "--config", path.to_str().unwrap()])
     };
     let head = "[[tunnel]]\nname = 'office'\npeer = 'bob'\nconnect = 'east.example:7400'";
     let wireguard = format!("{head}\n{PEER}\n");
-    let ipsec = format!("{head}\nipsec.children.net = {{ local_ts = ['10.1.0.0/16'], remote_ts = ['10.2.0.0/16'] }}\n");
+    let ipsec = format!(
+        "{head}\nipsec.children.net = {{ local_ts = ['10.1.0.0/16'], remote_ts = ['10.2.0.0/16'] }}\n"
+    );
     check(&wireguard).succeeds();
     check(&ipsec).succeeds();
     for (text, cause) in [

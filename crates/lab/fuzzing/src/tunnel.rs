@@ -30,7 +30,8 @@ pub const MESSAGE: Target = Target {
             r#"{"holding":"0123456789abcdef"}"#.into(),
             r#"{"refused":"no"}"#.into(),
         ];
-        says.map(|says: String| format!(r#"{{"tunnel":"office","round":"{nonce}","says":{says}}}"#).into()).into()
+        says.map(|says: String| format!(r#"{{"tunnel":"office","round":"{nonce}","says":{says}}}"#).into())
+            .into()
     },
     test_inputs: 5000,
 };
@@ -44,14 +45,18 @@ pub const VICI: Target = Target {
         assert_eq!(again, input);
         true
     },
-    examples: || texts(&["\x01\x06office\x03\x03ppk\0\x03yes\x01\x01c\x04\x02ts\x05\0\x01a\x05\0\0\x06\x02\x02"]),
+    examples: || {
+        texts(&["\x01\x06office\x03\x03ppk\0\x03yes\x01\x01c\x04\x02ts\x05\0\x01a\x05\0\0\x06\x02\x02"])
+    },
     test_inputs: 20_000,
 };
 
 pub const WIREGUARD_DUMP: Target = Target {
     name: "wireguard_dump",
     run: |input| str::from_utf8(input).is_ok_and(|text| wireguard::parse_dump(text).is_ok()),
-    examples: || texts(&["a=\tb=\t51820\toff\nc=\t(none)\t192.0.2.2:51820\t10.2.0.0/16\t1799412187\t92\t180\t25\n"]),
+    examples: || {
+        texts(&["a=\tb=\t51820\toff\nc=\t(none)\t192.0.2.2:51820\t10.2.0.0/16\t1799412187\t92\t180\t25\n"])
+    },
     test_inputs: 5000,
 };
 

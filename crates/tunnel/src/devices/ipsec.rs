@@ -23,11 +23,13 @@ const LINGER: Duration = Duration::from_millis(300);
 const HANDSHAKE_MS: &str = "2000";
 /// Each takes one of strongSwan's 16 threads.
 const MAX_HANDSHAKES: usize = 6;
-const FIXED: [(&str, &str); 4] = [("version", "2"), ("ppk_required", "yes"), ("unique", "never"), ("reauth_time", "0")];
+const FIXED: [(&str, &str); 4] =
+    [("version", "2"), ("ppk_required", "yes"), ("unique", "never"), ("reauth_time", "0")];
 /// These would open sessions behind the agent's back.
 const ACTIONS: [&str; 3] = ["start_action", "close_action", "dpd_action"];
 /// What says which packets a child is for.
-const SELECTORS: [&str; 7] = ["local_ts", "remote_ts", "mark_in", "mark_out", "if_id_in", "if_id_out", "interface"];
+const SELECTORS: [&str; 7] =
+    ["local_ts", "remote_ts", "mark_in", "mark_out", "if_id_in", "if_id_out", "interface"];
 
 /// A connection, as in `swanctl.conf`.
 #[derive(Clone, Debug, Deserialize)]
@@ -67,7 +69,10 @@ impl Settings {
         ensure!(self.children().next().is_some(), "`ipsec` needs `children`");
         for (child, settings) in self.children() {
             for name in ACTIONS {
-                ensure!(settings.get(name).is_none(), "the agent starts each session, so `{name}` cannot be set");
+                ensure!(
+                    settings.get(name).is_none(),
+                    "the agent starts each session, so `{name}` cannot be set"
+                );
             }
             for name in ["local_ts", "remote_ts"] {
                 let mut subnets = settings.list(name).peekable();
@@ -108,10 +113,20 @@ pub(crate) struct Charon {
 
 impl Charon {
     pub fn new(socket: PathBuf) -> Self {
-        Self { socket, loaded: SharedLook::new(), calls: Semaphore::new(MAX_CALLS), handshakes: Semaphore::new(MAX_HANDSHAKES) }
+        Self {
+            socket,
+            loaded: SharedLook::new(),
+            calls: Semaphore::new(MAX_CALLS),
+            handshakes: Semaphore::new(MAX_HANDSHAKES),
+        }
     }
 
-    async fn ask(&self, command: &str, message: Section, event: Option<&str>) -> Result<(Vec<Section>, Section)> {
+    async fn ask(
+        &self,
+        command: &str,
+        message: Section,
+        event: Option<&str>,
+    ) -> Result<(Vec<Section>, Section)> {
         let call = async { timeout(TIMEOUT, vici::call(&self.socket, command, &message, event)).await? };
         call.await.with_context(|| format!("strongSwan, {command}"))
     }
@@ -131,7 +146,8 @@ impl Charon {
         let (events, _) = self.ask("list-sas", Section::default(), Some("list-sa")).await?;
         let session = |(connection, session): (&str, &Section)| {
             let children = session.section("child-sas").into_iter().flat_map(Section::sections);
-            let working = children.filter(|(_, child)| matches!(child.text("state"), Some("INSTALLED" | "REKEYING")));
+            let working =
+                children.filter(|(_, child)| matches!(child.text("state"), Some("INSTALLED" | "REKEYING")));
             Session {
                 connection: connection.into(),
                 id: session.text("uniqueid").unwrap_or_default().into(),
@@ -178,21 +194,27 @@ impl Ipsec {
 
     fn is_up(&self, loaded: &Loaded, key: &Key) -> bool {
         let name = self.name_of(key);
-        let sessions = || loaded.sessions.iter().filter(|session| session.connection == name && session.is_under_ppk);
-        self.settings.children().all(|(child, _)| sessions().any(|session| session.children.iter().any(|up| up == child)))
+        let sessions =
+            || loaded.sessions.iter().filter(|session| session.connection == name && session.is_under_ppk);
+        self.settings
+            .children()
+            .all(|(child, _)| sessions().any(|session| session.children.iter().any(|up| up == child)))
     }
 
     /// A restart of strongSwan removes the guard, and so does `swanctl --load-all`.
     async fn guard(&self) -> Result<()> {
         let dropping = |guards: Section, (name, child): (&str, &Section)| {
-            let selectors = child.0.iter().filter(|(name, _)| SELECTORS.contains(&&**name)).cloned().collect();
+            let selectors =
+                child.0.iter().filter(|(name, _)| SELECTORS.contains(&&**name)).cloned().collect();
             guards.with_section(name, Section(selectors).with("mode", "drop").with("start_action", "trap"))
         };
         let connection = Section::default()
             // So that no caller matches it.
             .and("remote_addrs", Value::List(vec![b"127.0.0.1".into()]))
             .with_section("children", self.settings.children().fold(Section::default(), dropping));
-        self.charon.change("load-conn", Section::default().with_section(&self.guards_name(), connection)).await
+        self.charon
+            .change("load-conn", Section::default().with_section(&self.guards_name(), connection))
+            .await
     }
 
     fn guards_name(&self) -> String {
@@ -208,16 +230,20 @@ impl Device for Ipsec {
         let ppk = Section::default().with("id", &name).with("type", "ppk").with("data", key);
         self.charon.change("load-shared", ppk.and("owners", Value::List(vec![name.clone().into()]))).await?;
         let connection = self.settings.0.clone().with("ppk_id", &name);
-        let connection = FIXED.iter().fold(connection, |connection, (name, value)| connection.with(name, value));
+        let connection =
+            FIXED.iter().fold(connection, |connection, (name, value)| connection.with(name, value));
         self.charon.change("load-conn", Section::default().with_section(&name, connection)).await?;
         if self.is_master {
             let children: Vec<&str> = self.settings.children().map(|(child, _)| child).collect();
             for child in children {
-                let start = Section::default().with("ike", &name).with("child", child).with("timeout", HANDSHAKE_MS);
+                let start =
+                    Section::default().with("ike", &name).with("child", child).with("timeout", HANDSHAKE_MS);
                 let _turns = (self.handshakes.0.acquire().await?, self.charon.handshakes.acquire().await?);
                 match self.charon.ask("initiate", start, None).await {
                     // A slow one goes on.
-                    Err(cause) if !cause.root_cause().to_string().contains("not established after") => return Err(cause),
+                    Err(cause) if !cause.root_cause().to_string().contains("not established after") => {
+                        return Err(cause);
+                    }
                     _ => {}
                 }
             }
@@ -242,17 +268,23 @@ impl Device for Ipsec {
         if keep.is_some() {
             sleep(LINGER).await;
         }
-        let is_stale =
-            |session: &Session| self.is_a_keys(&session.connection) && Some(&session.connection) != keep.as_ref();
+        let is_stale = |session: &Session| {
+            self.is_a_keys(&session.connection) && Some(&session.connection) != keep.as_ref()
+        };
         let loaded = self.charon.look().await?;
         let stale: Vec<&Session> = loaded.sessions.iter().filter(|session| is_stale(session)).collect();
         let mut failure = Ok(());
         for session in stale {
-            let end = Section::default().with("ike-id", &session.id).with("force", "yes").with("timeout", "-1");
+            let end =
+                Section::default().with("ike-id", &session.id).with("force", "yes").with("timeout", "-1");
             failure = failure.and(self.charon.change("terminate", end).await);
         }
         // The other end may have been quicker.
-        if failure.is_err() && self.charon.look().await?.sessions.iter().any(is_stale) { failure } else { Ok(()) }
+        if failure.is_err() && self.charon.look().await?.sessions.iter().any(is_stale) {
+            failure
+        } else {
+            Ok(())
+        }
     }
 
     async fn audit(&self, keep: Option<&Key>) -> Result<bool> {

@@ -173,7 +173,11 @@ pub(super) async fn call(
             }
             Some((&RESPONSE, rest)) => {
                 let response = Section::decode(rest)?;
-                ensure!(response.text("success") != Some("no"), "{}", response.text("errmsg").unwrap_or("refused"));
+                ensure!(
+                    response.text("success") != Some("no"),
+                    "{}",
+                    response.text("errmsg").unwrap_or("refused")
+                );
                 return Ok((events, response));
             }
             _ => bail!("it has no such command"),

@@ -35,9 +35,13 @@ pub struct Settings {
 
 impl Settings {
     pub(crate) fn check(&self) -> Result<()> {
-        let is_plain = self.interface.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_=+.-".contains(&byte));
+        let is_plain =
+            self.interface.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_=+.-".contains(&byte));
         let is_name = is_plain && (1..16).contains(&self.interface.len());
-        ensure!(is_name && !["all", "interfaces"].contains(&&*self.interface), "`interface` is no interface's name");
+        ensure!(
+            is_name && !["all", "interfaces"].contains(&&*self.interface),
+            "`interface` is no interface's name"
+        );
         let is_key = BASE64_STANDARD.decode(&self.peer).is_ok_and(|key| key.len() == 32);
         ensure!(is_key, "`wireguard.peer` must be the other end's public key, as `wg pubkey` prints it");
         Ok(())
@@ -141,7 +145,10 @@ impl Device for WireGuard {
 
     async fn load(&self, trial: &Trial) -> Result<()> {
         if self.is_master {
-            ensure!(self.look(|peer| peer.endpoint != NONE).await?, "the end with `connect` needs its peer's endpoint");
+            ensure!(
+                self.look(|peer| peer.endpoint != NONE).await?,
+                "the end with `connect` needs its peer's endpoint"
+            );
             return self.reset(&trial.held.key).await;
         }
         self.set(&trial.held.key).await?;

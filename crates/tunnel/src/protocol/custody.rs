@@ -156,7 +156,9 @@ impl Custody {
                 self.withdraw();
                 self.report_failure("no session came up under the new key");
             }
-            (Job::Try(_), _) if self.is_master && self.loading == Loading::Unknown => self.loading = Loading::Due,
+            (Job::Try(_), _) if self.is_master && self.loading == Loading::Unknown => {
+                self.loading = Loading::Due
+            }
             (Job::Try(_), _) => self.not_before = now + TRY_EVERY,
             (_, Outcome::Failed(cause)) => {
                 self.report_failure(cause);
@@ -169,12 +171,14 @@ impl Custody {
             (Job::Save(_), _) => self.is_saved = true,
             (Job::Load { .. }, _) => {
                 // The slave has to answer before there can be anything to see.
-                (self.loading, self.not_before) = (Loading::Done, if self.is_master { 0 } else { now + TRY_EVERY });
+                (self.loading, self.not_before) =
+                    (Loading::Done, if self.is_master { 0 } else { now + TRY_EVERY });
             }
             (Job::Settle { .. }, _) => (self.is_settled, self.withdrawn) = (true, None),
             (Job::Audit(_), seen) => {
                 self.misses = if matches!(seen, Outcome::Seen(true)) { 0 } else { self.misses + 1 };
-                let again = if self.misses == 0 { (now + 1).next_multiple_of(AUDIT_EVERY) } else { now + TRY_EVERY };
+                let again =
+                    if self.misses == 0 { (now + 1).next_multiple_of(AUDIT_EVERY) } else { now + TRY_EVERY };
                 self.not_before = again;
                 if self.misses == MISSES_TO_STOP {
                     self.stop("its key or its session has gone from the device");

@@ -74,7 +74,8 @@ impl Derived {
     pub fn new(terms: &Terms, round: Nonce, nonce: Nonce, id: Uuid, secret: &Secret) -> Self {
         let [name, master, slave] = [&terms.name, &terms.master, &terms.slave].map(String::as_bytes);
         let labelled = |label: &[u8]| {
-            let context = [b"keybraid tunnel 1", label, name, master, slave, &round.0, &nonce.0, id.as_bytes()];
+            let context =
+                [b"keybraid tunnel 1", label, name, master, slave, &round.0, &nonce.0, id.as_bytes()];
             derive(secret.expose(), &context)
         };
         Self {

@@ -16,8 +16,15 @@ enum Phase {
     /// For its turn.
     Queued,
     Asking,
-    Fetching { nonce: Nonce, since: Millis },
-    Offering { nonce: Nonce, since: Millis, derived: Derived },
+    Fetching {
+        nonce: Nonce,
+        since: Millis,
+    },
+    Offering {
+        nonce: Nonce,
+        since: Millis,
+        derived: Derived,
+    },
     Trying(Mark),
 }
 
@@ -105,8 +112,12 @@ impl Master {
     pub fn receive(&mut self, now: Millis, terms: &Terms, custody: &mut Custody, round: Nonce, says: Says) {
         match (&self.phase, says) {
             _ if round != self.round || now >= self.until => {}
-            (Phase::Asking, Says::Ready(nonce)) => self.enter(Phase::Fetching { nonce, since: now }, now + PATIENCE),
-            (Phase::Offering { since, derived, .. }, Says::Loaded(proof)) if proof == derived.slaves_proof => {
+            (Phase::Asking, Says::Ready(nonce)) => {
+                self.enter(Phase::Fetching { nonce, since: now }, now + PATIENCE)
+            }
+            (Phase::Offering { since, derived, .. }, Says::Loaded(proof))
+                if proof == derived.slaves_proof =>
+            {
                 let (mark, since) = (derived.key.mark(), *since);
                 if custody.is_idle() && now < since + terms.max_age {
                     custody.begin(now, Held { id: derived.id, key: derived.key.clone(), since });

@@ -11,7 +11,10 @@ const ROUND_LASTS: Millis = 3 * PATIENCE;
 
 enum Phase {
     Ready,
-    Collecting { id: Uuid, proof: Proof },
+    Collecting {
+        id: Uuid,
+        proof: Proof,
+    },
     /// An earlier trial may have to end first.
     Collected(Derived),
     Loading(Derived),
