@@ -45,3 +45,41 @@ async fn the_etsi014_client_crate_works_unmodified() {
     assert!(build.status().unwrap().success());
     outside_client_works(&mut Command::new(format!("{target}/debug/keybraid-interop"))).await;
 }
+
+#[tokio::test]
+#[ignore = "needs the crate daisyway, installed"]
+async fn daisyway_works_unmodified() {
+    let (net, claim) = (Net::start(SMALL).await, claim_ports());
+    net.pair().rekey().await;
+    let (address, file) = (claim.local_addr().unwrap(), |app: &str, kind| net.dir().join(app).with_extension(kind));
+    let start = |app: &str, peer: &str, part: &str| {
+        let ([url, ca, cert, key], out) = (net.access(app), file(app, "out"));
+        let [own_key, peers_key] = [app, peer].map(|name| format!("{name:A<43}="));
+        let config = format!(
+            "peer.{part} = '{address}'
+            outfile.path = {out:?}
+            wireguard = {{ self_public_key = '{own_key}', peer_public_key = '{peers_key}' }}
+            [etsi014]
+            url = '{url}'
+            remote_sae_id = '{peer}'
+            interval_secs = 1
+            tls_cacert = {ca:?}
+            tls_cert = {cert:?}
+            tls_key = {key:?}"
+        );
+        let path = file(app, "toml");
+        std::fs::write(&path, config).unwrap();
+        let command = ["env", "no_proxy=*", "daisyway", "exchange", "--config", path.to_str().unwrap()];
+        Daemon::start(&command, &file(app, "log"))
+    };
+    let _ends = [start("alice", "bob", "listen"), start("bob", "alice", "endpoint")];
+
+    // An end with no key writes a random one.
+    let mut agreed = std::collections::BTreeSet::new();
+    until("both ends have had the same three keys", async || {
+        let [ours, theirs] = ["alice", "bob"].map(|app| std::fs::read(file(app, "out")).unwrap_or_default());
+        agreed.extend((ours.len() == 44 && ours == theirs).then_some(ours));
+        agreed.len() == 3
+    })
+    .await;
+}
