@@ -86,25 +86,33 @@ struct Client {
 impl Client {
     #[new]
     fn new(url: &str, ca: PathBuf, cert: PathBuf, key: PathBuf, deadline: f64) -> PyResult<Self> {
-        let deadline = Duration::try_from_secs_f64(deadline.clamp(0.0, u32::MAX.into())).ok().filter(|time| !time.is_zero());
-        let deadline = deadline.ok_or_else(|| PyValueError::new_err("the deadline must be a positive number of seconds"))?;
+        let deadline = Duration::try_from_secs_f64(deadline.clamp(0.0, u32::MAX.into()))
+            .ok()
+            .filter(|time| !time.is_zero());
+        let deadline = deadline
+            .ok_or_else(|| PyValueError::new_err("the deadline must be a positive number of seconds"))?;
         let client = keybraid_client::Client::open(url, ca, cert, key).map_err(|error| match error {
             Error::Connection(cause) => PyValueError::new_err(cause.to_string()),
             error => raise(&error),
         })?;
-        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("keybraid").enable_all().build()?;
+        let runtime =
+            Builder::new_multi_thread().worker_threads(1).thread_name("keybraid").enable_all().build()?;
         let client = Mutex::new(Some(Arc::new(client.with_deadline(deadline))));
         Ok(Self { client, runtime: Some(runtime), process: std::process::id() })
     }
 
     fn status(&self, slave: String) -> PyResult<Call> {
         let client = self.client()?;
-        self.start(async move { Ok(Answer::Json(serde_json::json!(client.status(&slave).await?).to_string())) })
+        self.start(
+            async move { Ok(Answer::Json(serde_json::json!(client.status(&slave).await?).to_string())) },
+        )
     }
 
     fn new_keys(&self, slave: String, count: u32, bits: u32, shielded: bool) -> PyResult<Call> {
         let client = self.client()?;
-        self.start(async move { client.new_keys(&slave, Want { count, bits, shielded }).await.map(Answer::Keys) })
+        self.start(
+            async move { client.new_keys(&slave, Want { count, bits, shielded }).await.map(Answer::Keys) },
+        )
     }
 
     fn collect_keys(&self, master: String, ids: Vec<u128>) -> PyResult<Call> {
@@ -128,7 +136,9 @@ impl Client {
 impl Client {
     fn runtime(&self) -> PyResult<&Runtime> {
         let own = self.runtime.as_ref().filter(|_| self.process == std::process::id());
-        own.ok_or_else(|| PyRuntimeError::new_err("a client cannot be used after a fork: make one in each process"))
+        own.ok_or_else(|| {
+            PyRuntimeError::new_err("a client cannot be used after a fork: make one in each process")
+        })
     }
 
     fn client(&self) -> PyResult<Shared> {

@@ -51,7 +51,8 @@ async fn the_etsi014_client_crate_works_unmodified() {
 async fn daisyway_works_unmodified() {
     let (net, claim) = (Net::start(SMALL).await, claim_ports());
     net.pair().rekey().await;
-    let (address, file) = (claim.local_addr().unwrap(), |app: &str, kind| net.dir().join(app).with_extension(kind));
+    let (address, file) =
+        (claim.local_addr().unwrap(), |app: &str, kind| net.dir().join(app).with_extension(kind));
     let start = |app: &str, peer: &str, part: &str| {
         let ([url, ca, cert, key], out) = (net.access(app), file(app, "out"));
         let [own_key, peers_key] = [app, peer].map(|name| format!("{name:A<43}="));
