@@ -21,6 +21,7 @@ pub const DELTAS_FILE: &str = "deltas.jsonl";
 pub const AWAITED_FILE: &str = "awaited.json";
 /// A node has one, and one for each side of a race.
 pub const MAX_EDITIONS: usize = 64;
+const LINES_TO_A_THREAD: usize = 512;
 
 #[derive(Clone, Debug, Default)]
 pub struct Editions {
@@ -152,13 +153,22 @@ fn with_deltas(folder: &Folder, base: Edition) -> Result<Edition> {
             let lines = bytes
                 .split_inclusive(|byte| *byte == b'\n')
                 .take_while(|line| line.ends_with(b"\n") && !line.contains(&0));
-            let deltas = lines.map(serde_json::from_slice).collect::<Result<Vec<Delta>, _>>()?;
+            let deltas = parse_deltas(&Vec::from_iter(lines))?;
             let is_later = deltas.len() > best.deltas().count() && deltas[0].after() == base.id();
             if is_later { base.extended(&deltas) } else { Ok(best) }
         };
         read().with_context(|| {
             format!("{} is damaged; delete it, and the nodes will give its changes back", path.display())
         })
+    })
+}
+
+/// A long log is most of the work of a command, so threads share it.
+fn parse_deltas(lines: &[&[u8]]) -> serde_json::Result<Vec<Delta>> {
+    let parse = |part: &[&[u8]]| Vec::from_iter(part.iter().map(|line| serde_json::from_slice(line)));
+    std::thread::scope(|scope| {
+        let parts = Vec::from_iter(lines.chunks(LINES_TO_A_THREAD).map(|part| scope.spawn(move || parse(part))));
+        parts.into_iter().flat_map(|part| part.join().expect("parsing does not panic")).collect()
     })
 }
 

@@ -5,7 +5,7 @@
 //! there, until someone puts another file in that place.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufWriter, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,6 +20,7 @@ use super::edition::Edition;
 use super::editions::DELTAS_FILE;
 use super::sealed::SealedFile;
 use super::settings::NodeSettings;
+use super::text::sha256_hex;
 
 /// The record's name in the data folder, where it is if the node cannot write beside `node.toml`.
 const SEALED_RECORD: &str = "configuration";
@@ -107,10 +108,11 @@ impl Folder {
 
     /// `None` if the file already holds this text.
     pub(super) fn replacement(&self, path: &Path, text: &str) -> Option<Replacement> {
-        let is_same = self.bytes(path).is_ok_and(|old| *Zeroizing::new(old) == text.as_bytes());
+        let before = digest_of(&self.join(path));
+        let is_same = self.recorded(path).map_or_else(|| before == Some(sha256_hex(text)), |old| old == text);
         (!is_same).then(|| Replacement {
             path: path.strip_prefix(self.join("")).unwrap_or(path).into(),
-            before: digest_of(&self.join(path)),
+            before,
             text: Arc::new(text.to_owned().into()),
         })
     }
@@ -164,10 +166,9 @@ impl Folder {
     }
 
     fn write_record(&self, sealed: Option<&SealedFile>) -> Result<()> {
-        let record = Zeroizing::new(serde_json::to_vec(&self.unwritten)?);
         match sealed {
-            Some(sealed) => write_durably(&sealed.path, &sealed.seal(&record)?),
-            None => write_durably(&self.record_path(), &record),
+            Some(sealed) => write_durably(&sealed.path, &sealed.seal(&Zeroizing::new(serde_json::to_vec(&self.unwritten)?))?),
+            None => write_with(&self.record_path(), |file| Ok(serde_json::to_writer(file, &self.unwritten)?)),
         }
     }
 
@@ -194,19 +195,31 @@ impl Folder {
 }
 
 fn digest_of(path: &Path) -> Option<String> {
-    fs::read(path).ok().map(|bytes| hex::encode(Sha256::digest(Zeroizing::new(bytes))))
+    let (mut file, mut digest, mut buffer) = (File::open(path).ok()?, Sha256::new(), Zeroizing::new(vec![0; 1 << 16]));
+    loop {
+        match file.read(&mut buffer).ok()? {
+            0 => return Some(hex::encode(digest.finalize())),
+            bytes => digest.update(&buffer[..bytes]),
+        }
+    }
 }
 
 fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
+    write_with(path, |file| file.write_all(bytes))
+}
+
+fn write_with(path: &Path, fill: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>) -> Result<()> {
     let folder = path.parent().context("a file has a folder")?;
     let write = || {
         fs::create_dir_all(folder)?;
         // Only its owner can read a temporary file, which suits a new private key.
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        let file = tempfile::NamedTempFile::new_in(folder)?;
         if let Ok(old) = fs::metadata(path) {
             file.as_file().set_permissions(old.permissions())?;
         }
-        file.write_all(bytes)?;
+        let mut buffered = BufWriter::new(file.as_file());
+        fill(&mut buffered)?;
+        buffered.into_inner()?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         File::open(folder)?.sync_all()

@@ -119,6 +119,13 @@ impl Relay {
             EditionsMessage::Reached(number, id) => {
                 (!own.has_reached(&id, number)).then_some(Reaction::Compare)
             }
+            // A connection has opened, as when a cut has healed. Revocations go first, without being asked for.
+            EditionsMessage::These(_, ids) => {
+                let lacked = own.deltas_after(ids.first()?)?;
+                let revoking = lacked.iter().filter(|delta| delta.revokes()).take(MAX_OVERTAKING);
+                let heads = Vec::from_iter(revoking.map(|delta| delta.head_text().into()));
+                (!heads.is_empty()).then(|| Reaction::Answer(EditionsMessage::Deltas(Vec::new(), heads)))
+            }
             EditionsMessage::After(id, heard) => {
                 let Batch { next, overtaking } = Batch::of(own, &id, heard);
                 let next = next.iter().map(|delta| delta.text().into()).collect();

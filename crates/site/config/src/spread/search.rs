@@ -209,6 +209,7 @@ impl World {
                 && let Some(run) = &mut self.machines[own].run
             {
                 run.rounds.differs(self.now, id(other));
+                self.send([own, other], EditionsMessage::These(0, self.machines[own].held.ids()));
             }
         }
     }

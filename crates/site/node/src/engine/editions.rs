@@ -67,6 +67,7 @@ impl Inquiries {
                 // The one that is behind may be unable to dial.
                 if asked_at == UNASKED && ids != config.revision.editions {
                     let _ = self.ahead.try_send(from.machine);
+                    let _ = self.relay.try_send((from.machine, EditionsMessage::These(UNASKED, ids.clone())));
                 }
                 let Some(informant) = self.informants.get_mut(&from.machine).filter(|_| asked_at != UNASKED)
                 else {
