@@ -65,10 +65,9 @@ def its_bundle_is_a_kubernetes_secret() -> Faults:
         must(run("mount", "--bind", "-o", "ro", folder, folder))
         net["b"].command += ["--data", str(data / "data")]
         net.start("b")
-        bob, carol, statuses = net.caller("bob", "b"), net.caller("carol", "b"), set()
-        wait_for("a key", lambda: statuses.add(status := carol.call("alice", "enc_keys").status) or status == 200)
-        if statuses & {400, 401}:
-            yield "it gave a final answer before it had the applications"
+        bob, carol = net.caller("bob", "b"), net.caller("carol", "b")
+        if carol.insist("alice", "enc_keys").status != 200:
+            yield "it gave a final answer before it had the applications, or never got them"
         if (done := net.admin("revoke", "carol")).returncode:
             yield f"it refuses a change: {done.stderr}"
         net.kill("a", "b")
