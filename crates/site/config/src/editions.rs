@@ -167,7 +167,8 @@ fn with_deltas(folder: &Folder, base: Edition) -> Result<Edition> {
 fn parse_deltas(lines: &[&[u8]]) -> serde_json::Result<Vec<Delta>> {
     let parse = |part: &[&[u8]]| Vec::from_iter(part.iter().map(|line| serde_json::from_slice(line)));
     std::thread::scope(|scope| {
-        let parts = Vec::from_iter(lines.chunks(LINES_TO_A_THREAD).map(|part| scope.spawn(move || parse(part))));
+        let parts =
+            Vec::from_iter(lines.chunks(LINES_TO_A_THREAD).map(|part| scope.spawn(move || parse(part))));
         parts.into_iter().flat_map(|part| part.join().expect("parsing does not panic")).collect()
     })
 }

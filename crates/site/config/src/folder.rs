@@ -167,7 +167,10 @@ impl Folder {
 
     fn write_record(&self, sealed: Option<&SealedFile>) -> Result<()> {
         match sealed {
-            Some(sealed) => write_durably(&sealed.path, &sealed.seal(&Zeroizing::new(serde_json::to_vec(&self.unwritten)?))?),
+            Some(sealed) => write_durably(
+                &sealed.path,
+                &sealed.seal(&Zeroizing::new(serde_json::to_vec(&self.unwritten)?))?,
+            ),
             None => write_with(&self.record_path(), |file| Ok(serde_json::to_writer(file, &self.unwritten)?)),
         }
     }
@@ -195,7 +198,8 @@ impl Folder {
 }
 
 fn digest_of(path: &Path) -> Option<String> {
-    let (mut file, mut digest, mut buffer) = (File::open(path).ok()?, Sha256::new(), Zeroizing::new(vec![0; 1 << 16]));
+    let (mut file, mut digest, mut buffer) =
+        (File::open(path).ok()?, Sha256::new(), Zeroizing::new(vec![0; 1 << 16]));
     loop {
         match file.read(&mut buffer).ok()? {
             0 => return Some(hex::encode(digest.finalize())),
