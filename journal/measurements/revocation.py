@@ -10,12 +10,15 @@ import signal
 import socket
 import sys
 import time
+from functools import partial
 
 from bugs.rig import Background, Net, Shape, bundle, links, now, ring
 from bugs.rig.client import rekey
 from bugs.rig.lines import Lines
 from bugs.rig.tools import wait_for
-from journal.measurements.large_directory import report
+
+# The rig logs each command on standard output.
+report = partial(print, file=sys.stderr)
 
 
 def enlarge(net: Net, node: str) -> None:
