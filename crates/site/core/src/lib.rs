@@ -95,6 +95,7 @@ pub use machine::{Action, Event, Line, Machine, Machines};
 pub use moves::{Debt, History, Moves, Stay};
 pub use names::{MachineId, Side};
 pub use node::Node;
+pub use policy::CRITICAL_HELD_S;
 pub use revocations::Revocations;
 pub use status::*;
 pub use topology::{LinkSpec, Topology};

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use keybraid_core::CRITICAL_HELD_S;
 use keybraid_model::{FaultKind, LinkFault, Scenario};
 use keybraid_plan::Prices;
 
@@ -146,12 +147,30 @@ impl<'a> Books<'a> {
 
     /// What the links can have held at this moment beyond the share `kept` of the most that they have, at these prices.
     pub fn stored_beyond(&self, kept: f64, prices: &Prices, at: usize) -> f64 {
-        let held = |by: usize| {
-            let mut stored = self.stored[by].clone();
-            self.blocked_at(at).for_each(|link| stored[link] = 0.0);
-            prices.worth(&stored) - prices.cost(&self.got[by])
-        };
+        let held = |by: usize| self.held(prices, by, at);
         (held(at) - kept * (0..=at).map(held).fold(0.0, f64::max)).max(0.0)
+    }
+
+    /// The most that the links can have held at moment `by`, but for those that are blocked `at` another.
+    fn held(&self, prices: &Prices, by: usize, at: usize) -> f64 {
+        let mut stored = self.stored[by].clone();
+        self.blocked_at(at).for_each(|link| stored[link] = 0.0);
+        prices.worth(&stored) - prices.cost(&self.got[by])
+    }
+
+    /// For each moment up to the end of `steps`, what the links may keep for these pairs of sites: what they would take in ten minutes, up
+    /// to half of a peak that they have not spent.
+    pub fn kept_for(&self, sites: &[usize], prices: &Prices, steps: &Range<usize>) -> Vec<f64> {
+        let got = |by: usize| sites.iter().map(|&at| prices.demands[at] * self.got[by][at]).sum::<f64>();
+        let rate = |by: usize, over_s: f64| {
+            (got(by) - got(by.saturating_sub((over_s / self.step_s).ceil() as usize))) / over_s
+        };
+        let review = |kept: &mut f64, by: usize| {
+            let held = self.held(prices, by, steps.start).max(0.0);
+            *kept = kept.clamp(held / 2.0, held).min(CRITICAL_HELD_S * rate(by, 30.0).max(rate(by, 300.0)));
+            Some(*kept)
+        };
+        (0..=steps.end).scan(0.0, review).collect()
     }
 
     /// What each link released over these steps and had room for, unless it was blocked.

@@ -176,7 +176,11 @@ impl<'a> Judge<'a> {
             if self.first_open(near_s.clone()).is_none() {
                 break;
             }
-            let Some((_, by, prices)) = self.tightest(&takeover, steps.end, &kept, 1.0) else { break };
+            // Up to half of the supply may be kept for others.
+            let ceiling = if self.kept_for().is_empty() { 1.0 } else { 2.0 };
+            let Some((supply, by, prices)) = self.tightest(&takeover, steps.end, &kept, ceiling) else {
+                break;
+            };
             let fair = fair.get_or_insert_with(|| self.fair_fractions(&takeover, by));
             let (mut start, fair_bits) = (steps.start, times(fair, &takeover.demand(by)));
             while let Some(mut shortage) = self.next_shortage(&takeover, &prices, start..steps.end) {
@@ -185,6 +189,9 @@ impl<'a> Judge<'a> {
                 let is_needed =
                     self.justify(&shortage, &takeover, Finding::Shed(self.class, steps.start as u32));
                 found.push((shortage, is_needed));
+            }
+            if supply >= 1.0 {
+                break;
             }
             let needy: Vec<_> = (0..kept.len()).filter(|&at| prices.demands[at] > 0.0).collect();
             let mut rest = prices;
@@ -199,6 +206,12 @@ impl<'a> Judge<'a> {
             }
         }
         found
+    }
+
+    /// The pairs of sites for which links keep key from this class. Bulk's supply has no such key in it.
+    fn kept_for(&self) -> Vec<usize> {
+        let higher = CLASSES.iter().zip(&self.classes).filter(|(class, _)| **class < self.class);
+        higher.filter(|_| self.class == Priority::Normal).flat_map(|(_, sites)| sites.clone()).collect()
     }
 
     /// The fraction of each demand up to this moment that is its fair share.
@@ -242,8 +255,10 @@ impl<'a> Judge<'a> {
 
     /// The first shortage in `steps` that these prices prove, for a router that has refused no more than it had to.
     fn next_shortage(&self, takeover: &Takeover, prices: &Prices, steps: Range<usize>) -> Option<Shortage> {
-        let lacked =
-            |by: usize| prices.cost(&takeover.demand(by)) - (1.0 + 1e-9) * prices.worth(&takeover.supply(by));
+        let kept = self.books.kept_for(&self.kept_for(), prices, &steps);
+        let lacked = |by: usize| {
+            prices.cost(&takeover.demand(by)) + kept[by] - (1.0 + 1e-9) * prices.worth(&takeover.supply(by))
+        };
         let refused = lacked(steps.start).max(0.0);
         let deficit = |by: usize| lacked(by) - refused;
         let (mut from, mut dry) = ((steps.start, deficit(steps.start)), steps.start);

@@ -119,3 +119,16 @@ fn bulk_is_served_on_young_links() {
     let report = run(&Scenario::parse_on(network, TRAFFIC).unwrap());
     keybraid_bugs::timing_bug("P110", "in class bulk", || assert_eq!(report.rekeys.refused, 0, "{report}"));
 }
+
+/// P47. The links store 300 kB in a minute. A rush then takes all that it may, and `a` loses both its links.
+#[test]
+fn a_normal_rush_leaves_critical_pairs_their_key_for_a_cut() {
+    const TRAFFIC: &str = "head_start_s = 1\nduration_s = 180
+        traffic = [{ from = 'a', to = 'b', pairs = 30, priority = 'critical' },
+                   { from = 'a', to = 'b', pairs = 50, key_bits = 8192, start_s = 60, stop_s = 70 }]
+        fault = [{ at_s = 70, kind = 'link-cut', link = ['a', 'b'] }, { at_s = 70, kind = 'link-cut', link = ['a', 'c'] }]";
+    let network = Network::parse(TRIANGLE, "network.toml").unwrap();
+    let report = run(&Scenario::parse_on(network, TRAFFIC).unwrap());
+    assert!((200..400).contains(&refused(&report, Priority::Normal)), "{report}");
+    assert_eq!((refused(&report, Priority::Critical), report.rekeys.missed), (0, 0), "{report}");
+}

@@ -26,6 +26,8 @@ const REOPENS_WITHIN: Micros = 100 * MILLISECOND;
 pub(crate) struct Quote<'a> {
     pub spec: &'a LinkSpec,
     pub level: u32,
+    /// What has been left out of that, since it is held for higher ranks.
+    pub hidden: u32,
     pub burst: Burst,
     pub terms: Terms,
     pub age: Micros,
@@ -112,7 +114,7 @@ impl Levels {
         let Sighting { level, at } =
             sighting.filter(|seen| now < seen.at + SIGHTING_LASTS).unwrap_or(reported);
         let (spec, typical_bytes_per_s) = (&self.topology.links()[link], self.typical_bytes_per_s);
-        Quote { spec, level, burst: gossip.burst, terms: gossip.terms, age: now - at, typical_bytes_per_s }
+        Quote { spec, level, hidden: 0, burst: gossip.burst, terms: gossip.terms, age: now - at, typical_bytes_per_s }
     }
 
     /// The longest time between bursts of any link that expects one.

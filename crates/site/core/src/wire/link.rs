@@ -107,6 +107,8 @@ pub struct Terms {
     pub widening_percent: u16,
     /// The shares of its rate that the critical and the normal class take, out of 255.
     pub taken: [u8; 2],
+    /// The bytes that it holds for guarantees, and beyond those for the critical class.
+    pub held: [u32; 2],
     /// The bytes of its reserve that bulk must leave. [`LinkMessage::Gossip`] carries this apart.
     #[serde(skip)]
     pub kept: u32,

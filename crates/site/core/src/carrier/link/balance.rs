@@ -4,7 +4,7 @@ use super::Link;
 use crate::env::Env;
 use crate::policy::pools::{self, Appetite};
 use crate::wire::{LinkMessage, Message};
-use crate::{MILLISECOND, Micros};
+use crate::{MILLISECOND, Micros, Priority};
 
 /// Ends that disagree about the pool would otherwise hand pad back and forth without pause.
 const GIFT_PAUSE: Micros = 10 * MILLISECOND;
@@ -38,7 +38,7 @@ impl Link {
             &self.spec,
             &env.config.limits,
             self.level(env),
-            self.strain.terms.saved,
+            self.strain.terms.saved.saturating_add(self.strain.terms.held_from(Priority::Normal)),
             targets,
         );
         let is_in_use = self.sent_bytes + self.received_bytes > 0;

@@ -1,0 +1,87 @@
+//! Key that a link holds for the higher ranks. To the lower ones it is not there, so their floors, prices and
+//! rations all work on what is left.
+
+use crate::decay::Fading;
+use crate::levels::Quote;
+use crate::wire::{Claim, Terms};
+use crate::{Micros, Priority};
+
+/// A link holds what its critical stocks would take in this long, up to half of its peak.
+pub const CRITICAL_HELD_S: f64 = 600.0;
+
+/// What a link's leader remembers, to tell how much that is.
+#[derive(Default)]
+pub(super) struct ForCritical {
+    /// One notices new stocks soon. The other outlasts their turns on other paths.
+    lately: Fading<30>,
+    usually: Fading<300>,
+    bytes: u32,
+}
+
+impl ForCritical {
+    pub fn on_carried(&mut self, now: Micros, bytes: u32) {
+        self.lately.add(now, bytes);
+        self.usually.add(now, bytes);
+    }
+
+    /// It rises with the level, and falls as critical stocks spend it or leave. A peak that they have spent is
+    /// forgotten, or normal traffic would be refused after a repair until half of it was back.
+    pub fn review(&mut self, now: Micros, level: u32, bridge: u32) -> u32 {
+        let wanted = CRITICAL_HELD_S * self.lately.per_second(now).max(self.usually.per_second(now));
+        self.bytes = self.bytes.clamp(level.saturating_sub(bridge) / 2, level).min(wanted as u32);
+        self.bytes
+    }
+}
+
+impl Terms {
+    pub(crate) fn held_from(&self, priority: Priority) -> u32 {
+        let [for_guarantees, for_critical] = self.held;
+        match priority {
+            Priority::Critical => for_guarantees,
+            Priority::Normal | Priority::Bulk => for_guarantees.saturating_add(for_critical),
+        }
+    }
+
+    pub(super) fn held_from_claim(&self, claim: Claim) -> u32 {
+        match claim {
+            Claim::Essential => 0,
+            Claim::Share { priority, .. } => self.held_from(priority),
+        }
+    }
+}
+
+impl Quote<'_> {
+    /// The link as a shipment with this claim sees it.
+    pub(super) fn open_to(self, claim: Claim) -> Self {
+        self.hiding(self.terms.held_from_claim(claim))
+    }
+
+    pub(super) fn hiding(self, bytes: u32) -> Self {
+        let hidden = bytes.min(self.whole_level());
+        Self { level: self.whole_level() - hidden, hidden, ..self }
+    }
+
+    pub(super) fn whole_level(&self) -> u32 {
+        self.level + self.hidden
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SECOND;
+
+    /// After 20 minutes in which critical stocks took 100 bytes a second.
+    fn held_at(levels: &[u32]) -> u32 {
+        let mut held = ForCritical::default();
+        (0..1200).for_each(|second| held.on_carried(second * SECOND, 100));
+        levels.iter().map(|level| held.review(1200 * SECOND, *level, 0)).last().unwrap()
+    }
+
+    #[test]
+    fn it_is_ten_minutes_or_half_of_a_peak_that_has_not_been_spent() {
+        assert!((57_000..61_000).contains(&held_at(&[1_000_000])));
+        assert_eq!(held_at(&[80_000, 41_000]), 40_000);
+        assert_eq!(held_at(&[80_000, 0, 10_000]), 5000);
+    }
+}

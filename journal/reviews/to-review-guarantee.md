@@ -1,0 +1,6 @@
+# Checks changed with held key and guarantees
+
+| Check | Change | Why |
+|---|---|---|
+| `check/src/service/{shortage,books}.rs` | Normal traffic's supply leaves out what higher classes would take in ten minutes, up to half of an unspent peak. The checker works that out from its own books. With no higher class, nothing changes. | Links now keep that key from normal traffic. |
+| `wire/link.golden` | The gossip line has the new field | Protocol 4 is unreleased. |
