@@ -13,6 +13,9 @@ use keybraid_core::{LinkEnds, NodeId, Refusal};
 const TRAFFIC: &str = r#"{ from = "a", to = "far", pairs = 2, priority = "critical" },
     { from = "a", to = "far", pairs = 3 }, { from = "b", to = "far", pairs = 3 },
     { from = "a", to = "b", pairs = 1 }"#;
+/// The same with no critical pairs, for whom links would keep key.
+const ONE_CLASS: &str = r#"{ from = "a", to = "far", pairs = 5 }, { from = "b", to = "far", pairs = 3 },
+    { from = "a", to = "b", pairs = 1 }"#;
 
 /// The link to `far` releases `keys(second)` in each second, and the others plenty.
 fn run_with(
@@ -80,8 +83,15 @@ fn the_margin_is_that_of_the_tightest_moment() {
 #[test]
 fn a_dip_that_stored_key_covers_justifies_nothing() {
     let dip = |end| move |second| if (10..end).contains(&second) { 5 } else { 11 };
-    assert_eq!(shed_and_missed(run_with(TRAFFIC, "", dip(20), refusing(&[2], 19.0..20.0))), (0, 1));
-    assert_eq!(shed_and_missed(run_with(TRAFFIC, "", dip(21), refusing(&[2], 19.0..20.0))), (1, 0));
+    assert_eq!(shed_and_missed(run_with(ONE_CLASS, "", dip(20), refusing(&[2], 19.0..20.0))), (0, 1));
+    assert_eq!(shed_and_missed(run_with(ONE_CLASS, "", dip(21), refusing(&[2], 19.0..20.0))), (1, 0));
+}
+
+#[test]
+fn half_of_the_stored_key_and_no_more_may_be_kept_for_critical_pairs() {
+    // 15 of the 30 saved keys may be kept, so 105 are lacking and 215 can be served.
+    let report = run_with(TRAFFIC, "", slowed, refusing(&[2, 3, 4, 5, 6, 7], 15.0..50.0));
+    assert_eq!(shed_and_missed(report), (105 + 22, 83));
 }
 
 #[test]
@@ -112,7 +122,7 @@ fn only_a_prompt_refusal_of_a_pair_that_needs_the_scarce_link_is_shed() {
 fn early_refusals_may_save_only_what_the_shortage_will_lack() {
     let lacking_12 = |second| if (10..24).contains(&second) { 5 } else { 11 };
     assert_eq!(
-        shed_and_missed(run_with(TRAFFIC, "", lacking_12, refusing(&[2, 3, 4], 10.0..20.0))),
+        shed_and_missed(run_with(ONE_CLASS, "", lacking_12, refusing(&[2, 3, 4], 10.0..20.0))),
         (12, 18)
     );
 }
@@ -120,7 +130,7 @@ fn early_refusals_may_save_only_what_the_shortage_will_lack() {
 #[test]
 fn no_more_is_shed_than_the_shortage_lacks_and_a_tenth_of_what_it_leaves() {
     // From 10 s to 50 s, 230 keys can be served and 90 cannot.
-    let run = |pairs: &[u32]| shed_and_missed(run_with(TRAFFIC, "", slowed, refusing(pairs, 20.0..50.0)));
+    let run = |pairs: &[u32]| shed_and_missed(run_with(ONE_CLASS, "", slowed, refusing(pairs, 20.0..50.0)));
     assert_eq!(run(&[2, 3, 5]), (90, 0));
     assert_eq!(run(&[2, 3, 4, 5, 6, 7]), (90 + 23, 67));
 }
@@ -131,7 +141,7 @@ fn refusals_linger_no_faster_than_the_shortage_allowed_them() {
         refusing(if due_s < 50.0 { &[2, 3, 5] } else { &[2, 3, 4, 5, 6, 7] }, 20.0..55.0)(pair, due_s)
     };
     // It allowed 113 in 30 s, which is 19 in 5 s.
-    assert_eq!(shed_and_missed(run_with(TRAFFIC, "", slowed, blackout_after)), (90 + 19, 11));
+    assert_eq!(shed_and_missed(run_with(ONE_CLASS, "", slowed, blackout_after)), (90 + 19, 11));
 }
 
 #[test]
@@ -268,7 +278,7 @@ fn a_second_shortage_starts_from_what_the_first_left() {
     let twice = |second| if second >= 70 { 5 } else { slowed(second) };
     let rekey =
         |pair, due_s| refusing(&[2, 3, 5], if due_s < 55.0 { 20.0..50.0 } else { 60.0..100.0 })(pair, due_s);
-    let report = run_with(TRAFFIC, "", twice, rekey);
+    let report = run_with(ONE_CLASS, "", twice, rekey);
     let times: Vec<_> = report.shortages.iter().map(|s| [s.from_s, s.dry_s, s.to_s]).collect();
     assert_eq!(times, [[10.0, 20.0, 50.0], [70.0, 90.0, 100.0]]);
     // The second lacks 30 keys, and could have served 210.
@@ -293,7 +303,7 @@ fn a_pair_that_can_never_be_shielded_excuses_no_other() {
 #[test]
 fn without_a_record_of_the_links_their_key_comes_from_the_scenario() {
     let cut = r#"{ at_s = 10, kind = "link-cut", link = ["b", "far"], for_s = 40 }"#;
-    let mut checker = checker(TRAFFIC, cut);
+    let mut checker = checker(ONE_CLASS, cut);
     for (due_s, pair) in (0..100).flat_map(|second| (0..9).map(move |pair| (f64::from(second) + 0.5, pair))) {
         checker.rekey(refusing(&[0, 1, 2, 3, 4, 5, 6, 7], 10.0..60.0)(pair, due_s));
     }

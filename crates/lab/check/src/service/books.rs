@@ -159,15 +159,19 @@ impl<'a> Books<'a> {
     }
 
     /// For each moment up to the end of `steps`, what the links may keep for these pairs of sites: what they would take in ten minutes, up
-    /// to half of a peak that they have not spent.
-    pub fn kept_for(&self, sites: &[usize], prices: &Prices, steps: &Range<usize>) -> Vec<f64> {
+    /// to half of a peak that has not been spent. Key that was saved by refusing the `lower` ones makes no peak.
+    pub fn kept_for(&self, [sites, lower]: [&[usize]; 2], prices: &Prices, steps: &Range<usize>) -> Vec<f64> {
+        let refused = |by: usize| {
+            lower.iter().map(|&at| prices.demands[at] * (self.asked[by][at] - self.got[by][at])).sum::<f64>()
+        };
         let got = |by: usize| sites.iter().map(|&at| prices.demands[at] * self.got[by][at]).sum::<f64>();
         let rate = |by: usize, over_s: f64| {
             (got(by) - got(by.saturating_sub((over_s / self.step_s).ceil() as usize))) / over_s
         };
         let review = |kept: &mut f64, by: usize| {
             let held = self.held(prices, by, steps.start).max(0.0);
-            *kept = kept.clamp(held / 2.0, held).min(CRITICAL_HELD_S * rate(by, 30.0).max(rate(by, 300.0)));
+            let peak = if refused(by) > refused(by.saturating_sub(1)) { 0.0 } else { held };
+            *kept = kept.clamp(peak / 2.0, held).min(CRITICAL_HELD_S * rate(by, 30.0).max(rate(by, 300.0)));
             Some(*kept)
         };
         (0..=steps.end).scan(0.0, review).collect()
