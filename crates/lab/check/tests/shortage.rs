@@ -303,7 +303,7 @@ fn a_pair_that_can_never_be_shielded_excuses_no_other() {
 #[test]
 fn without_a_record_of_the_links_their_key_comes_from_the_scenario() {
     let cut = r#"{ at_s = 10, kind = "link-cut", link = ["b", "far"], for_s = 40 }"#;
-    let mut checker = checker(ONE_CLASS, cut);
+    let mut checker = checker(TRAFFIC, cut);
     for (due_s, pair) in (0..100).flat_map(|second| (0..9).map(move |pair| (f64::from(second) + 0.5, pair))) {
         checker.rekey(refusing(&[0, 1, 2, 3, 4, 5, 6, 7], 10.0..60.0)(pair, due_s));
     }

@@ -170,7 +170,7 @@ impl<'a> Books<'a> {
         };
         let review = |kept: &mut f64, by: usize| {
             let held = self.held(prices, by, steps.start).max(0.0);
-            let peak = if refused(by) > refused(by.saturating_sub(1)) { 0.0 } else { held };
+            let peak = if refused(by) > refused(steps.start.min(by)) { 0.0 } else { held };
             *kept = kept.clamp(peak / 2.0, held).min(CRITICAL_HELD_S * rate(by, 30.0).max(rate(by, 300.0)));
             Some(*kept)
         };
