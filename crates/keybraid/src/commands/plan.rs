@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use keybraid_cluster::{Begun, Measured, Operator, measure};
+use keybraid_cluster::{Begun, Measured, Operator, guarantee_report, measure};
 use keybraid_core::Limits;
 use keybraid_model::{Exposure, Scenario};
 use keybraid_plan::{Options, Plan};
@@ -55,6 +55,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut plan =
         Plan::new(&scenario, Options { reserve_s: args.reserve_s as f64, all_phases: args.all_phases });
     plan.nodes -= retired;
+    if let Some(dir) = &args.dir {
+        plan.guarantees = guarantee_report(&Operator::open(dir)?.map, &[])?;
+    }
     plan.exposure = exposure.or(plan.exposure);
     let output = if args.json { serde_json::to_string(&plan)? + "\n" } else { plan.text() };
     if let Some(path) = &args.html {

@@ -60,6 +60,8 @@ impl ScenarioArgs {
                 node.name
             );
         }
+        let name = |node| scenario.network.node(node).name.clone();
+        keybraid_model::check_promised(&scenario.guarantees(), name).map_err(anyhow::Error::msg)?;
         Ok(scenario)
     }
 }

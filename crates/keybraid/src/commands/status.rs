@@ -3,9 +3,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use keybraid_cluster::{Operator, drift};
+use keybraid_cluster::{Operator, drift, guarantee_report};
+use keybraid_core::AlarmKind;
 use keybraid_dashboard::{Watcher, printable, status_table};
-use keybraid_model::listed;
+use keybraid_model::{first_lines, listed};
 
 use super::dashboard::LiveNetwork;
 
@@ -43,14 +44,23 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let (overview, (exposure, changing)) = tokio::join!(watcher.measure(period), operator.exposure());
     let overview = overview?;
     let drift = drift(&args.dir, args.network.as_deref()).await?;
+    let at_risk = overview.alarms.iter().filter(|alarm| alarm.kind == AlarmKind::GuaranteeAtRisk);
+    let failing = at_risk.filter_map(|alarm| <&[String; 2]>::try_from(&alarm.about[..]).ok());
+    let guarantees = guarantee_report(&operator.map, &Vec::from_iter(failing.map(|[a, b]| [&**a, &**b])))?;
     if args.json {
         let mut json = serde_json::to_value(&overview)?;
         json["drift"] = drift.clone().into();
+        json["guarantees"] = serde_json::to_value(guarantees)?;
         json["exposure"] = serde_json::to_value(exposure)?;
         json["changing_voters"] = changing.into();
         writeln!(stdout(), "{json}")?;
     } else {
         status_table(&overview, args.links, stdout().lock())?;
+        if !guarantees.pairs.is_empty() {
+            writeln!(stdout(), "\nGUARANTEES\n{}", printable(&guarantees.summary()))?;
+            let line = |row: &Vec<String>| printable(&format!("{} to {}, {} bits/s: {}", row[0], row[1], row[2], row[3])).to_string();
+            write!(stdout(), "{}", first_lines(&Vec::from_iter(guarantees.rows().iter().map(line)), ""))?;
+        }
         let mut lines = exposure.map(|exposure| exposure.sentences()).unwrap_or_default();
         if !changing.is_empty() {
             lines.push(format!(

@@ -70,6 +70,7 @@ pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
             None => Some(Difference::new(format!("add {subject} at {} kbit/s", link.kbps))),
         });
     }
+    found.extend(crate::deployment::guarantees::differences(&old.guarantees, new));
     let (listed, named): (Vec<_>, Vec<_>) =
         new.revoked_certs.difference(&old.revoked_certs).partition(|name| is_from_a_crl(name));
     let (was, is) = (&old.withdrawn, &new.withdrawn);

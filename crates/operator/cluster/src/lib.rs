@@ -37,6 +37,7 @@ mod transaction;
 pub use cluster::Cluster;
 pub use cluster_file::{AppEntry, ClusterFile, NodeEntry, SimulatorEntry};
 pub use departures::Departures;
+pub use deployment::guarantees::guarantee_report;
 pub use deployment::{Deployment, Issuer, OpenStay, Options, Renewal, Staged, Standing};
 pub use differences::Difference;
 pub use drift::{check_folder, drift};

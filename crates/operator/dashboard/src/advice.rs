@@ -125,6 +125,10 @@ fn advice(kind: AlarmKind) -> &'static str {
             "More key is asked for than the links can carry. Repair or add links, or cut demand. \
              `plan DIR` names the best upgrade."
         }
+        AlarmKind::GuaranteeAtRisk => {
+            "The loss of one more link could stop a guaranteed pair. `status` names it, and the link. Repair or add links, \
+             or lower a guarantee."
+        }
         AlarmKind::Quota => {
             "A slave has left too many keys uncollected. Bring it back, or revoke it, which erases them."
         }

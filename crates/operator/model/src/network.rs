@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::builtin::Kind;
 use crate::device::Device;
+use crate::guarantees::WantedRate;
 use crate::names::{check_name, normal_name};
 use crate::source::{FileError, Mistake, Source, each, exactly_two, in_range, require};
 use crate::write::{is_default, write_key, write_list};
@@ -22,6 +23,7 @@ pub struct Network {
     pub name: String,
     pub nodes: Vec<Node>,
     pub links: Vec<Link>,
+    pub guarantees: Vec<WantedRate>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,7 +55,7 @@ pub struct Node {
 pub struct App {
     /// Its SAE ID.
     pub name: String,
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default, skip_serializing_if = "is_default", deserialize_with = "Priority::of_application")]
     pub priority: Priority,
     #[serde(default, skip_serializing_if = "is_default")]
     pub shielded: bool,
@@ -94,6 +96,8 @@ struct NetworkFile {
     node: Vec<Node>,
     #[serde(default)]
     link: Vec<Link<String>>,
+    #[serde(default)]
+    guarantee: Vec<WantedRate>,
 }
 
 impl Network {
@@ -117,6 +121,9 @@ impl Network {
         write_list(&mut text, "node", &self.nodes);
         let named = |link: &Link| link.clone().with_ends(self.link_names(link));
         write_list(&mut text, "link", self.links.iter().flat_map(Link::parts).map(named));
+        if !self.guarantees.is_empty() {
+ write_list(&mut text, "guarantee", &self.guarantees);
+}
         text
     }
 
@@ -312,6 +319,19 @@ impl NetworkFile {
                 unknown.map(mistake).map_or(Ok(()), Err)
             })
         })?;
+        let mut pairs = BTreeSet::new();
+        let guarantees = each("guarantee", self.guarantee, |wanted| {
+            let known = |key, name: &str| {
+                let found = app_names.get(&normal_name(name)).map(|known| known.to_string());
+                found.ok_or_else(|| Mistake::at(key, format!("there is no application named {name:?}")))
+            };
+            let (master, slave) = (known("master", &wanted.master)?, known("slave", &wanted.slave)?);
+            require(master != slave, "slave", || "a guarantee is for two applications".into())?;
+            require(pairs.insert([master.clone(), slave.clone()]), "master", || {
+                format!("{master:?} already has a guarantee to {slave:?}")
+            })?;
+            Ok(WantedRate { master, slave, ..wanted })
+        })?;
 
         let (names, mut places, mut links) = (Names::of(&self.node), HashMap::new(), Vec::<Link>::new());
         each("link", self.link, |mut link| {
@@ -330,7 +350,7 @@ impl NetworkFile {
             }
             Ok(())
         })?;
-        Ok(Network { name: self.name, nodes: self.node, links })
+        Ok(Network { name: self.name, nodes: self.node, links, guarantees })
     }
 }
 

@@ -1,6 +1,6 @@
 //! The pairs that a traffic list stands for, and when each of their rekeys falls due.
 
-use keybraid_core::{Grade, NodeId};
+use keybraid_core::{Grade, NodeId, Priority};
 use rand::Rng;
 
 use crate::scenario::Scenario;
@@ -14,7 +14,10 @@ pub struct Pair {
     /// The master's node.
     pub from: NodeId,
     pub to: NodeId,
+    /// The one in which it should be served.
     pub grade: Grade,
+    /// Its applications' own.
+    pub priority: Priority,
     pub key_bits: u32,
     pub first_due_s: f64,
     pub period_s: f64,
@@ -27,6 +30,10 @@ impl Pair {
     pub fn due_s(&self, rekey: u64) -> Option<f64> {
         (rekey < self.rekeys).then_some(self.first_due_s + rekey as f64 * self.period_s)
     }
+
+    pub fn is_guaranteed(&self) -> bool {
+ self.grade.priority == Priority::Guaranteed
+}
 
     pub fn master_name(&self) -> String {
         format!("pair-{}-master", self.index)
@@ -50,7 +57,7 @@ impl Scenario {
             // The allowance keeps rounding from adding a rekey at the very moment of the stop.
             let rekeys = ((stop_s - first_due_s) / period_s - 1e-9).ceil() as u64;
             let (from, to, grade, key_bits) = (traffic.from, traffic.to, traffic.grade(), traffic.key_bits);
-            Pair { index, from, to, grade, key_bits, first_due_s, period_s, rekeys }
+            Pair { index, from, to, grade, priority: traffic.priority, key_bits, first_due_s, period_s, rekeys }
         });
         pairs.collect()
     }

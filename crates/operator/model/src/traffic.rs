@@ -22,10 +22,13 @@ pub struct Traffic<N = NodeId> {
     pub rekey_hz: f64,
     #[serde(default = "usual_bits", skip_serializing_if = "is_usual_bits")]
     pub key_bits: u32,
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default, skip_serializing_if = "is_default", deserialize_with = "Priority::of_application")]
     pub priority: Priority,
     #[serde(default, skip_serializing_if = "is_default")]
     pub shielded: bool,
+    /// Each pair has its rate reserved.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub guaranteed: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub start_s: f64,
     pub stop_s: Option<f64>,
@@ -53,8 +56,8 @@ impl<N> Traffic<N> {
     /// With every optional field at its default.
     pub fn new(from: N, to: N, pairs: u32) -> Self {
         let (rekey_hz, key_bits, priority) = (usual_hz(), usual_bits(), Priority::Normal);
-        let (shielded, start_s, stop_s, aligned) = (false, 0.0, None, false);
-        Self { from, to, pairs, rekey_hz, key_bits, priority, shielded, start_s, stop_s, aligned }
+        let (shielded, guaranteed, start_s, stop_s, aligned) = (false, false, 0.0, None, false);
+        Self { from, to, pairs, rekey_hz, key_bits, priority, shielded, guaranteed, start_s, stop_s, aligned }
     }
 
     /// What all its pairs ask for while they run.
@@ -66,13 +69,14 @@ impl<N> Traffic<N> {
         self.start_s <= at_s && self.stop_s.is_none_or(|stop_s| at_s < stop_s)
     }
 
+    /// The one in which it should be served.
     pub fn grade(&self) -> Grade {
-        Grade { priority: self.priority, shielded: self.shielded }
+        Grade { priority: if self.guaranteed { Priority::Guaranteed } else { self.priority }, shielded: self.shielded }
     }
 
     pub(crate) fn between<M>(&self, from: M, to: M) -> Traffic<M> {
-        let Self { pairs, rekey_hz, key_bits, priority, shielded, start_s, stop_s, aligned, .. } = *self;
-        Traffic { from, to, pairs, rekey_hz, key_bits, priority, shielded, start_s, stop_s, aligned }
+        let Self { pairs, rekey_hz, key_bits, priority, shielded, guaranteed, start_s, stop_s, aligned, .. } = *self;
+        Traffic { from, to, pairs, rekey_hz, key_bits, priority, shielded, guaranteed, start_s, stop_s, aligned }
     }
 }
 

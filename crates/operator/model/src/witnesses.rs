@@ -184,7 +184,7 @@ mod tests {
         let linked = kinds.trim_end_matches('a').len() as u16;
         let links = (1..linked).map(|to| Link::simulated(NodeId(to - 1), NodeId(to), 1.0, 0.0));
         let nodes = kinds.chars().zip(0..).map(node).collect();
-        Network { name: String::new(), nodes, links: links.collect() }.candidates()
+        Network { nodes, links: links.collect(), ..Network::default() }.candidates()
     }
 
     #[test]

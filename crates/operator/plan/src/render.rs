@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use keybraid_model::Exposure;
+use keybraid_model::{Exposure, GuaranteeReport};
 use tabwriter::TabWriter;
 
 use crate::explain::{link_label, list, pairs};
@@ -109,6 +109,11 @@ impl Plan<'_> {
                 None if phase.supply.is_finite() => phase.describe(self.reserve_s, &mut blocks),
                 None => {}
             }
+        }
+        if !self.guarantees.pairs.is_empty() {
+            blocks.push(Block::Heading("Guarantees".into()));
+            blocks.push(Block::Text(self.guarantees.summary()));
+            blocks.push(Block::Table(GuaranteeReport::COLUMNS, self.guarantees.rows()));
         }
         let without = || vec!["No site has a standby, so 1 machine stops one: its own.".into()];
         blocks.push(Block::Heading("Machines".into()));

@@ -1,6 +1,6 @@
 //! Everything that `keybraid plan` finds. Serialised, it is the output of `--json`.
 
-use keybraid_model::{Exposure, Scenario};
+use keybraid_model::{Exposure, GuaranteeReport, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -31,6 +31,7 @@ pub struct Plan<'a> {
     pub phases: Vec<PhasePlan<'a>>,
     /// `None` if no site has a standby.
     pub exposure: Option<Exposure>,
+    pub guarantees: GuaranteeReport,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -142,6 +143,7 @@ impl<'a> Plan<'a> {
             reserve_s: options.reserve_s,
             phases: plans.collect(),
             exposure: network.exposure(),
+            guarantees: GuaranteeReport::new(&network.topology(), &scenario.guarantees(), &[].into(), |node| network.node(node).name.clone()),
         }
     }
 }

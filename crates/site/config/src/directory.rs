@@ -14,7 +14,7 @@ pub struct Application {
     pub name: String,
     /// The only node that it may call.
     pub node: String,
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default, skip_serializing_if = "is_default", deserialize_with = "Priority::of_application")]
     pub priority: Priority,
     /// Every key that it is the master or the slave of is shielded, so that no one relay learns any of it.
     /// That is off since each key crosses two whole paths, which takes about twice the link key, and is refused

@@ -260,7 +260,7 @@ impl Loaded {
                 self.nodes.iter().zip(0..).filter(|(node, _)| node.drained).map(|(_, id)| NodeId(id));
             let links = old.links().iter().filter(|link| !is_retired(link)).cloned();
             let mut new = Topology::new(links.collect(), drained.collect());
-            new.retired = old.retired.clone();
+            (new.retired, new.guarantees) = (old.retired.clone(), old.guarantees.clone());
             self.core.topology = Arc::new(new);
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_core::{LinkEnds, LinkSpec, MachineId, NodeId, Side, Topology};
+use keybraid_core::{Guarantee, Guarantees, LinkEnds, LinkSpec, MachineId, NodeId, Side, Topology};
 use serde::{Deserialize, Serialize};
 
 use super::text::{Fingerprint, is_default, parse_known, without_bom};
@@ -28,6 +28,8 @@ pub struct NetworkMap {
     /// A node's place in this list is its [`NodeId`], so nodes are appended and never removed.
     pub nodes: Vec<MapNode>,
     pub links: Vec<MapLink>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub guarantees: Vec<Guarantee>,
     /// Certificates of any role that are no longer accepted.
     #[serde(default, skip_serializing_if = "is_default")]
     pub revoked_certs: BTreeSet<Fingerprint>,
@@ -198,6 +200,12 @@ impl NetworkMap {
         topology
             .retired
             .extend((0..).zip(&self.nodes).filter(|(_, node)| node.retired).map(|(id, _)| NodeId(id)));
+        let is_node = |id: &NodeId| id.index() < self.nodes.len();
+        for it in &self.guarantees {
+            let links = it.links().chain(it.short).flat_map(|link| [link.leader, link.follower]);
+            ensure!(links.chain(it.nodes).all(|id| is_node(&id)), "a guarantee for {:?} names an unknown node", it.master);
+        }
+        topology.guarantees = Guarantees::new(&self.guarantees);
         Ok(topology)
     }
 }

@@ -342,6 +342,8 @@ pub enum AlarmKind {
     OneCopy,
     /// This link is on a path of a shipment that failed its check value here.
     BadPath,
+    /// This link does not give what is booked on it, or a master at this node has a guarantee that lacks room.
+    GuaranteeAtRisk,
 }
 
 /// A record's name in the store. It holds no secret.

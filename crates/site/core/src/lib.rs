@@ -50,6 +50,7 @@
 //! | `stock` | Keeps end-to-end key with one other node |
 //! | `carrier` | Carries bytes over links, under one-time pads |
 
+mod allowances;
 mod api;
 mod blind;
 mod carrier;
@@ -60,6 +61,7 @@ mod env;
 mod generations;
 #[cfg(test)]
 mod golden;
+mod guarantees;
 pub mod hybrid;
 mod inquiry;
 mod journal;
@@ -87,15 +89,17 @@ pub mod view;
 mod waiting;
 pub mod wire;
 
+pub use allowances::Allowances;
 pub use api::*;
 pub use encoding::encode_secret;
+pub use guarantees::{Booked, Guarantee, Guarantees, Lanes};
 pub use inquiry::{Inquiry, Testimony, Unsettled};
 pub use keybraid_types::{Grade, KeyId, LinkEnds, NodeId, Path, Priority, StockId};
 pub use machine::{Action, Event, Line, Machine, Machines};
 pub use moves::{Debt, History, Moves, Stay};
 pub use names::{MachineId, Side};
 pub use node::Node;
-pub use policy::CRITICAL_HELD_S;
+pub use policy::{BOOKABLE, CRITICAL_HELD_S, book};
 pub use revocations::Revocations;
 pub use status::*;
 pub use topology::{LinkSpec, Topology};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use crate::{LinkEnds, NodeId};
+use crate::{Guarantees, LinkEnds, NodeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LinkSpec {
@@ -25,6 +25,7 @@ pub struct Topology {
     pub retired: BTreeSet<NodeId>,
     /// The links that earlier maps had. Either end may still keep shares of the other's keys.
     pub former_links: BTreeSet<LinkEnds>,
+    pub guarantees: Guarantees,
 }
 
 impl Topology {
@@ -38,7 +39,7 @@ impl Topology {
         }
         let has_detour =
             links.iter().enumerate().map(|(link, it)| has_detour(&adjacent, link, it.ends)).collect();
-        Self { links, adjacent, has_detour, drained, retired: BTreeSet::new(), former_links: BTreeSet::new() }
+        Self { links, adjacent, has_detour, drained, ..Self::default() }
     }
 
     pub fn links(&self) -> &[LinkSpec] {

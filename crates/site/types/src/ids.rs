@@ -1,8 +1,9 @@
 //! Names for nodes, links, classes of service and keys.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use uuid::Uuid;
 
 /// A node's number. It is fixed for the node's life and never given to another.
@@ -34,14 +35,41 @@ impl LinkEnds {
 /// The nodes of a path, both ends included.
 pub type Path = Arc<[NodeId]>;
 
-/// Who is served first in a shortage. Earlier variants come first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// Who is served first in a shortage. The least comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Priority {
     Critical,
     #[default]
     Normal,
     Bulk,
+    /// Above all the others, though stored after them. It is no application's, but that of calls within a guaranteed rate.
+    Guaranteed,
+}
+
+impl Priority {
+    /// Reads one that an application may have.
+    pub fn of_application<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match String::deserialize(deserializer)?.as_str() {
+            "critical" => Ok(Self::Critical),
+            "normal" => Ok(Self::Normal),
+            "bulk" => Ok(Self::Bulk),
+            other => Err(serde::de::Error::unknown_variant(other, &["critical", "normal", "bulk"])),
+        }
+    }
+}
+
+impl Ord for Priority {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let rank = |priority: Self| (priority as u8 + 1) % 4;
+        rank(*self).cmp(&rank(*other))
+    }
+}
+
+impl PartialOrd for Priority {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// A class of end-to-end key. Each has its own stock.
@@ -62,7 +90,7 @@ impl Grade {
     }
 
     pub fn from_code(code: u8) -> Option<Self> {
-        let priorities = [Priority::Critical, Priority::Normal, Priority::Bulk];
+        let priorities = [Priority::Critical, Priority::Normal, Priority::Bulk, Priority::Guaranteed];
         let priority = *priorities.get(usize::from(code >> 1))?;
         Some(Self { priority, shielded: code & 1 == 1 })
     }
@@ -125,7 +153,7 @@ impl KeyId {
 
     /// An ID that only those with at least this serial number come after.
     pub fn before(serial: u64) -> Self {
-        let last_grade = Grade { priority: Priority::Bulk, shielded: true };
+        let last_grade = Grade { priority: Priority::Guaranteed, shielded: true };
         serial
             .checked_sub(1)
             .map_or_else(Self::default, |last| Self::new(last, NodeId(NodeId::MAX), last_grade))
@@ -182,7 +210,7 @@ mod tests {
 
         #[test]
         fn ids_keep_their_fields_and_sort_as_text(
-            serial in 0..(1u64 << 61), step in 1..(1u64 << 61), node in 0..=NodeId::MAX, code in 0..6u8, random: [u64; 2],
+            serial in 0..(1u64 << 61), step in 1..(1u64 << 61), node in 0..=NodeId::MAX, code in 0..8u8, random: [u64; 2],
         ) {
             let grade = Grade::from_code(code).unwrap();
             let first = KeyId::new(serial, NodeId(node), grade).with_tag(random[0]);

@@ -71,6 +71,13 @@ pub enum Change {
     Cap { name: String, max_bits_per_s: NonZeroU32 },
     /// Let an application ask for key at any rate
     Uncap { name: String },
+    /// Reserve a rate for a pair, which outranks every class and survives the loss of any one link
+    Guarantee {
+        master: String,
+        slave: String,
+        /// 0 ends it
+        bits_per_s: u32,
+    },
     /// Join two nodes, or add a further pair of devices to their link
     AddLink {
         /// The node at one end
@@ -152,7 +159,7 @@ impl Change {
         let known = Vec::from_iter(self.applications().into_iter().map(|name| name.clone()));
         match self {
             Self::Enrol { name, .. } => Some([vec![name.clone()], known].concat()),
-            Self::Certificates(_) => None,
+            Self::Certificates(_) | Self::Guarantee { .. } => None,
             _ => Some(known).filter(|known| !known.is_empty()),
         }
     }
@@ -161,6 +168,7 @@ impl Change {
     pub(super) fn applications(&mut self) -> Vec<&mut String> {
         match self {
             Self::Enrol { peers, .. } => peers.iter_mut().flatten().collect(),
+            Self::Guarantee { master, slave, .. } => vec![master, slave],
             Self::Restrict { name, peers } => peers.iter_mut().chain([name]).collect(),
             Self::Move { name, .. }
             | Self::Revoke { name }
@@ -292,6 +300,7 @@ pub(super) fn edit(
         Change::Revoke { name } => deployment.revoke(&name),
         Change::Restrict { name, peers } => deployment.restrict(&name, Some(peers)),
         Change::Cap { name, max_bits_per_s } => deployment.cap(&name, Some(max_bits_per_s)),
+        Change::Guarantee { master, slave, bits_per_s } => deployment.guarantee([master, slave], bits_per_s),
         Change::Uncap { name } => deployment.cap(&name, None),
         Change::Unrestrict { name } => deployment.restrict(&name, None),
         Change::AddLink { a, b, kbps, swing, device } => {
@@ -346,7 +355,7 @@ pub(super) fn edit(
 }
 
 fn parse_priority(text: &str) -> Result<Priority> {
-    Ok(serde_json::from_value(text.into())?)
+    Ok(Priority::of_application(serde_json::Value::from(text))?)
 }
 
 fn parse_link(text: &str) -> Result<(String, f64)> {

@@ -14,6 +14,7 @@ use crate::commands::{moves, pull};
 
 /// How things stood before an edit, to tell what it adds.
 pub struct Publication {
+    guarantees: Vec<keybraid_core::Guarantee>,
     manner: Manner,
     machines: BTreeSet<(String, u32)>,
     /// Even a new machine is to be sent the change.
@@ -30,7 +31,7 @@ pub struct Publication {
 impl Publication {
     pub fn begin(deployment: &Deployment, manner: Manner) -> Self {
         let (machines, simulators) = (deployment.machines(), deployment.simulator_folders());
-        Self {
+        Self { guarantees: deployment.guarantees().to_vec(),
             manner,
             machines,
             reaches_newcomers: false,
@@ -110,6 +111,9 @@ impl Publication {
         }
         failures.extend(departures.dismiss().await);
         failures.extend(announce(deployment).err());
+        for change in deployment.guarantee_changes(&self.guarantees) {
+ println!("Guarantees: {}", change.text);
+}
         witnesses.iter().for_each(|line| println!("{line}"));
         // Nodes that refused the old certificate have shown nothing, so no check has seen what they would be sent.
         if survey.is_unanswered() && std::fs::read(&own).ok() != asked_as {

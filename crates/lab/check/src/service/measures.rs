@@ -156,7 +156,7 @@ impl Spell<'_> {
         let is_inverted = |step: usize, shortage: &Shortage| {
             let classes = |sites: &mut dyn Iterator<Item = usize>| -> BTreeSet<_> {
                 let needy = sites.filter(|&at| shortage.prices.demands[at] > 0.0);
-                needy.map(|at| self.service.sites[at].grade.priority as usize).collect()
+                needy.map(|at| self.service.sites[at].grade.priority).collect()
             };
             let refused_in = |steps| classes(&mut refused.range(steps).flat_map(|(_, sites)| sites).copied());
             let asked = self.books.asked(&(step..step + 1));

@@ -27,7 +27,7 @@ use shortage::Judge;
 pub(crate) const REFUSAL_TARGET_MS: f64 = 10.0;
 /// Supply is weighed against demand at the end of each step, so a very long run gets longer steps.
 const MOST_STEPS: f64 = 10_000.0;
-const CLASSES: [Priority; 3] = [Priority::Critical, Priority::Normal, Priority::Bulk];
+const CLASSES: [Priority; 4] = [Priority::Guaranteed, Priority::Critical, Priority::Normal, Priority::Bulk];
 
 pub(crate) struct Service {
     pairs: Vec<PairTally>,
@@ -288,7 +288,7 @@ impl Service {
 }
 
 /// The places of each class's pairs of sites, the highest class first.
-fn by_class(sites: &SitePairs) -> [Vec<usize>; 3] {
+fn by_class(sites: &SitePairs) -> [Vec<usize>; 4] {
     CLASSES.map(|class| (0..sites.len()).filter(|&at| sites[at].grade.priority == class).collect())
 }
 

@@ -70,7 +70,7 @@ pub(super) struct Judge<'a> {
     /// Whose refusals are being judged, and for each pair of sites whether its class is lower.
     class: Priority,
     outranked: Vec<bool>,
-    classes: [Vec<usize>; 3],
+    classes: [Vec<usize>; 4],
 }
 
 impl<'a> Judge<'a> {

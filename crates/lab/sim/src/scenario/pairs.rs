@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use keybraid_check::script::{self, Call, Script, Step};
 use keybraid_check::{Checker, Digest};
-use keybraid_core::{AppName, CollectRequest, Denied, IssueRequest, Micros, RequestId, Served};
+use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, Micros, RequestId, Served};
 use keybraid_model::{Pair, Scenario};
 
 use crate::agenda::Agenda;
@@ -109,7 +109,7 @@ impl Pairs {
 
 impl PairState {
     fn make(&mut self, call: Call, world: &mut World) -> RequestId {
-        let (Pair { from, to, grade, key_bits, .. }, master, slave) =
+        let (Pair { from, to, grade, priority, key_bits, .. }, master, slave) =
             (self.schedule, self.master.clone(), self.slave.clone());
         match call {
             Call::Issue => {
@@ -118,7 +118,7 @@ impl PairState {
                     master,
                     slave,
                     slave_node: to,
-                    grade,
+                    grade: Grade { priority, ..grade },
                     count: 1,
                     key_bytes: key_bits / 8,
                     refuse_single_path: false,

@@ -166,6 +166,7 @@ impl Coverage {
                 AlarmKind::RepeatedIds
                 | AlarmKind::OneCopy
                 | AlarmKind::BadPath
+                | AlarmKind::GuaranteeAtRisk
                 | AlarmKind::ConfigConflict
                 | AlarmKind::ConfigBehind
                 | AlarmKind::CertificateExpiring => {

@@ -196,7 +196,7 @@ fn draw_network(rng: &mut impl Rng) -> (Network, Vec<NodeId>) {
         ..Node::default()
     };
     let mut network =
-        Network { name: "search".into(), nodes: (0..size).map(node).collect(), links: Vec::new() };
+        Network { name: "search".into(), nodes: (0..size).map(node).collect(), ..Network::default() };
     let mut order: Vec<_> = network.node_ids().collect();
     order.shuffle(rng);
 

@@ -143,10 +143,12 @@ pub struct World {
 }
 
 impl World {
-    /// Takes the scenario's network, lines, seed and bursts, but not its traffic or faults.
+    /// Takes the scenario's network, guarantees, lines, seed and bursts, but not its traffic or faults.
     pub fn new(scenario: &Scenario, limits: Limits) -> Self {
         let network = &scenario.network;
-        let (topology, candidates) = (Arc::new(network.topology()), network.candidates());
+        let mut topology = network.topology();
+        topology.guarantees = keybraid_core::Guarantees::new(&scenario.guarantees());
+        let (topology, candidates) = (Arc::new(topology), network.candidates());
         let config = |id| Config {
             id,
             topology: topology.clone(),

@@ -32,6 +32,7 @@ impl Deployment {
             self.retire_node(node)?;
         }
         self.choose_witnesses(ids.iter().copied().filter(|node| *node >= first_new))?;
+        self.apply_guarantees(&network.guarantees, &mut unseen)?;
         let differences = [self.differences()?, unseen].concat();
         if !differences.is_empty() {
             self.inventory.network_sha256 = sha256_hex(&network.to_toml());
@@ -230,7 +231,7 @@ impl Deployment {
     }
 
     /// Whether a command has set `what`, and the file has yet to agree. The command may have been urgent.
-    fn leaves(&mut self, what: String, file_agrees: bool, undo: &str, unseen: &mut Vec<Difference>) -> bool {
+    pub(super) fn leaves(&mut self, what: String, file_agrees: bool, undo: &str, unseen: &mut Vec<Difference>) -> bool {
         let is_left = !file_agrees && self.inventory.set_by_command.contains(&what);
         if is_left {
             unseen.push(Difference::new(format!(

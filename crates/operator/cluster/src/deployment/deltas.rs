@@ -46,6 +46,10 @@ impl Deployment {
         entries.extend(amendments_of(&last, |name| names.contains(&normal_name(name)))?);
         let (mut inventory, mut map) =
             (lookup.inventory, files::parse(&layout.map(), NetworkMap::parse_known)?);
+        // A guarantee follows its applications, and is in the map.
+        if map.guarantees.iter().any(|it| entries.contains_key(&it.master) || entries.contains_key(&it.slave)) {
+            return Self::read(layout, lock);
+        }
         map.withdrawn.applications.add(&last.revocations.withdrawn.applications);
         entries.iter().for_each(|(name, entry)| inventory.put_notes(name, entry.1.clone()));
         let applications = entries.values().map(|entry| entry.0.clone()).collect();

@@ -38,7 +38,7 @@ impl Deployment {
             link.ends = link.ends.map(|end| places[&end]);
             link.parts.iter_mut().for_each(|part| part.ends = link.ends);
         }
-        Ok(Network { name: self.map.name.clone(), nodes, links })
+        Ok(Network { name: self.map.name.clone(), nodes, links, guarantees: self.wanted_rates()? })
     }
 
     pub(super) fn pair_names(&self) -> Result<HashSet<String>> {

@@ -10,6 +10,7 @@ mod authorities;
 mod certificates;
 mod deltas;
 mod export;
+pub(crate) mod guarantees;
 mod hand_edits;
 mod history;
 mod holder;
@@ -42,7 +43,7 @@ use keybraid_config::{
     Application, Editions, MAP_FORMAT, NetworkMap, NodeSettings, parse_directory, sha256_hex,
 };
 use keybraid_core::{MachineId, NodeId};
-use keybraid_model::{App, Network, Scenario, normal_name};
+use keybraid_model::{App, Network, Scenario, WantedRate, normal_name};
 use keybraid_tls::{Authority, DEFAULT_VALID_DAYS, Identity, Trust};
 use zeroize::Zeroizing;
 
@@ -69,6 +70,8 @@ pub struct Options {
     pub valid_days: u32,
     /// Further applications, whose identities go in the [`LoadKit`](crate::LoadKit).
     pub pair_apps: Vec<(NodeId, App)>,
+    /// For pairs of those.
+    pub pair_guarantees: Vec<WantedRate>,
     /// Where other nodes dial a machine, if not where it listens: a proxy's port for it.
     pub dial: HashMap<MachineId, SocketAddr>,
     /// The link simulators' settings. Their addresses, identities and links are filled in.
@@ -83,6 +86,7 @@ impl Default for Options {
             rsa_requests: false,
             valid_days: DEFAULT_VALID_DAYS,
             pair_apps: Vec::new(),
+            pair_guarantees: Vec::new(),
             dial: HashMap::new(),
             simulation: Default::default(),
         }
@@ -95,7 +99,7 @@ impl Options {
         let mut pair_apps = Vec::new();
         for pair in scenario.pairs() {
             let app = |name| App {
-                priority: pair.grade.priority,
+                priority: pair.priority,
                 shielded: pair.grade.shielded,
                 short_keys: pair.key_bits < 128,
                 ..App::named(name)
@@ -104,7 +108,7 @@ impl Options {
         }
         let Scenario { seed, burst_s, devices, .. } = *scenario;
         let simulation = keybraid_links::Config { seed, burst_s, devices, ..Default::default() };
-        Self { pair_apps, simulation, ..Self::default() }
+        Self { pair_apps, pair_guarantees: scenario.wanted_rates(), simulation, ..Self::default() }
     }
 }
 
@@ -204,6 +208,7 @@ impl Deployment {
         let apps =
             network.node_ids().flat_map(|id| network.node(id).apps.iter().map(move |app| (id, app.clone())));
         new.enrol_all(apps.collect(), options.pair_apps)?;
+        new.add_guarantees(&[&network.guarantees[..], &options.pair_guarantees].concat())?;
         let staged = new.stage()?;
         new.check_nothing_is_in_the_way(&staged)?;
         new.commit(staged).map(|()| new)

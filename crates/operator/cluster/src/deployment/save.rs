@@ -46,6 +46,7 @@ impl Deployment {
         assert!(!self.saves_deltas(), "a whole edition needs every application");
         self.limit_earlier_cas()?;
         self.record_withdrawals()?;
+        self.book_guarantees()?;
         let directory = directory_text(&self.applications);
         let stage = || {
             let change = self.stage_edits(&directory)?;

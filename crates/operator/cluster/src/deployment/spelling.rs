@@ -19,6 +19,9 @@ impl Deployment {
     pub fn respell_network(&self, network: &mut Network) {
         let nodes: HashMap<_, _> =
             self.map.nodes.iter().map(|node| (normal_name(&node.name), &node.name)).collect();
+        for wanted in &mut network.guarantees {
+            [&mut wanted.master, &mut wanted.slave].into_iter().for_each(|name| self.respell(name));
+        }
         for node in &mut network.nodes {
             nodes.get(&normal_name(&node.name)).into_iter().for_each(|known| node.name.clone_from(known));
             for app in &mut node.apps {

@@ -392,6 +392,8 @@ impl Node {
             stocks.expire(env);
         }
         stocks.tick(env);
+        let is_at_risk = env.config.topology.guarantees.has_unprotected(env.me());
+        env.set_alarm(AlarmKind::GuaranteeAtRisk, AlarmSubject::Node(env.me()), is_at_risk);
         self.review_frozen();
     }
 

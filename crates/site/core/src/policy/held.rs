@@ -8,8 +8,21 @@ use crate::{Micros, Priority};
 
 /// A link holds what its critical stocks would take in this long, up to half of its peak.
 pub const CRITICAL_HELD_S: f64 = 600.0;
+/// For guarantees it holds this many seconds of their rate, beyond what they take until its next burst.
+const GUARANTEED_S: f32 = 3.0;
+/// That burst may be late or short by this fraction.
+const SHORT_BURST: f32 = 0.25;
+/// And the largest key, with all that goes with it in a first shipment.
+const ONE_KEY_BYTES: f32 = 1200.0;
 
-/// What a link's leader remembers, to tell how much that is.
+/// `bytes_per_s` is what is booked on the link.
+pub(super) fn for_guarantees(link: Quote, bytes_per_s: u32) -> u32 {
+    let until_burst = link.burst.bridge as f32 + SHORT_BURST * link.burst.bytes as f32;
+    let seconds = GUARANTEED_S + until_burst / link.spec.bytes_per_s.max(1) as f32;
+    if bytes_per_s > 0 { (seconds * bytes_per_s as f32 + ONE_KEY_BYTES) as u32 } else { 0 }
+}
+
+/// What a link's leader remembers, to tell how much to hold for the critical class.
 #[derive(Default)]
 pub(super) struct ForCritical {
     /// One notices new stocks soon. The other outlasts their turns on other paths.
@@ -37,6 +50,7 @@ impl Terms {
     pub(crate) fn held_from(&self, priority: Priority) -> u32 {
         let [for_guarantees, for_critical] = self.held;
         match priority {
+            Priority::Guaranteed => 0,
             Priority::Critical => for_guarantees,
             Priority::Normal | Priority::Bulk => for_guarantees.saturating_add(for_critical),
         }

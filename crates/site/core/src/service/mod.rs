@@ -23,7 +23,7 @@ use crate::journal::Pending;
 use crate::stock::{Order, StockEvent, Stocks};
 use crate::waiting::{News, Wait};
 use crate::{
-    CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, Output, RequestId, WaitingFor,
+    Allowances, Priority, CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, Output, RequestId, WaitingFor,
 };
 
 /// A master's call that has queued for so long takes no key, which could hardly reach it in time.
@@ -38,20 +38,24 @@ pub(crate) struct Service {
     /// The orders that would have needed shares or memos but for the partner, until it has stored their keys.
     covered: VecDeque<(Pending, Order, Vec<KeyId>)>,
     pub caps: Caps,
+    allowances: Allowances,
     guesses: Guesses,
 }
 
 impl Service {
     pub fn new() -> Self {
-        let (arrived, news, covered, caps, guesses) = Default::default();
-        Self { arrived, table: Table::new(), news, covered, caps, guesses }
+        let (arrived, news, covered, caps, allowances, guesses) = Default::default();
+        Self { arrived, table: Table::new(), news, covered, caps, allowances, guesses }
     }
 
-    pub fn issue(&mut self, env: &mut Env, id: RequestId, request: IssueRequest) {
+    pub fn issue(&mut self, env: &mut Env, id: RequestId, mut request: IssueRequest) {
         let (arrived, mut wait) = (env.now, Wait::default());
         if request.queued >= LONGEST_QUEUE {
             let refusal = wait.give_up(&mut env.counters.waits, arrived, WaitingFor::Processor);
             return env.refuse(id, refusal);
+        }
+        if self.allowances.cover(&env.config.topology.guarantees, (env.me(), env.now), id, &request) {
+            request.grade.priority = Priority::Guaranteed;
         }
         let deadline =
             arrived + REQUEST_DEADLINE.saturating_sub(request.queued.saturating_add(request.waited));
@@ -102,6 +106,7 @@ impl Service {
                 }
                 StockEvent::Refused(id, mut wait, refusal) => {
                     wait.end(&mut env.counters.waits, env.now);
+                    self.allowances.refund(id);
                     env.refuse(id, refusal);
                 }
                 StockEvent::Outdated(order) => self.start_again(env, stocks, order),
@@ -110,6 +115,7 @@ impl Service {
     }
 
     fn look(&mut self, env: &mut Env, stocks: &mut Stocks, mut call: Call) {
+        let is_unordered = matches!(call.stage, Stage::Issue(..));
         let (step, timer) = env.with_timer(|env| match call.stage {
             Stage::Issue(order, commit) => issue::look(env, stocks, &mut self.caps, order, commit),
             Stage::Collect(request, arrived) => {
@@ -117,6 +123,9 @@ impl Service {
             }
             Stage::Reply(reply) => reply.look(env, stocks, call.deadline),
         });
+        if is_unordered && matches!(step, Step::Answer(_)) {
+            self.allowances.refund(call.id);
+        }
         match step {
             Step::Wait(what, stage) => return self.keep(env, stocks, Call { stage, ..call }, what, timer),
             Step::GoOn(stage) => return self.look(env, stocks, Call { stage, ..call }),
@@ -144,6 +153,7 @@ impl Service {
             reply.withdraw(env, stocks);
         }
         let refusal = call.wait.give_up(&mut env.counters.waits, env.now, what);
+        self.allowances.refund(call.id);
         env.refuse(call.id, refusal);
     }
 

@@ -275,7 +275,7 @@ impl Restoring {
             }
         }
         let is_urgent = !matches!(turn, Turn::HandedOver(_));
-        let hurries_guests = shared.id.grade.priority == Priority::Critical
+        let hurries_guests = shared.id.grade.priority <= Priority::Critical
             || self.guests_paid_at < now + GUEST_BURST_BYTES * MICROS_PER_GUEST_BYTE;
         let is_hurried = |id: KeyId| hurries_guests || ledger.get(shared.id, id).is_some();
         let mut wanted = self.wanted.iter().filter(|(id, _)| {

@@ -4,6 +4,7 @@
 mod bulk;
 mod call;
 mod finality;
+mod guaranteed;
 mod shedding;
 mod shut_out;
 
@@ -42,6 +43,7 @@ pub struct KeyService {
     shut_out: ShutOutCallers,
     shed: AtomicU64,
     bulk: bulk::BulkCalls,
+    guaranteed: guaranteed::GuaranteedCalls,
     noted_blind: Mutex<HashSet<(AppName, u32)>>,
 }
 
@@ -55,6 +57,7 @@ impl KeyService {
             shut_out: ShutOutCallers::default(),
             shed: 0.into(),
             bulk: Default::default(),
+            guaranteed: Default::default(),
             noted_blind: Mutex::default(),
         }
     }
@@ -200,6 +203,11 @@ impl KeyService {
 
         let request = match ask {
             Ask::Supply => {
+                let guarantees = &config.core.topology.guarantees;
+                let grade = match guarantees.rate([&caller, &peer], [own.node, other.node], grade.shielded) {
+                    Some(_) => Grade { priority: keybraid_core::Priority::Guaranteed, ..grade },
+                    None => grade,
+                };
                 let stock_bytes = self.engine.stock_bytes(other.node, grade).await;
                 let supply = Supply {
                     node: config.name(config.core.id).into(),
@@ -256,13 +264,14 @@ impl KeyService {
             self.engine.report_backlog(ends[0].node, turn.backlog);
         }
         let at = |node| self.engine.busy_nodes.backlog_at(node, Instant::now);
+        let priority = self.guaranteed.rank(&config.core, &request, came).unwrap_or(own.priority);
         let is_shed = |turn: &Turn| {
             let here = Backlog { waited: turn.waited.max(turn.backlog.waited), ..turn.backlog };
-            shedding::is_shed([here, at(own.node), at(other.node)], own.priority, has_partner)
+            shedding::is_shed([here, at(own.node), at(other.node)], priority, has_partner)
         };
-        shedding::wait_if_large(&mut turn, &request, own.priority).await;
+        shedding::wait_if_large(&mut turn, &request, priority).await;
         let room = match &request {
-            KeyRequest::Issue(asked) if own.priority == keybraid_core::Priority::Bulk => {
+            KeyRequest::Issue(asked) if priority == keybraid_core::Priority::Bulk => {
                 self.bulk.enter(&asked.master, asked.count * asked.key_bytes, &mut turn).await
             }
             _ => Some(None),

@@ -43,7 +43,7 @@ pub(super) async fn wait_if_large(turn: &mut Turn, request: &KeyRequest, priorit
     let weight = match priority {
         Priority::Bulk => 1,
         Priority::Normal => 4,
-        Priority::Critical => 16,
+        Priority::Guaranteed | Priority::Critical => 16,
     };
     let (work, limit) = (bytes / BYTES_PER_CALL, Duration::from_secs_f32(limit_ms / 1e3));
     if work > 1 && timeout(limit.saturating_sub(turn.waited), turn.extend(work, weight)).await.is_err() {
@@ -70,7 +70,7 @@ fn share_for_queue(Backlog { waited, pressure }: Backlog, priority: Priority, bu
     match priority {
         Priority::Bulk => ramp(scale, -BULK_BAND, 0.0),
         Priority::Normal => ramp(scale, 0.0, 1.0).max(normal),
-        Priority::Critical => critical,
+        Priority::Guaranteed | Priority::Critical => critical,
     }
 }
 
@@ -79,7 +79,7 @@ fn share_for_cores(wait: Duration, priority: Priority) -> f32 {
     match priority {
         Priority::Bulk => ramp(millis(wait), bulk, normal),
         Priority::Normal => ramp(millis(wait), normal, critical),
-        Priority::Critical => ramp(millis(wait), all / 2.0, all),
+        Priority::Guaranteed | Priority::Critical => ramp(millis(wait), all / 2.0, all),
     }
 }
 

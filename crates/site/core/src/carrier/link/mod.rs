@@ -12,6 +12,7 @@ mod devices;
 mod health;
 mod intake;
 mod outbound;
+mod promise;
 mod tally;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub(crate) use carry::Encrypted;
 use health::Health;
 use intake::Intake;
 use outbound::Outbound;
+use promise::Promise;
 
 use super::spent::SpentKeys;
 use crate::channel::{Channel, Received};
@@ -54,6 +56,7 @@ pub(crate) struct Link {
     intake: Intake,
     outbound: Outbound,
     health: Health,
+    promise: Promise,
     briefing: Briefing,
     /// How many of the blind applications this session has named.
     blind_told: usize,
@@ -79,6 +82,7 @@ impl Link {
             pool: Pool::new(ChannelId::Link(spec.ends)),
             outbound: Outbound::default(),
             health: Health::default(),
+            promise: Promise::default(),
             briefing: Briefing::default(),
             blind_told: 0,
             peer_beat: Beat::default(),
@@ -192,6 +196,7 @@ impl Link {
         self.outbound.expire(env.now);
         self.keep_alive(env);
         self.review_alarms(env);
+        self.review_promise(env);
         if !self.leads() {
             self.intake.inspect(env, &self.channel);
         }

@@ -1,0 +1,268 @@
+//! Finds room on the links for guarantees, so that all of them survive the loss of any one link.
+//!
+//! Each books a path and a backup. Backups share their room, unless one loss would call on both. Only the operator's
+//! tools run this, and nodes get the result in the map.
+
+use super::paths::{self, Cost, Hop};
+use crate::guarantees::{Booked, Guarantee, Lanes, Loads};
+use crate::{LinkEnds, NodeId, Topology};
+
+/// The share of a link's nominal rate that can be booked. The rest covers dips in its rate, check values and second lanes.
+pub const BOOKABLE: f64 = 0.7;
+/// A link's cost grows by this power of e as it fills. Each round of making room is steeper.
+const STEEPNESS: f64 = 8.0;
+const ROUNDS: u32 = 12;
+/// A guarantee is booked in pieces, of up to this part of the slower end's links, so that it can use many paths.
+const PIECE: f64 = 1.0 / 128.0;
+const MOST_PIECES: u32 = 32;
+
+/// Books every guarantee that lacks room, and moves others to make some. Where there is too little, those that had none
+/// lose their backups and then their paths, the last in the list first.
+pub fn book(topology: &Topology, all: &mut [Guarantee]) {
+    let mut book = Book { topology, loads: Loads::default(), steepness: STEEPNESS };
+    let is_booked = |it: &Guarantee| {
+        it.is_protected()
+            && it.bookings.iter().map(|booked| u64::from(booked.bits_per_s)).sum::<u64>() == it.bits_per_s.into()
+            && it.links().all(|link| topology.link_index(link.leader, link.follower).is_some())
+    };
+    let (kept, fresh): (Vec<usize>, Vec<usize>) = (0..all.len()).partition(|&at| is_booked(&all[at]));
+    kept.iter().for_each(|&at| book.add(&all[at], 1));
+    fresh.iter().for_each(|&at| book.place(&mut all[at]));
+    if book.overbooked().is_none() {
+        return;
+    }
+    let (mut trial, mut moved) = (book.clone(), all.to_vec());
+    let Err(short) = trial.make_room(&mut moved) else { return all.clone_from_slice(&moved) };
+    // The link that is still short is the true bottleneck. Any other may be full only by an earlier choice.
+    let mut if_overbooked = |at: usize, give_up: fn(&mut Guarantee)| {
+        let guarantee = &mut all[at];
+        let full = guarantee.links().find(|link| book.fill(*link) > 1.0);
+        if let Some(full) = full {
+            book.add(guarantee, -1);
+            guarantee.short = Some(if moved[at].links().any(|link| link == short) { short } else { full });
+            give_up(guarantee);
+            book.add(guarantee, 1);
+        }
+    };
+    for group in [fresh, kept] {
+        for &at in group.iter().rev() {
+            if_overbooked(at, |it| it.bookings.iter_mut().for_each(|booked| booked.backup = None));
+            if_overbooked(at, |it| it.bookings.clear());
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Book<'a> {
+    topology: &'a Topology,
+    loads: Loads,
+    steepness: f64,
+}
+
+impl Book<'_> {
+    fn add(&mut self, guarantee: &Guarantee, sign: i64) {
+        guarantee.bookings.iter().for_each(|booked| self.loads.add(booked, sign));
+    }
+
+    fn room(&self, link: usize) -> f64 {
+        BOOKABLE * 8.0 * f64::from(self.topology.links()[link].bytes_per_s)
+    }
+
+    fn fill(&self, link: LinkEnds) -> f64 {
+        let room = self.topology.link_index(link.leader, link.follower).map_or(0.0, |link| self.room(link));
+        self.loads.bits_per_s(link) as f64 / room
+    }
+
+    /// The fullest link, if it is too full.
+    fn overbooked(&self) -> Option<LinkEnds> {
+        let too_full = self.loads.0.keys().copied().filter(|link| self.fill(*link) > 1.0);
+        too_full.max_by(|a, b| self.fill(*a).total_cmp(&self.fill(*b)))
+    }
+
+    /// Books each afresh beside all the others, again and again, which evens the links out.
+    fn make_room(&mut self, all: &mut [Guarantee]) -> Result<(), LinkEnds> {
+        for _ in 0..ROUNDS {
+            self.steepness += STEEPNESS / 2.0;
+            for guarantee in all.iter_mut() {
+                self.add(guarantee, -1);
+                self.place(guarantee);
+            }
+            if self.overbooked().is_none() {
+                break;
+            }
+        }
+        self.overbooked().map_or(Ok(()), Err)
+    }
+
+    /// Takes the cheapest room, even if that is more than there is.
+    fn place(&mut self, guarantee: &mut Guarantee) {
+        let room_at = |node| self.topology.neighbours(node).iter().map(|&(_, link)| self.room(link)).sum::<f64>();
+        let piece = PIECE * room_at(guarantee.nodes[0]).min(room_at(guarantee.nodes[1]));
+        let (mut left, mut bookings) = (guarantee.bits_per_s, Vec::<Booked>::new());
+        guarantee.short = None;
+        for pieces in (1..=((f64::from(left) / piece).ceil() as u32).clamp(1, MOST_PIECES)).rev() {
+            let Some(booked) = self.cheapest(guarantee, left.div_ceil(pieces)) else { break };
+            left -= booked.bits_per_s;
+            self.loads.add(&booked, 1);
+            if booked.backup.is_none() {
+                let is_vital = |lost: &LinkEnds| {
+                    self.working_paths(guarantee, |hop| (ends(hop) != *lost).then_some(0.5)).is_none()
+                };
+                guarantee.short = booked.working_links().find(is_vital).or(booked.working_links().next());
+            }
+            match bookings.iter_mut().find(|it| it.paths == booked.paths && it.backup == booked.backup) {
+                Some(same) => same.bits_per_s += booked.bits_per_s,
+                None => bookings.push(booked),
+            }
+        }
+        guarantee.bookings = bookings;
+    }
+
+    fn cheapest(&self, guarantee: &Guarantee, bits_per_s: u32) -> Option<Booked> {
+        let (topology, [from, to]) = (self.topology, guarantee.nodes);
+        let cost = |hop: Hop| Some(self.cost(hop.link, self.loads.bits_per_s(ends(hop)), bits_per_s));
+        let mut booked = Booked { bits_per_s, paths: self.working_paths(guarantee, cost)?, backup: None };
+        if from == to {
+            // Such a key has a share from each of two neighbours, and can do without one.
+            let can_lose_one = booked.paths.len() > 1 && guarantee.lanes == Lanes::One;
+            let spare = || self.cheapest_neighbours(from, cost).nth(2);
+            return Some(Booked { backup: can_lose_one.then(|| vec![from]).or_else(spare), ..booked });
+        }
+        let working = Vec::from_iter(booked.working_links());
+        let is_shared_relay = |node: NodeId| {
+            guarantee.lanes == Lanes::Shielded && node != to && booked.paths.iter().any(|it| it.contains(&node))
+        };
+        let as_backup = |hop: Hop| {
+            let after_loss = self.loads.0.get(&ends(hop)).map_or(0, |load| {
+                load.usual + working.iter().filter_map(|lost| load.backups.get(lost)).copied().fold(0, i64::max)
+            });
+            (!working.contains(&ends(hop)) && !is_shared_relay(hop.to))
+                .then(|| self.cost(hop.link, after_loss, bits_per_s))
+        };
+        booked.backup = paths::cheapest(topology, from, to, as_backup);
+        // The cheapest path may block every other.
+        if let ([first], None) = (&booked.paths[..], &booked.backup)
+            && let Some([first, backup]) = paths::disjoint_pair(topology, first, true, cost)
+        {
+            (booked.paths, booked.backup) = (vec![first], Some(backup));
+        }
+        Some(booked)
+    }
+
+    fn working_paths(&self, guarantee: &Guarantee, cost: impl Cost) -> Option<Vec<Vec<NodeId>>> {
+        let [from, to] = guarantee.nodes;
+        if from == to {
+            return Some(Vec::from_iter(self.cheapest_neighbours(from, cost).take(2))).filter(|it| !it.is_empty());
+        }
+        let first = paths::cheapest(self.topology, from, to, &cost)?;
+        match guarantee.lanes {
+            Lanes::One => Some(vec![first]),
+            lanes => paths::disjoint_pair(self.topology, &first, lanes == Lanes::Two, cost).map(Vec::from),
+        }
+    }
+
+    fn cheapest_neighbours(&self, from: NodeId, cost: impl Cost) -> impl Iterator<Item = Vec<NodeId>> {
+        let priced = |&(to, link): &(NodeId, usize)| Some((cost(Hop { from, to, link })?, to));
+        let mut all = Vec::from_iter(self.topology.neighbours(from).iter().filter_map(priced));
+        all.sort_by(|a, b| a.0.total_cmp(&b.0));
+        all.into_iter().map(move |(_, to)| vec![from, to])
+    }
+
+    /// Under 1, as a price must be. Past twice its room a link gets no dearer, since nothing could fit by then.
+    fn cost(&self, link: usize, load: i64, more: u32) -> f64 {
+        let fill = (load + i64::from(more)) as f64 / self.room(link);
+        (self.steepness * (fill.min(2.0) - 2.0)).exp() / self.room(link)
+    }
+}
+
+fn ends(hop: Hop) -> LinkEnds {
+    LinkEnds::new(hop.from, hop.to)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::LinkSpec;
+    use crate::guarantees::links_of;
+    use proptest::prelude::*;
+    use std::collections::{BTreeMap, BTreeSet};
+
+    /// Each link can book 5,600 bits a second.
+    fn network(links: impl IntoIterator<Item = (u16, u16)>) -> Topology {
+        let ends = BTreeSet::from_iter(links.into_iter().filter(|(a, b)| a != b).map(|(a, b)| link(a, b)));
+        let spec = |ends| LinkSpec { ends, bytes_per_s: 1000, generation: 0 };
+        Topology::new(ends.into_iter().map(spec).collect(), BTreeSet::new())
+    }
+
+    fn link(a: u16, b: u16) -> LinkEnds {
+        LinkEnds::new(NodeId(a), NodeId(b))
+    }
+
+    fn wanted(from: u16, to: u16, bits_per_s: u32) -> Guarantee {
+        Guarantee::new(Default::default(), [from, to].map(NodeId), Lanes::One, bits_per_s)
+    }
+
+    fn booked<const N: usize>(topology: &Topology, mut all: [Guarantee; N]) -> [Guarantee; N] {
+        book(topology, &mut all);
+        all
+    }
+
+    const THREE_WAYS: [(u16, u16); 5] = [(0, 1), (0, 2), (2, 1), (0, 3), (3, 1)];
+
+    #[test]
+    fn a_rate_fits_if_the_paths_that_are_left_after_a_loss_can_carry_it() {
+        let fits = |it: Guarantee| booked(&network(THREE_WAYS), [it])[0].is_protected();
+        assert!(fits(wanted(0, 1, 10_500)) && !fits(wanted(0, 1, 11_300)));
+        let shielded = |bits_per_s| Guarantee { lanes: Lanes::Shielded, ..wanted(0, 1, bits_per_s) };
+        assert!(fits(shielded(5500)) && !fits(shielded(5700)));
+        assert!(fits(wanted(2, 2, 5500)) && !fits(wanted(2, 2, 5700)));
+    }
+
+    #[test]
+    fn a_link_with_no_way_around_it_is_named() {
+        let [it] = booked(&network([(0, 1), (1, 2), (2, 0), (2, 3)]), [wanted(0, 3, 10)]);
+        assert_eq!((it.is_protected(), it.bookings.len(), it.short), (false, 1, Some(link(2, 3))));
+    }
+
+    #[test]
+    fn a_newcomer_never_takes_the_room_of_one_that_has_some() {
+        let topology = network(THREE_WAYS);
+        let [old] = booked(&topology, [wanted(2, 1, 5000)]);
+        let [new, kept] = booked(&topology, [wanted(2, 3, 1000), old.clone()]);
+        assert!(kept == old && !new.is_protected());
+        assert!([link(0, 2), link(1, 2)].contains(&new.short.unwrap()));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn no_loss_overloads_a_link_or_stops_a_protected_guarantee(
+            links in prop::collection::vec((0..7u16, 0..7u16), 8..24),
+            pairs in prop::collection::vec((0..7u16, 1..7u16, 1..5000u32), 1..10),
+        ) {
+            let mut all = Vec::from_iter(pairs.iter().map(|&(from, step, rate)| wanted(from, (from + step) % 7, rate)));
+            book(&network(links.clone()), &mut all);
+            // Some were booked on a link that has since gone.
+            let topology = network(links[1..].to_vec());
+            book(&topology, &mut all);
+            for lost in topology.links() {
+                let mut carried = BTreeMap::<LinkEnds, u32>::new();
+                for guarantee in &all {
+                    let mut served = 0;
+                    for booked in &guarantee.bookings {
+                        let mut ways = booked.paths.iter().chain(&booked.backup);
+                        let Some(path) = ways.find(|path| links_of(path).all(|it| it != lost.ends)) else { continue };
+                        prop_assert_eq!([path[0], path[path.len() - 1]], guarantee.nodes);
+                        links_of(path).for_each(|link| *carried.entry(link).or_default() += booked.bits_per_s);
+                        served += booked.bits_per_s;
+                    }
+                    prop_assert!(served == guarantee.bits_per_s || !guarantee.is_protected());
+                }
+                for (link, bits) in carried {
+                    prop_assert!(bits <= 5600 && topology.link_index(link.leader, link.follower).is_some());
+                }
+            }
+        }
+    }
+}
