@@ -20,6 +20,7 @@ mod devices;
 mod drills;
 mod editions;
 mod exit_codes;
+mod guarantees;
 mod harness;
 mod held_back;
 mod hosts;

@@ -1,12 +1,12 @@
 //! An operator's changes, among a seed's faults: another lifetime, a name that is revoked and enrolled again,
-//! and a link's devices that are replaced or renumbered.
+//! a link's devices that are replaced or renumbered, and guarantees.
 //! News of that reaches each machine in its own time.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use keybraid_core::wire::BlockId;
-use keybraid_core::{AppName, Limits, LinkEnds, MILLISECOND, MachineId, Micros, NodeId, Revocations, SECOND};
+use keybraid_core::{AppName, Guarantee, Guarantees, Lanes, Limits, LinkEnds, MILLISECOND, MachineId, Micros, NodeId, Revocations, SECOND};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -40,6 +40,9 @@ pub(super) enum Change {
     TellGenerations(MachineId),
     /// These blocks came from devices that every machine knows to have left.
     Distrust(LinkEnds, Vec<BlockId>),
+    /// Takes the place of any earlier ones.
+    Guarantee(Vec<Guarantee>),
+    TellGuarantees(MachineId),
 }
 
 pub(super) fn draw(
@@ -59,7 +62,26 @@ pub(super) fn draw(
         changes.push(Change::Revoke(pick(&mut rng, &[&request.master, &request.slave]).clone()));
     }
     let timed = changes.into_iter().map(|change| (rng.random_range(window.start..=window.end), change));
-    timed.chain(draw_devices(seed, window.clone())).collect()
+    timed.chain(draw_devices(seed, window.clone())).chain(draw_guarantees(seed, pairs, window)).collect()
+}
+
+/// Many are for less than their pairs ask, whose calls then go back and forth between two stocks.
+fn draw_guarantees(seed: u64, pairs: &[Habits], window: Range<Micros>) -> Vec<(Micros, Change)> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(150);
+    let count = pick(&mut rng, &[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2]);
+    let change = |number| {
+        let guarantee = |Habits { node, request, gap, .. }: &Habits| {
+            let asked = u64::from(8 * request.count * request.key_bytes) * SECOND / gap;
+            let rate = (asked * pick(&mut rng, &[0, 1, 2, 4]) / 3).min(4000) as u32;
+            let names = [&request.master, &request.slave].map(ToString::to_string);
+            let lanes = Lanes::of(request.grade.shielded, request.refuse_single_path);
+            (rate > 0).then(|| Guarantee::new(names, [*node, request.slave_node], lanes, rate))
+        };
+        let all = pairs.iter().filter_map(guarantee).collect();
+        (if number == 0 { window.start } else { rng.random_range(window.start..=window.end) }, Change::Guarantee(all))
+    };
+    (0..count).map(change).collect()
 }
 
 fn draw_devices(seed: u64, window: Range<Micros>) -> Vec<(Micros, Change)> {
@@ -81,6 +103,7 @@ pub(super) struct Changing {
     /// What the operator has signed.
     pub revocations: Revocations,
     lifetime_s: u64,
+    guarantees: Guarantees,
     steps: Agenda<Change>,
     rng: ChaCha8Rng,
 }
@@ -90,7 +113,7 @@ impl Changing {
         let (mut steps, mut rng) = (Agenda::new(), ChaCha8Rng::seed_from_u64(seed));
         rng.set_stream(32);
         changes.iter().for_each(|(at, change)| steps.add(*at, change.clone()));
-        Self { revocations: Revocations::default(), lifetime_s: 0, steps, rng }
+        Self { revocations: Revocations::default(), lifetime_s: 0, guarantees: Guarantees::default(), steps, rng }
     }
 
     pub fn next_at(&self) -> Micros {
@@ -130,6 +153,14 @@ impl Changing {
             }
             Change::TellGenerations(machine) => lab.world.tell_generations(machine),
             Change::Distrust(link, blocks) => lab.safety.distrust(link, blocks),
+            Change::Guarantee(mut all) => {
+                keybraid_core::book(lab.world.topology(), &mut all);
+                self.guarantees = Guarantees::new(&all);
+                self.announce(now..Micros::MAX, machines, Change::TellGuarantees);
+            }
+            Change::TellGuarantees(machine) => lab.world.reconfigure_machine(machine, |config| {
+                Arc::make_mut(&mut config.topology).guarantees = self.guarantees.clone();
+            }),
             Change::Tell(machine) => {
                 let revocations = Arc::new(self.revocations.clone());
                 lab.world.reconfigure_machine(machine, |config| config.revocations = revocations);

@@ -2,6 +2,7 @@
 
 mod classes;
 mod greedy;
+mod guarantees;
 mod lines;
 mod long_runs;
 mod power_feeds;

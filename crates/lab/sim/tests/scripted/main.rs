@@ -10,6 +10,7 @@ mod erasure;
 mod far_news;
 mod found;
 mod frozen;
+mod guarantees;
 mod hostile;
 mod hybrid;
 mod keepers;

@@ -33,22 +33,12 @@ pub fn book(topology: &Topology, all: &mut [Guarantee]) {
     }
     let (mut trial, mut moved) = (book.clone(), all.to_vec());
     let Err(short) = trial.make_room(&mut moved) else { return all.clone_from_slice(&moved) };
-    // The link that is still short is the true bottleneck. Any other may be full only by an earlier choice.
-    let mut if_overbooked = |at: usize, give_up: fn(&mut Guarantee)| {
-        let guarantee = &mut all[at];
-        let full = guarantee.links().find(|link| book.fill(*link) > 1.0);
-        if let Some(full) = full {
-            book.add(guarantee, -1);
-            guarantee.short = Some(if moved[at].links().any(|link| link == short) { short } else { full });
-            give_up(guarantee);
-            book.add(guarantee, 1);
-        }
-    };
-    for group in [fresh, kept] {
-        for &at in group.iter().rev() {
-            if_overbooked(at, |it| it.bookings.iter_mut().for_each(|booked| booked.backup = None));
-            if_overbooked(at, |it| it.bookings.clear());
-        }
+    let order = Vec::from_iter(fresh.iter().rev().chain(kept.iter().rev()).copied());
+    trial.cut_down(&mut moved, &order, short);
+    book.cut_down(all, &order, short);
+    let losses = |all: &[Guarantee]| [&kept, &fresh].map(|of| of.iter().filter(|&&at| !all[at].is_protected()).count());
+    if losses(&moved) < losses(all) {
+        all.clone_from_slice(&moved);
     }
 }
 
@@ -92,6 +82,23 @@ impl Book<'_> {
             }
         }
         self.overbooked().map_or(Ok(()), Err)
+    }
+
+    /// Takes room from them in this order, until no link is too full. `short` is the true bottleneck, where any other link
+    /// may be full only by an earlier choice.
+    fn cut_down(&mut self, all: &mut [Guarantee], order: &[usize], short: LinkEnds) {
+        for &at in order {
+            let guarantee = &mut all[at];
+            while guarantee.links().any(|link| self.fill(link) > 1.0) {
+                self.add(guarantee, -1);
+                let backups = guarantee.bookings.iter_mut().filter_map(|booked| booked.backup.take());
+                if backups.count() == 0 {
+                    guarantee.bookings.clear();
+                }
+                guarantee.short = Some(short);
+                self.add(guarantee, 1);
+            }
+        }
     }
 
     /// Takes the cheapest room, even if that is more than there is.

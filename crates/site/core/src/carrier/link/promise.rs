@@ -8,7 +8,7 @@ use crate::{AlarmKind, AlarmSubject, Micros, SECOND};
 const ALARM_AFTER: Micros = 3 * SECOND;
 /// Its yield is measured over this long, or over so many bursts.
 const MEASURED_FOR: Micros = 20 * SECOND;
-const MEASURED_BURSTS: u64 = 4;
+const MEASURED_BURSTS: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct Promise {
@@ -23,13 +23,13 @@ impl Link {
         let (now, booked) = (env.now, env.config.topology.guarantees.bits_per_s_on(self.spec.ends).div_ceil(8));
         self.strain.guaranteed_bytes_per_s = booked.min(self.spec.bytes_per_s.into()) as u32;
         let is_up = self.is_usable(now) && !(self.leads() && self.intake.cadence.is_overdue(now));
-        let span = MEASURED_FOR.max(MEASURED_BURSTS * self.intake.cadence.period().unwrap_or(0));
+        let span = self.intake.cadence.period().map(|period| MEASURED_FOR.max(MEASURED_BURSTS * period));
         let promise = &mut self.promise;
         // Only the leader draws, and a full link draws less than it could.
         if booked == 0 || !is_up || !self.channel.leads || self.was_full {
             (promise.began, promise.is_slow) = (None, false);
         } else if let (at, intake) = *promise.began.get_or_insert((now, self.intake_bytes))
-            && now >= at + span
+            && span.is_some_and(|span| now >= at + span)
         {
             promise.is_slow = (self.intake_bytes - intake) * SECOND < booked * (now - at);
             promise.began = Some((now, self.intake_bytes));

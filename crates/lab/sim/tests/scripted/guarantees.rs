@@ -1,0 +1,91 @@
+//! A guaranteed rate: its rank, its limit and its alarm.
+
+use std::sync::Arc;
+
+use keybraid_core::{AlarmKind, AlarmSubject, Guarantee, Guarantees, Lanes, MILLISECOND, Priority, SECOND, Served, book};
+use keybraid_model::LinkFault;
+use keybraid_sim::world::DiskFate;
+
+use crate::net::*;
+
+/// Returns whether it survives the loss of a link.
+fn guarantee(net: &mut Net, pair: &Pair, bits_per_s: u32) -> bool {
+    let names = [&pair.request.master, &pair.request.slave].map(ToString::to_string);
+    let mut all = [Guarantee::new(names, [pair.node, pair.request.slave_node], Lanes::One, bits_per_s)];
+    book(net.world().topology(), &mut all);
+    for node in EVERY_NODE {
+        let guarantees = Guarantees::new(&all);
+        net.world().reconfigure(node, |config| Arc::make_mut(&mut config.topology).guarantees = guarantees);
+    }
+    net.wait(SECOND);
+    all[0].is_protected()
+}
+
+fn is_guaranteed(served: &Served) -> bool {
+    served.keys[0].0.origin().unwrap().1.priority == Priority::Guaranteed
+}
+
+fn of_class(number: u32, priority: Priority, key_bytes: u32) -> Pair {
+    Pair::new(number, A, B).with(|request| (request.grade.priority, request.key_bytes) = (priority, key_bytes))
+}
+
+/// The links make 75 keys of 100 bytes a second. The critical pair asks for 100, and the bulk one for 20, of which 10 are guaranteed.
+#[test]
+fn a_pair_outranks_the_critical_class_for_its_rate_and_no_more() {
+    let mut net = Net::warm();
+    let (bulk, critical) = (of_class(0, Priority::Bulk, 100), of_class(1, Priority::Critical, 500));
+    assert!(guarantee(&mut net, &bulk, 8000));
+    net.break_link(A, R1, LinkFault::Cut);
+    let mut served = [0; 2];
+    for round in 0..1600 {
+        let next = net.now() + 50 * MILLISECOND;
+        for (pair, served) in [&critical, &bulk].into_iter().zip(&mut served) {
+            *served += u32::from(net.try_rekey(pair).is_ok() && round >= 1200);
+        }
+        net.wait(next.saturating_sub(net.now()));
+    }
+    assert!((100..200).contains(&served[0]) && (199..=201).contains(&served[1]), "{served:?} in 20 s");
+}
+
+#[test]
+fn a_large_batch_is_not_covered_and_costs_the_pair_none_of_its_rate() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    guarantee(&mut net, &pair, 256);
+    assert!(!is_guaranteed(&net.rekey(&pair.clone().with(|request| request.count = 4))));
+    assert_eq!([(); 4].map(|()| is_guaranteed(&net.rekey(&pair))), [true, true, true, false]);
+}
+
+#[test]
+fn refused_calls_and_retries_use_up_none_of_the_rate() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    guarantee(&mut net, &pair, 32);
+    let down = net.kill(B, DiskFate::Kept);
+    net.wait(2 * SECOND);
+    (0..5).for_each(|_| assert!(net.ask(&pair).is_err()));
+    net.end(down);
+    net.wait(2 * SECOND);
+    let retrying = pair.with(|request| request.retry = Some([7; 16]));
+    let first = net.ask(&retrying).unwrap();
+    assert!(is_guaranteed(&first));
+    // This attempt is over the rate, and so in another class.
+    assert_eq!(net.ask(&retrying).unwrap().keys, first.keys);
+}
+
+#[test]
+fn an_alarm_lasts_while_a_booked_link_is_cut_or_too_slow() {
+    let mut net = Net::warm();
+    guarantee(&mut net, &Pair::a_to_b(), 20_000);
+    let at_risk = |net: &Net| {
+        let alarms = net.status(A).alarms.into_iter().filter(|alarm| alarm.kind == AlarmKind::GuaranteeAtRisk);
+        Vec::from_iter(alarms.map(|alarm| alarm.about))
+    };
+    for (fault, is_risk) in [(LinkFault::Slow(0.8), false), (LinkFault::Cut, true), (LinkFault::Slow(0.3), true)] {
+        let fault = net.break_link(A, R1, fault);
+        net.wait(50 * SECOND);
+        assert_eq!(at_risk(&net), Vec::from_iter(is_risk.then(|| about_link(A, R1))));
+        net.end(fault);
+        net.within(50 * SECOND, |net| at_risk(net).is_empty());
+    }
+    assert!(!guarantee(&mut net, &Pair::a_to_b(), 35_000));
+    assert_eq!(at_risk(&net), [AlarmSubject::Node(A)]);
+}
