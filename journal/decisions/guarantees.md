@@ -6,3 +6,34 @@
 Floors, prices, rations and lot sizes then need no change. As one more floor, the key would have made a link look rich to the code that sizes lots, and never exhausted to the code that allows detours.
 
 A remembered peak would refuse normal traffic after a long cut until half of it was back. So the mark rises with half of the level, and falls when critical stocks spend it.
+
+| `simulate`, one run each | Before | After |
+|---|---|---|
+| Any scenario with no critical pairs, so Tidewater's share of the bound | | The same: nothing is held |
+| An overload at a supply of 0.6 for 300 s, with critical pairs: share of the bound | 94.2% | 92.2% |
+| Normal refusals there | 80,506 | 82,831 |
+| A bulk flood of 1,000 s beside critical pairs: bulk refusals | 142,779 | 149,989 |
+
+The cost is paid once: the held key is not burnt, and is still there at the end.
+
+## Guarantees
+
+A settlement house could promise no stream its keys, since critical pairs share a shortage among themselves.
+
+**A fourth class.** A call within its rate gets the grade `guaranteed`, and so its own stock. Key IDs had two grades to spare. A higher claim for a shared stock was not built, since other pairs could take the key that it brought.
+A pair above its rate goes back and forth between two stocks, which renumbering already allows for.
+
+**Booking is the operator's job,** and the result is in the map. A node looks up one pair for a call, and one number for each of its links.
+
+**Shipments ignore the booked paths.** Those only prove that there is room. The plan was to route on them if prices failed, but prices refused nothing, and they also cope with two losses. So nodes have no second router.
+
+**A link books 70% of its nominal rate,** as a model suggested. No other figure was tried. Booking each pair once, on exponential costs, admitted 493 kbit/s of Tidewater in that model. Booking all of them again, in up to 12 steeper rounds, admits 531, where 70% of the bound after a loss is 543.
+
+| Tidewater, 531 kbit/s guaranteed beside critical traffic of 1.5 times the bound | Guaranteed keys | Refused or late |
+|---|---|---|
+| Cuts of the nine links that matter most, 40 s each, on three seeds | 931,000 | 0 |
+| Bursts 20 s apart, and two cuts of 80 s | 414,000 | 0 |
+
+**No change is refused for an existing guarantee.** A link may be retired because it is tapped, and an application moved because its site is on fire. So the guarantee is put at risk or suspended, with an alarm. Those that had room keep it before one that has moved.
+
+**A wrong guess.** The alarm first measured a link's yield before its period was known, and went off at 90 healthy links with bursts.

@@ -14,7 +14,7 @@ fn standing(dir: &Path) -> Value {
 
 async fn next_keys_class(dir: &Path) -> Priority {
     let (key, _) = Pair::enrolled(dir, "alice", "bob").issue().await;
-    KeyId(key.key_id).origin().unwrap().1.priority
+    KeyId(key.id).origin().unwrap().1.priority
 }
 
 /// The southern path of [`SMALL`] can book 14,000 bits a second.

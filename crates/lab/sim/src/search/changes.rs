@@ -62,7 +62,7 @@ pub(super) fn draw(
         changes.push(Change::Revoke(pick(&mut rng, &[&request.master, &request.slave]).clone()));
     }
     let timed = changes.into_iter().map(|change| (rng.random_range(window.start..=window.end), change));
-    timed.chain(draw_devices(seed, window.clone())).chain(draw_guarantees(seed, pairs, window)).collect()
+    timed.chain(draw_devices(seed, window.clone())).chain(draw_guarantees(seed, pairs, window.clone())).collect()
 }
 
 /// Many are for less than their pairs ask, whose calls then go back and forth between two stocks.
