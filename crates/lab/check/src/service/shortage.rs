@@ -256,7 +256,7 @@ impl<'a> Judge<'a> {
     /// The first shortage in `steps` that these prices prove, for a router that has refused no more than it had to.
     fn next_shortage(&self, takeover: &Takeover, prices: &Prices, steps: Range<usize>) -> Option<Shortage> {
         let normal = CLASSES.iter().position(|class| *class == Priority::Normal)?;
-        let kept = self.books.kept_for([&self.kept_for(), &self.classes[normal]], prices, &steps);
+        let kept = self.books.kept_for([&self.kept_for(), &self.classes[normal]], prices, &(takeover.at..steps.end));
         let lacked = |by: usize| {
             prices.cost(&takeover.demand(by)) + kept[by] - (1.0 + 1e-9) * prices.worth(&takeover.supply(by))
         };

@@ -70,6 +70,14 @@ impl Quote<'_> {
         self.hiding(self.terms.held_from_claim(claim))
     }
 
+    /// While it has key coming, what it holds for a cut makes it no cheaper. Critical stocks would otherwise spend that, and
+    /// leave the inflow of other links to lower classes.
+    pub(super) fn as_priced_for(self, claim: Claim) -> Self {
+        let may_spend_it = !matches!(claim, Claim::Share { priority, .. } if priority > Priority::Critical);
+        let for_a_cut = if may_spend_it && self.burst.bridge > 0 { self.terms.held[1] } else { 0 };
+        self.hiding(self.hidden.saturating_add(for_a_cut))
+    }
+
     pub(super) fn hiding(self, bytes: u32) -> Self {
         let hidden = bytes.min(self.whole_level());
         Self { level: self.whole_level() - hidden, hidden, ..self }
