@@ -172,18 +172,21 @@ impl<'a> Judge<'a> {
         let near_s = self.books.time_s(steps.start)..self.books.time_s(steps.end) + AFTERMATH_S;
         let (mut kept, mut found) = (vec![1.0; takeover.demand(steps.start).len()], Vec::new());
         let mut fair = None;
-        for _ in 0..MOST_SHORTAGES_AT_ONCE {
+        for round in 0..MOST_SHORTAGES_AT_ONCE {
             if self.first_open(near_s.clone()).is_none() {
                 break;
             }
-            // Up to half of the supply may be kept for others.
-            let ceiling = if self.kept_for().is_empty() { 1.0 } else { 2.0 };
+            // Up to half of the supply may be kept for others. Later rounds would count that twice.
+            let ceiling = if round > 0 || self.kept_for().is_empty() { 1.0 } else { 2.0 };
             let Some((supply, by, prices)) = self.tightest(&takeover, steps.end, &kept, ceiling) else {
                 break;
             };
             let fair = fair.get_or_insert_with(|| self.fair_fractions(&takeover, by));
+            let uncut = Vec::from_iter(prices.demands.iter().zip(&kept).map(|(price, kept)| if *kept > 0.0 { price / kept } else { 0.0 }));
+            let normal = &self.classes[CLASSES.partition_point(|class| *class < Priority::Normal)];
+            let held = self.books.kept_for([&self.kept_for(), normal], &Prices { demands: uncut, ..prices.clone() }, &steps);
             let (mut start, fair_bits) = (steps.start, times(fair, &takeover.demand(by)));
-            while let Some(mut shortage) = self.next_shortage(&takeover, &prices, start..steps.end) {
+            while let Some(mut shortage) = self.next_shortage(&takeover, &prices, &held, start..steps.end) {
                 start = shortage.to;
                 shortage.servable *= shortage.own_part(&fair_bits, &found);
                 let is_needed =
@@ -254,11 +257,9 @@ impl<'a> Judge<'a> {
     }
 
     /// The first shortage in `steps` that these prices prove, for a router that has refused no more than it had to.
-    fn next_shortage(&self, takeover: &Takeover, prices: &Prices, steps: Range<usize>) -> Option<Shortage> {
-        let normal = CLASSES.iter().position(|class| *class == Priority::Normal)?;
-        let kept = self.books.kept_for([&self.kept_for(), &self.classes[normal]], prices, &(takeover.at..steps.end));
+    fn next_shortage(&self, takeover: &Takeover, prices: &Prices, held: &[f64], steps: Range<usize>) -> Option<Shortage> {
         let lacked = |by: usize| {
-            prices.cost(&takeover.demand(by)) + kept[by] - (1.0 + 1e-9) * prices.worth(&takeover.supply(by))
+            prices.cost(&takeover.demand(by)) + held[by] - (1.0 + 1e-9) * prices.worth(&takeover.supply(by))
         };
         let refused = lacked(steps.start).max(0.0);
         let deficit = |by: usize| lacked(by) - refused;
