@@ -308,8 +308,8 @@ fn without_a_record_of_the_links_their_key_comes_from_the_scenario() {
         checker.rekey(refusing(&[0, 1, 2, 3, 4, 5, 6, 7], 10.0..60.0)(pair, due_s));
     }
     let report = checker.finish(100.0).unwrap();
-    // The link had saved about 30 keys by the cut, which were never served.
-    assert_eq!((report.shortages[0].to_s, report.rekeys.shed, report.rekeys.missed), (50.0, 330, 70));
+    // The link had saved about 30 keys by the cut, which were never served. Half of them could be kept for the critical pairs.
+    assert_eq!((report.shortages[0].to_s, report.rekeys.shed, report.rekeys.missed), (50.0, 336, 64));
 }
 
 #[test]
