@@ -39,9 +39,10 @@ impl ForCritical {
 
     /// It rises with the level, and falls as critical stocks spend it or leave. A peak that they have spent is
     /// forgotten, or normal traffic would be refused after a repair until half of it was back.
-    pub fn review(&mut self, now: Micros, level: u32, bridge: u32) -> u32 {
+    /// The `floor` that normal traffic leaves anyway counts toward that half.
+    pub fn review(&mut self, now: Micros, level: u32, bridge: u32, floor: u32) -> u32 {
         let wanted = CRITICAL_HELD_S * self.lately.per_second(now).max(self.usually.per_second(now));
-        self.bytes = self.bytes.clamp(level.saturating_sub(bridge) / 2, level).min(wanted as u32);
+        self.bytes = self.bytes.clamp((level.saturating_sub(bridge) / 2).saturating_sub(floor), level).min(wanted as u32);
         self.bytes
     }
 }
@@ -97,7 +98,7 @@ mod tests {
     fn held_at(levels: &[u32]) -> u32 {
         let mut held = ForCritical::default();
         (0..1200).for_each(|second| held.on_carried(second * SECOND, 100));
-        levels.iter().map(|level| held.review(1200 * SECOND, *level, 0)).last().unwrap()
+        levels.iter().map(|level| held.review(1200 * SECOND, *level, 0, 0)).last().unwrap()
     }
 
     #[test]
