@@ -58,7 +58,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         status_table(&overview, args.links, stdout().lock())?;
         if !guarantees.pairs.is_empty() {
             writeln!(stdout(), "\nGUARANTEES\n{}", printable(&guarantees.summary()))?;
-            let line = |row: &Vec<String>| printable(&format!("{} to {}, {} bits/s: {}", row[0], row[1], row[2], row[3])).to_string();
+            let line = |row: &Vec<String>| {
+                printable(&format!("{} to {}, {} bits/s: {}", row[0], row[1], row[2], row[3])).to_string()
+            };
             write!(stdout(), "{}", first_lines(&Vec::from_iter(guarantees.rows().iter().map(line)), ""))?;
         }
         let mut lines = exposure.map(|exposure| exposure.sentences()).unwrap_or_default();

@@ -31,7 +31,8 @@ async fn a_guarantee_is_admitted_or_refused_and_follows_its_network() {
     admin("guarantee alice bob 14000").succeeds();
     assert_eq!(next_keys_class(dir).await, Priority::Guaranteed);
     admin("guarantee bob alice 1").fails(2, "south");
-    let whole = json!([{ "master": "alice", "slave": "bob", "bits_per_s": 14000, "in_force": true, "risk": null }]);
+    let whole =
+        json!([{ "master": "alice", "slave": "bob", "bits_per_s": 14000, "in_force": true, "risk": null }]);
     assert_eq!(standing(dir), whole);
 
     // A file does not undo the command, and owns the guarantee once it has agreed.
@@ -39,7 +40,8 @@ async fn a_guarantee_is_admitted_or_refused_and_follows_its_network() {
     assert!(run_in(dir, &apply).succeeds().stdout.contains("leave the guarantee"));
     let exported = admin("export").succeeds().stdout;
     for (rate, code) in [("14000", 0), ("15000", 2), ("9000", 0)] {
-        std::fs::write(&file, exported.replace("bits_per_s = 14000", &format!("bits_per_s = {rate}"))).unwrap();
+        std::fs::write(&file, exported.replace("bits_per_s = 14000", &format!("bits_per_s = {rate}")))
+            .unwrap();
         assert_eq!(run_in(dir, &apply).code, Some(code));
     }
     assert_eq!(standing(dir)[0]["bits_per_s"], 9000);

@@ -59,7 +59,8 @@ impl Script {
         let nodes = (0..5).map(|n| Node { name: format!("n{n}"), ..Node::default() }).collect();
         let all = || (0..5).flat_map(|a| (a + 1..5).map(move |b| (a, b)));
         let links = all().map(|(a, b)| Link::simulated(NodeId(a), NodeId(b), 10.0, 0.0)).collect();
-        let mut scenario = Scenario::new(Network { name: "five".into(), nodes, links, ..Network::default() }, 10.0);
+        let mut scenario =
+            Scenario::new(Network { name: "five".into(), nodes, links, ..Network::default() }, 10.0);
         scenario.traffic.push(Traffic { shielded, ..Traffic::new(NodeId(0), NodeId(3), 1) });
         let stock = StockId {
             source: NodeId(0),
@@ -421,7 +422,8 @@ fn a_key_within_one_node_needs_a_keeper_or_a_standby() {
     let kinds = |standby| {
         let nodes = (0..2).map(|n| Node { name: format!("n{n}"), standby, ..Node::default() }).collect();
         let links = vec![Link::simulated(NodeId(0), NodeId(1), 10.0, 0.0)];
-        let mut scenario = Scenario::new(Network { name: "two".into(), nodes, links, ..Network::default() }, 10.0);
+        let mut scenario =
+            Scenario::new(Network { name: "two".into(), nodes, links, ..Network::default() }, 10.0);
         scenario.traffic.push(Traffic::new(NodeId(0), NodeId(0), 1));
         let checker = Checker::new(&scenario, Options { wire: true, solve: false });
         let mut script = Script { checker, ..Script::new(false) };

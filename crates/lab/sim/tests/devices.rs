@@ -85,7 +85,12 @@ fn a_links_supply_is_unknown_while_its_devices_count_has_stopped_below_its_backl
 /// What one link of this rate has taken in after so many seconds.
 fn taken_in(seconds: u64, kbps: f64, devices: Option<DeviceSizes>) -> u64 {
     let nodes = ["a", "b"].map(|name| Node { name: name.into(), ..Node::default() }).into();
-    let network = Network { name: "fast".into(), nodes, links: vec![Link::simulated(A, R1, kbps, 0.0)], ..Network::default() };
+    let network = Network {
+        name: "fast".into(),
+        nodes,
+        links: vec![Link::simulated(A, R1, kbps, 0.0)],
+        ..Network::default()
+    };
     let mut lab = Lab::new(&Scenario { devices, ..Scenario::new(network, 0.0) }, Limits::default());
     while lab.run_until(seconds * SECOND).is_some() {}
     lab.world.node(A).unwrap().status().links[0].intake_bytes

@@ -62,7 +62,10 @@ pub async fn measure(operator: &Operator, period: Duration) -> Result<Measured> 
     let mut notes = missed.iter().map(note).collect();
     let node = |entry: &MapNode| Node { name: entry.name.clone(), at_km: entry.at_km, ..Node::default() };
     let (nodes, links) = (map.nodes.iter().map(node).collect(), links(map, &first, &last, &mut notes)?);
-    let mut scenario = Scenario::new(Network { name: map.name.clone(), nodes, links, ..Network::default() }, period.as_secs_f64());
+    let mut scenario = Scenario::new(
+        Network { name: map.name.clone(), nodes, links, ..Network::default() },
+        period.as_secs_f64(),
+    );
     for ((from, to, priority, shielded), bytes_per_s) in demand {
         // Nodes count bytes, not pairs, so this is the number of pairs that would rekey once a second.
         let keys_per_s = bytes_per_s / 32.0;

@@ -36,10 +36,12 @@ impl Scenario {
         let mut all = self.network.unbooked_guarantees();
         if self.traffic.iter().any(|traffic| traffic.guaranteed) {
             let pairs = self.pairs().into_iter().filter(|pair| pair.is_guaranteed());
-            all.extend(pairs.zip(self.wanted_rates()).map(|(pair, WantedRate { master, slave, bits_per_s })| {
-                let lanes = Lanes::of(pair.grade.shielded, false);
-                Guarantee::new([master, slave], [pair.from, pair.to], lanes, bits_per_s.get())
-            }));
+            all.extend(pairs.zip(self.wanted_rates()).map(
+                |(pair, WantedRate { master, slave, bits_per_s })| {
+                    let lanes = Lanes::of(pair.grade.shielded, false);
+                    Guarantee::new([master, slave], [pair.from, pair.to], lanes, bits_per_s.get())
+                },
+            ));
         }
         if !all.is_empty() {
             keybraid_core::book(&self.network.topology(), &mut all);
@@ -51,7 +53,8 @@ impl Scenario {
 impl Network {
     fn unbooked_guarantees(&self) -> Vec<Guarantee> {
         let apps = self.node_ids().flat_map(|id| self.node(id).apps.iter().map(move |app| (id, app)));
-        let apps: HashMap<&str, (NodeId, &App)> = apps.map(|(id, app)| (app.name.as_str(), (id, app))).collect();
+        let apps: HashMap<&str, (NodeId, &App)> =
+            apps.map(|(id, app)| (app.name.as_str(), (id, app))).collect();
         let new = |WantedRate { master, slave, bits_per_s }: &WantedRate| {
             let ((from, a), (to, b)) = (apps.get(master.as_str())?, apps.get(slave.as_str())?);
             let lanes = Lanes::of(a.shielded || b.shielded, a.refuse_single_path || b.refuse_single_path);
@@ -66,7 +69,11 @@ pub fn why_unprotected(guarantee: &Guarantee, name: impl Fn(NodeId) -> String) -
     let [from, to] = guarantee.nodes.map(&name);
     let cause = match guarantee.short {
         _ if guarantee.is_protected() => return None,
-        Some(link) => format!("link {}–{} is short of room, or has no way around it", name(link.leader), name(link.follower)),
+        Some(link) => format!(
+            "link {}–{} is short of room, or has no way around it",
+            name(link.leader),
+            name(link.follower)
+        ),
         None if guarantee.lanes == Lanes::One => format!("no links join {from} to {to}"),
         None => format!("it needs two separate paths from {from} to {to}, and a third in reserve"),
     };
@@ -80,7 +87,9 @@ pub fn check_promised<'a>(
 ) -> Result<(), String> {
     guarantees.into_iter().try_for_each(|it| {
         let Guarantee { master, slave, bits_per_s, .. } = it;
-        let refusal = |cause| format!("{bits_per_s} bits a second cannot be guaranteed from {master:?} to {slave:?}: {cause}");
+        let refusal = |cause| {
+            format!("{bits_per_s} bits a second cannot be guaranteed from {master:?} to {slave:?}: {cause}")
+        };
         why_unprotected(it, &name).map(refusal).map_or(Ok(()), Err)
     })
 }
@@ -129,19 +138,34 @@ impl GuaranteeReport {
         let (mut pairs, booked) = (Vec::from_iter(all.iter().map(pair)), Guarantees::new(all));
         pairs.sort_by_key(|pair| pair.risk.is_none());
         let shares = topology.links().iter().map(|link| {
-            (booked.bits_per_s_on(link.ends) as f64 / (BOOKABLE * 8.0 * f64::from(link.bytes_per_s)), link.ends)
+            (
+                booked.bits_per_s_on(link.ends) as f64 / (BOOKABLE * 8.0 * f64::from(link.bytes_per_s)),
+                link.ends,
+            )
         });
         let fullest = shares.filter(|(share, _)| *share > 0.0).max_by(|a, b| a.0.total_cmp(&b.0));
-        Self { pairs, fullest_link: fullest.map(|it| names(it.1)), fullest_share: fullest.map_or(0.0, |it| it.0) }
+        Self {
+            pairs,
+            fullest_link: fullest.map(|it| names(it.1)),
+            fullest_share: fullest.map_or(0.0, |it| it.0),
+        }
     }
 
     pub fn summary(&self) -> String {
         let kbps = self.pairs.iter().map(|pair| f64::from(pair.bits_per_s)).sum::<f64>() / 1000.0;
         let at_risk = self.pairs.iter().filter(|pair| pair.risk.is_some()).count();
         let fullest = self.fullest_link.as_ref().map(|link| {
-            format!(" The fullest link, {}, has {:.0}% of its room booked.", link.join("–"), 100.0 * self.fullest_share)
+            format!(
+                " The fullest link, {}, has {:.0}% of its room booked.",
+                link.join("–"),
+                100.0 * self.fullest_share
+            )
         });
-        format!("{} for {kbps:.1} kbit/s, {at_risk} at risk.{}", self.pairs.len(), fullest.unwrap_or_default())
+        format!(
+            "{} for {kbps:.1} kbit/s, {at_risk} at risk.{}",
+            self.pairs.len(),
+            fullest.unwrap_or_default()
+        )
     }
 
     pub fn rows(&self) -> Vec<Vec<String>> {

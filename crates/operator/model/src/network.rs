@@ -122,8 +122,8 @@ impl Network {
         let named = |link: &Link| link.clone().with_ends(self.link_names(link));
         write_list(&mut text, "link", self.links.iter().flat_map(Link::parts).map(named));
         if !self.guarantees.is_empty() {
- write_list(&mut text, "guarantee", &self.guarantees);
-}
+            write_list(&mut text, "guarantee", &self.guarantees);
+        }
         text
     }
 

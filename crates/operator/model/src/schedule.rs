@@ -32,8 +32,8 @@ impl Pair {
     }
 
     pub fn is_guaranteed(&self) -> bool {
- self.grade.priority == Priority::Guaranteed
-}
+        self.grade.priority == Priority::Guaranteed
+    }
 
     pub fn master_name(&self) -> String {
         format!("pair-{}-master", self.index)
@@ -57,7 +57,17 @@ impl Scenario {
             // The allowance keeps rounding from adding a rekey at the very moment of the stop.
             let rekeys = ((stop_s - first_due_s) / period_s - 1e-9).ceil() as u64;
             let (from, to, grade, key_bits) = (traffic.from, traffic.to, traffic.grade(), traffic.key_bits);
-            Pair { index, from, to, grade, priority: traffic.priority, key_bits, first_due_s, period_s, rekeys }
+            Pair {
+                index,
+                from,
+                to,
+                grade,
+                priority: traffic.priority,
+                key_bits,
+                first_due_s,
+                period_s,
+                rekeys,
+            }
         });
         pairs.collect()
     }

@@ -71,12 +71,29 @@ impl<N> Traffic<N> {
 
     /// The one in which it should be served.
     pub fn grade(&self) -> Grade {
-        Grade { priority: if self.guaranteed { Priority::Guaranteed } else { self.priority }, shielded: self.shielded }
+        Grade {
+            priority: if self.guaranteed { Priority::Guaranteed } else { self.priority },
+            shielded: self.shielded,
+        }
     }
 
     pub(crate) fn between<M>(&self, from: M, to: M) -> Traffic<M> {
-        let Self { pairs, rekey_hz, key_bits, priority, shielded, guaranteed, start_s, stop_s, aligned, .. } = *self;
-        Traffic { from, to, pairs, rekey_hz, key_bits, priority, shielded, guaranteed, start_s, stop_s, aligned }
+        let Self {
+            pairs, rekey_hz, key_bits, priority, shielded, guaranteed, start_s, stop_s, aligned, ..
+        } = *self;
+        Traffic {
+            from,
+            to,
+            pairs,
+            rekey_hz,
+            key_bits,
+            priority,
+            shielded,
+            guaranteed,
+            start_s,
+            stop_s,
+            aligned,
+        }
     }
 }
 

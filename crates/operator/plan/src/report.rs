@@ -143,7 +143,12 @@ impl<'a> Plan<'a> {
             reserve_s: options.reserve_s,
             phases: plans.collect(),
             exposure: network.exposure(),
-            guarantees: GuaranteeReport::new(&network.topology(), &scenario.guarantees(), &[].into(), |node| network.node(node).name.clone()),
+            guarantees: GuaranteeReport::new(
+                &network.topology(),
+                &scenario.guarantees(),
+                &[].into(),
+                |node| network.node(node).name.clone(),
+            ),
         }
     }
 }

@@ -203,7 +203,11 @@ impl NetworkMap {
         let is_node = |id: &NodeId| id.index() < self.nodes.len();
         for it in &self.guarantees {
             let links = it.links().chain(it.short).flat_map(|link| [link.leader, link.follower]);
-            ensure!(links.chain(it.nodes).all(|id| is_node(&id)), "a guarantee for {:?} names an unknown node", it.master);
+            ensure!(
+                links.chain(it.nodes).all(|id| is_node(&id)),
+                "a guarantee for {:?} names an unknown node",
+                it.master
+            );
         }
         topology.guarantees = Guarantees::new(&self.guarantees);
         Ok(topology)

@@ -39,7 +39,8 @@ impl Allowances {
             self.paid_at.retain(|_, at| now < *at);
             self.room = 2 * self.charges.len();
         }
-        let (pair, per_key) = ((master.clone(), slave.clone()), u64::from(*key_bytes) * 8 * SECOND / u64::from(rate));
+        let (pair, per_key) =
+            ((master.clone(), slave.clone()), u64::from(*key_bytes) * 8 * SECOND / u64::from(rate));
         let cost = u64::from(*count) * per_key;
         let paid_at = self.paid_at.get(&pair).map_or(now, |at| now.max(*at)) + cost;
         let is_covered = paid_at <= now + BURST + per_key;

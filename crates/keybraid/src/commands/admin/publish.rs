@@ -31,7 +31,8 @@ pub struct Publication {
 impl Publication {
     pub fn begin(deployment: &Deployment, manner: Manner) -> Self {
         let (machines, simulators) = (deployment.machines(), deployment.simulator_folders());
-        Self { guarantees: deployment.guarantees().to_vec(),
+        Self {
+            guarantees: deployment.guarantees().to_vec(),
             manner,
             machines,
             reaches_newcomers: false,
@@ -112,8 +113,8 @@ impl Publication {
         failures.extend(departures.dismiss().await);
         failures.extend(announce(deployment).err());
         for change in deployment.guarantee_changes(&self.guarantees) {
- println!("Guarantees: {}", change.text);
-}
+            println!("Guarantees: {}", change.text);
+        }
         witnesses.iter().for_each(|line| println!("{line}"));
         // Nodes that refused the old certificate have shown nothing, so no check has seen what they would be sent.
         if survey.is_unanswered() && std::fs::read(&own).ok() != asked_as {

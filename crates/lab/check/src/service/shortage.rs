@@ -182,9 +182,19 @@ impl<'a> Judge<'a> {
                 break;
             };
             let fair = fair.get_or_insert_with(|| self.fair_fractions(&takeover, by));
-            let uncut = Vec::from_iter(prices.demands.iter().zip(&kept).map(|(price, kept)| if *kept > 0.0 { price / kept } else { 0.0 }));
+            let uncut = Vec::from_iter(
+                prices
+                    .demands
+                    .iter()
+                    .zip(&kept)
+                    .map(|(price, kept)| if *kept > 0.0 { price / kept } else { 0.0 }),
+            );
             let normal = &self.classes[CLASSES.partition_point(|class| *class < Priority::Normal)];
-            let held = self.books.kept_for([&self.kept_for(), normal], &Prices { demands: uncut, ..prices.clone() }, &steps);
+            let held = self.books.kept_for(
+                [&self.kept_for(), normal],
+                &Prices { demands: uncut, ..prices.clone() },
+                &steps,
+            );
             let (mut start, fair_bits) = (steps.start, times(fair, &takeover.demand(by)));
             while let Some(mut shortage) = self.next_shortage(&takeover, &prices, &held, start..steps.end) {
                 start = shortage.to;
@@ -257,7 +267,13 @@ impl<'a> Judge<'a> {
     }
 
     /// The first shortage in `steps` that these prices prove, for a router that has refused no more than it had to.
-    fn next_shortage(&self, takeover: &Takeover, prices: &Prices, held: &[f64], steps: Range<usize>) -> Option<Shortage> {
+    fn next_shortage(
+        &self,
+        takeover: &Takeover,
+        prices: &Prices,
+        held: &[f64],
+        steps: Range<usize>,
+    ) -> Option<Shortage> {
         let lacked = |by: usize| {
             prices.cost(&takeover.demand(by)) + held[by] - (1.0 + 1e-9) * prices.worth(&takeover.supply(by))
         };

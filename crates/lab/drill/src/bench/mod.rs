@@ -182,7 +182,10 @@ fn two_paths(load: TwoPaths, duration_s: f64) -> Scenario {
         }
         None => vec![traffic],
     };
-    let empty = Scenario::new(Network { name: format!("ring-{hops}"), nodes, links, ..Network::default() }, duration_s);
+    let empty = Scenario::new(
+        Network { name: format!("ring-{hops}"), nodes, links, ..Network::default() },
+        duration_s,
+    );
     Scenario { traffic, head_start_s: TWO_PATHS_HEAD_START_S, ..empty }
 }
 

@@ -6,7 +6,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use keybraid_core::wire::BlockId;
-use keybraid_core::{AppName, Guarantee, Guarantees, Lanes, Limits, LinkEnds, MILLISECOND, MachineId, Micros, NodeId, Revocations, SECOND};
+use keybraid_core::{
+    AppName, Guarantee, Guarantees, Lanes, Limits, LinkEnds, MILLISECOND, MachineId, Micros, NodeId,
+    Revocations, SECOND,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -62,7 +65,10 @@ pub(super) fn draw(
         changes.push(Change::Revoke(pick(&mut rng, &[&request.master, &request.slave]).clone()));
     }
     let timed = changes.into_iter().map(|change| (rng.random_range(window.start..=window.end), change));
-    timed.chain(draw_devices(seed, window.clone())).chain(draw_guarantees(seed, pairs, window.clone())).collect()
+    timed
+        .chain(draw_devices(seed, window.clone()))
+        .chain(draw_guarantees(seed, pairs, window.clone()))
+        .collect()
 }
 
 /// Many are for less than their pairs ask, whose calls then go back and forth between two stocks.
@@ -79,7 +85,10 @@ fn draw_guarantees(seed: u64, pairs: &[Habits], window: Range<Micros>) -> Vec<(M
             (rate > 0).then(|| Guarantee::new(names, [*node, request.slave_node], lanes, rate))
         };
         let all = pairs.iter().filter_map(guarantee).collect();
-        (if number == 0 { window.start } else { rng.random_range(window.start..=window.end) }, Change::Guarantee(all))
+        (
+            if number == 0 { window.start } else { rng.random_range(window.start..=window.end) },
+            Change::Guarantee(all),
+        )
     };
     (0..count).map(change).collect()
 }
@@ -113,7 +122,13 @@ impl Changing {
         let (mut steps, mut rng) = (Agenda::new(), ChaCha8Rng::seed_from_u64(seed));
         rng.set_stream(32);
         changes.iter().for_each(|(at, change)| steps.add(*at, change.clone()));
-        Self { revocations: Revocations::default(), lifetime_s: 0, guarantees: Guarantees::default(), steps, rng }
+        Self {
+            revocations: Revocations::default(),
+            lifetime_s: 0,
+            guarantees: Guarantees::default(),
+            steps,
+            rng,
+        }
     }
 
     pub fn next_at(&self) -> Micros {

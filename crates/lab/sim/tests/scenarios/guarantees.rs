@@ -23,20 +23,37 @@ fn tidewater_admits_two_thirds_of_its_bound_after_a_loss() {
 
 #[test]
 fn no_guaranteed_key_is_refused_through_cuts_in_an_overload() {
-    let recipe = Recipe { nodes: 14, pairs: Some(200), seed: 11, supply: 0.6, head_start_s: 2.0, duration_s: 100.0, ..Recipe::new(Shape::Mesh) };
+    let recipe = Recipe {
+        nodes: 14,
+        pairs: Some(200),
+        seed: 11,
+        supply: 0.6,
+        head_start_s: 2.0,
+        duration_s: 100.0,
+        ..Recipe::new(Shape::Mesh)
+    };
     let flood = recipe.generate().unwrap();
     let loads = (1..50).rev().map(|percent| guaranteed(flood.clone(), f64::from(percent) / 100.0));
     let mut scenario = loads.into_iter().find(fits).unwrap();
     // The links that most guarantees rest on.
     let all = scenario.guarantees();
     let mut links = Vec::from_iter(scenario.network.links.iter().map(|link| link.link_ends()).zip(0..));
-    links.sort_by_cached_key(|(ends, _)| all.iter().flat_map(Guarantee::links).filter(|it| it == ends).count());
+    links.sort_by_cached_key(|(ends, _)| {
+        all.iter().flat_map(Guarantee::links).filter(|it| it == ends).count()
+    });
     for ((_, link), at_s) in links.into_iter().rev().zip([10.0, 40.0, 70.0]) {
-        scenario.faults.push(Fault { at_s, for_s: Some(28.0), kind: FaultKind::Link { link, fault: LinkFault::Cut } });
+        scenario.faults.push(Fault {
+            at_s,
+            for_s: Some(28.0),
+            kind: FaultKind::Link { link, fault: LinkFault::Cut },
+        });
     }
-    scenario.traffic.extend(flood.traffic.iter().map(|it| Traffic { priority: Priority::Critical, ..it.clone() }));
+    scenario
+        .traffic
+        .extend(flood.traffic.iter().map(|it| Traffic { priority: Priority::Critical, ..it.clone() }));
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
-    let refused = |class| report.refused.iter().filter(|it| it.priority == class).map(|it| it.refused).sum::<u64>();
+    let refused =
+        |class| report.refused.iter().filter(|it| it.priority == class).map(|it| it.refused).sum::<u64>();
     assert!(refused(Priority::Critical) > 5000 && refused(Priority::Guaranteed) == 0, "{report}");
     assert!(report.violations.is_empty() && report.rekeys.late + report.rekeys.failed == 0, "{report}");
 }

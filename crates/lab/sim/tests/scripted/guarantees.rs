@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use keybraid_core::{AlarmKind, AlarmSubject, Guarantee, Guarantees, Lanes, MILLISECOND, Priority, SECOND, Served, book};
+use keybraid_core::{
+    AlarmKind, AlarmSubject, Guarantee, Guarantees, Lanes, MILLISECOND, Priority, SECOND, Served, book,
+};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::DiskFate;
 
@@ -26,7 +28,8 @@ fn is_guaranteed(served: &Served) -> bool {
 }
 
 fn of_class(number: u32, priority: Priority, key_bytes: u32) -> Pair {
-    Pair::new(number, A, B).with(|request| (request.grade.priority, request.key_bytes) = (priority, key_bytes))
+    Pair::new(number, A, B)
+        .with(|request| (request.grade.priority, request.key_bytes) = (priority, key_bytes))
 }
 
 /// The links make 75 keys of 100 bytes a second. The critical pair asks for 100, and the bulk one for 20, of which 10 are guaranteed.
@@ -76,10 +79,13 @@ fn an_alarm_lasts_while_a_booked_link_is_cut_or_too_slow() {
     let mut net = Net::warm();
     guarantee(&mut net, &Pair::a_to_b(), 20_000);
     let at_risk = |net: &Net| {
-        let alarms = net.status(A).alarms.into_iter().filter(|alarm| alarm.kind == AlarmKind::GuaranteeAtRisk);
+        let alarms =
+            net.status(A).alarms.into_iter().filter(|alarm| alarm.kind == AlarmKind::GuaranteeAtRisk);
         Vec::from_iter(alarms.map(|alarm| alarm.about))
     };
-    for (fault, is_risk) in [(LinkFault::Slow(0.8), false), (LinkFault::Cut, true), (LinkFault::Slow(0.3), true)] {
+    for (fault, is_risk) in
+        [(LinkFault::Slow(0.8), false), (LinkFault::Cut, true), (LinkFault::Slow(0.3), true)]
+    {
         let fault = net.break_link(A, R1, fault);
         net.wait(50 * SECOND);
         assert_eq!(at_risk(&net), Vec::from_iter(is_risk.then(|| about_link(A, R1))));

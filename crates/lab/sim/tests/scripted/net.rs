@@ -150,7 +150,7 @@ impl Net {
     fn new(links: &[(NodeId, NodeId, f64)], limits: Limits, at_km: impl Fn(usize) -> [f64; 2]) -> Self {
         let nodes = links.iter().map(|(a, b, _)| a.max(b).index() + 1).max().unwrap();
         let network = Network {
-guarantees: Vec::new(),
+            guarantees: Vec::new(),
             name: "script".into(),
             nodes: (0..nodes)
                 .map(|index| Node { name: index.to_string(), at_km: at_km(index), ..Node::default() })

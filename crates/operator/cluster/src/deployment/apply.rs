@@ -231,7 +231,13 @@ impl Deployment {
     }
 
     /// Whether a command has set `what`, and the file has yet to agree. The command may have been urgent.
-    pub(super) fn leaves(&mut self, what: String, file_agrees: bool, undo: &str, unseen: &mut Vec<Difference>) -> bool {
+    pub(super) fn leaves(
+        &mut self,
+        what: String,
+        file_agrees: bool,
+        undo: &str,
+        unseen: &mut Vec<Difference>,
+    ) -> bool {
         let is_left = !file_agrees && self.inventory.set_by_command.contains(&what);
         if is_left {
             unseen.push(Difference::new(format!(

@@ -47,7 +47,8 @@ impl Deployment {
         let (mut inventory, mut map) =
             (lookup.inventory, files::parse(&layout.map(), NetworkMap::parse_known)?);
         // A guarantee follows its applications, and is in the map.
-        if map.guarantees.iter().any(|it| entries.contains_key(&it.master) || entries.contains_key(&it.slave)) {
+        if map.guarantees.iter().any(|it| entries.contains_key(&it.master) || entries.contains_key(&it.slave))
+        {
             return Self::read(layout, lock);
         }
         map.withdrawn.applications.add(&last.revocations.withdrawn.applications);

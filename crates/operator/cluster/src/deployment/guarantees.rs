@@ -34,7 +34,11 @@ impl Deployment {
     }
 
     /// Makes them those of a network file, but for a scenario's pairs and what a command has set.
-    pub(super) fn apply_guarantees(&mut self, wanted: &[WantedRate], unseen: &mut Vec<Difference>) -> Result<()> {
+    pub(super) fn apply_guarantees(
+        &mut self,
+        wanted: &[WantedRate],
+        unseen: &mut Vec<Difference>,
+    ) -> Result<()> {
         let (mut rates, of_scenario) = (rates_of(wanted), self.pair_names()?);
         for held in self.map.guarantees.clone().iter().filter(|it| !of_scenario.contains(&it.master)) {
             let pair = pair_of(held);
@@ -73,7 +77,8 @@ impl Deployment {
 
     /// `None` if it has ended, as it does with either application or its node.
     fn unbooked(&self, pair: Pair, bits_per_s: u32) -> Option<Guarantee> {
-        let enrolled = |name: &String| Some(&self.applications[self.place(name).ok()?]).filter(|it| !it.revoked);
+        let enrolled =
+            |name: &String| Some(&self.applications[self.place(name).ok()?]).filter(|it| !it.revoked);
         let (a, b) = (enrolled(&pair[0])?, enrolled(&pair[1])?);
         let nodes = [self.node_id(&a.node).ok()?, self.node_id(&b.node).ok()?];
         let lanes = Lanes::of(a.shielded || b.shielded, a.refuse_single_path || b.refuse_single_path);
@@ -114,7 +119,13 @@ impl Deployment {
             let [master, slave] = pair_of(it);
             Some(WantedRate { master, slave, bits_per_s: NonZeroU32::new(it.bits_per_s)? })
         };
-        Ok(self.map.guarantees.iter().filter(|it| !of_scenario.contains(&it.master)).filter_map(wanted).collect())
+        Ok(self
+            .map
+            .guarantees
+            .iter()
+            .filter(|it| !of_scenario.contains(&it.master))
+            .filter_map(wanted)
+            .collect())
     }
 }
 
@@ -127,7 +138,12 @@ pub fn guarantee_report(map: &NetworkMap, failing: &[[&str; 2]]) -> Result<Guara
     let ids = map.ids()?;
     let link = |[a, b]: &[&str; 2]| Some(LinkEnds::new(*ids.get(*a)?, *ids.get(*b)?));
     let name = |node: NodeId| map.nodes[node.index()].name.clone();
-    Ok(GuaranteeReport::new(&map.topology()?, &map.guarantees, &failing.iter().filter_map(link).collect(), name))
+    Ok(GuaranteeReport::new(
+        &map.topology()?,
+        &map.guarantees,
+        &failing.iter().filter_map(link).collect(),
+        name,
+    ))
 }
 
 /// Says nothing of one that has only moved to other paths.

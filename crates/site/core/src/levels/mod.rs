@@ -114,7 +114,15 @@ impl Levels {
         let Sighting { level, at } =
             sighting.filter(|seen| now < seen.at + SIGHTING_LASTS).unwrap_or(reported);
         let (spec, typical_bytes_per_s) = (&self.topology.links()[link], self.typical_bytes_per_s);
-        Quote { spec, level, hidden: 0, burst: gossip.burst, terms: gossip.terms, age: now - at, typical_bytes_per_s }
+        Quote {
+            spec,
+            level,
+            hidden: 0,
+            burst: gossip.burst,
+            terms: gossip.terms,
+            age: now - at,
+            typical_bytes_per_s,
+        }
     }
 
     /// The longest time between bursts of any link that expects one.

@@ -22,7 +22,8 @@ pub fn book(topology: &Topology, all: &mut [Guarantee]) {
     let mut book = Book { topology, loads: Loads::default(), steepness: STEEPNESS };
     let is_booked = |it: &Guarantee| {
         it.is_protected()
-            && it.bookings.iter().map(|booked| u64::from(booked.bits_per_s)).sum::<u64>() == it.bits_per_s.into()
+            && it.bookings.iter().map(|booked| u64::from(booked.bits_per_s)).sum::<u64>()
+                == it.bits_per_s.into()
             && it.links().all(|link| topology.link_index(link.leader, link.follower).is_some())
     };
     let (kept, fresh): (Vec<usize>, Vec<usize>) = (0..all.len()).partition(|&at| is_booked(&all[at]));
@@ -36,7 +37,9 @@ pub fn book(topology: &Topology, all: &mut [Guarantee]) {
     let order = Vec::from_iter(fresh.iter().rev().chain(kept.iter().rev()).copied());
     trial.cut_down(&mut moved, &order, short);
     book.cut_down(all, &order, short);
-    let losses = |all: &[Guarantee]| [&kept, &fresh].map(|of| of.iter().filter(|&&at| !all[at].is_protected()).count());
+    let losses = |all: &[Guarantee]| {
+        [&kept, &fresh].map(|of| of.iter().filter(|&&at| !all[at].is_protected()).count())
+    };
     if losses(&moved) < losses(all) {
         all.clone_from_slice(&moved);
     }
@@ -103,7 +106,8 @@ impl Book<'_> {
 
     /// Takes the cheapest room, even if that is more than there is.
     fn place(&mut self, guarantee: &mut Guarantee) {
-        let room_at = |node| self.topology.neighbours(node).iter().map(|&(_, link)| self.room(link)).sum::<f64>();
+        let room_at =
+            |node| self.topology.neighbours(node).iter().map(|&(_, link)| self.room(link)).sum::<f64>();
         let piece = PIECE * room_at(guarantee.nodes[0]).min(room_at(guarantee.nodes[1]));
         let (mut left, mut bookings) = (guarantee.bits_per_s, Vec::<Booked>::new());
         guarantee.short = None;
@@ -137,11 +141,14 @@ impl Book<'_> {
         }
         let working = Vec::from_iter(booked.working_links());
         let is_shared_relay = |node: NodeId| {
-            guarantee.lanes == Lanes::Shielded && node != to && booked.paths.iter().any(|it| it.contains(&node))
+            guarantee.lanes == Lanes::Shielded
+                && node != to
+                && booked.paths.iter().any(|it| it.contains(&node))
         };
         let as_backup = |hop: Hop| {
             let after_loss = self.loads.0.get(&ends(hop)).map_or(0, |load| {
-                load.usual + working.iter().filter_map(|lost| load.backups.get(lost)).copied().fold(0, i64::max)
+                load.usual
+                    + working.iter().filter_map(|lost| load.backups.get(lost)).copied().fold(0, i64::max)
             });
             (!working.contains(&ends(hop)) && !is_shared_relay(hop.to))
                 .then(|| self.cost(hop.link, after_loss, bits_per_s))
@@ -159,7 +166,8 @@ impl Book<'_> {
     fn working_paths(&self, guarantee: &Guarantee, cost: impl Cost) -> Option<Vec<Vec<NodeId>>> {
         let [from, to] = guarantee.nodes;
         if from == to {
-            return Some(Vec::from_iter(self.cheapest_neighbours(from, cost).take(2))).filter(|it| !it.is_empty());
+            return Some(Vec::from_iter(self.cheapest_neighbours(from, cost).take(2)))
+                .filter(|it| !it.is_empty());
         }
         let first = paths::cheapest(self.topology, from, to, &cost)?;
         match guarantee.lanes {

@@ -42,7 +42,10 @@ impl ForCritical {
     /// The `floor` that normal traffic leaves anyway counts toward that half.
     pub fn review(&mut self, now: Micros, level: u32, bridge: u32, floor: u32) -> u32 {
         let wanted = CRITICAL_HELD_S * self.lately.per_second(now).max(self.usually.per_second(now));
-        self.bytes = self.bytes.clamp((level.saturating_sub(bridge) / 2).saturating_sub(floor), level).min(wanted as u32);
+        self.bytes = self
+            .bytes
+            .clamp((level.saturating_sub(bridge) / 2).saturating_sub(floor), level)
+            .min(wanted as u32);
         self.bytes
     }
 }

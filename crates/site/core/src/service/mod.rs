@@ -23,7 +23,8 @@ use crate::journal::Pending;
 use crate::stock::{Order, StockEvent, Stocks};
 use crate::waiting::{News, Wait};
 use crate::{
-    Allowances, Priority, CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, Output, RequestId, WaitingFor,
+    Allowances, CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, Output, Priority,
+    RequestId, WaitingFor,
 };
 
 /// A master's call that has queued for so long takes no key, which could hardly reach it in time.

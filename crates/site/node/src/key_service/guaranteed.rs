@@ -23,12 +23,20 @@ impl Default for GuaranteedCalls {
 impl GuaranteedCalls {
     /// `None` for a call that no guarantee covers.
     pub fn rank(&self, config: &Config, request: &KeyRequest, came: Instant) -> Option<Priority> {
-        let (KeyRequest::Issue(request), guarantees) = (request, &config.topology.guarantees) else { return None };
+        let (KeyRequest::Issue(request), guarantees) = (request, &config.topology.guarantees) else {
+            return None;
+        };
         // Other pairs' calls take no lock.
-        guarantees.rate([&request.master, &request.slave], [config.id, request.slave_node], request.grade.shielded)?;
+        guarantees.rate(
+            [&request.master, &request.slave],
+            [config.id, request.slave_node],
+            request.grade.shielded,
+        )?;
         let now = came.saturating_duration_since(self.began).as_micros() as Micros;
         let (allowances, calls) = &mut *self.allowances.lock().expect("no holder panics");
         *calls += 1;
-        allowances.cover(guarantees, (config.id, now), RequestId(*calls), request).then_some(Priority::Guaranteed)
+        allowances
+            .cover(guarantees, (config.id, now), RequestId(*calls), request)
+            .then_some(Priority::Guaranteed)
     }
 }
