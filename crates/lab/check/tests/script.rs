@@ -9,7 +9,17 @@ use uuid::Uuid;
 /// It rekeys at 0 s and at 1 s.
 fn script(closed_loop_until_s: Option<f64>) -> Script {
     let (from, to, grade) = (NodeId(0), NodeId(1), Grade::default());
-    let pair = Pair { index: 0, from, to, grade, key_bits: 256, first_due_s: 0.0, period_s: 1.0, rekeys: 2 };
+    let pair = Pair {
+        index: 0,
+        from,
+        to,
+        grade,
+        priority: Default::default(),
+        key_bits: 256,
+        first_due_s: 0.0,
+        period_s: 1.0,
+        rekeys: 2,
+    };
     Script::new(pair, closed_loop_until_s)
 }
 
