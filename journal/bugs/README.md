@@ -432,6 +432,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P44](P44.md): late keys and a small far store throttle their link
 - [P45](P45.md) (**open**): disks within the limit refuse local calls with an `Idempotency-Key` at a node with a standby
 - [P46](P46.md) (**open**): a split between first and second machines can leave sites on both sides
+- [P47](P47.md): one normal application empties its site's reserves
 - [P49](P49.md): a call's deadline started again after the queue
 - [P50](P50.md): `demo` had no slack
 - [P51](P51.md) (**open**): an active machine that loses some packets can keep the node
