@@ -10,6 +10,7 @@ set -euo pipefail
 if (($$ != 1)); then
     exec unshare --net --mount --pid --mount-proc --kill-child bash "$0" "$@"
 fi
+# shellcheck disable=SC2034 # The scripts use it.
 examples=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 umask 077
 mkdir "$1"
