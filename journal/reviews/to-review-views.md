@@ -16,3 +16,4 @@
 | `the_seeds_of_open_bugs_…` | Seed 940000104 is expected to fail for S76, and 20020375 for P8 in place of 770036320, which passes | The first is the seed that found S76, and passed only by drift. Its trace shows the link carrying little but keys that are sent again, for 20 s. |
 | P53 in `a_link_that_waits_for_its_next_burst_…` | By timing | Its seed now passes, with nothing mended |
 | `bulk_is_served_on_young_links` | By timing, as [P110](../bugs/P110.md), where it passed | It fails in 4 of 8 seeds before views, and 3 after |
+| Two tests in `operator/model/src/witnesses.rs` | A lone node whose nearest witnesses mostly have standbys now expects those without, and such a list can be improved | It lost its quorum with their first machines (seed 20021556) |

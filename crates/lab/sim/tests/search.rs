@@ -7,7 +7,7 @@ use std::thread::available_parallelism;
 use keybraid_bugs::open_bug_seed;
 use keybraid_check::Excuse;
 use keybraid_sim::search::{
-    BUDGET_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, Trial, WITNESS_SEEDS, search,
+    BUDGET_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, Trial, VIEW_SEEDS, WITNESS_SEEDS, search,
 };
 
 /// Only the seeds that aim at roles draw these.
@@ -122,6 +122,12 @@ fn three_hundred_seeds_with_one_bad_machine_need_no_excuse_for_it() {
 }
 
 #[test]
+fn a_hundred_seeds_that_aim_at_views_break_no_promise() {
+    let summary = search(VIEW_SEEDS..VIEW_SEEDS + 100, available_parallelism().unwrap(), || {});
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         assert_eq!(Trial::draw(seed).run(None), Trial::draw(seed).run(None));
@@ -208,6 +214,18 @@ mod planted {
     #[test]
     fn committing_to_one_disk() {
         is_caught(Bug::CommitToOneDisk, &[NotDurable]);
+    }
+
+    #[test]
+    fn naming_a_follower_that_is_behind() {
+        is_caught_in(VIEW_SEEDS..VIEW_SEEDS + 100, Bug::JoinBehind, &[NotDurable]);
+    }
+
+    #[test]
+    fn counting_witnesses_that_may_have_forgotten() {
+        for bug in [Bug::AnyMajority, Bug::RecoverByName] {
+            is_caught_as(VIEW_SEEDS..VIEW_SEEDS + 100, bug, |found| found.detail.contains("two successors"));
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 
-use keybraid_core::quorum::half;
+use keybraid_core::quorum::{half, is_quorum};
 use keybraid_core::{NodeId, Topology};
 
 use crate::Network;
@@ -65,11 +65,14 @@ impl Candidates {
     /// They are [near](Self::reach_km), even if that leaves fewer.
     ///
     /// A node without a standby gets those fewest hops away, which a partition is least likely to part
-    /// from it. One with a standby gets the nearest that have none, since the others may lose a machine
-    /// just when it does. It passes over those that share a host, if it then takes more hosts to stop it.
+    /// from it, unless it would lose its quorum with their first machines. One with a standby always gets the nearest
+    /// that have none, since the others may lose a machine just when it does. It passes over those that share a host, if it then takes more hosts to stop it.
     pub fn witnesses(&self, node: NodeId) -> Vec<NodeId> {
         if !self.has_standby(node) {
-            return self.without_a_tie(node, self.by_hops(node).take(MOST).collect());
+            let nearest = self.without_a_tie(node, self.by_hops(node).take(MOST).collect());
+            let is_weak = !nearest.is_empty() && !self.outlasts_first_machines(&nearest);
+            let single = is_weak.then(|| self.voters(node, |_| true));
+            return single.filter(|list| self.outlasts_first_machines(list)).unwrap_or(nearest);
         }
         let plain = self.voters(node, |_| true);
         if self.hosts_to_stop(node, &plain) > half(plain.len()) {
@@ -116,7 +119,8 @@ impl Candidates {
         let has_far = witnesses.iter().any(|witness| self.km(node, *witness) > reach_km);
         witnesses.iter().any(|witness| self.nodes[witness.index()].is_gone)
             || !chosen.is_empty()
-                && (witnesses.is_empty() || has_far || self.has_standby(node) && has_better_voters())
+                && (witnesses.is_empty() || has_far || self.has_standby(node) && has_better_voters()
+ || self.outlasts_first_machines(&chosen) && !self.outlasts_first_machines(witnesses))
     }
 
     fn hosts_to_stop(&self, site: NodeId, voters: &[NodeId]) -> usize {
@@ -139,6 +143,11 @@ impl Candidates {
 
     fn has_standby(&self, node: NodeId) -> bool {
         self.nodes[node.index()].has_standby
+    }
+
+    /// Whether those without standbys are a quorum, in a list long enough for the fault budget.
+    fn outlasts_first_machines(&self, list: &[NodeId]) -> bool {
+        list.len() >= 3 && is_quorum(list, |it| !self.has_standby(it))
     }
 
     fn count_paired(&self, list: &[NodeId]) -> usize {
@@ -188,9 +197,12 @@ mod tests {
     }
 
     #[test]
-    fn a_node_with_a_standby_gets_a_majority_that_has_none_where_there_are_enough() {
-        let cases: [(&str, &[u16]); 10] = [
-            ("rsssrrr", &[1, 2, 3, 4, 5]),
+    fn a_node_gets_a_majority_that_has_no_standbys_where_there_are_enough() {
+        let cases: [(&str, &[u16]); 13] = [
+            ("rsssrrr", &[4, 5, 6]),
+            ("rssrrrr", &[1, 2, 3, 4, 5]),
+            ("rssssr", &[1, 2, 3, 4, 5]),
+            ("rsssaaa", &[4, 5, 6]),
             ("ssrsrrrrr", &[2, 4, 5, 6, 7]),
             ("sssrrrr", &[3, 4, 5]),
             ("ssssssrr", &[6, 7, 1]),
@@ -229,7 +241,8 @@ mod tests {
         assert!(candidates.can_improve(NodeId(0), &[1, 2, 3, 4, 5].map(NodeId)));
         assert!(candidates.can_improve(NodeId(0), &[8, 7, 6].map(NodeId)));
         assert!(!candidates.can_improve(NodeId(0), &[8, 7, 6, 5, 4].map(NodeId)));
-        assert!(!candidates.can_improve(NodeId(3), &[0, 1, 2].map(NodeId)));
+        assert!(candidates.can_improve(NodeId(3), &[0, 1, 2].map(NodeId)));
+        assert!(!candidates.can_improve(NodeId(3), &[0, 7, 8].map(NodeId)));
         assert!(candidates.can_improve(NodeId(3), &[]));
         assert!(line("ssaaa").can_improve(NodeId(0), &[NodeId(2)]));
     }

@@ -61,6 +61,10 @@ pub enum Bug {
     IgnoreOldHome,
     /// Take an old home's ceiling although it may not know of the move.
     MoveUnfenced,
+    /// Let a bare majority of any runs choose a view.
+    AnyMajority,
+    /// Take a witness that has restarted for the run that the view names.
+    RecoverByName,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

@@ -14,7 +14,7 @@ pub fn half(witnesses: usize) -> usize {
 
 /// Whether those of whom `holds` is true are a majority, or exactly half and the first is among them. Any two such
 /// sets overlap. A node with no witnesses needs none.
-pub(crate) fn is_quorum(witnesses: &[NodeId], holds: impl Fn(NodeId) -> bool) -> bool {
+pub fn is_quorum(witnesses: &[NodeId], holds: impl Fn(NodeId) -> bool) -> bool {
     let count = witnesses.iter().filter(|witness| holds(**witness)).count();
     2 * count + usize::from(witnesses.first().is_none_or(|first| holds(*first))) > witnesses.len()
 }

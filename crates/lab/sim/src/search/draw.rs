@@ -87,6 +87,7 @@ impl Trial {
             return roles::redraw(Self::draw(seed - ROLE_SEEDS), seed);
         }
         match seed {
+            super::VIEW_SEEDS.. => super::views::draw(seed),
             LINE_SEEDS.. => lines::draw(seed),
             BUDGET_SEEDS.. => budget::draw(seed),
             SETTINGS_SEEDS.. => settings::draw(seed),

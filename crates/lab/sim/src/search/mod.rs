@@ -20,6 +20,7 @@ mod settings;
 mod standbys;
 mod storms;
 mod trial;
+mod views;
 mod witnesses;
 mod workers;
 
@@ -40,6 +41,7 @@ pub use self::lines::LINE_SEEDS;
 pub use self::roles::ROLE_SEEDS;
 pub use self::settings::SETTINGS_SEEDS;
 pub use self::trial::Verdict;
+pub use self::views::VIEW_SEEDS;
 pub use self::witnesses::WITNESS_SEEDS;
 pub use self::workers::current_seed;
 

@@ -19,11 +19,11 @@ const SETTLES_WITHIN: Micros = 3 * SECOND / 2;
 /// With every disk old, the clock alone keeps IDs in order, and it has caught up with a few starts by then.
 const RESTORE_TAKES: Micros = 15 * SECOND;
 
-struct Story {
-    trial: Trial,
+pub(super) struct Story {
+    pub trial: Trial,
     /// It has a standby, and is the first pair's source.
-    site: NodeId,
-    rng: ChaCha8Rng,
+    pub site: NodeId,
+    pub rng: ChaCha8Rng,
 }
 
 pub(super) fn redraw(mut trial: Trial, seed: u64) -> Trial {
@@ -48,13 +48,13 @@ pub(super) fn add_to(trial: Trial) -> Trial {
 }
 
 impl Story {
-    fn new(trial: Trial) -> Self {
+    pub fn new(trial: Trial) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(trial.scenario.seed);
         rng.set_stream(9);
         Self { site: trial.pairs[0].node, trial, rng }
     }
 
-    fn finish(self) -> Trial {
+    pub fn finish(self) -> Trial {
         let mut trial = self.trial;
         trial.faults.sort_by_key(|planned| planned.at);
         trial.healed_at = trial.faults.iter().map(Planned::over_by).max().unwrap_or(0);
@@ -156,7 +156,7 @@ impl Story {
         }
     }
 
-    fn begin_afresh(&mut self) {
+    pub fn begin_afresh(&mut self) {
         let trial = &mut self.trial;
         trial.scenario.network.nodes.iter_mut().for_each(|node| node.standby = false);
         trial.scenario.network.nodes[self.site.index()].standby = true;
@@ -180,7 +180,7 @@ impl Story {
         pick(&mut self.rng, &[Which::Active, Which::Standby])
     }
 
-    fn plan(&mut self, at: Micros, lasts: Micros, fault: Fault) {
+    pub fn plan(&mut self, at: Micros, lasts: Micros, fault: Fault) {
         self.trial.faults.push(Planned { at, lasts, fault });
     }
 }

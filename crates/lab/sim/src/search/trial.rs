@@ -14,6 +14,7 @@ use super::mishaps::Planned;
 use super::record::{self, Recorder};
 use super::standbys;
 use super::storms::Storms;
+use super::views::Successions;
 use crate::lab::Lab;
 use crate::seconds;
 use crate::world::{Fault, Notice, Trace, TurnCost};
@@ -74,6 +75,7 @@ impl Trial {
             coverage: Coverage::new(nodes.len()),
             nodes,
             must_keep_keys: self.must_keep_keys,
+            successions: Successions::default(),
         };
 
         if self.has_drill {
@@ -108,6 +110,7 @@ struct Run {
     coverage: Coverage,
     nodes: Vec<NodeId>,
     must_keep_keys: bool,
+    successions: Successions,
 }
 
 impl Run {
@@ -206,13 +209,16 @@ impl Run {
     }
 
     fn advance_to(&mut self, until: Micros) -> Micros {
-        let Self { lab, recorder, clients, storms, coverage, nodes, must_keep_keys } = self;
+        let Self { lab, recorder, clients, storms, coverage, nodes, must_keep_keys, successions } = self;
         let mut most_packets = nodes.len() * STORM_PACKETS_PER_NODE;
         while most_packets > 0 {
             match lab.run_until(until.min(clients.next_at())) {
                 Some((Notice::Sent { from, to, .. }, Some(packet))) => {
                     most_packets = most_packets.saturating_sub(storms.weigh(lab.world.now(), from, to));
                     coverage.packet(&packet);
+                    if let Some(fork) = successions.on_packet(from, &packet, lab.safety.is_within_budget) {
+                        lab.fail(ViolationKind::Driver, fork);
+                    }
                 }
                 Some((Notice::Answered(call, answer), _)) => clients.answered(call, answer, lab, coverage),
                 Some((Notice::ReplyLost(call, reply), _)) => clients.replied(call, &reply, lab),
@@ -222,7 +228,7 @@ impl Run {
                     if !lab.safety.excuse_if(had_copy, Excuse::SecondCopy) {
                         lab.fail(
                             ViolationKind::Driver,
-                            format!("both machines of node {} won a vote", node.0),
+                            format!("both machines of node {} serve alone", node.0),
                         );
                     }
                 }

@@ -2,9 +2,9 @@
 
 use keybraid_bugs::{open_bug, timing_bug};
 use keybraid_core::wire::{LedgerMessage, Message};
-use keybraid_core::{Limits, MILLISECOND, MachineId, Micros, SECOND, Served};
+use keybraid_core::{Limits, MILLISECOND, MachineId, Micros, Role, SECOND, Served};
 use keybraid_model::{Conditions, Place, Target};
-use keybraid_sim::world::{Crash, Cut, DiskFate, Fault, FaultId, Which};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Request, Which};
 
 use crate::net::*;
 
@@ -229,4 +229,39 @@ fn a_lossy_standby_does_not_take_an_idle_node_even_for_a_moment() {
         changes_of_role(&mut net)
     });
     assert_eq!(takeovers, [0; 4]);
+}
+
+/// Offers queue on the line, and the leader gives up on one before its answer comes. With no link key for shares, a key
+/// within the node is served only once both disks have it.
+#[test]
+fn answers_to_one_session_do_not_count_for_the_next_from_the_same_offer() {
+    for round_trip_ms in [320.0, 360.0, 400.0, 500.0] {
+        let (mut net, pair) = (Net::cold(THREE_PATHS, Limits::default()), Pair::new(0, A, A));
+        net.begin(Fault::DevicesDown);
+        net.world().add_standby(A);
+        net.wait(SECOND);
+        let slow = lay(&mut net, Place::Interface(A, Target::Standby), round_trip_ms, None, 0.0);
+        for _ in 0..1000 {
+            let (active, request) = (net.world().resolve(A, Which::Active), Request::Issue(pair.request.clone()));
+            let call = net.world().call_machine(active, request, Delivery::Whole);
+            if let Some(Ok(keys)) = net.finish_asking(&pair, call) {
+                let key = keys.keys[0].1.expose();
+                let mut records = net.world().machine_disk(active.partner()).values();
+                assert!(records.any(|it| it.expose().windows(key.len()).any(|it| it == key)), "it has one copy");
+            }
+            net.wait(13 * MILLISECOND);
+        }
+        net.end(slow);
+        net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
+    }
+}
+
+#[test]
+fn one_of_two_copies_stops_although_their_witnesses_are_far_off() {
+    let mut net = Net::warm();
+    lay(&mut net, Place::Everywhere, 160.0, None, 0.0);
+    net.begin(Fault::SecondCopy { node: A, copy_is_left: false });
+    net.wait(3 * SECOND);
+    let roles = [net.world().machine(A.into()).unwrap().role(), net.world().second_copy(A).unwrap().role()];
+    assert!(roles.contains(&Role::Active) && roles.contains(&Role::Replaced), "{roles:?}");
 }

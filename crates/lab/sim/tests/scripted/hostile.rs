@@ -144,7 +144,7 @@ fn a_relay_cannot_replace_shielded_key_at_its_source() {
 }
 
 /// `R1` answers `A`'s last question with a later view.
-fn report_absurd_view(net: &mut Net, spoil: fn(&mut register::View)) {
+fn report_false_view(net: &mut Net, spoil: fn(&mut register::View)) {
     let to_witness = net.sent.iter().rev().filter(|sent| (sent.from, sent.to) == (A, R1));
     let (question, request) = to_witness.filter_map(Sent::to_voter).next().unwrap();
     let mut note = register::Note { view: request.after.clone(), ..Default::default() };
@@ -157,7 +157,7 @@ fn report_absurd_view(net: &mut Net, spoil: fn(&mut register::View)) {
 #[test]
 fn ids_increase_after_a_witness_reports_an_absurd_ceiling() {
     let (mut net, pair) = (Net::warm(), Pair::new(0, A, A));
-    report_absurd_view(&mut net, |view| view.serials.end = u64::MAX);
+    report_false_view(&mut net, |view| view.serials.end = u64::MAX);
     net.wait(10 * SECOND);
     let before = [net.rekey(&pair), net.rekey(&pair)];
     net.restart(&[A], DiskFate::Kept);
@@ -166,9 +166,24 @@ fn ids_increase_after_a_witness_reports_an_absurd_ceiling() {
 }
 
 #[test]
+fn one_witness_cannot_depose_a_leader_with_a_view_that_nobody_chose() {
+    for has_standby in [false, true] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        has_standby.then(|| net.world().add_standby(A));
+        net.rekey_for(5 * SECOND, &pair);
+        let run = net.status(A).run;
+        for _ in 0..50 {
+            report_false_view(&mut net, |view| view.leader.iter_mut().for_each(|leader| leader.run += 1));
+            net.rekey_for(SECOND / 5, &pair);
+        }
+        assert_eq!(net.status(A).run, run);
+    }
+}
+
+#[test]
 fn a_node_can_report_its_status_after_a_witness_reports_an_absurd_number() {
     let mut net = Net::warm();
-    report_absurd_view(&mut net, |view| view.name.number = u64::MAX);
+    report_false_view(&mut net, |view| view.name.number = u64::MAX);
     net.wait(100 * MILLISECOND);
     assert!(!net.status(A).silent_witnesses.contains(&R1));
 }

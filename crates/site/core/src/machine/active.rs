@@ -240,7 +240,7 @@ impl Active {
             || planted::has(Bug::ResumeAfterTakeover);
         if self.follower.is_none() && is_welcome && parts.port.has_partner() {
             let is_same = candidate.disk == parts.disk.place && !candidate.disk.has_more;
-            self.follower = Some(Follower::new(now, line, candidate, !is_same));
+            self.follower = Some(Follower::new(&mut parts.port, line, candidate, !is_same));
             self.partner_behind = Some((FIRST_MARK, now, now));
         }
     }
@@ -251,7 +251,7 @@ impl Active {
             let calls = follow.calls.iter().filter_map(|call| decode(call.expose()));
             self.fence.for_node.extend(calls.filter(|call| matches!(call, Call::Replied { .. })));
         }
-        let Some(follower) = self.follower.as_mut().filter(|follower| follower.session == follow.session)
+        let Some(follower) = self.follower.as_mut().filter(|follower| follower.nonce == follow.nonce)
         else {
             return;
         };

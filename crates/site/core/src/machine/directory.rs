@@ -12,7 +12,7 @@ use crate::planted::{self, Bug};
 use crate::wire::{Incarnation, MachineMessage, Packet};
 use crate::{Input, MILLISECOND, Micros, NodeId, SECOND, Side};
 
-/// A holder that is challenged gets this long to answer.
+/// A holder that is challenged gets at least this long to answer.
 pub(super) const ANSWER_WITHIN: Micros = 150 * MILLISECOND;
 const ASK_SPACING: Micros = 20 * MILLISECOND;
 /// A node with two machines is not reported unreachable until its standby has had this long.
@@ -45,6 +45,9 @@ struct Peer {
     challenge: u64,
     /// When the holder must have answered by.
     answer_due: Option<Micros>,
+    challenged_at: Micros,
+    /// How long the last challenge took to answer. Two copies that were both too far off would take turns for ever.
+    round_trip: Option<Micros>,
     /// What other processes have sent, and when. The holder's machine may only have restarted.
     deferred: Vec<(Micros, Line, Vec<u8>)>,
     next_ask: Micros,
@@ -206,15 +209,20 @@ impl Directory {
     pub fn on_here(&mut self, port: &mut Port, from: Line, said: Incarnation, answers: u64) -> bool {
         let peer = self.peers.entry(from.machine.node).or_default();
         let sender = peer.note(Process { incarnation: said, line: from });
+        if answers == peer.challenge && answers != 0 {
+            peer.round_trip.get_or_insert(port.time() - peer.challenged_at);
+        }
         // What is meant for a connection that has closed goes on the newest.
         let has_closed = peer.answer_due.is_some() && answers == peer.challenge;
         if peer.holder.is_none_or(|holder| sender.succeeds(&holder) || has_closed) {
             return peer.hold(port, sender, answers);
         }
-        peer.rival = Some(sender);
-        if peer.answer_due.is_none() {
-            (peer.answer_due, peer.challenge) = (Some(port.time() + ANSWER_WITHIN), port.random());
-            peer.next_challenge = 0;
+        // An answer to an earlier challenge may be from before this one started.
+        let is_new = peer.rival.replace(sender).is_none_or(|rival| !rival.is_same(&sender));
+        if is_new || peer.answer_due.is_none() {
+            let patience = (2 * peer.round_trip.take().unwrap_or(0)).clamp(ANSWER_WITHIN, 4 * ANSWER_WITHIN);
+            (peer.answer_due, peer.challenge) = (Some(port.time() + patience), port.random());
+            (peer.challenged_at, peer.next_challenge) = (port.time(), 0);
             self.watched.insert(from.machine.node);
         }
         false

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use super::api::{Line, MachineId};
 use super::directory::Directory;
+use super::hearsay::Hearsay;
 use super::port::Port;
 use super::voters::{Heard, Urgency, Voters};
 use crate::planted::{self, Bug};
@@ -28,6 +29,8 @@ const NEWCOMERS_PATIENCE: Micros = SECOND / 2;
 /// A witness is reported after this long, and a list may be given up.
 const SILENT_AFTER: Micros = 5 * SECOND;
 const OVERDUE_AFTER: Micros = SECOND;
+/// Only a damaged or false note has promised more.
+const MOST_ROUNDS: u64 = 1 << 62;
 
 /// What a run wants of the next view.
 #[derive(Clone, Copy)]
@@ -55,7 +58,7 @@ struct Attempt {
     /// A silent witness's other machine answers for it, as if that had lost its disk.
     takes_stand_ins: bool,
     retry_at: Option<Micros>,
-    /// Promises that would bind it to a view which leaves this machine out. It may find a quorum without them.
+    /// Promises that would bind it to a view which leaves this machine out, or deposes it. It may find a quorum without them.
     put_aside: Vec<(MachineId, Answer)>,
 }
 
@@ -72,6 +75,7 @@ pub(super) struct Election {
     /// Those of the last view.
     witnesses: Vec<NodeId>,
     voters: Voters,
+    hearsay: Hearsay,
     attempt: Option<Attempt>,
     proposed: Proposed,
     /// What it had proposed as the last view.
@@ -84,10 +88,10 @@ impl Election {
     /// `known` is from the machine's own note.
     pub fn new(port: &Port, known: Option<View>) -> Self {
         let view = completed(port, known.unwrap_or_default());
-        let (mut voters, proposed, outcome): (Voters, _, _) = Default::default();
+        let (mut voters, hearsay, proposed, outcome): (Voters, _, _, _) = Default::default();
         voters.ask(port.time());
         let (witnesses, proposer) = (view.witness_nodes(), Proposer::new(port.run, view));
-        Self { proposer, witnesses, voters, attempt: None, proposed, outcome, roll_call: None }
+        Self { proposer, witnesses, voters, hearsay, attempt: None, proposed, outcome, roll_call: None }
     }
 
     /// The last that this run knows to be chosen.
@@ -162,18 +166,29 @@ impl Election {
         answer: Answer,
         is_stored: bool,
     ) {
+        let named = self.view().witnesses.iter().find(|it| it.machine == from.machine).and_then(|it| it.run);
+        let answer = Answer { run: named.filter(|_| planted::has(Bug::RecoverByName)).unwrap_or(answer.run), ..answer };
         let accepted = answer.note.accepted.as_ref().map(|(_, next)| next);
         if question.run != port.run {
             return self.voters.ask_again(from.machine);
         }
         if !self.voters.is_asked(from.machine)
+            || answer.note.promised.round > MOST_ROUNDS
             || !accepted.into_iter().chain([&answer.note.view]).all(|view| view.is_plausible(port.config.id))
         {
             return;
         }
+        let is_own = from.machine.node == port.config.id || Some(answer.note.view.name) == self.proposed.last;
+        let (now, last) = (port.time(), self.proposer.view());
+        if !is_own && self.hearsay.on_answer(now, from.machine, &answer.note, last, port.run) {
+            return self.weigh_hearsay(port);
+        }
         self.learn(port, &answer.note.view);
         self.voters.on_answer(port, from, question, &answer, is_stored);
-        let leaves_out = accepted.is_some_and(|next| next.members().all(|it| it.machine != port.me()));
+        let leads = |view: &View| view.leader == Some(port.member());
+        let leaves_out = accepted.is_some_and(|next| {
+            next.members().all(|it| it.machine != port.me()) || leads(self.view()) && !leads(next)
+        });
         let seat = self.seat_of(port, from.machine);
         match &mut self.attempt {
             _ if !is_stored => {}
@@ -315,6 +330,8 @@ impl Election {
     }
 
     pub fn poll(&mut self, port: &mut Port, directory: &Directory) {
+        self.weigh_hearsay(port);
+        self.hearsay.first().inspect(|(since, _)| _ = port.reached(since + GRACE));
         if port.has_partner() && port.reached(self.voters.asked_at() + ASK_EVERY) {
             self.voters.ask(port.time());
         }
@@ -341,6 +358,23 @@ impl Election {
         }
     }
 
+    /// Believes each report of a later view that the other witnesses cannot deny, or have not in time.
+    fn weigh_hearsay(&mut self, port: &Port) {
+        while let Some((since, view)) = self.hearsay.first().cloned() {
+            let could_deny = |it: &Witness| {
+                let is_named = |run| self.voters.heard(it.machine).is_none_or(|heard| heard.run == run);
+                it.run.is_some_and(is_named) && self.hearsay.could_deny(it.machine)
+            };
+            if self.most(|it| could_deny(it) && self.voters.has_answered(it.machine)) {
+                return self.hearsay.on_denied();
+            }
+            if !self.witnesses.is_empty() && self.most(could_deny) && port.time() < since + GRACE {
+                return;
+            }
+            self.learn(port, &view);
+        }
+    }
+
     /// The witnesses of the settings are asked too. They may know of a later view, and must know of this one.
     fn targets(&self, port: &Port) -> Vec<MachineId> {
         let wanted = port.config.witnesses.iter().chain(&self.witnesses).map(|node| MachineId::first(*node));
@@ -357,6 +391,7 @@ impl Election {
     /// forgotten could make a wide quorum for each of two members.
     fn may_go_wide(&self, port: &Port, plan: Plan) -> bool {
         let needs_partner = !self.view().followers.is_empty() && port.has_partner() && !plan.has_word;
+        let needs_partner = needs_partner && !planted::has(Bug::AnyMajority);
         !port.is_stopping && (!needs_partner || self.voters.has_answered(port.me().partner()))
     }
 
@@ -441,6 +476,7 @@ impl Election {
         let last = self.view().clone();
         if step(&mut self.proposer) {
             self.voters.on_view(&last, self.proposer.view());
+            self.hearsay.on_view(port.time(), self.proposer.view());
             (self.witnesses, self.attempt) = (self.view().witness_nodes(), None);
             self.outcome = std::mem::take(&mut self.proposed);
             // The question carries the news.

@@ -42,6 +42,7 @@ pub(super) struct Follower {
     pub run: RunId,
     pub line: u64,
     pub session: u64,
+    pub nonce: u64,
     /// When it last showed that it follows. An offer does not, nor an answer that waited through a stall here.
     pub heard: Micros,
     /// The first `Lead` since this machine last stalled for long enough to be taken over from.
@@ -77,11 +78,12 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub fn new(now: Micros, line: u64, candidate: Candidate, needs_copy: bool) -> Self {
+    pub fn new(port: &mut Port, line: u64, candidate: Candidate, needs_copy: bool) -> Self {
         Self {
             run: candidate.run,
             line,
             session: candidate.session,
+            nonce: port.random(),
             heard: 0,
             first_since_stall: FIRST_MARK,
             silent_since: None,
@@ -98,7 +100,7 @@ impl Follower {
             received: 0,
             orders: Vec::from_iter(needs_copy.then(|| encode_secret(&Order::Copy))),
             order_bytes: 0,
-            sent_at: now,
+            sent_at: port.time(),
             beat: IDLE_BEAT,
             needed_at: None,
             replies: 0,
@@ -226,6 +228,7 @@ impl Follower {
             sent_at,
             beat,
             leader: port.run,
+            nonce: self.nonce,
         };
         port.tell_partner(Some(self.line), &ToPartner::Lead(lead));
     }

@@ -25,6 +25,7 @@ pub(super) struct Following {
     leader: RunId,
     pub line: u64,
     pub session: u64,
+    nonce: u64,
     /// What the active machine last said of the node.
     pub is_ready: bool,
     pub is_covered: bool,
@@ -54,12 +55,13 @@ pub(super) struct Following {
 
 impl Following {
     /// The active machine has begun a session with this message.
-    pub fn new(parts: &mut Parts, line: u64, &Lead { session, leader, .. }: &Lead) -> Self {
+    pub fn new(parts: &mut Parts, line: u64, &Lead { session, nonce, leader, .. }: &Lead) -> Self {
         parts.unissued.clear();
         Self {
             leader,
             line,
             session,
+            nonce,
             is_ready: false,
             is_covered: false,
             has_hung: false,
@@ -94,7 +96,7 @@ impl Following {
 
     /// Returns false if a message has been lost, or its sender replaced.
     pub fn on_lead(&mut self, parts: &mut Parts, lead: Lead) -> bool {
-        if lead.number != self.received + 1 || !parts.is_leader(self.leader) {
+        if (lead.nonce, lead.number) != (self.nonce, self.received + 1) || !parts.is_leader(self.leader) {
             return false;
         }
         let (now, beat) = (parts.port.time(), if lead.beat == 0 { IDLE_BEAT } else { lead.beat.min(SECOND) });
@@ -174,7 +176,7 @@ impl Following {
         while std::mem::take(&mut self.owes_answer) || !self.calls.is_empty() {
             (self.reported, self.sent) = ((synced, could_win, wanted), self.sent + 1);
             let follow = Follow {
-                session: self.session,
+                nonce: self.nonce,
                 number: self.sent,
                 confirmed: self.received,
                 synced,

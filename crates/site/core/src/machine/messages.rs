@@ -74,6 +74,8 @@ pub(crate) struct Lead {
     pub has_hung: bool,
     /// The node has just started, and some for which it is a witness do not count on it yet.
     pub is_rejoining: bool,
+    /// The sender's own name for the session, since it may take one offer twice.
+    pub nonce: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -94,7 +96,8 @@ pub(crate) enum Order {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Follow {
-    pub session: u64,
+    /// That of the `Lead`s which it answers.
+    pub nonce: u64,
     pub number: u64,
     /// The follower was still following when it had this `Lead`.
     pub confirmed: u64,

@@ -14,6 +14,7 @@ mod election;
 mod fence;
 mod follower;
 mod following;
+mod hearsay;
 mod inputs;
 mod lag;
 mod lateness;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{Member, View, Witness};
 use crate::MachineId;
+use crate::planted::{self, Bug};
 use crate::quorum::is_quorum;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,7 +30,7 @@ impl View {
             let is_named =
                 |it: &Witness| it.run.is_some_and(|run| runs.contains(&Member { machine: it.machine, run }));
             let can_spare = |spared: &Witness| self.most(|it| it != spared && has(&it.machine));
-            let is_wide = (is_whole && self.most(|it| has(&it.machine)))
+            let is_wide = ((is_whole || planted::has(Bug::AnyMajority)) && self.most(|it| has(&it.machine)))
                 || self.witnesses.iter().all(can_spare)
                 || self.witnesses.iter().all(|it| has(&it.machine));
             (self.most(is_named), is_wide)
