@@ -6,4 +6,6 @@
 
 **Fix.** It has twice as long as the last challenge took to answer, up to 600 ms. Each new rival also gets a new challenge.
 
+**Limit.** The first challenge still has 150 ms, so over such lines the newer process may be the one that keeps the node. The search reports that in seed 8796113026302.
+
 **Test.** `one_of_two_copies_stops_although_their_witnesses_are_far_off` in `crates/lab/sim/tests/scripted/bad_lines.rs`.

@@ -1,7 +1,5 @@
 # S70: two copies of a machine both went on, under different lists of witnesses
 
-**Known issue.** Two copies of a machine both go on if one starts empty under a wholly new list of witnesses that the other is never given.
-
 **Found by** the fault search, in seed 4398936511306. It has been shown only in virtual time.
 
 **How it showed.** A second copy held a node whose own machine had an empty disk. That machine stopped, as it should. The node was then given witnesses that shared none with the old list, and the machine was restarted.
@@ -17,10 +15,11 @@ Those who can say it are the operator's choice, and would have the same power on
 
 **Why it waits.** Two copies that are both in mid-change may each be favoured by one list, and would both stop at the first word. With the wait, the one that the list in force refuses has stopped by then, and the wanted witnesses take the other.
 
-**Open.** No rule can cover this. A copy whose settings never get the new list shares no witness with the emptied machine. Each has the inputs of a lone process that some other nodes lie to, and those may not stop a node.
-Both then go on until an operator stops one. No key is used twice meanwhile, since none depends on which copy stops. But each has its own lease, so a pair within the node that called both could see its IDs go back.
+**What that left.** A copy whose settings never got the new list shared no witness with the emptied machine. Under views, such a disk also began a second history with no copy at all, and so never asked its recorder for its keys (seed 2199023257465).
+This page had argued that no rule could cover it, which holds only while the settings forget the old list.
 
-**Cost.** The copy that stops may have the better disk, which then counts as lost. During a change of list, a copy that only the wanted witnesses hear can stop the holder.
+**The rule.** The settings keep every former list. A run that knows of no leader asks those too, and proposes a first view only once a quorum of each knows of none. A witness that is retired or gone counts as one that does not.
 
-**Tests.** `one_of_two_copies_stops_although_an_empty_disk_…` and `the_holder_outlasts_a_copy_that_only_the_wanted_…` in `crates/lab/sim/tests/scripted/copies.rs`, and the seed in `crates/lab/sim/tests/search.rs`. The open case is `one_stops_although_the_copy_is_never_given_that_list` in `copies.rs`, which is expected to fail.
-It shows that both go on, but no ID that goes back, since there the emptied machine refuses such a pair as `shortage`.
+**Cost.** The copy that stops may have the better disk, which then counts as lost. During a change of list, a copy that only the wanted witnesses hear can stop the holder. An empty disk whose present list has never heard of it waits for the former ones.
+
+**Tests.** `one_of_two_copies_stops_although_an_empty_disk_…`, `the_holder_outlasts_a_copy_that_only_the_wanted_…`, `one_stops_although_the_copy_is_never_given_that_list` and `an_empty_disk_under_a_wholly_new_list_…` in `crates/lab/sim/tests/scripted/copies.rs`.

@@ -13,7 +13,7 @@
 | `cut_off_until_its_partner_restarts` | Two more cases, in which the restarted partner hears no other node | Otherwise that one learns the later view and passes it on, and the plant does no harm |
 | P52, and P51's case at 60% | By timing, where they were expected on every run. That the lossy machine never wins is now asserted outright. | Each shows in about 1 spell of 400, and the tests run 60 |
 | The search's record of crashes (`search/record.rs`) | A paired node's crash is also dated when its active machine is killed | It was dated only at the next start. Where that waited for witnesses, a lazy erasure lost 0.3 s after a delivery was not excused (seeds 20020241 and 20030455). |
-| `the_seeds_of_open_bugs_…` | Seed 940000104 is expected to fail for S76, and 20020375 for P8 in place of 770036320, which passes | The first is the seed that found S76, and passed only by drift. Its trace shows the link carrying little but keys that are sent again, for 20 s. |
+| `the_seeds_of_open_bugs_…` | Seed 940000104 is expected to fail for S76, and 20031318 may for P8, in place of 770036320, which passes | The first is the seed that found S76, and passed only by drift. Its trace shows the link carrying little but keys that are sent again, for 20 s. |
 | P53 in `a_link_that_waits_for_its_next_burst_…` | By timing | Its seed now passes, with nothing mended |
 | `bulk_is_served_on_young_links` | By timing, as [P110](../bugs/P110.md), where it passed | It fails in 4 of 8 seeds before views, and 3 after |
 | Two tests in `operator/model/src/witnesses.rs` | A lone node whose nearest witnesses mostly have standbys now expects those without, and such a list can be improved | It lost its quorum with their first machines (seed 20021556) |

@@ -35,7 +35,7 @@ pub fn start(id: MachineId) -> Machine {
         revocations: Default::default(),
     };
     let machines =
-        Machines { side: id.side, paired: Arc::new(BTreeSet::from([PAIRED])), gone: Arc::default() };
+        Machines { side: id.side, paired: Arc::new(BTreeSet::from([PAIRED])), ..Machines::default() };
     let mut seeds = StdRng::seed_from_u64(u64::from(id.node.0) << 1 | id.side as u64);
     let entropy = move || Box::new(StdRng::from_rng(&mut seeds)) as _;
     Machine::new(config, machines, Vec::new(), entropy, Now { micros: 0, unix_ms: 0 })

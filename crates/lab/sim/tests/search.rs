@@ -41,14 +41,12 @@ fn the_seeds_of_l88_and_w110_pass() {
 fn the_seeds_of_open_bugs_fail_for_those_alone() {
     let mut failures = BTreeMap::new();
     for seed in
-        [20_020_375, 450_191_820, 770_001_729, 770_010_878, 770_036_320, 940_000_104, 2_199_993_257_707]
+        [20_020_375, 20_021_556, 20_031_318, 450_191_820, 770_001_729, 770_010_878, 770_036_320, 940_000_104, 2_199_993_257_707]
     {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
-    // It shows only by timing.
-    if failures.contains_key(&20_020_375) {
-        open_bug_seed("P8", "missed a rekey", 20_020_375, &mut failures);
-    }
+    let drill = failures.remove(&20_031_318);
+    keybraid_bugs::timing_bug("P8", "missed a rekey", || assert!(drill.is_none(), "{drill:?}"));
     open_bug_seed("S76", "pair 0 gets no keys", 940_000_104, &mut failures);
     open_bug_seed("S60", "pair 2 cannot collect", 770_010_878, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");

@@ -70,7 +70,7 @@ impl Candidates {
     pub fn witnesses(&self, node: NodeId) -> Vec<NodeId> {
         if !self.has_standby(node) {
             let nearest = self.without_a_tie(node, self.by_hops(node).take(MOST).collect());
-            let is_weak = !nearest.is_empty() && !self.outlasts_first_machines(&nearest);
+            let is_weak = self.count_paired(&nearest) > 0 && !self.outlasts_first_machines(&nearest);
             let single = is_weak.then(|| self.voters(node, |_| true));
             return single.filter(|list| self.outlasts_first_machines(list)).unwrap_or(nearest);
         }
@@ -120,7 +120,7 @@ impl Candidates {
         witnesses.iter().any(|witness| self.nodes[witness.index()].is_gone)
             || !chosen.is_empty()
                 && (witnesses.is_empty() || has_far || self.has_standby(node) && has_better_voters()
- || self.outlasts_first_machines(&chosen) && !self.outlasts_first_machines(witnesses))
+ || self.count_paired(witnesses) > 0 && self.outlasts_first_machines(&chosen) && !self.outlasts_first_machines(witnesses))
     }
 
     fn hosts_to_stop(&self, site: NodeId, voters: &[NodeId]) -> usize {

@@ -40,8 +40,11 @@ pub struct NodeSettings {
     pub key: PathBuf,
     /// A file of random text under which the data folder is encrypted. It outlives certificates.
     pub storage_key: PathBuf,
-    /// The nodes that vouch for this one's disk, and vote on which of its machines serves.
+    /// The nodes that vouch for this one's disk, and choose which of its machines serves.
     pub witnesses: Vec<String>,
+    /// Its earlier lists, which an empty disk asks too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_witnesses: Vec<Vec<String>>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub limits: Limits,
     #[serde(default, skip_serializing_if = "is_default")]

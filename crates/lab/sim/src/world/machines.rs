@@ -75,7 +75,7 @@ impl World {
         self.rearrange_host(host);
     }
 
-    /// An operator says that this node will never vote again.
+    /// An operator says that this node will never answer again.
     pub fn declare_gone(&mut self, node: NodeId) {
         Arc::make_mut(&mut self.gone).insert(node);
         self.rearrange();
@@ -139,7 +139,9 @@ impl World {
 
     pub(super) fn arrangement(&self, host: HostId) -> Machines {
         let paired = if self.hosts[host].has_old_map { Arc::default() } else { self.paired.clone() };
-        Machines { side: self.hosts[host].machine.side, paired, gone: self.gone.clone() }
+        let MachineId { node, side } = self.hosts[host].machine;
+        let former_witnesses = self.former_witnesses.get(&node).cloned().unwrap_or_default();
+        Machines { side, paired, gone: self.gone.clone(), former_witnesses }
     }
 
     fn rearrange(&mut self) {

@@ -125,6 +125,7 @@ pub struct World {
     /// The nodes that have a standby.
     paired: Arc<BTreeSet<NodeId>>,
     gone: Arc<BTreeSet<NodeId>>,
+    former_witnesses: BTreeMap<NodeId, Vec<Vec<NodeId>>>,
     /// By node, the machine that last started it.
     last_active: Vec<Side>,
     devices: Vec<Device>,
@@ -166,6 +167,7 @@ impl World {
             hosts: network.node_ids().map(config).flat_map(Host::for_node).collect(),
             paired: Arc::new(network.node_ids().filter(|node| network.node(*node).standby).collect()),
             gone: Arc::default(),
+            former_witnesses: BTreeMap::new(),
             last_active: vec![Side::First; network.nodes.len()],
             devices: (0..network.links.len()).map(|link| Device::new(scenario, link)).collect(),
             topology,

@@ -137,7 +137,12 @@ impl World {
     fn change_settings(&mut self, host: HostId, change: impl FnOnce(&mut Settings)) {
         let node = self.hosts[host].machine.node;
         let before = self.lifetimes_s(node);
+        let witnesses = self.hosts[host].settings.latest().witnesses.clone();
         change(&mut self.hosts[host].settings);
+        let former = self.former_witnesses.entry(node).or_default();
+        if witnesses != self.hosts[host].settings.latest().witnesses && !former.contains(&witnesses) {
+            former.push(witnesses);
+        }
         if self.lifetimes_s(node) != before {
             self.notices.push_back(Notice::LifetimeChanged(node));
         }

@@ -629,12 +629,28 @@ fn one_stops_although_the_copy_is_never_given_that_list() {
         net.end(witness_is_down);
         net.end(down);
         net.wait(20 * SECOND);
-        let roles = [net.status(A).machine.role, net.world().second_copy(A).unwrap().role()];
+        let roles = [net.world().machine(A.into()).unwrap().role(), net.world().second_copy(A).unwrap().role()];
         roles == [Role::Active; 2]
     };
     assert!(!go_on(true));
-    let both = go_on(false);
-    open_bug("S70", "both go on", || assert!(!both, "both go on"));
+    assert!(!go_on(false));
+}
+
+#[test]
+fn an_empty_disk_under_a_wholly_new_list_waits_for_the_former_and_goes_on_from_its_last_view() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.world().reconfigure(A, |config| config.witnesses = vec![R1, R2, R3]);
+    net.rekey_for(2 * SECOND, &pair);
+    let down = net.kill(A, DiskFate::Empty);
+    net.world().reconfigure(A, |config| config.witnesses = vec![R4]);
+    let apart = net.begin(Fault::Partition(Partition::of(vec![R1, R2])));
+    net.end(down);
+    net.wait(10 * SECOND);
+    assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
+    assert_eq!(net.status(A).silent_witnesses, [R1, R2]);
+    net.end(apart);
+    net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
+    assert!(net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
 }
 
 /// The list in force calls the copy replaced, and the wanted one the original.

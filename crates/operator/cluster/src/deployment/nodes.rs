@@ -82,6 +82,7 @@ impl Deployment {
             key: "node.key".into(),
             storage_key: STORAGE_KEY.into(),
             witnesses: Vec::new(),
+            former_witnesses: Vec::new(),
             limits: Default::default(),
             server: Default::default(),
             audit: Default::default(),

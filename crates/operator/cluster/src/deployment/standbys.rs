@@ -85,8 +85,8 @@ impl Deployment {
                     }
                 }
             }
-            let NodeSettings { witnesses, limits, server, audit, devices, .. } = first;
-            let mirrored = NodeSettings { witnesses, limits, server, audit, devices, ..own };
+            let NodeSettings { witnesses, former_witnesses, limits, server, audit, devices, .. } = first;
+            let mirrored = NodeSettings { witnesses, former_witnesses, limits, server, audit, devices, ..own };
             change.update(to.config(), &mirrored.to_text()?);
         }
         Ok(())

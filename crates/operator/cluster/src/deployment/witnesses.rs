@@ -74,7 +74,11 @@ impl Deployment {
         let chosen = candidates.witnesses(node);
         let names = Vec::from_iter(chosen.iter().map(|id| self.name(*id).to_owned()));
         self.inventory.nodes[node.index()].chosen_witnesses = Some(chosen);
-        self.settings(node)?.witnesses.clone_from(&names);
+        let settings = self.settings(node)?;
+        let last = std::mem::replace(&mut settings.witnesses, names.clone());
+        if !last.is_empty() && last != names && !settings.former_witnesses.contains(&last) {
+            settings.former_witnesses.push(last);
+        }
         Ok(names)
     }
 }

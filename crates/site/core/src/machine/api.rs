@@ -21,8 +21,10 @@ pub struct Machines {
     pub side: Side,
     /// Every node that has two.
     pub paired: Arc<BTreeSet<NodeId>>,
-    /// An operator has said that these will never vote again.
+    /// An operator has said that these will never answer again.
     pub gone: Arc<BTreeSet<NodeId>>,
+    /// The lists of witnesses that this node has had. A disk with no view asks them for the last.
+    pub former_witnesses: Vec<Vec<NodeId>>,
 }
 
 #[derive(Debug)]
@@ -41,13 +43,13 @@ pub enum Event {
     Rearrange(Machines),
     /// The active machine is to give way, if its standby is in step and the witnesses would give that a lease.
     HandOver,
-    /// The process is about to exit. It hands over if it can, and takes no vote with it.
+    /// The process is about to exit. It hands over if it can, and proposes no view that it would lead.
     Stopping,
     /// An operator has revoked this machine, or dropped it from the map. It never serves again.
     Dismissed,
     /// An edition has revoked the partner's certificate, and this machine is hanging up on it.
     PartnerRevoked,
-    /// Whether the active machine is to hold the vote although its partner follows, which lasts for a minute at
+    /// Whether the active machine is to be its view's only member although its partner follows, which lasts for a minute at
     /// most. The partner can then be shut out without winning meanwhile.
     StandAlone(bool),
     /// An operator's word that the node's other machine has stopped. It is ignored if that one is heard.

@@ -250,6 +250,7 @@ impl Election {
             (Phase::Proposing(Quorum::Named), _) if lacks_named => self.prepare(now),
             // Its own promise shows that its disk works. A leader that could not serve would stop its site.
             (Phase::Preparing, _) if !is_leader && !self.voters.has_answered(port.me()) => {}
+            (Phase::Preparing, _) if !self.is_known_to_be_first(port) => {}
             (Phase::Preparing, Some(Quorum::Named)) => self.propose(port, plan, Quorum::Named, false),
             (Phase::Preparing, Some(Quorum::Wide)) if lacks_named && self.may_go_wide(port, plan) => {
                 let have_all = self.view().witnesses.iter().all(|it| self.voters.has_answered(it.machine));
@@ -325,7 +326,8 @@ impl Election {
         let limit = if self.is_overdue(now) { OVERDUE_AFTER } else { SILENT_AFTER };
         let is_silent =
             |it: &MachineId| self.voters.heard(*it).is_none() || self.voters.silence(now, *it) >= limit;
-        let nodes = BTreeSet::from_iter(self.witnesses.iter().chain(&port.config.witnesses).copied());
+        let wanted = port.config.witnesses.iter().chain(self.former_lists(port).flatten());
+        let nodes = BTreeSet::from_iter(self.witnesses.iter().chain(wanted).copied());
         nodes.into_iter().filter(|node| is_silent(&self.name(port, *node).machine)).collect()
     }
 
@@ -378,6 +380,7 @@ impl Election {
     /// The witnesses of the settings are asked too. They may know of a later view, and must know of this one.
     fn targets(&self, port: &Port) -> Vec<MachineId> {
         let wanted = port.config.witnesses.iter().chain(&self.witnesses).map(|node| MachineId::first(*node));
+        let wanted = wanted.chain(self.former_lists(port).flatten().map(|node| MachineId::first(*node)));
         let mut targets = Vec::from_iter(self.view().voters().chain(wanted).chain(port.own_machines()));
         let silent = targets.iter().filter(|it| port.is_paired(it.node) && self.is_silent(port, **it));
         targets.extend(Vec::from_iter(silent.map(|it| it.partner())));
@@ -385,6 +388,20 @@ impl Election {
         targets.sort_unstable();
         targets.dedup();
         targets
+    }
+
+    /// They matter only until it knows of a leader, since each view leads on to the next list.
+    fn former_lists<'a>(&self, port: &'a Port) -> impl Iterator<Item = &'a Vec<NodeId>> + use<'a> {
+        let knows_no_leader = self.view().leader.is_none();
+        port.machines.former_witnesses.iter().filter(move |list| knows_no_leader && !list.is_empty())
+    }
+
+    /// Whether a quorum of each former list knows of no leader either. A change may never have reached the present one.
+    fn is_known_to_be_first(&self, port: &Port) -> bool {
+        let has_answered = |node: NodeId| {
+            port.machines.gone.contains(&node) || self.voters.heard(self.name(port, node).machine).is_some()
+        };
+        self.former_lists(port).all(|list| is_quorum(list, has_answered))
     }
 
     /// A run that is about to end leaves its reserves for the next to freeze. And with under three witnesses, one that has

@@ -13,7 +13,7 @@ const NODE: NodeId = NodeId(0);
 fn start(side: Side) -> Machine {
     let (topology, moves, revocations, limits) = Default::default();
     let config = Config { id: NODE, topology, moves, revocations, witnesses: vec![], limits, own_mask: None };
-    let machines = Machines { side, paired: Arc::new(BTreeSet::from([NODE])), gone: Arc::default() };
+    let machines = Machines { side, paired: Arc::new(BTreeSet::from([NODE])), ..Machines::default() };
     let mut seeds = rand_chacha::ChaCha8Rng::seed_from_u64(side as u64);
     let entropy = move || Box::new(rand_chacha::ChaCha8Rng::from_rng(&mut seeds)) as _;
     Machine::new(config, machines, Vec::new(), entropy, Now { micros: 0, unix_ms: 0 }).unwrap()
