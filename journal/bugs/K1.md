@@ -14,4 +14,4 @@ A disk from the middle of a change needs both lists to vouch for it. The new one
 
 **Cost.** A change takes three commits. Witnesses that are down for good must be named to `replace-witnesses`: an edit of `node.toml` no longer leaves them. The voters' list is still stored and closed apart from this one, by the same rule, since both machines must agree on it.
 
-**Test.** `scripted/rosters.rs`, and the search's seeds for witnesses, which catch the planted `LeaveWitnessesUntold`.
+**Test.** `scripted/lists.rs`, and the search's seeds for witnesses, which catch the planted `LeaveWitnessesUntold`.

@@ -17,3 +17,4 @@
 | P53 in `a_link_that_waits_for_its_next_burst_…` | By timing | Its seed now passes, with nothing mended |
 | `bulk_is_served_on_young_links` | By timing, as [P110](../bugs/P110.md), where it passed | It fails in 4 of 8 seeds before views, and 3 after |
 | Two tests in `operator/model/src/witnesses.rs` | A lone node whose nearest witnesses mostly have standbys now expects those without, and such a list can be improved | It lost its quorum with their first machines (seed 20021556) |
+| S60's seed | Its reason is now the page's other symptom, that a pair gets no keys | Its nodes have other witnesses, which moved its timing |
