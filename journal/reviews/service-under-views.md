@@ -10,7 +10,7 @@ Each argument gives two histories with the same inputs at the machine that is as
 | 2. `take-over` needs a quorum | It relays and reports again. Keys are argued below. |
 | 3. A machine that a false `take-over` replaced needs another to come back | Argued below |
 | 4. No takeover while most witnesses' disks hang | Issuing is argued below. Marked delivery is possible, and not built. |
-| 5. A lone node loses its quorum with its witnesses' first machines | Won back where three near nodes have no standby. Elsewhere `plan` already asks for arbiters. |
+| 5. A lone node loses its quorum with its witnesses' first machines | Won back where three near nodes have no standby. Elsewhere it takes three arbiters, as for a site with a standby. |
 | 6. One witness can depose a leader | Won back |
 
 ## 1b and 2: a new leader with no quorum

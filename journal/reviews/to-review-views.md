@@ -18,3 +18,4 @@
 | `bulk_is_served_on_young_links` | By timing, as [P110](../bugs/P110.md), where it passed | It fails in 4 of 8 seeds before views, and 3 after |
 | Two tests in `operator/model/src/witnesses.rs` | A lone node whose nearest witnesses mostly have standbys now expects those without, and such a list can be improved | It lost its quorum with their first machines (seed 20021556) |
 | S60's seed | Its reason is now the page's other symptom, that a pair gets no keys | Its nodes have other witnesses, which moved its timing |
+| `one_of_two_copies_stops_although_an_empty_disk_…` | The emptied machine is now the one that stops, and is restarted | It learns the list in force, which favours the copy, whose disk is the whole one |

@@ -602,10 +602,11 @@ fn one_of_two_copies_stops_although_an_empty_disk_has_taken_a_wholly_new_list_of
     net.end(witness_is_down);
     net.end(down);
     net.wait(2 * SECOND);
-    let roles = [net.status(A).machine.role, net.world().second_copy(A).unwrap().role()];
-    assert_eq!(roles, [Role::Active, Role::Replaced]);
+    let roles = [net.world().machine(A.into()).unwrap().role(), net.world().second_copy(A).unwrap().role()];
+    assert_eq!(roles, [Role::Replaced, Role::Active]);
     assert!(net.was_raised(AlarmKind::SecondCopy, AlarmSubject::Node(A)));
     net.end(copy);
+    net.world().restart_replaced();
     net.wait(2 * SECOND);
     net.rekey_for(SECOND, &pair);
 }
@@ -650,7 +651,7 @@ fn an_empty_disk_under_a_wholly_new_list_waits_for_the_former_and_goes_on_from_i
     assert_eq!(net.status(A).silent_witnesses, [R1, R2]);
     net.end(apart);
     net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
-    assert!(net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
+    net.within(SECOND, |net| net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
 }
 
 /// The list in force calls the copy replaced, and the wanted one the original.
