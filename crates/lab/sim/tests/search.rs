@@ -40,9 +40,17 @@ fn the_seeds_of_l88_and_w110_pass() {
 #[test]
 fn the_seeds_of_open_bugs_fail_for_those_alone() {
     let mut failures = BTreeMap::new();
-    for seed in
-        [20_020_375, 20_021_556, 20_031_318, 450_191_820, 770_001_729, 770_010_878, 770_036_320, 940_000_104, 2_199_993_257_707]
-    {
+    for seed in [
+        20_020_375,
+        20_021_556,
+        20_031_318,
+        450_191_820,
+        770_001_729,
+        770_010_878,
+        770_036_320,
+        940_000_104,
+        2_199_993_257_707,
+    ] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
     let drill = failures.remove(&20_031_318);

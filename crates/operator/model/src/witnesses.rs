@@ -119,8 +119,12 @@ impl Candidates {
         let has_far = witnesses.iter().any(|witness| self.km(node, *witness) > reach_km);
         witnesses.iter().any(|witness| self.nodes[witness.index()].is_gone)
             || !chosen.is_empty()
-                && (witnesses.is_empty() || has_far || self.has_standby(node) && has_better_voters()
- || self.count_paired(witnesses) > 0 && self.outlasts_first_machines(&chosen) && !self.outlasts_first_machines(witnesses))
+                && (witnesses.is_empty()
+                    || has_far
+                    || self.has_standby(node) && has_better_voters()
+                    || self.count_paired(witnesses) > 0
+                        && self.outlasts_first_machines(&chosen)
+                        && !self.outlasts_first_machines(witnesses))
     }
 
     fn hosts_to_stop(&self, site: NodeId, voters: &[NodeId]) -> usize {

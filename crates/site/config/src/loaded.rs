@@ -99,7 +99,9 @@ impl Loaded {
         let paired = map.machines().filter(|machine| machine.side == Side::Second);
         let gone = map.nodes.iter().zip(0..).filter(|(node, _)| node.is_gone()).map(|(_, id)| NodeId(id));
         let (paired, gone) = (paired.map(|machine| machine.node).collect(), gone.collect());
-        let others = |list: &Vec<String>| list.iter().filter_map(|name| id_of(name).ok().filter(|it| *it != id)).collect();
+        let others = |list: &Vec<String>| {
+            list.iter().filter_map(|name| id_of(name).ok().filter(|it| *it != id)).collect()
+        };
         let former_witnesses = settings.former_witnesses.iter().map(others).collect();
         let machines = Machines { side, paired: Arc::new(paired), gone: Arc::new(gone), former_witnesses };
         let mut witnesses = settings.witnesses.iter().map(id_of).collect::<Result<Vec<_>>>()?;

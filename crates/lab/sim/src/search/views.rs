@@ -39,7 +39,8 @@ impl Successions {
         }
         let last = *self.proposed.get(&(node, name(after)))?;
         let (successors, (view, lineage)) = (self.chosen.entry((node, last)).or_default(), name(after));
-        let is_rival = |(other, of): &Name| *other != view && (is_within_budget || [*of, lineage] == [last.1; 2]);
+        let is_rival =
+            |(other, of): &Name| *other != view && (is_within_budget || [*of, lineage] == [last.1; 2]);
         let is_news = !successors.contains(&(view, lineage));
         successors.extend(is_news.then_some((view, lineage)));
         (is_news && successors.iter().any(is_rival))

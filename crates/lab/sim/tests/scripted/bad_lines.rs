@@ -242,12 +242,16 @@ fn answers_to_one_session_do_not_count_for_the_next_from_the_same_offer() {
         net.wait(SECOND);
         let slow = lay(&mut net, Place::Interface(A, Target::Standby), round_trip_ms, None, 0.0);
         for _ in 0..1000 {
-            let (active, request) = (net.world().resolve(A, Which::Active), Request::Issue(pair.request.clone()));
+            let (active, request) =
+                (net.world().resolve(A, Which::Active), Request::Issue(pair.request.clone()));
             let call = net.world().call_machine(active, request, Delivery::Whole);
             if let Some(Ok(keys)) = net.finish_asking(&pair, call) {
                 let key = keys.keys[0].1.expose();
                 let mut records = net.world().machine_disk(active.partner()).values();
-                assert!(records.any(|it| it.expose().windows(key.len()).any(|it| it == key)), "it has one copy");
+                assert!(
+                    records.any(|it| it.expose().windows(key.len()).any(|it| it == key)),
+                    "it has one copy"
+                );
             }
             net.wait(13 * MILLISECOND);
         }

@@ -630,7 +630,8 @@ fn one_stops_although_the_copy_is_never_given_that_list() {
         net.end(witness_is_down);
         net.end(down);
         net.wait(20 * SECOND);
-        let roles = [net.world().machine(A.into()).unwrap().role(), net.world().second_copy(A).unwrap().role()];
+        let roles =
+            [net.world().machine(A.into()).unwrap().role(), net.world().second_copy(A).unwrap().role()];
         roles == [Role::Active; 2]
     };
     assert!(!go_on(true));

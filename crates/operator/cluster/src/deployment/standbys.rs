@@ -86,7 +86,8 @@ impl Deployment {
                 }
             }
             let NodeSettings { witnesses, former_witnesses, limits, server, audit, devices, .. } = first;
-            let mirrored = NodeSettings { witnesses, former_witnesses, limits, server, audit, devices, ..own };
+            let mirrored =
+                NodeSettings { witnesses, former_witnesses, limits, server, audit, devices, ..own };
             change.update(to.config(), &mirrored.to_text()?);
         }
         Ok(())

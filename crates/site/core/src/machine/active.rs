@@ -251,8 +251,7 @@ impl Active {
             let calls = follow.calls.iter().filter_map(|call| decode(call.expose()));
             self.fence.for_node.extend(calls.filter(|call| matches!(call, Call::Replied { .. })));
         }
-        let Some(follower) = self.follower.as_mut().filter(|follower| follower.nonce == follow.nonce)
-        else {
+        let Some(follower) = self.follower.as_mut().filter(|follower| follower.nonce == follow.nonce) else {
             return;
         };
         if !follower.on_follow(port, &follow) {

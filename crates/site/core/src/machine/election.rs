@@ -167,7 +167,10 @@ impl Election {
         is_stored: bool,
     ) {
         let named = self.view().witnesses.iter().find(|it| it.machine == from.machine).and_then(|it| it.run);
-        let answer = Answer { run: named.filter(|_| planted::has(Bug::RecoverByName)).unwrap_or(answer.run), ..answer };
+        let answer = Answer {
+            run: named.filter(|_| planted::has(Bug::RecoverByName)).unwrap_or(answer.run),
+            ..answer
+        };
         let accepted = answer.note.accepted.as_ref().map(|(_, next)| next);
         if question.run != port.run {
             return self.voters.ask_again(from.machine);
