@@ -128,6 +128,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L95](L95.md): an heir to a restored disk gave a retry new keys
 - [L100](L100.md): a mask's holder could retire with the only copy of a mask
 - [L101](L101.md) (**open**): new keys took a mask whose holder was long dead
+- [L110](L110.md): a leader took its partner's answers to one session for the next
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -362,7 +363,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S67](S67.md): a node whose certificate was from a CA that lost a race was cut off
 - [S68](S68.md): a machine gave way while its witnesses' disks hung, and pairs within the node stopped
 - [S69](S69.md): each refused `remove-standby` renewed the keys that it waited for
-- [S70](S70.md) (**open**): two copies of a machine both went on, under different lists of witnesses
+- [S70](S70.md): two copies of a machine both went on, under different lists of witnesses
 - [S71](S71.md): with the standby active, a busy pair within its node made every `remove-standby` fail
 - [S72](S72.md): a late memo to a silent node had a retry refused
 - [S74](S74.md): a reserve of very many small pieces kept its link from opening again
@@ -384,6 +385,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S90](S90.md) (**open**): restarting only the standby stops a site in a minority until the split ends
 - [S95](S95.md): a machine that had given way would not relieve its partner for a minute
 - [S100](S100.md) (**open**): a drained holder cannot retire for an hour after a busy node restarts
+- [S110](S110.md): two copies of a machine took turns for ever if their witnesses were far off
 
 ## Not served in 200 ms, or not refused at once
 
