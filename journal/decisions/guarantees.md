@@ -34,6 +34,16 @@ A pair above its rate goes back and forth between two stocks, which renumbering 
 | Cuts of the nine links that matter most, 40 s each, on three seeds | 931,000 | 0 |
 | Bursts 20 s apart, and two cuts of 80 s | 414,000 | 0 |
 
+Those runs came before two small changes to the key that is held for critical pairs.
+
+| `drill`, on a debug build and four cores of a busy machine | Guaranteed keys refused |
+|---|---|
+| A mesh of 12 nodes, booked to 96%, beside a critical overload, with two cuts | 0. Critical: 1,085. |
+| Tidewater at 507 kbit/s in keys of 2,048 bits, with two cuts. The median wait was 20 ms, for lack of CPU. | 481: 140 as `overloaded`, and 341 as `shortage`. Nearly all of those came in the first 6 s, and 23 at 45 s, as a cut link ran dry. `simulate` refused none. |
+| Tidewater with 6,000 pairs | The cores could not run it. |
+
+So Tidewater has yet to pass in `drill`, and the 23 are unexplained.
+
 **No change is refused for an existing guarantee.** A link may be retired because it is tapped, and an application moved because its site is on fire. So the guarantee is put at risk or suspended, with an alarm. Those that had room keep it before one that has moved.
 
 **A wrong guess.** The alarm first measured a link's yield before its period was known, and went off at 90 healthy links with bursts.
