@@ -278,6 +278,7 @@ impl Checker {
             rekeys: service.counts,
             wait_ms: service.waits.summary(),
             first_wait_ms: service.first_waits.summary(),
+            kinds: service.kinds.scores(),
             refusals: Refusals {
                 wait_ms: service.refusal_waits.summary(),
                 over_10_ms: service.slow_refusals,

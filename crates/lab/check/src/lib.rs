@@ -24,7 +24,7 @@ mod wire;
 pub use checker::{Checker, Options};
 pub use history::{Digest, FAILED_MS, HistoryError, LATE_MS, Outcome, PairLabel, Rekey, read_history};
 pub use outage::{Crash, Outage, OutageKind, Outages};
-pub use report::{RekeyCounts, Report};
+pub use report::{Kind, RekeyCounts, Report, Score};
 pub use safety::{Exchange, Excuse, Issued, Safety};
 pub use violation::{Violation, ViolationKind};
 pub use wire::KeyPaths;

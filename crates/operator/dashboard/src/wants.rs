@@ -163,6 +163,7 @@ pub(crate) fn in_words(reason: Refusal) -> &'static str {
         Refusal::RateLimit => "over its rate cap",
         Refusal::PeerUnreachable => "far end down",
         Refusal::CatchingUp => "node catching up",
+        Refusal::WarmingUp => "first key on its way",
         Refusal::Overloaded => "node overloaded",
     }
 }

@@ -54,6 +54,8 @@ pub(crate) enum Record {
     Compared(StockId),
     /// What a source knows of a key that it no longer holds, or has yet to get back.
     Deed(StockId, KeyId),
+    /// By a digest of the pair's names.
+    Regular(u64),
 }
 
 impl Record {

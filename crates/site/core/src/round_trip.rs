@@ -1,17 +1,23 @@
 //! How long a line takes there and back, when nothing holds a message up.
 
-use crate::{Micros, SECOND};
+use crate::{MILLISECOND, Micros, SECOND};
 
 /// All the answers that one stall has held up come within this long.
 const WINDOW: Micros = SECOND;
 /// No line on the ground is slower, so a peer gains no more patience by answering late.
-const LONGEST: Micros = SECOND / 2;
+pub(crate) const LONGEST: Micros = SECOND / 2;
+/// Key takes three round trips to fetch, so from here on a call that waited for it would take 10 ms.
+const FAR: Micros = 3 * MILLISECOND;
+/// A busy machine can seem that far. So a line that was near stays so for a while, unless it is now this much longer.
+const STAYS_NEAR: Micros = 60 * SECOND;
+const SURELY_FAR: Micros = 30 * MILLISECOND;
 
 /// The quickest answer in the last two windows that had any.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RoundTrip {
     quickest: [Option<Micros>; 2],
     window_ends: Micros,
+    near_until: Micros,
 }
 
 impl RoundTrip {
@@ -22,6 +28,17 @@ impl RoundTrip {
             (self.quickest, self.window_ends) = ([None, self.quickest[0]], now + WINDOW);
         }
         self.quickest[0] = Some(took.min(self.quickest[0].unwrap_or(LONGEST)));
+        if took < FAR {
+            self.near_until = now + STAYS_NEAR;
+        }
+    }
+
+    pub fn is_known(self) -> bool {
+        self.quickest[0].is_some()
+    }
+
+    pub fn is_far(self, now: Micros) -> bool {
+        self.get() >= if now < self.near_until { SURELY_FAR } else { FAR }
     }
 
     /// 0 until it has been measured.

@@ -17,18 +17,16 @@ pub enum WaitingFor {
     Takeover,
     /// A lease of serial numbers, or word that no copy of this node has a later one.
     Witnesses,
-    /// Another attempt of the same call, which may be its own last one.
-    EarlierAttempt,
     /// Keys or word of them that this node lacks, and another may have.
     Recovery,
     /// A sign that the slave has read an earlier reply.
     Evidence,
-    /// The other node's answer: which keys have been collected, that it has stored a token, or whether a copy of this node has served.
+    /// An answer that is due at once: a near node's, as to a bind or a count, or that to another attempt of the same call.
     Answer,
     /// Any sign of life from the other node, or from a former home of the slave.
     Peer,
-    /// Both nodes' storing of key that has arrived.
-    Bind,
+    /// Key or an answer that is on its way between this node and a far one.
+    Distance,
     /// Key from the links.
     Key,
 }
@@ -38,7 +36,8 @@ impl WaitingFor {
     pub fn refusal(self) -> Refusal {
         use WaitingFor::*;
         match self {
-            Commit | Disk | Processor | EarlierAttempt | Answer | Bind => Refusal::Overloaded,
+            Commit | Disk | Processor | Answer => Refusal::Overloaded,
+            Distance => Refusal::WarmingUp,
             Takeover | Witnesses | Recovery | Evidence => Refusal::CatchingUp,
             Peer => Refusal::PeerUnreachable,
             Key => Refusal::Shortage,
@@ -103,7 +102,7 @@ impl News {
         match what {
             Commit | Disk | Processor | Takeover | Witnesses => self.of_this_node,
             Evidence => self.of_replies,
-            EarlierAttempt | Recovery | Answer | Peer | Bind | Key => self.of_this_node || self.from_peers,
+            Recovery | Answer | Peer | Distance | Key => self.of_this_node || self.from_peers,
         }
     }
 }

@@ -46,6 +46,7 @@ impl From<Refusal> for ApiError {
             Refusal::CatchingUp => "this node is catching up with the rest of the network",
             Refusal::Quota => "too many of this application's keys are waiting to be collected",
             Refusal::RateLimit => "this application is asking for key faster than it is allowed to",
+            Refusal::WarmingUp => "key for this pair is on its way to a far node",
             Refusal::Overloaded => "this node has too many requests in progress",
         };
         Self { reason: Some(reason), ..Self::new(StatusCode::SERVICE_UNAVAILABLE, message) }

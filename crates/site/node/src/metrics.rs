@@ -7,13 +7,14 @@ use prometheus::TextEncoder;
 use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
 use serde::Serialize;
 
-const REFUSALS: [Refusal; 6] = [
+const REFUSALS: [Refusal; 7] = [
     Refusal::Shortage,
     Refusal::PeerUnreachable,
     Refusal::CatchingUp,
     Refusal::Quota,
     Refusal::Overloaded,
     Refusal::RateLimit,
+    Refusal::WarmingUp,
 ];
 
 const ROLES: [Role; 5] = [Role::Active, Role::Standby, Role::CatchingUp, Role::Waiting, Role::Replaced];

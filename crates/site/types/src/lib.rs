@@ -22,4 +22,5 @@ pub enum Refusal {
     Quota,
     Overloaded,
     RateLimit,
+    WarmingUp,
 }

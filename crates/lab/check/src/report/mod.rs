@@ -2,6 +2,7 @@
 
 mod alarms;
 mod fault;
+mod kinds;
 mod plots;
 mod refused;
 mod shortage;
@@ -15,6 +16,7 @@ use serde::Serialize;
 
 use crate::{Excuse, Violation, ViolationKind};
 pub use fault::{FaultReport, WorstSecond};
+pub use kinds::{Kind, Score};
 pub use plots::Plots;
 pub use refused::Refused;
 pub use shortage::{FairShare, Margin, ShortageReport};
@@ -29,6 +31,8 @@ pub struct Report {
     pub wait_ms: Waits,
     /// The same, of each pair's first rekey.
     pub first_wait_ms: Waits,
+    /// Fast near pairs make most rekeys, and would hide the rest.
+    pub kinds: BTreeMap<Kind, Score>,
     pub refusals: Refusals,
     /// Excused or not. Those who were refused most come first.
     pub refused: Vec<Refused>,

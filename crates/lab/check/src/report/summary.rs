@@ -81,6 +81,7 @@ impl Report {
         add("Refused", refused::lines(&self.refused));
         add("Wait", vec![self.wait_ms.to_string()]);
         add("First rekeys", vec![self.first_wait_ms.to_string()]);
+        add("By kind", self.kinds.iter().map(|(kind, score)| format!("{kind}: {score}")).collect());
         if self.refusals.wait_ms != Waits::default() {
             let slow = grouped(self.refusals.over_10_ms);
             add("Refusal wait", vec![format!("{}; {slow} over 10 ms", self.refusals.wait_ms)]);

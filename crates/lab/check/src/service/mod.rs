@@ -1,6 +1,7 @@
 //! How well applications were served: which rekeys were missed, and how long the rest waited.
 
 mod books;
+mod kinds;
 mod measures;
 mod promptness;
 mod shortage;
@@ -21,6 +22,7 @@ use crate::site_pairs::SitePairs;
 use crate::supply::Supply;
 use crate::{FAILED_MS, LATE_MS, Outages, Outcome, Rekey};
 use books::{Books, Traffic};
+use kinds::Kinds;
 use shortage::Judge;
 
 /// The target for a refusal. [`promptness`] has the limits.
@@ -36,6 +38,7 @@ pub(crate) struct Service {
     pub counts: RekeyCounts,
     pub waits: WaitTally,
     pub first_waits: WaitTally,
+    pub kinds: Kinds,
     pub refusal_waits: WaitTally,
     pub slow_refusals: u64,
     pub seconds: Series<Second>,
@@ -104,6 +107,7 @@ impl Service {
             counts: RekeyCounts::default(),
             waits: WaitTally::default(),
             first_waits: WaitTally::default(),
+            kinds: Kinds::new(scenario, &sites),
             refusal_waits: WaitTally::default(),
             slow_refusals: 0,
             seconds: Series::new(0.0..length_s, 1),
@@ -172,6 +176,7 @@ impl Service {
                 return;
             }
         }
+        self.kinds.record(pair, *sites, rekey);
         let traffic = &mut self.traffic.at(due_s)[*sites];
         traffic.asked_bits += u64::from(pair.key_bits);
         traffic.got_bits += u64::from(pair.key_bits) * u64::from(outcome.got_key());

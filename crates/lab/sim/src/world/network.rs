@@ -15,7 +15,6 @@ use rand::Rng;
 use super::flows::{FlowId, Sending};
 use super::{Cut, Event, HostId, LOCAL_DELAY, Noise, Notice, Partition, Process, Which, World, tamper};
 
-const DELAY_PER_KM: f64 = 5.0;
 /// TCP's handshake and TLS's.
 const TRIPS_TO_CONNECT: Micros = 4;
 /// After a failed dial, what is sent for this long is dropped without another.
@@ -83,8 +82,7 @@ impl Network {
     }
 
     fn delay(&self, from: NodeId, to: NodeId) -> Micros {
-        let ([x1, y1], [x2, y2]) = (self.places_km[from.index()], self.places_km[to.index()]);
-        LOCAL_DELAY + (((x1 - x2).powi(2) + (y1 - y2).powi(2)).sqrt() * DELAY_PER_KM) as Micros
+        LOCAL_DELAY + Route::fibre_delay(self.places_km[from.index()], self.places_km[to.index()])
     }
 
     fn partition(&self, from: NodeId, to: NodeId) -> Option<&Partition> {

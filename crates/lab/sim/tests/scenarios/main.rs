@@ -1,6 +1,7 @@
 //! Whole scenarios in virtual time. They are one program so that the long ones run side by side.
 
 mod classes;
+mod distance;
 mod greedy;
 mod guarantees;
 mod lines;

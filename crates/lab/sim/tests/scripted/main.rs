@@ -6,6 +6,7 @@ mod copies;
 mod crashes;
 mod delivery;
 mod detours;
+mod distance;
 mod erasure;
 mod far_news;
 mod found;

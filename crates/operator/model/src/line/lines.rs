@@ -23,6 +23,12 @@ pub struct Route {
 }
 
 impl Route {
+    /// What light takes in a straight fibre between two places.
+    pub fn fibre_delay([ax, ay]: [f64; 2], [bx, by]: [f64; 2]) -> Micros {
+        const MICROS_PER_KM: f64 = 5.0;
+        (((ax - bx).powi(2) + (ay - by).powi(2)).sqrt() * MICROS_PER_KM) as Micros
+    }
+
     pub fn back(self) -> Self {
         Self { from: self.to, to: self.from, ..self }
     }

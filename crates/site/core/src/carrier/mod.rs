@@ -14,7 +14,7 @@ use spent::SpentKeys;
 use crate::env::Env;
 use crate::levels::{FarNews, Levels, News};
 use crate::wire::{
-    Booking, Envelope, Frame, LinkReport, Manifest, Packet, PathGenerations, RelayMessage, Ticket,
+    Booking, Envelope, Frame, Hello, LinkReport, Manifest, Packet, PathGenerations, RelayMessage, Ticket,
 };
 use crate::{LinkStatus, Micros, NodeId, Path, Secret};
 
@@ -28,6 +28,10 @@ pub(crate) enum CarrierEvent {
     /// This lane's booking has got no further than this node, so far.
     Unanswered(Ticket, NodeId),
     Landed(Ticket, Manifest, Secret),
+    /// A booking that introduces a stock has got here. It is to be answered by [`Carrier::answer`].
+    Introduced(Booking),
+    /// Such an answer, with the levels on its lane.
+    Booked(Ticket, Vec<u32>, Hello),
 }
 
 pub(crate) struct Carrier {
@@ -147,6 +151,11 @@ impl Carrier {
                     self.report_unanswered(env, ticket, path, node);
                 }
             }
+            RelayMessage::Booked { ticket, path, levels, hello } => {
+                if after(env.me(), &path) == Some(from) {
+                    self.answer(env, ticket, path, levels, hello);
+                }
+            }
             RelayMessage::Release(ticket) => self.release(ticket),
             RelayMessage::Frame(frame) => {
                 let plain = self.link(from).and_then(|link| {
@@ -169,8 +178,9 @@ impl Carrier {
     /// Books pad on the next hop, or tells the first node that the whole lane is ready.
     pub fn book(&mut self, env: &mut Env, mut booking: Booking) {
         let Some(next) = after(env.me(), &booking.path) else {
-            let Booking { ticket, levels, path, .. } = booking;
-            return env.send(path[0], &Packet::Booked { ticket, levels });
+            let (ticket, levels) = (booking.ticket, booking.levels.clone());
+            env.send(booking.path[0], &Packet::Booked { ticket, levels });
+            return self.events.extend(booking.introduces.is_some().then_some(CarrierEvent::Introduced(booking)));
         };
         let is_agreed = is_next_link_agreed(env, &booking.path, &booking.generations);
         let link = self.links.get_mut(&next).filter(|link| is_agreed && link.is_usable(env.now));
@@ -204,6 +214,13 @@ impl Carrier {
                 }
                 self.events.push(CarrierEvent::Declined { ticket, is_down });
             }
+        }
+    }
+
+    pub fn answer(&mut self, env: &Env, ticket: Ticket, path: Path, levels: Vec<u32>, hello: Hello) {
+        match before(env.me(), &path) {
+            Some(previous) => self.send(previous, RelayMessage::Booked { ticket, path, levels, hello }),
+            None => self.events.push(CarrierEvent::Booked(ticket, levels, hello)),
         }
     }
 

@@ -213,9 +213,12 @@ impl Channel {
 
     pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
         self.liveness.on_greeted(env.now, hello.run);
+        if hello.is_reply && !self.is_open() {
+            self.liveness.round_trip.note(env.now, hello.asked_at);
+        }
         let common = self.sound_secrets().find(|id| hello.secrets.contains(id));
         if common.is_none() && !self.no_common_secret && self.is_open() {
-            self.denial_due = env.now + DENIAL_WITHIN;
+            self.denial_due = env.now + DENIAL_WITHIN + self.liveness.round_trip.get();
             self.probe(env);
         }
         self.no_common_secret = common.is_none();
@@ -228,7 +231,7 @@ impl Channel {
         }
         // The challenge goes first, so that the peer's proof precedes its first messages.
         if !hello.is_reply && (self.peer_run() != Some(hello.run) || common.is_none()) {
-            self.send_hello(env, true);
+            self.send_hello(env, Some(hello.asked_at));
         }
         if let Some(secret) = common {
             self.seal(env, secret, hello.run, Body::Proof { challenge: hello.challenge });
@@ -306,20 +309,32 @@ impl Channel {
     fn start_afresh(&mut self, env: &mut Env) {
         (self.run, self.session) = (env.random(), None);
         self.replaced_runs.clear();
-        self.send_hello(env, false);
+        self.send_hello(env, None);
     }
 
     fn greet(&mut self, env: &mut Env) {
         if env.now >= self.next_hello {
-            self.send_hello(env, false);
+            self.send_hello(env, None);
         }
     }
 
-    pub fn send_hello(&mut self, env: &mut Env, is_reply: bool) {
+    /// In reply to a question that was `asked_at` that time, if any.
+    pub fn send_hello(&mut self, env: &mut Env, asked_at: Option<Micros>) {
         self.next_hello = env.now + HELLO_SPACING;
+        env.send(self.peer, &Packet::Hello(self.hello(asked_at.is_some(), asked_at.unwrap_or(env.now))));
+    }
+
+    pub fn hello(&self, is_reply: bool, asked_at: Micros) -> Hello {
         let secrets = self.sound_secrets().collect();
-        let hello = Hello { channel: self.id, run: self.run, challenge: self.challenge, secrets, is_reply };
-        env.send(self.peer, &Packet::Hello(hello));
+        Hello { channel: self.id, run: self.run, challenge: self.challenge, secrets, is_reply, asked_at }
+    }
+
+    /// Opens a first session without the peer's proof, under a secret that has only just been sent to it. Whatever comes
+    /// back under that is fresh. If `hello` was not the peer's, its real proof replaces this session.
+    pub fn open_ahead(&mut self, env: &mut Env, hello: &Hello, secret: SecretId) {
+        self.seal(env, secret, hello.run, Body::Proof { challenge: hello.challenge });
+        self.session = Some(Session { peer_run: hello.run, secret, stream: Stream::default() });
+        self.no_common_secret = false;
     }
 
     fn seal(&self, env: &mut Env, secret: SecretId, to_run: RunId, body: Body) {

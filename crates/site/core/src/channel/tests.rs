@@ -65,6 +65,7 @@ fn a_hello_is_answered_when_no_secret_is_left_to_prove_anything_with() {
         challenge: 0,
         secrets: vec![2],
         is_reply: false,
+        asked_at: 0,
     };
     channel.on_hello(env, &hello);
     assert_eq!(env.out.len(), 1);

@@ -28,6 +28,7 @@ impl Node {
             | Record::Key(..)
             | Record::Page(..)
             | Record::Deed(..)
+            | Record::Regular(_)
             | Record::Watermark(_)
             | Record::Compared(_)
             | Record::Terms(_)

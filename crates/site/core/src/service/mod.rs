@@ -175,6 +175,6 @@ impl Service {
     /// It pauses first, so that its deadline ends one that keeps coming back.
     fn start_again(&mut self, env: &mut Env, stocks: &mut Stocks, mut order: Order) {
         order.wait.end(&mut env.counters.waits, env.now);
-        self.keep(env, stocks, order.into(), WaitingFor::EarlierAttempt, env.now + MILLISECOND);
+        self.keep(env, stocks, order.into(), WaitingFor::Answer, env.now + MILLISECOND);
     }
 }

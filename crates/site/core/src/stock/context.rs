@@ -7,6 +7,7 @@ use super::keepers::{Keepers, Taken};
 use super::ledger::{Ending, Ledger};
 use super::memos::Queues;
 use super::order::Order;
+use super::regulars::Regulars;
 use crate::carrier::Carrier;
 use crate::env::Env;
 use crate::journal::Pending;
@@ -31,6 +32,7 @@ pub(crate) struct Common {
     pub(super) seeker: Seeker,
     pub(super) keepers: Keepers,
     pub(super) queues: Queues,
+    pub(super) regulars: Regulars,
     pub events: VecDeque<StockEvent>,
 }
 

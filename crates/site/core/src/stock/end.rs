@@ -5,6 +5,7 @@
 mod binding;
 mod check;
 mod forwarding;
+mod introduction;
 mod ledger;
 mod memos;
 mod restoring;
@@ -45,6 +46,10 @@ pub(super) struct End {
     bad_frame_until: Option<Micros>,
     /// How many of this node's blind callers the session has told the source of.
     blind_told: usize,
+    /// The source has [opened](introduction) this session with nothing to compare.
+    is_opened_ahead: bool,
+    /// Packets that have overtaken the shipment with their secret.
+    early: Vec<(Envelope, Vec<u8>)>,
 }
 
 impl End {
@@ -57,6 +62,8 @@ impl End {
             ledger_sync: LedgerSync::default(),
             bad_frame_until: None,
             blind_told: 0,
+            is_opened_ahead: false,
+            early: Vec::new(),
         }
     }
 
@@ -152,25 +159,14 @@ impl End {
     }
 
     pub fn on_envelope(&mut self, cx: &mut Context, envelope: Envelope, sealed: &[u8]) {
+        let Some(envelope) = self.unless_early(envelope, sealed) else { return };
         let was_open = self.shared.channel.is_open();
         match self.shared.channel.on_envelope(cx.env, envelope, sealed) {
             Received::Nothing => {}
             Received::Forged => self.on_bad_frame(cx.env),
-            Received::Opened => {
-                if was_open {
-                    self.shared.shipping.stall_launched();
-                }
-                if was_open && self.source.is_some() {
-                    cx.common.ledger.pairs.pass_all(self.shared.id.destination);
-                }
-                self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
-                (self.shared.unsent, self.shared.known_moves) = Default::default();
-                self.rivals = Rivals::open(cx.common.ledger.account(self.shared.id).complete_to);
-                self.blind_told = 0;
-                self.shared.pool.open_session(&mut self.shared.channel);
-                self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
-            }
+            Received::Opened => self.on_opened(cx, was_open),
             Received::Messages(_, messages) => {
+                self.take_landed();
                 for message in messages {
                     match message {
                         Message::Pool(message) => self.on_pool_message(cx.env, message),
@@ -187,6 +183,22 @@ impl End {
                 }
             }
         }
+    }
+
+    fn on_opened(&mut self, cx: &mut Context, was_open: bool) {
+        self.is_opened_ahead = false;
+                if was_open {
+                    self.shared.shipping.stall_launched();
+                }
+                if was_open && self.source.is_some() {
+                    cx.common.ledger.pairs.pass_all(self.shared.id.destination);
+                }
+                self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
+                (self.shared.unsent, self.shared.known_moves) = Default::default();
+                self.rivals = Rivals::open(cx.common.ledger.account(self.shared.id).complete_to);
+                self.blind_told = 0;
+                self.shared.pool.open_session(&mut self.shared.channel);
+                self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
     }
 
     fn on_pool_message(&mut self, env: &mut Env, message: PoolMessage) {
@@ -279,9 +291,8 @@ impl End {
         false
     }
 
-    pub fn advance(&mut self, cx: &mut Context) {
+    fn take_landed(&mut self) {
         let shared = &mut self.shared;
-        self.landing.ask_for_waybills(cx.env, &shared.channel);
         for payload in self.landing.take_from(shared.channel.peer_run()) {
             let (span, key) = payload.key();
             // A second block of the same name is a relay's, and must not replace the first, whichever
@@ -291,6 +302,13 @@ impl End {
                 shared.send(ShippingMessage::Arrived(span, payload.receipt()));
             }
         }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        self.take_early(cx);
+        self.take_landed();
+        let shared = &mut self.shared;
+        self.landing.ask_for_waybills(cx.env, &shared.channel);
         let moves = cx.env.config.moves.count();
         if shared.channel.leads && std::mem::replace(&mut shared.known_moves, moves) != moves {
             shared.send(ForwardingMessage::KnownMoves(moves));
@@ -302,8 +320,8 @@ impl End {
         }
         self.ledger_sync.compare(cx.env, cx.common, shared);
         match &mut self.source {
-            Some(source) => source.advance(cx, shared, self.ledger_sync.may_bind()),
-            None => shared.shipping.check_progress(cx.env, cx.carrier, false),
+            Some(source) => source.advance(cx, shared, self.ledger_sync.may_bind() || self.is_opened_ahead),
+            None => shared.shipping.check_progress(cx.env, cx.carrier, &shared.channel, false),
         }
         shared.pool.advance(cx.env, &mut shared.channel);
         while let Some(message) = cx.env.journal.release_next(&mut shared.unsent) {

@@ -36,7 +36,7 @@ impl Stocks {
         for stock in stocks.filter(|stock| stock.destination != stock.source) {
             let end = self.table.activate(env, stock);
             if !end.is_current(env, order.arrived) {
-                awaited = awaited.max(Some(end.ledger_sync.is_answer_due(env.now, order.arrived)));
+                awaited = awaited.max(Some(end.ledger_sync.is_answer_due(env.now, order.arrived + end.shared.round_trip())));
             }
         }
         match awaited {
@@ -91,7 +91,7 @@ impl Stocks {
             Replay::Wait(WaitingFor::Recovery)
         } else {
             self.common.ledger.issue_again(env, request, call, (stock, ids));
-            Replay::Wait(WaitingFor::EarlierAttempt)
+            Replay::Wait(WaitingFor::Answer)
         }
     }
 
@@ -119,6 +119,9 @@ impl Stocks {
         let is_within_node = stock.destination == stock.source;
         if let Some(call) = order.request.call() {
             self.common.ledger.retries.begin(stock, call);
+        }
+        if is_within_node {
+            self.common.regulars.forget(env, &order);
         }
         if !is_within_node {
             self.table.activate(env, stock).order(env, &mut self.common, order);

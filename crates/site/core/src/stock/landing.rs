@@ -89,11 +89,16 @@ impl Landing {
         if let Some(secret) = payload.secret() {
             channel.install_secret(env, block, secret);
             if channel.peer_run() != Some(from_run) {
-                channel.send_hello(env, false);
+                channel.send_hello(env, None);
             }
         }
         self.whole.push(Whole { payload, from_run, at: env.now });
         Ok(())
+    }
+
+    /// Whether this block's waybill has come, with word of a secret, and its lanes have yet to.
+    pub fn awaits_secret(&self, block: BlockId) -> bool {
+        self.parts.get(&block).and_then(|parts| parts.waybill.as_ref()).is_some_and(|it| it.manifest.has_secret)
     }
 
     pub fn lacks_waybills(&self) -> bool {

@@ -24,6 +24,7 @@ mod memos;
 mod one_copy;
 mod order;
 mod payload;
+mod regulars;
 mod restoring;
 mod rivals;
 mod shared;
@@ -46,7 +47,7 @@ use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::serials::{self, Serials};
-use crate::wire::{ChannelId, Envelope, Hello, HybridMessage, StockId, Ticket};
+use crate::wire::{Booking, ChannelId, Envelope, Hello, HybridMessage, StockId, Ticket};
 use crate::{Config, KeyId, Micros, Moves, NodeId, StockStatus};
 
 /// Bound keys that nobody has had, each with its destination.
@@ -63,8 +64,8 @@ impl Stocks {
     pub fn new(now: Micros) -> Self {
         let (ledger, serials) = (Ledger::default(), Serials::new(now));
         let (table, seeker, events, one_copy_since) = Default::default();
-        let (keepers, queues) = Default::default();
-        let common = Common { ledger, serials, seeker, keepers, queues, events };
+        let (keepers, queues, regulars) = Default::default();
+        let common = Common { ledger, serials, seeker, keepers, queues, regulars, events };
         Self { table, common, bad_paths: Default::default(), one_copy_since }
     }
 
@@ -74,6 +75,10 @@ impl Stocks {
         match record {
             // Its holders still have it, if it is unfinished.
             Record::Key(stock, _) if stock.is_for_guests() => env.journal.delete(record),
+            Record::Regular(_) => {
+                let stock = self.common.regulars.load(env.now, value)?;
+                self.table.activate(env, stock).connect(env)
+            }
             Record::Visit(_) => self.common.seeker.visits.load(env, value)?,
             Record::Mask(owner, name) if owner == env.me() => ledger.masks.load(env, name, value)?,
             Record::Mask(owner, name) => ledger.held_masks.load(env, owner, name, value)?,
@@ -215,6 +220,18 @@ impl Stocks {
                     end.shared.shipping.on_unanswered(ticket, node);
                 }
             }
+            CarrierEvent::Introduced(Booking { ticket, path, levels, introduces, .. }) => {
+                let stock = introduces.map(|grade| StockId { source: path[0], destination: env.me(), grade });
+                if let Some(stock) = stock.filter(|stock| stock.source != stock.destination) {
+                    let hello = self.table.activate(env, stock).shared.channel.hello(true, 0);
+                    carrier.answer(env, ticket, path, levels, hello);
+                }
+            }
+            CarrierEvent::Booked(ticket, levels, hello) => {
+                if let Some(end) = self.table.activate_shipper(ticket) {
+                    end.on_introduced(&mut Context { env, carrier, common: &mut self.common }, ticket, &levels, &hello);
+                }
+            }
             CarrierEvent::Landed(ticket, manifest, bytes) => {
                 if manifest.stock.peer_of(env.me()).is_some() {
                     self.table.activate(env, manifest.stock).on_lane(env, &mut self.bad_paths, ticket, bytes);
@@ -313,6 +330,7 @@ impl Stocks {
         self.common.ledger.expire(env);
         self.common.ledger.held_masks.expire(env);
         self.common.seeker.visits.expire(env);
+        self.common.regulars.expire(env);
         for (stock, claims) in self.common.ledger.take_strays(env) {
             match stock.destination == env.me() {
                 true => self.common.ledger.on_strays(env, stock, claims),

@@ -16,6 +16,8 @@ use crate::{KeyId, MILLISECOND, MIN_KEY_BYTES, Micros, SECOND};
 
 /// How long the source bears silence while issued keys are uncollected.
 const SOURCE_PATIENCE: Micros = 2800 * MILLISECOND;
+/// A call could not wait for a far destination's sign of life, so one is always at hand.
+const FAR_PATIENCE: Micros = 1800 * MILLISECOND;
 /// The destination cannot tell which keys are issued, so it probes too, but less often.
 const DESTINATION_PATIENCE: Micros = 8 * SECOND;
 /// With no session, or with keys to be sent again.
@@ -37,6 +39,21 @@ impl Shared {
         let channel = Channel::new(env, ChannelId::Stock(id));
         let (shipping, unsent, known_moves) = Default::default();
         Self { id, channel, pool: Pool::new(ChannelId::Stock(id)), shipping, unsent, known_moves }
+    }
+
+    /// 0 until it has been measured.
+    pub fn round_trip(&self) -> Micros {
+        self.channel.liveness.round_trip.get()
+    }
+
+    /// Whether a call would notice the time that key takes to fetch.
+    pub fn is_far(&self, now: Micros) -> bool {
+        self.channel.liveness.round_trip.is_far(now)
+    }
+
+    /// A near node that is up would have answered by now.
+    pub fn may_be_far(&self, now: Micros) -> bool {
+        self.is_far(now) || !self.channel.liveness.round_trip.is_known()
     }
 
     pub fn send(&mut self, message: impl Into<Message>) {
@@ -99,10 +116,17 @@ impl Shared {
 
     /// Probes a quiet peer while it shares unfinished keys, in case it has restarted and lost them.
     pub fn keep_alive(&mut self, env: &mut Env, account: &Account) {
-        let channel = &mut self.channel;
+        let (is_far, channel) = (self.is_far(env.now), &mut self.channel);
         let patience = match channel.leads {
             _ if !account.holds_keys() => return,
             _ if !channel.is_open() || account.missing > 0 => RECOVERY_PATIENCE,
+            true if is_far && env.now < channel.liveness.heard + SOURCE_PATIENCE => {
+                if env.now >= channel.liveness.heard + FAR_PATIENCE {
+                    channel.probe(env);
+                }
+                return;
+            }
+            true if is_far => SOURCE_PATIENCE,
             true if account.issued == 0 => return,
             true => SOURCE_PATIENCE,
             false => DESTINATION_PATIENCE,

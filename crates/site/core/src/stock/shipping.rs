@@ -8,6 +8,7 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::policy::Route;
+use crate::round_trip::{self, RoundTrip};
 use crate::wire::{
     BlockId, Booking, Claim, HybridMessage, Manifest, Packet, Receipt, RunId, Span, StockId, Ticket, Waybill,
 };
@@ -18,27 +19,20 @@ const MAX_LIVE: usize = 32;
 const MAX_STALLED: usize = 16;
 /// For how long a stalled shipment counts toward that, and casts suspicion on its relays.
 const STALL_REMEMBERED: Micros = 2 * SECOND;
-/// A shipment that a request waits for is replaced after this long, plus a little for each hop.
+/// A shipment that a request waits for is replaced after this long, plus a little for each hop and a far lane's round trip.
 const URGENT_STALL: Micros = 40 * MILLISECOND;
 const STALL_PER_HOP: Micros = 2 * MILLISECOND;
 const ROUTINE_STALL: Micros = 500 * MILLISECOND;
 const BOOKING_TIMEOUT: Micros = SECOND;
 /// Its pad is spent, so a late arrival is still worth having.
 pub(super) const ARRIVAL_TIMEOUT: Micros = 30 * SECOND;
-/// Over a lane of this many nodes, a request that must also open a session has no time to book
-/// first. Its shipment goes on the pad that idle links keep ready, if it is small and key is plentiful.
-const FAR_NODES: usize = 16;
-/// A request has time to cross a lane of this many nodes only once, so it books only where floors matter.
-const ENDLESS_NODES: usize = 64;
-const MAX_UNBOOKED_BYTES: u32 = 256;
-const UNBOOKED_RICH_SECONDS: u32 = 4;
 /// A node that has just started has its links back within this long, and is routed to meanwhile.
 const SETTLING: Micros = 150 * MILLISECOND;
 
 /// Whether either node has just started, as in a takeover, so that a missing path is no shortage.
 pub(super) fn is_settling(env: &Env, channel: &Channel) -> bool {
     let appeared = if channel.is_open() { channel.liveness.appeared } else { 0 };
-    env.now < appeared.max(env.started_at) + SETTLING
+    env.now < appeared.max(env.started_at) + SETTLING + channel.liveness.round_trip.get()
 }
 
 #[derive(PartialEq, Eq)]
@@ -64,8 +58,6 @@ pub(super) struct Contents {
     pub key: Secret,
     pub second_bytes: u32,
     pub has_secret: bool,
-    /// A request waits for it, and for a session.
-    pub is_first: bool,
     pub refused_percent: u8,
     pub purpose: Purpose,
 }
@@ -92,7 +84,7 @@ pub(super) struct Shipment {
     started: Micros,
     /// Keys that go again have their audit entries and marks stored first.
     recorded: Pending,
-    launched: bool,
+    launched_at: Option<Micros>,
     stalled: bool,
 }
 
@@ -138,7 +130,7 @@ impl Shipment {
             lanes,
             started,
             recorded,
-            launched: false,
+            launched_at: None,
             stalled: false,
         }
     }
@@ -160,6 +152,10 @@ impl Shipment {
         Lot { first, second, paths, mixed: self.waybill.manifest.stock.grade.shielded || pretend }
     }
 
+    fn is_launched(&self) -> bool {
+        self.launched_at.is_some()
+    }
+
     /// In nodes.
     fn longest_lane(&self) -> usize {
         self.lanes.iter().map(|lane| lane.path.len()).max().unwrap_or(0)
@@ -176,7 +172,7 @@ impl Shipment {
 
     /// Returns its paths, with the bytes on each.
     fn launch(&mut self, env: &mut Env, carrier: &mut Carrier, channel: &mut Channel) -> Vec<(Path, u32)> {
-        self.launched = true;
+        self.launched_at = Some(env.now);
         let payload = Payload::new(env, self.block, self.waybill.manifest, &self.contents.key);
         if let Some(secret) = payload.secret() {
             channel.install_secret(env, self.block, secret);
@@ -198,6 +194,8 @@ pub(super) struct Shipping {
     pub relay_settles_at: Micros,
     /// The latest shipment's paths, with the bytes on each.
     pub last_paths: Vec<(Path, u32)>,
+    /// How long both lanes take to book.
+    booking_trip: RoundTrip,
 }
 
 impl Shipping {
@@ -254,7 +252,7 @@ impl Shipping {
     pub fn suspects(&self, now: Micros) -> Vec<NodeId> {
         let stalled = self.recently_stalled(now);
         let lanes = stalled
-            .flat_map(|shipment| shipment.lanes.iter().filter(|lane| shipment.launched || !lane.booked))
+            .flat_map(|shipment| shipment.lanes.iter().filter(|lane| shipment.is_launched() || !lane.booked))
             .filter(|lane| !lane.has_landed);
         match self.silent_relays().next() {
             Some(_) => self.silent_relays().collect(),
@@ -291,32 +289,20 @@ impl Shipping {
         route: Route,
         contents: Contents,
     ) {
-        let is_rich = route.seconds_held >= UNBOOKED_RICH_SECONDS;
-        let mut shipment = Shipment::new(env, stock, channel.run, route, contents);
-        let Contents { is_first, refused_percent, .. } = shipment.contents;
-        let is_hurried = is_first && is_rich && shipment.longest_lane() >= FAR_NODES && self.is_empty();
-        // A frame that finds no pad is dropped. Its shipment stalls, and the next one books.
-        let may_skip = self.recently_stalled(env.now).next().is_none() && !is_settling(env, channel);
-        for (ticket, Lane { path, bytes, claim, booked, .. }) in shipment.tickets().zip(&mut shipment.lanes) {
-            carrier.expect_load(path, *bytes, env.now);
-            let is_thin = ticket.lane > 0 && !stock.grade.shielded;
-            let is_endless =
-                path.len() >= ENDLESS_NODES && (is_first || is_thin || *claim == Claim::Essential);
-            *booked = may_skip && *bytes <= MAX_UNBOOKED_BYTES && (is_hurried || is_endless);
-            if !*booked {
-                let (path, bytes, claim) = (path.clone(), *bytes, *claim);
-                let (levels, generations) = (Vec::new(), env.config.topology.generations_along(&path));
-                carrier
-                    .book(env, Booking { ticket, path, bytes, claim, levels, refused_percent, generations });
-            }
+        let shipment = Shipment::new(env, stock, channel.run, route, contents);
+        let refused_percent = shipment.contents.refused_percent;
+        let introduces = (channel.leads && channel.needs_seed(env.now) && !channel.is_open()).then_some(stock.grade);
+        for (ticket, &Lane { ref path, bytes, claim, .. }) in shipment.tickets().zip(&shipment.lanes) {
+            carrier.expect_load(path, bytes, env.now);
+            let (path, levels, generations) = (path.clone(), Vec::new(), env.config.topology.generations_along(path));
+            carrier.book(env, Booking { ticket, path, bytes, claim, levels, refused_percent, generations, introduces });
         }
         env.counters.shipments += 1;
         self.shipments.push(shipment);
-        self.launch_ready(env, carrier, channel);
     }
 
     pub fn launch_ready(&mut self, env: &mut Env, carrier: &mut Carrier, channel: &mut Channel) {
-        for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.launched) {
+        for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.is_launched()) {
             if shipment.lanes.iter().all(|lane| lane.booked) && env.journal.is_done(&shipment.recorded) {
                 self.last_paths = shipment.launch(env, carrier, channel);
             }
@@ -332,11 +318,17 @@ impl Shipping {
         levels: &[u32],
     ) {
         // Any relay can send this, and a block must be launched only once.
-        let awaits_it = |shipment: &&mut Shipment| shipment.block == ticket.block && !shipment.launched;
+        let awaits_it = |shipment: &&mut Shipment| shipment.block == ticket.block && !shipment.is_launched();
         let Some(shipment) = self.shipments.iter_mut().find(awaits_it) else { return };
         if let Some(lane) = shipment.lanes.get_mut(usize::from(ticket.lane)).filter(|lane| !lane.booked) {
             (lane.booked, lane.silent) = (true, None);
             carrier.on_booked(&lane.path, levels, env.now);
+            if !channel.liveness.round_trip.is_known() {
+                channel.liveness.round_trip.note(env.now, shipment.started);
+            }
+            if shipment.lanes.iter().all(|lane| lane.booked) {
+                self.booking_trip.note(env.now, shipment.started);
+            }
             self.launch_ready(env, carrier, channel);
         }
     }
@@ -345,7 +337,7 @@ impl Shipping {
     pub fn on_asked_for_waybill(&mut self, env: &mut Env, channel: &Channel, from: NodeId, ticket: Ticket) {
         if from == channel.peer
             && let Some(shipment) =
-                self.shipments.iter_mut().find(|it| it.block == ticket.block && it.launched)
+                self.shipments.iter_mut().find(|it| it.block == ticket.block && it.is_launched())
             && let Some(lane) = shipment.lanes.get_mut(usize::from(ticket.lane))
         {
             lane.has_landed = true;
@@ -372,13 +364,23 @@ impl Shipping {
     }
 
     pub fn on_declined(&mut self, carrier: &mut Carrier, ticket: Ticket) {
-        self.remove_if(carrier, |shipment| shipment.block == ticket.block && !shipment.launched);
+        self.remove_if(carrier, |shipment| shipment.block == ticket.block && !shipment.is_launched());
     }
 
     pub fn on_arrived(&mut self, carrier: &mut Carrier, span: Span, receipt: Receipt) -> Option<Shipment> {
         let is_it =
-            |shipment: &Shipment| shipment.launched && shipment.span() == span && shipment.receipt == receipt;
+            |shipment: &Shipment| shipment.is_launched() && shipment.span() == span && shipment.receipt == receipt;
         self.remove_if(carrier, is_it).pop()
+    }
+
+    /// Takes out a shipment with a secret that has just left, as if it had arrived.
+    pub fn take_launched(&mut self, carrier: &mut Carrier, block: BlockId) -> Option<Shipment> {
+        self.remove_if(carrier, |it| it.block == block && it.is_launched() && it.contents.has_secret).pop()
+    }
+
+    /// Whether a shipment is on its way, and no node on its lanes has been found silent.
+    pub fn is_moving(&self) -> bool {
+        self.live().any(|it| it.lanes.iter().all(|lane| lane.booked || lane.silent.is_none() && !lane.awaits_last))
     }
 
     /// Gives up each shipment that has a lane on such a path. If it arrives after all, it is discarded.
@@ -388,29 +390,36 @@ impl Shipping {
 
     /// The other node has restarted, so what was sent to it is probably lost.
     pub fn stall_launched(&mut self) {
-        self.shipments.iter_mut().for_each(|shipment| shipment.stalled |= shipment.launched);
+        self.shipments.iter_mut().for_each(|shipment| shipment.stalled |= shipment.is_launched());
     }
 
     /// Marks slow shipments as stalled, and gives up on hopeless ones.
-    pub fn check_progress(&mut self, env: &mut Env, carrier: &mut Carrier, urgent: bool) {
-        let is_away = self.is_destination_away();
+    pub fn check_progress(&mut self, env: &mut Env, carrier: &mut Carrier, channel: &Channel, urgent: bool) {
+        let (is_away, direct) = (self.is_destination_away(), channel.liveness.round_trip);
         for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.stalled) {
             let hops = shipment.longest_lane() as u64;
+            let trip = match (direct.is_far(env.now), self.booking_trip.is_known()) {
+                (true, true) => self.booking_trip.get().max(direct.get()) * 3 / 2,
+                (true, false) => (hops * direct.get()).min(round_trip::LONGEST),
+                (false, _) if direct.is_known() => 0,
+                (false, _) => round_trip::LONGEST,
+            };
+            let since = shipment.launched_at.filter(|_| trip > 0).unwrap_or(shipment.started) + trip;
             shipment.stalled = match urgent {
                 true if !is_away && shipment.lanes.iter().any(|lane| lane.silent.is_some()) => true,
-                true => env.reached(shipment.started + URGENT_STALL + hops * (STALL_PER_HOP + env.slack)),
-                false => env.now >= shipment.started + ROUTINE_STALL + hops * env.slack,
+                true => env.reached(since + URGENT_STALL + hops * (STALL_PER_HOP + env.slack)),
+                false => env.now >= since + ROUTINE_STALL + hops * env.slack,
             };
         }
         let now = env.now;
         self.remove_if(carrier, |shipment| {
-            now >= shipment.started + if shipment.launched { ARRIVAL_TIMEOUT } else { BOOKING_TIMEOUT }
+            now >= shipment.started + if shipment.is_launched() { ARRIVAL_TIMEOUT } else { BOOKING_TIMEOUT }
         });
     }
 
     fn remove_if(&mut self, carrier: &mut Carrier, doomed: impl Fn(&Shipment) -> bool) -> Vec<Shipment> {
         let removed: Vec<_> = self.shipments.extract_if(.., |shipment| doomed(shipment)).collect();
-        let unused = removed.iter().filter(|shipment| !shipment.launched).flat_map(Shipment::tickets);
+        let unused = removed.iter().filter(|shipment| !shipment.is_launched()).flat_map(Shipment::tickets);
         unused.for_each(|ticket| carrier.release(ticket));
         removed
     }

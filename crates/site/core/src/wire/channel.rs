@@ -15,6 +15,8 @@ pub struct Hello {
     pub secrets: Vec<SecretId>,
     /// This answers a `Hello`, and needs none in return.
     pub is_reply: bool,
+    /// When the question was put, by the clock of the end that put it.
+    pub asked_at: crate::Micros,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::channel::Hello;
 use super::spans::{BlockId, RunId, Span};
-use crate::{NodeId, Path, Priority, StockId};
+use crate::{Grade, NodeId, Path, Priority, StockId};
 
 /// One lane of one attempt to ship a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -33,6 +34,14 @@ pub enum RelayMessage {
         path: Path,
         node: NodeId,
     },
+    /// Travels back to the lane's first node, in answer to a booking that [`introduces`](Booking::introduces) a stock.
+    /// It comes two round trips before a first connection could bring it.
+    Booked {
+        ticket: Ticket,
+        path: Path,
+        levels: Vec<u32>,
+        hello: Hello,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +55,8 @@ pub struct Booking {
     /// How much of what its stock was asked for has lately been refused.
     pub refused_percent: u8,
     pub generations: PathGenerations,
+    /// The grade of a stock between the lane's ends that has no session.
+    pub introduces: Option<Grade>,
 }
 
 /// The [generation](crate::LinkSpec::generation) of each link of a path, by its first node's map, less any zeros

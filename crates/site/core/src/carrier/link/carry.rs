@@ -32,7 +32,7 @@ impl Link {
         match self.leads() {
             true => {
                 !env.tenure.may_grant()
-                    || self.pool.granting_since().is_some_and(|since| env.now >= since + PARK)
+                    || self.pool.granting_since().is_some_and(|since| env.now >= since + PARK + self.round_trip())
             }
             false => self.peer_beat.reserve_locked,
         }
@@ -61,7 +61,7 @@ impl Link {
             self.channel.send_now();
         }
         self.strain.on_booking(now, &booking);
-        self.outbound.park(now, booking);
+        self.outbound.park(now + self.round_trip(), booking);
     }
 
     /// Passes on the bookings that pad is now held for. Returns those that will get none, each with the level

@@ -11,7 +11,7 @@ const SUSPECT_AFTER: Micros = 1600 * MILLISECOND;
 /// A neighbour that has been silent since it was sent a booking this old is probed.
 const BOOKING_OVERDUE: Micros = 6 * MILLISECOND;
 const PROBE_EVERY: Micros = 20 * MILLISECOND;
-/// By then the booking's source is told. That is only a hint, so it can come early.
+/// After this and a round trip, the booking's source is told. That is only a hint, so it can come early.
 const REPORT_AFTER: Micros = 20 * MILLISECOND;
 /// If it does not answer in this long it is routed around, well before its heartbeats would be missed.
 const ANSWER_WITHIN: Micros = 200 * MILLISECOND;
@@ -36,6 +36,10 @@ impl Health {
 }
 
 impl Link {
+    pub(super) fn round_trip(&self) -> Micros {
+        self.channel.liveness.round_trip.get()
+    }
+
     pub fn is_usable(&self, now: Micros) -> bool {
         self.pool.has_compared()
             && self.channel.liveness.is_answering(now, SUSPECT_AFTER)
@@ -95,7 +99,7 @@ impl Link {
         if has_probed && !self.channel.liveness.is_suspect(env.now) {
             self.channel.liveness.expect_answer(env.now, ANSWER_WITHIN + 2 * env.slack);
         }
-        if env.reached(since + REPORT_AFTER + 2 * env.slack) {
+        if env.reached(since + REPORT_AFTER + self.round_trip() + 2 * env.slack) {
             self.outbound.take_unreported(since)
         } else {
             Vec::new()

@@ -30,6 +30,9 @@ impl End {
     pub(super) fn on_shipping_message(&mut self, cx: &mut Context, message: ShippingMessage) {
         let ShippingMessage::Arrived(span, receipt) = message;
         let shared = &mut self.shared;
+        if self.is_opened_ahead && shared.channel.secret_in_use() == Some(span.block) {
+            return;
+        }
         let Some(shipment) = shared.shipping.on_arrived(cx.carrier, span, receipt) else {
             shared.channel.send(Message::Pool(PoolMessage::Discard(vec![span])));
             if shared.shipping.has(span.block) {

@@ -172,12 +172,12 @@ impl Ledger {
     pub fn replay(&mut self, env: &mut Env, call: Call, count: u32) -> Replay {
         let Some(reply) = self.retries.replies.get(&call) else { return Replay::New };
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
-            return Replay::Wait(WaitingFor::EarlierAttempt);
+            return Replay::Wait(WaitingFor::Answer);
         }
         // Keys that their master may have had already gain nothing by waiting.
         let is_unseen = env.tenure.is_alone() && self.retries.unseen.contains_key(&call);
         if is_unseen && reply.ids.iter().any(|id| self.awaits_memos(reply.stock, &[id.untagged()])) {
-            return Replay::Wait(WaitingFor::EarlierAttempt);
+            return Replay::Wait(WaitingFor::Answer);
         }
         let mut served = Served::default();
         for &id in &reply.ids {

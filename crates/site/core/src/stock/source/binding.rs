@@ -18,6 +18,7 @@ use crate::{MILLISECOND, Micros, Refusal, SECOND};
 /// The most keys that are bound ahead, and the most in one message.
 const MAX_AHEAD: u32 = 32_768;
 const BATCH: u32 = 512;
+pub(super) const MOST_BOUND: u32 = MAX_AHEAD - BATCH;
 /// Follows a whole batch, so that requests are not held up at either node while a large lot is bound.
 const PAUSE: Micros = 3 * MILLISECOND;
 /// So many seconds of demand are renumbered at a time, for pairs that have overtaken the ready keys.
@@ -140,12 +141,21 @@ impl Source {
         let lasts =
             |&(size, share): &(u32, f64)| (f64::from(size * (self.ready.count(size) + 1)) / share) as u32;
         let bound_bytes = sizes.iter().map(lasts).fold(bound(&self.ready), u32::min);
-        self.supply.top_up(cx, shared, bound_bytes, self.announced_bytes());
+        // A far stock's regulars have been seen to, so only its reserve is left.
+        let [bound_bytes, announced_bytes] = match shared.is_far(now) {
+            true => [MAX_NEED_BYTES; 2],
+            false => [bound_bytes, self.announced_bytes()],
+        };
+        self.supply.top_up(cx, shared, bound_bytes, announced_bytes);
     }
 
-    fn bind_ahead(&mut self, cx: &mut Context, shared: &mut Shared, key_bytes: u32, target: u32) {
+    pub(super) fn can_bind_ahead(&self, cx: &Context) -> bool {
+        self.bind_paused_until.is_none() && cx.common.serials.has(BATCH)
+    }
+
+    pub(super) fn bind_ahead(&mut self, cx: &mut Context, shared: &mut Shared, key_bytes: u32, target: u32) {
         let (now, count) = (cx.env.now, self.ready.count(key_bytes));
-        if self.bind_paused_until.is_some() || count + BATCH > MAX_AHEAD || !cx.common.serials.has(BATCH) {
+        if !self.can_bind_ahead(cx) || count > MOST_BOUND {
             return;
         }
         let allow_single = self.supply.second_path.is_given_up(now) && now >= self.picky_until;
@@ -165,7 +175,13 @@ impl Source {
     }
 
     pub(super) fn renumber_carried(&mut self, cx: &mut Context, shared: &mut Shared) {
-        if self.bind_paused_until.is_none() && self.ready.renumber_carried(cx, shared, BATCH) {
+        // Half of a far stock's stay at hand meanwhile.
+        let is_far = shared.is_far(cx.env.now);
+        let most = |ready: u32| if is_far { ready.div_ceil(2).min(BATCH) } else { BATCH };
+        if self.bind_paused_until.is_none()
+            && !(is_far && self.ready.is_binding())
+            && self.ready.renumber_carried(cx, shared, most)
+        {
             self.bind_paused_until = Some(cx.env.now + PAUSE);
             cx.env.wake_at(cx.env.now + PAUSE);
         }

@@ -5,7 +5,8 @@
 //! the keys that were ready. They stay for other pairs, and some are renumbered for that one.
 //!
 //! Keys that outlast their session are **carried over**. They are renumbered before any pair has them, since the
-//! destination has had them only from its disk, and would mark them as possible repeats.
+//! destination has had them only from its disk, and would mark them as possible repeats. A far pair takes them as they
+//! are, rather than wait.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -151,11 +152,13 @@ impl ReadyKeys {
         env: &mut Env,
         ledger: &mut Ledger,
         (key_bytes, count): (u32, u32),
-        mut last: KeyId,
+        (mut last, takes_carried): (KeyId, bool),
         unfit: impl Fn(&ReadyKey) -> bool,
     ) -> Option<Vec<ReadyKey>> {
         let ready = self.by_size.get_mut(&key_bytes)?;
-        last = last.max(self.carried_to);
+        if !takes_carried {
+            last = last.max(self.carried_to);
+        }
         let mut fit = Vec::with_capacity(count as usize);
         while fit.len() < count as usize {
             let (_, key) = ready.keys.range((Excluded(last), Unbounded)).next()?;
@@ -299,11 +302,11 @@ impl ReadyKeys {
         }
     }
 
-    /// Renumbers up to `most` carried-over keys of each size. Returns whether there were any.
-    pub fn renumber_carried(&mut self, cx: &mut Context, shared: &mut Shared, most: u32) -> bool {
+    /// Renumbers carried-over keys, up to the `most` for the count of each size. Returns whether there were any.
+    pub fn renumber_carried(&mut self, cx: &mut Context, shared: &mut Shared, most: impl Fn(u32) -> u32) -> bool {
         let sizes = self.by_size.iter().filter(|(_, ready)| ready.is_overtaken(self.carried_to));
         let sizes = Vec::from_iter(sizes.map(|(key_bytes, _)| *key_bytes));
-        sizes.iter().for_each(|size| _ = self.renumber(cx, shared, *size, self.carried_to, most));
+        sizes.iter().for_each(|size| _ = self.renumber(cx, shared, *size, self.carried_to, most(self.count(*size))));
         !sizes.is_empty()
     }
 

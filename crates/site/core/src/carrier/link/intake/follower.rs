@@ -158,7 +158,7 @@ impl Intake {
         match kind {
             Kind::Seed => {
                 self.install_secret(env, channel, &block);
-                channel.send_hello(env, false);
+                channel.send_hello(env, None);
                 None
             }
             Kind::Pad => {

@@ -1,0 +1,168 @@
+//! Two covered sites in cities that are far apart.
+
+use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, Refusal, SECOND};
+use keybraid_model::LinkFault;
+use keybraid_sim::world::{Crash, Fault, Which};
+
+use crate::net::*;
+
+const WEST: NodeId = NodeId(0);
+const EAST: NodeId = NodeId(6);
+const TRUNKS: [(NodeId, NodeId); 2] = [(NodeId(1), NodeId(7)), (NodeId(2), NodeId(8))];
+
+/// Each city is its site, and five neighbours.
+fn cities(round_trip_ms: u32) -> (Net, Pair) {
+    let spokes = [0, 6].into_iter().flat_map(|hub| (1..6).map(move |it| (NodeId(hub), NodeId(hub + it))));
+    let at_km = |node: usize| [(node / 6) as f64 * f64::from(100 * round_trip_ms), 0.0];
+    let mut net = Net::cold_at(&Vec::from_iter(spokes.chain(TRUNKS)), Limits::default(), at_km);
+    [WEST, EAST].into_iter().for_each(|node| net.world().add_standby(node));
+    net.wait(20 * SECOND);
+    (net, Pair::new(0, WEST, EAST))
+}
+
+/// After a first call, which may be refused.
+fn warm(round_trip_ms: u32) -> (Net, Pair) {
+    let (mut net, pair) = cities(round_trip_ms);
+    _ = net.try_rekey(&pair);
+    net.wait(SECOND);
+    net.rekey(&pair);
+    net.wait(2 * SECOND);
+    (net, pair)
+}
+
+#[track_caller]
+fn rekey_at_once(net: &mut Net, pair: &Pair) {
+    let began = net.now();
+    let keys = net.ask(pair).unwrap();
+    assert!(!net.collect(pair, &keys).unwrap().possible_repeat && !keys.single_path);
+    assert!(net.now() - began < 10 * MILLISECOND, "it took {} µs", net.now() - began);
+}
+
+fn stock_bytes(net: &Net) -> u64 {
+    net.status(WEST).stocks.iter().map(|stock| stock.working_bytes + stock.reserve_bytes).sum()
+}
+
+#[test]
+fn a_first_call_from_overseas_is_told_to_come_back_in_a_second() {
+    for round_trip_ms in [65, 100, 150, 190, 250] {
+        for count in [1, 20] {
+            let (mut net, pair) = cities(round_trip_ms);
+            let pair = pair.with(|request| request.count = count);
+            assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::WarmingUp), "at {round_trip_ms} ms");
+            net.wait(SECOND);
+            rekey_at_once(&mut net, &pair);
+        }
+    }
+}
+
+#[test]
+fn pairs_that_have_called_status_are_warm_from_the_start() {
+    let (mut net, _) = cities(150);
+    // The second lot of them find a stock that is already in use.
+    for numbers in [0..3, 3..12] {
+        let pairs = Vec::from_iter(numbers.map(|number| Pair::new(number, WEST, EAST)));
+        pairs.iter().for_each(|pair| net.world().ask_status(WEST, &pair.request));
+        net.wait(1500 * MILLISECOND);
+        pairs.iter().for_each(|pair| rekey_at_once(&mut net, pair));
+    }
+}
+
+#[test]
+fn a_slow_pair_has_one_request_ready_and_nothing_is_hoarded() {
+    for (pairs, period_s) in [(1, 120), (1, 900), (4, 120), (10, 10), (5, 1)] {
+        let (mut net, _) = cities(150);
+        let (all, gap) = (Vec::from_iter((0..pairs).map(|it| Pair::new(it, WEST, EAST))), period_s * SECOND);
+        all.iter().for_each(|pair| net.world().ask_status(WEST, &pair.request));
+        net.wait(2 * SECOND);
+        let allowed = 32 * u64::from(pairs) + 32 * u64::from(pairs) * 45 / period_s;
+        for pair in all.iter().cycle().take(pairs as usize * (200 / period_s as usize).max(3)) {
+            rekey_at_once(&mut net, pair);
+            net.wait(gap / u64::from(pairs));
+            net.sent.clear();
+            assert!(stock_bytes(&net) <= allowed, "{} bytes for {pairs} every {period_s} s", stock_bytes(&net));
+        }
+    }
+}
+
+#[test]
+fn a_pair_that_has_stopped_asking_soon_costs_nothing() {
+    let (mut net, _) = warm(150);
+    net.wait(1300 * SECOND);
+    net.sent.clear();
+    assert_eq!(stock_bytes(&net), 0);
+}
+
+/// Rekeys every `period` for three seconds, the first after `delay`. Each must be served in time.
+#[track_caller]
+fn miss_nothing(net: &mut Net, pair: &Pair, delay: Micros, period: Micros) {
+    net.wait(delay);
+    for _ in 0..(3 * SECOND).div_ceil(period) {
+        let next = net.now() + period;
+        net.rekey(pair);
+        net.wait(next.saturating_sub(net.now()));
+    }
+}
+
+#[test]
+fn a_hand_over_at_either_end_misses_nothing() {
+    for (round_trip_ms, period) in [(60, SECOND / 10), (150, SECOND / 4), (150, 20 * SECOND)] {
+        let (mut net, pair) = warm(round_trip_ms);
+        (0..3).for_each(|_| miss_nothing(&mut net, &pair, SECOND, period.max(SECOND / 2)));
+        miss_nothing(&mut net, &pair, 0, period);
+        for (turn, node) in (0..24).zip([WEST, EAST].into_iter().cycle()) {
+            net.world().hand_over(node);
+            miss_nothing(&mut net, &pair, turn * 25 * MILLISECOND, period);
+            miss_nothing(&mut net, &pair, 0, period);
+        }
+        rekey_at_once(&mut net, &pair);
+    }
+}
+
+#[test]
+fn nor_does_a_crash_at_the_slaves_site() {
+    let (mut net, pair) = warm(150);
+    miss_nothing(&mut net, &pair, 0, SECOND / 2);
+    for turn in 0..12 {
+        let crash = Crash { silent: turn % 2 == 0, ..Crash::default() };
+        let kill = net.begin(Fault::Kill(EAST, crash).at(Which::Active));
+        miss_nothing(&mut net, &pair, turn * 50 * MILLISECOND, SECOND / 2);
+        net.end(kill);
+        (0..3).for_each(|_| miss_nothing(&mut net, &pair, 0, SECOND / 2));
+    }
+}
+
+#[test]
+fn an_heir_keeps_the_order_of_a_pair_that_has_changed_size_or_grade() {
+    let (mut net, pair) = warm(150);
+    let others = [pair.clone().with(|it| it.key_bytes = 64), pair.clone().with(|it| it.grade.shielded = true)];
+    for other in others {
+        net.within(5 * SECOND, |net| net.try_rekey(&other).is_ok());
+        net.world().hand_over(WEST);
+        // The checker holds its IDs to their order.
+        net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
+        net.wait(8 * SECOND);
+    }
+}
+
+#[test]
+fn a_far_refusal_has_its_true_reason() {
+    let reasons = |net: &mut Net, pair: &Pair| {
+        let mut ask = |_| {
+            net.wait(SECOND / 2);
+            refusal(&net.try_rekey(pair))
+        };
+        Vec::from_iter((0..10).map(&mut ask))
+    };
+    for is_warm in [false, true] {
+        let start = || if is_warm { warm(150) } else { cities(150) };
+        let (mut net, pair) = start();
+        net.begin(Fault::Pause(EAST));
+        net.wait(3 * SECOND);
+        assert_eq!(reasons(&mut net, &pair), [Some(Refusal::PeerUnreachable); 10], "{is_warm}");
+
+        let (mut net, pair) = start();
+        TRUNKS.into_iter().for_each(|(a, b)| _ = net.break_link(a, b, LinkFault::Cut));
+        let greedy = pair.with(|request| (request.count, request.key_bytes) = (128, 1024));
+        assert_eq!(reasons(&mut net, &greedy)[2..], [Some(Refusal::Shortage); 8], "{is_warm}");
+    }
+}

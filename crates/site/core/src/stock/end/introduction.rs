@@ -1,0 +1,55 @@
+//! Serves a far stock's first call in the three round trips that a new connection and one answer take.
+//!
+//! While the source dials, its booking goes over the links, and comes back over them with the destination's `Hello`. So
+//! the connection's first bytes are the waybill, the proof and a bind, and its first answer says that the key is stored.
+
+use super::End;
+use crate::stock::context::Context;
+use crate::wire::{Envelope, Hello, Ticket};
+
+/// The proof, and the few segments that follow it at once.
+const MAX_EARLY: usize = 8;
+
+impl End {
+    /// Any relay can forge `hello`, which then costs this shipment.
+    pub fn on_introduced(&mut self, cx: &mut Context, ticket: Ticket, levels: &[u32], hello: &Hello) {
+        let shared = &mut self.shared;
+        shared.channel.liveness.on_greeted(cx.env.now, hello.run);
+        shared.shipping.on_booked(cx.env, cx.carrier, &mut shared.channel, ticket, levels);
+        // Neither end then has a key that the other must hear of before a later one is bound.
+        let is_blank = hello.secrets.is_empty()
+            && !cx.common.ledger.holds_keys(shared.id)
+            && !cx.env.tenure.may_have_lost_calls();
+        if is_blank
+            && shared.is_far(cx.env.now)
+            && !shared.channel.is_open()
+            && let Some(shipment) = shared.shipping.take_launched(cx.carrier, ticket.block)
+        {
+            shared.channel.open_ahead(cx.env, hello, ticket.block);
+            self.on_opened(cx, false);
+            self.is_opened_ahead = true;
+            if let Some(source) = &mut self.source {
+                source.on_arrived(cx.env, &mut self.shared, shipment);
+            }
+        }
+    }
+
+    /// Keeps a packet that is sealed under a secret which is still on its way.
+    pub(super) fn unless_early(&mut self, envelope: Envelope, sealed: &[u8]) -> Option<Envelope> {
+        let is_early = self.landing.awaits_secret(envelope.secret);
+        if !is_early || self.early.len() >= MAX_EARLY {
+            return Some(envelope);
+        }
+        self.early.push((envelope, sealed.to_vec()));
+        None
+    }
+
+    pub(super) fn take_early(&mut self, cx: &mut Context) {
+        let is_awaited = |(envelope, _): &(Envelope, _)| self.landing.awaits_secret(envelope.secret);
+        if !self.early.iter().all(is_awaited) {
+            for (envelope, sealed) in std::mem::take(&mut self.early) {
+                self.on_envelope(cx, envelope, &sealed);
+            }
+        }
+    }
+}

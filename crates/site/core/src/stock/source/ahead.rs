@@ -1,0 +1,66 @@
+//! Keeps a far stock's keys bound ahead for its [regulars](crate::stock::regulars).
+//!
+//! What they lack is ordered as if their calls were waiting. Those will have no time to, and would otherwise lose every
+//! contest for link key to near pairs.
+
+use std::collections::BTreeMap;
+
+use super::Source;
+use super::binding::MOST_BOUND;
+use super::supply::Need;
+use crate::policy::MAX_LOT;
+use crate::stock::context::Context;
+use crate::stock::shared::Shared;
+use crate::{MILLISECOND, Micros, SECOND};
+
+/// Beyond one request for each pair, a stock holds what it is asked for in this long, and so many round trips. That
+/// outlasts the finding of a dead relay, or a new session, and then a booking, a shipment and a bind.
+const LEAD: Micros = SECOND;
+const LEAD_TRIPS: Micros = 8;
+/// A lot holds up to this many seconds of demand beyond what is lacking.
+const LOT_S: u64 = 40;
+const RETRY_AFTER: Micros = 200 * MILLISECOND;
+
+impl Source {
+    pub(super) fn provide_for_regulars(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) {
+        let (now, demand) = (cx.env.now, &self.supply.demand);
+        let wants = cx.common.regulars.wants(shared.id).filter(|_| shared.is_far(now));
+        self.supply.spare_in_lot = wants.map(|it| (it.bytes_per_hour / (3600 / LOT_S)).min(MAX_LOT.into()) as u32);
+        self.is_behind = false;
+        let Some(mut targets) = wants.map(|wants| wants.keys_by_size.clone()) else { return };
+        let lead_s = (LEAD + LEAD_TRIPS * shared.round_trip()) as f64 / SECOND as f64;
+        for (key_bytes, share) in demand.sizes.usual() {
+            let more = (share * lead_s * demand.per_second(now)) as u32 / key_bytes;
+            targets.entry(key_bytes).and_modify(|keys| *keys = keys.saturating_add(more));
+        }
+        let need = self.bind_up_to(cx, shared, &targets, is_in_step);
+        self.is_behind = need.keys > 0;
+        if self.is_behind && now >= self.next_order_ahead && !shared.channel.liveness.is_suspect(now) {
+            let can_bind = is_in_step && self.can_bind_ahead(cx);
+            if self.supply.meet(cx, shared, need, can_bind).is_err() {
+                self.next_order_ahead = now + RETRY_AFTER;
+            }
+            // Routing may just have shown that there is no second path to wait for.
+            self.bind_up_to(cx, shared, &targets, is_in_step);
+        }
+    }
+
+    /// Returns what is still lacking.
+    fn bind_up_to(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        targets: &BTreeMap<u32, u32>,
+        is_in_step: bool,
+    ) -> Need {
+        let mut need = Need::default();
+        for (&key_bytes, target) in targets.iter().map(|(size, keys)| (size, MOST_BOUND.min(*keys))) {
+            if is_in_step {
+                self.bind_ahead(cx, shared, key_bytes, target);
+            }
+            let keys = target.saturating_sub(self.ready.count(key_bytes));
+            (need.keys, need.bytes) = (need.keys + keys, need.bytes.saturating_add(keys * key_bytes));
+        }
+        need
+    }
+}
