@@ -97,7 +97,9 @@ pub enum Input {
     /// [`Progress::Unsent`] matters. It erases the keys, so it must be certain.
     Replied { ids: Vec<KeyId>, progress: Progress },
     /// An application asked for `status` toward this node, so a request is likely to follow.
-    Expect { node: NodeId, grade: Grade },
+    Expect { node: NodeId, grade: Grade, pair: [AppName; 2] },
+    /// A master's enrolment names its slave, so it may ask at any time. Repeat this every ten minutes.
+    Foresee { node: NodeId, grade: Grade, pair: [AppName; 2] },
     /// An operator changed the network. `id` must stay the same.
     Reconfigure(Config),
     /// The same, where only the moves and revocations differ. No link hears of it.

@@ -107,7 +107,8 @@ impl World {
     /// An application asks its node for `status`, which hints that a request will follow.
     pub fn ask_status(&mut self, node: NodeId, about: &IssueRequest) {
         if let Some(process) = self.process(self.host_of(self.favourite(node, &about.master))) {
-            self.give(LOCAL_DELAY, process, Input::Expect { node: about.slave_node, grade: about.grade });
+            let pair = [about.master.clone(), about.slave.clone()];
+            self.give(LOCAL_DELAY, process, Input::Expect { node: about.slave_node, grade: about.grade, pair });
         }
     }
 

@@ -258,7 +258,7 @@ impl Active {
             return self.end_session();
         }
         for call in follow.calls.iter().filter_map(|call| decode(call.expose())) {
-            if let Call::Expect { node, grade } = call {
+            if let Call::Expect { node, grade, .. } = call {
                 self.asked.push((node, grade));
             }
             self.fence.on_passed(call);

@@ -88,7 +88,7 @@ impl Following {
     }
 
     pub fn pass_on(&mut self, call: Call) {
-        if let Call::Expect { node, grade } = call {
+        if let Call::Expect { node, grade, .. } = call {
             self.asked.insert((node, grade));
         }
         self.calls.push(call);

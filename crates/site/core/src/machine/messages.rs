@@ -120,7 +120,7 @@ pub(crate) enum Call {
     Issue(RequestId, IssueRequest),
     Collect(RequestId, CollectRequest),
     Replied { ids: Vec<KeyId>, progress: Progress },
-    Expect { node: NodeId, grade: Grade },
+    Expect { node: NodeId, grade: Grade, pair: [crate::AppName; 2] },
 }
 
 impl Call {
@@ -130,7 +130,7 @@ impl Call {
             Input::Issue(id, request) => Ok(Self::Issue(id, request)),
             Input::Collect(id, request) => Ok(Self::Collect(id, request)),
             Input::Replied { ids, progress } => Ok(Self::Replied { ids, progress }),
-            Input::Expect { node, grade } => Ok(Self::Expect { node, grade }),
+            Input::Expect { node, grade, pair } => Ok(Self::Expect { node, grade, pair }),
             other => Err(other),
         }
     }
@@ -156,7 +156,7 @@ impl Call {
             Self::Issue(id, request) => Input::Issue(id, request),
             Self::Collect(id, request) => Input::Collect(id, request),
             Self::Replied { ids, progress } => Input::Replied { ids, progress },
-            Self::Expect { node, grade } => Input::Expect { node, grade },
+            Self::Expect { node, grade, pair } => Input::Expect { node, grade, pair },
         }
     }
 }

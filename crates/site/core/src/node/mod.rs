@@ -126,9 +126,15 @@ impl Node {
                 self.service.news.of_replies = true;
                 stocks.on_replied(env, &ids, progress)
             }
-            Input::Expect { node, grade } if node != env.me() => {
-                stocks.expect(env, StockId { source: env.me(), destination: node, grade });
+            Input::Expect { node, grade, pair } if node != env.me() => {
+                let stock = StockId { source: env.me(), destination: node, grade };
+                stocks.foresee(env, stock, pair);
+                stocks.expect(env, stock);
             }
+            Input::Foresee { node, grade, pair } if node != env.me() => {
+                stocks.foresee(env, StockId { source: env.me(), destination: node, grade }, pair)
+            }
+            Input::Foresee { .. } => {}
             Input::Expect { grade, .. } => stocks.expect_within_node(env, grade),
             Input::Thaw { run, discard } if run == self.run => {
                 self.apply(if discard { Ruling::DiscardFrozen } else { Ruling::Thaw })

@@ -48,7 +48,7 @@ use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::serials::{self, Serials};
 use crate::wire::{Booking, ChannelId, Envelope, Hello, HybridMessage, StockId, Ticket};
-use crate::{Config, KeyId, Micros, Moves, NodeId, StockStatus};
+use crate::{AppName, Config, KeyId, Micros, Moves, NodeId, StockStatus};
 
 /// Bound keys that nobody has had, each with its destination.
 pub(crate) type Unissued = Vec<(NodeId, KeyId)>;
@@ -163,6 +163,15 @@ impl Stocks {
 
     pub fn next_event(&mut self) -> Option<StockEvent> {
         self.common.events.pop_front()
+    }
+
+    /// The pair may ask at any time, so a far stock is to have a key ready.
+    pub fn foresee(&mut self, env: &mut Env, stock: StockId, pair: [AppName; 2]) {
+        let end = self.table.activate(env, stock);
+        if end.shared.may_be_far(env.now) {
+            self.common.regulars.expect(env.now, pair, stock);
+            end.connect(env);
+        }
     }
 
     /// A request is likely to follow.

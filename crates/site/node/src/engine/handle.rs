@@ -47,7 +47,7 @@ pub(super) enum Event {
     Input(Input),
     Machine(keybraid_core::Event),
     Call(KeyRequest, Instant, oneshot::Sender<Answer>),
-    StockBytes(NodeId, Grade, oneshot::Sender<Option<u64>>),
+    StockBytes(NodeId, Grade, [AppName; 2], oneshot::Sender<Option<u64>>),
     Doubt(Doubt, oneshot::Sender<bool>),
     Status(oneshot::Sender<StatusReport>),
     Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
@@ -96,8 +96,8 @@ impl EngineHandle {
     }
 
     /// Also warns the core that a request for this stock is likely. `None` if this machine has no role.
-    pub async fn stock_bytes(&self, destination: NodeId, grade: Grade) -> Option<u64> {
-        self.ask(|sender| Event::StockBytes(destination, grade, sender)).await.flatten()
+    pub async fn stock_bytes(&self, destination: NodeId, grade: Grade, pair: [AppName; 2]) -> Option<u64> {
+        self.ask(|sender| Event::StockBytes(destination, grade, pair, sender)).await.flatten()
     }
 
     /// Whether the machines in question hold no edition that this one lacks.

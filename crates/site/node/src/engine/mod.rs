@@ -244,8 +244,8 @@ impl Engine {
                     self.give(now, input);
                 }
             }
-            Event::StockBytes(node, grade, caller) => {
-                self.give(now, Input::Expect { node, grade });
+            Event::StockBytes(node, grade, pair, caller) => {
+                self.give(now, Input::Expect { node, grade, pair });
                 self.stock_queries.add(now.micros, node, grade, caller);
             }
             // One with no role may have been replaced, and then hears of no change.

@@ -208,7 +208,7 @@ impl KeyService {
                     Some(_) => Grade { priority: keybraid_core::Priority::Guaranteed, ..grade },
                     None => grade,
                 };
-                let stock_bytes = self.engine.stock_bytes(other.node, grade).await;
+                let stock_bytes = self.engine.stock_bytes(other.node, grade, asker.pair.clone()).await;
                 let supply = Supply {
                     node: config.name(config.core.id).into(),
                     peer_node: config.name(other.node).into(),
