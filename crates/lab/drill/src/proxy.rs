@@ -145,8 +145,8 @@ impl Shared {
             // Machines comparing configurations or audit trails, which hold no key.
             return Ok(tokio::io::copy_bidirectional(&mut near, &mut far).await.map(drop)?);
         }
-        agree_version(&mut far).await?;
-        agree_version(&mut near).await?;
+        agree_version(&mut far, &[]).await?;
+        agree_version(&mut near, &[]).await?;
 
         let ((near_in, near_out), (far_in, far_out)) =
             (tokio::io::split(&mut near), tokio::io::split(&mut far));

@@ -169,7 +169,7 @@ pub const DEVICE_REPLY: Target = Target {
 pub const PEER_FRAMING: Target = Target {
     name: "peer_framing",
     run: |mut input| {
-        if block_on(agree_version(&mut tokio::io::join(&mut input, Vec::new()))).is_err() {
+        if block_on(agree_version(&mut tokio::io::join(&mut input, Vec::new()), &[])).is_err() {
             return false;
         }
         let (frames, mut again) = (input, Vec::new());

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use hashbrown::{DefaultHashBuilder, HashTable};
-use keybraid_core::{History, Moves, NodeId, Priority, Stay};
+use keybraid_core::{AppName, Grade, History, Moves, NodeId, Priority, Stay};
 
 use super::directory::{Application, FormerHome, read_directory};
 use super::text::Fingerprint;
@@ -45,6 +45,11 @@ pub struct Enrolment {
 }
 
 impl Enrolment {
+    /// Of the keys that this master asks for.
+    pub fn grade_with(self, slave: Self) -> Grade {
+        Grade { priority: self.priority, shielded: self.shielded || slave.shielded }
+    }
+
     fn name_range(&self) -> Range<usize> {
         self.name_at as usize..self.name_at as usize + usize::from(self.name_bytes)
     }
@@ -67,7 +72,8 @@ struct Shard {
     peers: HashMap<u32, Arc<[(Place, u16)]>>,
     /// Of each name whose line says that it ever was.
     times_revoked: HashMap<u32, u32>,
-    /// These two only for applications at this node.
+    /// These three only for applications at this node. The first has the names of those that are restricted.
+    naming: HashMap<u32, AppName>,
     only_certs: HashMap<u32, Arc<[Fingerprint]>>,
     caps: HashMap<u32, NonZeroU32>,
 }
@@ -170,6 +176,8 @@ impl DirectoryIndex {
         let (shard, at) = entry.place();
         let shard = Arc::make_mut(&mut self.shards[usize::from(shard)]);
         set(&mut shard.peers, at, (state == State::Restricted).then(|| peers.into()));
+        let is_naming = is_here && state == State::Restricted;
+        set(&mut shard.naming, at, is_naming.then(|| application.name.as_str().into()));
         set(&mut shard.times_revoked, at, (times > 0).then_some(times));
         set(&mut shard.only_certs, at, application.only_certs.filter(|_| is_here).map(Into::into));
         set(&mut shard.caps, at, application.max_bits_per_s.filter(|_| is_here));
@@ -269,6 +277,14 @@ impl DirectoryIndex {
         );
         names.sort();
         Some(names)
+    }
+
+    /// Each application at this node that names its peers, with each of those.
+    pub fn named_pairs(&self) -> impl Iterator<Item = [AppName; 2]> {
+        self.shards.iter().flat_map(|shard| shard.naming.values()).flat_map(|name| {
+            let peers = self.find(name).and_then(|own| self.peers(own)).unwrap_or_default();
+            peers.into_iter().map(|peer| [name.clone(), peer.into()])
+        })
     }
 
     /// Whether each allows the other.

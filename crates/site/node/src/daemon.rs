@@ -20,6 +20,7 @@ use crate::change_trail::ChangeTrail;
 use crate::crowding;
 use crate::descriptors::Allowance;
 use crate::engine::Engine;
+use crate::foresee::foresee;
 use crate::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL};
 use crate::peers::{accept_peers, connect_ahead};
 use crate::refill::Refill;
@@ -147,6 +148,7 @@ async fn serve(
     let (engine, inlets) = Engine::start(config, store, records)?;
     let mut engine = tokio::spawn(engine.run());
     tokio::spawn(connect_ahead(inlets.config.clone(), inlets.role.clone(), inlets.peer_events.clone()));
+    tokio::spawn(foresee(inlets.config.clone(), inlets.role.clone(), inlets.engine.clone()));
     let (callers, catch_up_callers) = tokio::sync::mpsc::channel(WAITING_CALLERS);
     let (readers, trail_readers) = tokio::sync::mpsc::channel(1);
     let refill = Refill::new(

@@ -17,10 +17,11 @@ pub const TRAIL_PROTOCOL: &[u8] = b"keybraid-trail/1";
 
 const MAGIC: [u8; 4] = *b"KBRD";
 
-/// Exchanges greetings, and fails unless the other end speaks this protocol.
-pub async fn agree_version(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Result<()> {
+/// Exchanges greetings, and fails unless the other end speaks this protocol. `frames` follow this end's greeting at once,
+/// which saves them a round trip.
+pub async fn agree_version(stream: &mut (impl AsyncRead + AsyncWrite + Unpin), frames: &[u8]) -> Result<()> {
     let ours = PROTOCOL_VERSION.to_le_bytes();
-    stream.write_all(&[MAGIC, ours, ours].concat()).await?;
+    stream.write_all(&[&MAGIC, &ours, &ours, frames].concat()).await?;
     stream.flush().await?;
     if stream.read_u32().await?.to_be_bytes() != MAGIC {
         return Err(Error::new(ErrorKind::InvalidData, "the other end is not a Keybraid node"));

@@ -16,6 +16,7 @@ mod engine;
 mod entropy;
 mod expiry;
 mod fragments;
+mod foresee;
 pub mod framing;
 mod key_service;
 mod logging;

@@ -37,7 +37,7 @@ async fn a_stranger_is_refused_and_the_log_says_why_once() {
     ] {
         let caller = authority.issue(role, name, &[]).unwrap().credentials().unwrap();
         for _ in 0..3 {
-            assert!(agree_version(&mut dial_west(&net, &caller).await).await.is_err());
+            assert!(agree_version(&mut dial_west(&net, &caller).await, &[]).await.is_err());
         }
         assert_eq!(wait_for_log(&net, "west", cause).await.matches(cause).count(), 1);
     }
@@ -72,13 +72,13 @@ async fn revoking_a_nodes_certificate_ends_its_connection() {
     let net = Net::start(NETWORK).await;
     let stolen = authority(&net).issue(Role::Node, "spur", &[]).unwrap().credentials().unwrap();
     let mut stream = dial_west(&net, &stolen).await;
-    agree_version(&mut stream).await.unwrap();
+    agree_version(&mut stream, &[]).await.unwrap();
 
     let file = net.dir().join("stolen.pem");
     std::fs::write(&file, stolen.identity.to_pem()).unwrap();
     net.run(&format!("admin revoke-cert {}", file.display())).succeeds();
     wait_until_closed(&mut stream).await;
-    assert!(agree_version(&mut dial_west(&net, &stolen).await).await.is_err());
+    assert!(agree_version(&mut dial_west(&net, &stolen).await, &[]).await.is_err());
 }
 
 #[tokio::test]

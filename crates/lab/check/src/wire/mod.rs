@@ -82,7 +82,10 @@ impl Wire {
                 report(match self.link(ends).decrypt(at_s, frame) {
                     Ok(Some(bytes)) => self.stocks.carried(from, to, frame, bytes),
                     resent_or_wrong => resent_or_wrong.map(drop),
-                })
+                });
+                for binding in self.stocks.take_early(frame.manifest.stock) {
+                    self.stocks.bind_all(frame.manifest.stock, &binding, report);
+                }
             }
             (_, Message::Link(LinkMessage::Offer(offer))) => report(self.link(ends).offer(offer)),
             (_, Message::Link(LinkMessage::Confirm { block, outcome })) => match outcome {
@@ -99,8 +102,7 @@ impl Wire {
                 self.stocks.note_shares(stock.destination, memos)
             }
             (ChannelId::Stock(stock), Message::Binding(BindingMessage::Bind(binding))) => {
-                let streams = binding.mixing.streams();
-                binding.keys.iter().for_each(|cut| report(self.stocks.bind(stock, cut, streams.as_ref())));
+                self.stocks.bind_all(stock, binding, report)
             }
             (ChannelId::Stock(stock), Message::Binding(BindingMessage::Renumber(moves))) => {
                 moves.iter().for_each(|&ids| report(self.stocks.renumber(stock, ids)))

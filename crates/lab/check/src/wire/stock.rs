@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keybraid_core::hybrid::{KeyStreams, Mixer};
 use keybraid_core::wire::{
-    BlockId, Frame, KeySpans, Manifest, MaskId, MaskName, Memo, Span, StockId, Waybill,
+    Binding, BlockId, Frame, KeySpans, Manifest, MaskId, MaskName, Memo, Span, StockId, Waybill,
 };
 use keybraid_core::{KeyId, NodeId, Path};
 use rustc_hash::FxHashMap;
@@ -52,6 +52,8 @@ pub(crate) struct StockPad {
 struct Stock {
     shipments: FxHashMap<BlockId, Shipment>,
     seen: Seen,
+    /// Binds that were sealed under the secret of a block which is still on its way. Their keys do not exist until it comes.
+    early: Vec<Binding>,
 }
 
 pub(crate) struct CutKey {
@@ -96,7 +98,26 @@ impl Stocks {
         }
     }
 
-    pub fn bind(
+    pub fn take_early(&mut self, stock: StockId) -> Vec<Binding> {
+        self.stocks.get_mut(&stock).map(|stock| std::mem::take(&mut stock.early)).unwrap_or_default()
+    }
+
+    pub fn bind_all(&mut self, id: StockId, binding: &Binding, report: &mut impl FnMut(Result<(), Breach>)) {
+        let stock = self.stocks.entry(id).or_default();
+        let is_from_secrets_block = |cut: &KeySpans| cut.spans.iter().all(|span| span.block == binding.secret);
+        if binding.keys.iter().all(is_from_secrets_block)
+            && let Some(shipment) = stock.shipments.get_mut(&binding.secret)
+        {
+            self.pad.assemble(shipment);
+            if shipment.block.is_none() {
+                return stock.early.push(binding.clone());
+            }
+        }
+        let streams = binding.mixing.streams();
+        binding.keys.iter().for_each(|cut| report(self.bind(id, cut, streams.as_ref())));
+    }
+
+    fn bind(
         &mut self,
         stock: StockId,
         cut: &KeySpans,
@@ -131,7 +152,7 @@ impl Stocks {
         cut: &KeySpans,
         streams: Option<&KeyStreams>,
     ) -> Result<Option<CutKey>, Breach> {
-        let Stock { shipments, seen } = self.stocks.entry(id).or_default();
+        let Stock { shipments, seen, .. } = self.stocks.entry(id).or_default();
         let (mut paths, message) = (Vec::with_capacity(2), (cut.id, &cut.spans));
         self.bytes.clear();
         let mut shielded = true;

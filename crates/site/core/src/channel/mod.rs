@@ -143,6 +143,10 @@ impl Channel {
         }
     }
 
+    pub fn holds_secret(&self, id: SecretId) -> bool {
+        self.keyring.age(id).is_some()
+    }
+
     pub fn secret_in_use(&self) -> Option<SecretId> {
         self.session.as_ref().map(|session| session.secret)
     }

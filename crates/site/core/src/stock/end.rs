@@ -220,9 +220,11 @@ impl End {
         source.ready.carry_over(env, ledger)
     }
 
-    pub fn inherit(&mut self, now: Micros, ledger: &Ledger, id: KeyId) {
-        if let (Some(source), Some(held)) = (&mut self.source, ledger.get(self.shared.id, id)) {
-            source.ready.inherit(now, id, &held.stored);
+    pub fn inherit(&mut self, now: Micros, ledger: &mut Ledger, id: KeyId) {
+        if let Some(source) = &mut self.source
+            && let Some(stored) = ledger.inherit(self.shared.id, id)
+        {
+            source.ready.inherit(now, id, stored);
         }
     }
 

@@ -287,7 +287,7 @@ impl Stocks {
             if let Some(stock) =
                 StockId::holding(id, destination).filter(|stock| stock.peer_of(env.me()).is_some())
             {
-                self.table.activate(env, stock).inherit(env.now, &self.common.ledger, id);
+                self.table.activate(env, stock).inherit(env.now, &mut self.common.ledger, id);
             }
         }
     }

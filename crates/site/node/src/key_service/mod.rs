@@ -184,7 +184,7 @@ impl KeyService {
         if !config.directory.may_pair(own, other) {
             return Err(Rejection::Forbidden(format!("application {caller:?} may not pair with {peer:?}")));
         }
-        let grade = Grade { priority: own.priority, shielded: own.shielded || other.shielded };
+        let grade = own.grade_with(other);
         let min_key_bytes = if own.short_keys { MIN_KEY_BYTES } else { USUAL_MIN_KEY_BYTES };
         let would_be_misled = !shows_marks && !own.accept_single_path;
         let (is_slave, mut pair, mut ends) =

@@ -79,6 +79,21 @@ impl Drain {
     pub fn outbox(&self) -> Outbox {
         Outbox(self.0.clone())
     }
+
+    /// What has been queued so far, unless it holds key, or is more than a socket takes unread.
+    pub fn take_first(&self) -> Vec<u8> {
+        const MOST: usize = 32 << 10;
+        let mut frames = self.0.frames.lock().expect("never poisoned");
+        match frames.hold_key || frames.bytes.len() > MOST {
+            true => Vec::new(),
+            false => std::mem::take(&mut frames.bytes),
+        }
+    }
+
+    /// They could not be sent after all.
+    pub fn put_back(&self, first: Vec<u8>) {
+        self.0.frames.lock().expect("never poisoned").bytes.splice(..0, first);
+    }
 }
 
 impl Outbox {

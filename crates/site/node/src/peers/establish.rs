@@ -61,7 +61,7 @@ pub async fn dial(
     let (error, retry_after) = match connect(&config, &names, peer).await {
         Err(error) => (error, RETRY_UNREACHABLE),
         Ok(socket) => {
-            match Box::pin(within(HANDSHAKE_LIMIT, handshake_out(socket, config, peer, None))).await {
+            match Box::pin(within(HANDSHAKE_LIMIT, handshake_out(socket, config, peer, None, Some(&drain)))).await {
                 Ok((stream, _, identity)) => {
                     return connection::run(stream, peer, identity, drain, true, events).await;
                 }
@@ -74,7 +74,7 @@ pub async fn dial(
 
 pub async fn dial_for(protocol: &[u8], config: Arc<Loaded>, peer: MachineId) -> Result<Stream> {
     let socket = connect(&config, &Names::default(), peer).await?;
-    let handshake = handshake_out(socket, config, peer, Some(protocol));
+    let handshake = handshake_out(socket, config, peer, Some(protocol), None);
     let (stream, ..) = within(HANDSHAKE_LIMIT, handshake).await?;
     ensure!(protocol_of(&stream).is_some(), "it does not speak {}", protocol.escape_ascii());
     Ok(stream)
@@ -129,7 +129,7 @@ impl Reception {
         let own_node = config.core.id;
         let greeting = async move {
             tune(&stream.get_ref().0.0)?;
-            greet(stream, &config).await
+            greet(stream, &config, None).await
         };
         match Box::pin(within(HANDSHAKE_LIMIT, greeting)).await {
             Ok((stream, peer, _)) if protocol_of(&stream).is_some() => {
@@ -184,6 +184,7 @@ async fn handshake_out(
     config: Arc<Loaded>,
     peer: MachineId,
     protocol: Option<&[u8]>,
+    drain: Option<&Drain>,
 ) -> Result<Established> {
     tune(&socket)?;
     if protocol.is_some() {
@@ -196,14 +197,16 @@ async fn handshake_out(
     let connector = TlsConnector::from(tls);
     // The certificate is checked against the node's name, so the host's does not matter.
     let host = ServerName::from(socket.peer_addr()?.ip());
-    greet(connector.connect(host, Socket(socket)).await?.into(), &config).await
+    greet(connector.connect(host, Socket(socket)).await?.into(), &config, drain).await
 }
 
-async fn greet(mut stream: Stream, config: &Loaded) -> Result<Established> {
+async fn greet(mut stream: Stream, config: &Loaded, drain: Option<&Drain>) -> Result<Established> {
     let identity = Identity::of_peer(stream.get_ref().1)?;
     let peer = config.admit_node(&identity)?;
     if protocol_of(&stream).is_none() {
-        agree_version(&mut stream).await?;
+        let first = drain.map(Drain::take_first).unwrap_or_default();
+        let agreed = agree_version(&mut stream, &first).await;
+        agreed.inspect_err(|_| drain.into_iter().for_each(|drain| drain.put_back(first.clone())))?;
     }
     Ok((stream, peer, identity))
 }

@@ -36,17 +36,19 @@ impl End {
 
     /// Keeps a packet that is sealed under a secret which is still on its way.
     pub(super) fn unless_early(&mut self, envelope: Envelope, sealed: &[u8]) -> Option<Envelope> {
-        let is_early = self.landing.awaits_secret(envelope.secret);
-        if !is_early || self.early.len() >= MAX_EARLY {
+        if !self.is_early(&envelope) || self.early.len() >= MAX_EARLY {
             return Some(envelope);
         }
         self.early.push((envelope, sealed.to_vec()));
         None
     }
 
+    fn is_early(&self, envelope: &Envelope) -> bool {
+        self.landing.awaits_secret(envelope.secret) && !self.shared.channel.holds_secret(envelope.secret)
+    }
+
     pub(super) fn take_early(&mut self, cx: &mut Context) {
-        let is_awaited = |(envelope, _): &(Envelope, _)| self.landing.awaits_secret(envelope.secret);
-        if !self.early.iter().all(is_awaited) {
+        if !self.early.iter().all(|(envelope, _)| self.is_early(envelope)) {
             for (envelope, sealed) in std::mem::take(&mut self.early) {
                 self.on_envelope(cx, envelope, &sealed);
             }

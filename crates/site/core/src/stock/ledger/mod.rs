@@ -187,6 +187,14 @@ impl Ledger {
         env.journal.once_durable(value)
     }
 
+    /// The run before this one has said that it never issued the key, and has told no other run so.
+    pub fn inherit(&mut self, stock: StockId, untagged: KeyId) -> Option<&StoredKey> {
+        let account = self.accounts.get_mut(&stock)?;
+        let held = account.remove(untagged, true)?;
+        account.insert(untagged, HeldKey { state: State::Fresh, ..held }, true);
+        self.get(stock, untagged).map(|held| &held.stored)
+    }
+
     /// Takes out a key that its source knows it never issued, so that it can be bound under a new ID.
     pub fn unbind(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> Option<StoredKey> {
         self.get(stock, untagged).filter(|held| held.stored.key.is_some() && held.stored.issued.is_none())?;
