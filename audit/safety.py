@@ -16,7 +16,7 @@ from audit.recorder import BATCH_BITS, BATCH_KEYS
 UUID_V8 = re.compile(
     r"[0-9a-f]{8}-[0-9a-f]{4}-8[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}"
 )
-REASONS = {"shortage", "peer_unreachable", "catching_up", "quota", "overloaded"}
+REASONS = {"shortage", "peer_unreachable", "catching_up", "quota", "overloaded", "warming_up"}
 FINAL_REFUSALS = {
     "enc": [],
     "dec": [400],

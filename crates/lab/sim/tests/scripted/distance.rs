@@ -98,7 +98,7 @@ fn miss_nothing(net: &mut Net, pair: &Pair, delay: Micros, period: Micros) {
     net.wait(delay);
     for _ in 0..(3 * SECOND).div_ceil(period) {
         let next = net.now() + period;
-        net.rekey(pair);
+        net.try_rekey(pair).unwrap_or_else(|why| panic!("{why:?} at {} µs, every {period}, after {delay}", net.now()));
         net.wait(next.saturating_sub(net.now()));
     }
 }

@@ -178,8 +178,9 @@ impl Carrier {
     /// Books pad on the next hop, or tells the first node that the whole lane is ready.
     pub fn book(&mut self, env: &mut Env, mut booking: Booking) {
         let Some(next) = after(env.me(), &booking.path) else {
-            let (ticket, levels) = (booking.ticket, booking.levels.clone());
-            env.send(booking.path[0], &Packet::Booked { ticket, levels });
+            if booking.bytes > 0 {
+                env.send(booking.path[0], &Packet::Booked { ticket: booking.ticket, levels: booking.levels.clone() });
+            }
             return self.events.extend(booking.introduces.is_some().then_some(CarrierEvent::Introduced(booking)));
         };
         let is_agreed = is_next_link_agreed(env, &booking.path, &booking.generations);

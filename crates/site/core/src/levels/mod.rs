@@ -40,6 +40,8 @@ pub(crate) struct Quote<'a> {
 struct Sighting {
     level: u32,
     at: Micros,
+    /// When the link itself last showed its level.
+    as_of: Micros,
 }
 
 #[derive(Clone, Copy)]
@@ -110,8 +112,8 @@ impl Levels {
 
     fn last_word(&self, link: usize, now: Micros) -> Quote<'_> {
         let Known { gossip, sighting, .. } = &self.links[link];
-        let reported = Sighting { level: gossip.level, at: gossip.reported_at };
-        let Sighting { level, at } =
+        let reported = Sighting { level: gossip.level, at: gossip.reported_at, as_of: gossip.reported_at };
+        let Sighting { level, as_of, .. } =
             sighting.filter(|seen| now < seen.at + SIGHTING_LASTS).unwrap_or(reported);
         let (spec, typical_bytes_per_s) = (&self.topology.links()[link], self.typical_bytes_per_s);
         Quote {
@@ -120,7 +122,7 @@ impl Levels {
             hidden: 0,
             burst: gossip.burst,
             terms: gossip.terms,
-            age: now - at,
+            age: now - as_of,
             typical_bytes_per_s,
         }
     }
@@ -157,7 +159,8 @@ impl Levels {
             if let Some(link) = self.topology.link_index(hop[0], hop[1])
                 && let Some(quote) = self.quote(link, now)
             {
-                self.sight(link, quote.level.saturating_sub(bytes), now);
+                let (level, as_of) = (quote.level.saturating_sub(bytes), now - quote.age);
+                self.links[link].sighting = Some(Sighting { level, at: now, as_of });
             }
         }
     }
@@ -212,6 +215,6 @@ impl Levels {
     }
 
     fn sight(&mut self, link: usize, level: u32, now: Micros) {
-        self.links[link].sighting = Some(Sighting { level, at: now });
+        self.links[link].sighting = Some(Sighting { level, at: now, as_of: now });
     }
 }

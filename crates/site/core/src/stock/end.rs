@@ -26,7 +26,7 @@ use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::{
-    Envelope, ForwardingMessage, KeyClaim, Message, PoolMessage, ShippingMessage, StockId, TermsMessage,
+    BlockId, Envelope, ForwardingMessage, KeyClaim, Message, PoolMessage, ShippingMessage, StockId, TermsMessage,
     Ticket,
 };
 use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND, StockStatus};
@@ -46,8 +46,8 @@ pub(super) struct End {
     bad_frame_until: Option<Micros>,
     /// How many of this node's blind callers the session has told the source of.
     blind_told: usize,
-    /// The source has [opened](introduction) this session with nothing to compare.
-    is_opened_ahead: bool,
+    /// The shipment under whose secret the source has [opened](introduction) this session, until it has arrived.
+    opened_ahead: Option<BlockId>,
     /// Packets that have overtaken the shipment with their secret.
     early: Vec<(Envelope, Vec<u8>)>,
 }
@@ -62,7 +62,7 @@ impl End {
             ledger_sync: LedgerSync::default(),
             bad_frame_until: None,
             blind_told: 0,
-            is_opened_ahead: false,
+            opened_ahead: None,
             early: Vec::new(),
         }
     }
@@ -186,7 +186,7 @@ impl End {
     }
 
     fn on_opened(&mut self, cx: &mut Context, was_open: bool) {
-        self.is_opened_ahead = false;
+        self.opened_ahead = None;
                 if was_open {
                     self.shared.shipping.stall_launched();
                 }
@@ -308,6 +308,7 @@ impl End {
 
     pub fn advance(&mut self, cx: &mut Context) {
         self.take_early(cx);
+        self.drop_lost_opening(cx);
         self.take_landed();
         let shared = &mut self.shared;
         self.landing.ask_for_waybills(cx.env, &shared.channel);
@@ -322,7 +323,7 @@ impl End {
         }
         self.ledger_sync.compare(cx.env, cx.common, shared);
         match &mut self.source {
-            Some(source) => source.advance(cx, shared, self.ledger_sync.may_bind() || self.is_opened_ahead),
+            Some(source) => source.advance(cx, shared, self.ledger_sync.may_bind() || self.opened_ahead.is_some()),
             None => shared.shipping.check_progress(cx.env, cx.carrier, &shared.channel, false),
         }
         shared.pool.advance(cx.env, &mut shared.channel);

@@ -386,6 +386,7 @@ fn load<'a>(keys: impl Iterator<Item = (KeyId, u32, &'a [u8])>) -> Contents {
         key: Secret::concat(&[heads, tails].concat()),
         second_bytes: resent.iter().map(|key| key.tail_bytes).sum(),
         has_secret: false,
+        is_first: false,
         refused_percent: 0,
         purpose: Purpose::Restore(resent),
     }

@@ -26,6 +26,16 @@ const ROUTINE_STALL: Micros = 500 * MILLISECOND;
 const BOOKING_TIMEOUT: Micros = SECOND;
 /// Its pad is spent, so a late arrival is still worth having.
 pub(super) const ARRIVAL_TIMEOUT: Micros = 30 * SECOND;
+/// Over a lane of this many nodes, a request that must also open a session has no time to book
+/// first. Its shipment goes on the pad that idle links keep ready, if it is small and key is plentiful.
+const FAR_NODES: usize = 16;
+/// A request has time to cross a lane of this many nodes only once, so it books only where floors matter. A far stock
+/// is ahead of its requests, and always books.
+const ENDLESS_NODES: usize = 64;
+const MAX_UNBOOKED_BYTES: u32 = 256;
+const UNBOOKED_RICH_SECONDS: u32 = 4;
+/// The booking of no bytes by which a shipment that books neither lane introduces its stock.
+const EMPTY_LANE: u8 = 2;
 /// A node that has just started has its links back within this long, and is routed to meanwhile.
 const SETTLING: Micros = 150 * MILLISECOND;
 
@@ -58,6 +68,8 @@ pub(super) struct Contents {
     pub key: Secret,
     pub second_bytes: u32,
     pub has_secret: bool,
+    /// A request waits for it, and for a session.
+    pub is_first: bool,
     pub refused_percent: u8,
     pub purpose: Purpose,
 }
@@ -152,7 +164,7 @@ impl Shipment {
         Lot { first, second, paths, mixed: self.waybill.manifest.stock.grade.shielded || pretend }
     }
 
-    fn is_launched(&self) -> bool {
+    pub fn is_launched(&self) -> bool {
         self.launched_at.is_some()
     }
 
@@ -289,16 +301,36 @@ impl Shipping {
         route: Route,
         contents: Contents,
     ) {
-        let shipment = Shipment::new(env, stock, channel.run, route, contents);
-        let refused_percent = shipment.contents.refused_percent;
-        let introduces = (channel.leads && channel.needs_seed(env.now) && !channel.is_open()).then_some(stock.grade);
-        for (ticket, &Lane { ref path, bytes, claim, .. }) in shipment.tickets().zip(&shipment.lanes) {
-            carrier.expect_load(path, bytes, env.now);
-            let (path, levels, generations) = (path.clone(), Vec::new(), env.config.topology.generations_along(path));
-            carrier.book(env, Booking { ticket, path, bytes, claim, levels, refused_percent, generations, introduces });
+        let is_rich = route.seconds_held >= UNBOOKED_RICH_SECONDS;
+        let mut shipment = Shipment::new(env, stock, channel.run, route, contents);
+        let Contents { is_first, refused_percent, .. } = shipment.contents;
+        let is_hurried = is_first && is_rich && shipment.longest_lane() >= FAR_NODES && self.is_empty();
+        // A frame that finds no pad is dropped. Its shipment stalls, and the next one books.
+        let may_skip = self.recently_stalled(env.now).next().is_none()
+            && !is_settling(env, channel)
+            && !channel.liveness.round_trip.is_far(env.now);
+        let introduces = (channel.needs_seed(env.now) && !channel.is_open()).then_some(stock.grade);
+        let booking = |env: &Env, ticket, path: &Path, bytes, claim| {
+            let (levels, generations) = (Vec::new(), env.config.topology.generations_along(path));
+            Booking { ticket, path: path.clone(), bytes, claim, levels, refused_percent, generations, introduces }
+        };
+        for (ticket, Lane { path, bytes, claim, booked, .. }) in shipment.tickets().zip(&mut shipment.lanes) {
+            carrier.expect_load(path, *bytes, env.now);
+            let is_thin = ticket.lane > 0 && !stock.grade.shielded;
+            let is_endless =
+                path.len() >= ENDLESS_NODES && (is_first || is_thin || *claim == Claim::Essential);
+            *booked = may_skip && *bytes <= MAX_UNBOOKED_BYTES && (is_hurried || is_endless);
+            if !*booked {
+                carrier.book(env, booking(env, ticket, path, *bytes, *claim));
+            }
+        }
+        if introduces.is_some() && shipment.lanes.iter().all(|lane| lane.booked) {
+            let ticket = Ticket { block: shipment.block, lane: EMPTY_LANE };
+            carrier.book(env, booking(env, ticket, &shipment.lanes[0].path, 0, Claim::Essential));
         }
         env.counters.shipments += 1;
         self.shipments.push(shipment);
+        self.launch_ready(env, carrier, channel);
     }
 
     pub fn launch_ready(&mut self, env: &mut Env, carrier: &mut Carrier, channel: &mut Channel) {
@@ -323,9 +355,6 @@ impl Shipping {
         if let Some(lane) = shipment.lanes.get_mut(usize::from(ticket.lane)).filter(|lane| !lane.booked) {
             (lane.booked, lane.silent) = (true, None);
             carrier.on_booked(&lane.path, levels, env.now);
-            if !channel.liveness.round_trip.is_known() {
-                channel.liveness.round_trip.note(env.now, shipment.started);
-            }
             if shipment.lanes.iter().all(|lane| lane.booked) {
                 self.booking_trip.note(env.now, shipment.started);
             }
@@ -371,6 +400,10 @@ impl Shipping {
         let is_it =
             |shipment: &Shipment| shipment.is_launched() && shipment.span() == span && shipment.receipt == receipt;
         self.remove_if(carrier, is_it).pop()
+    }
+
+    pub fn started_at(&self, block: BlockId) -> Option<Micros> {
+        self.shipments.iter().find(|shipment| shipment.block == block).map(|shipment| shipment.started)
     }
 
     /// Takes out a shipment with a secret that has just left, as if it had arrived.

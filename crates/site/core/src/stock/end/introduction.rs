@@ -15,6 +15,10 @@ impl End {
     pub fn on_introduced(&mut self, cx: &mut Context, ticket: Ticket, levels: &[u32], hello: &Hello) {
         let shared = &mut self.shared;
         shared.channel.liveness.on_greeted(cx.env.now, hello.run);
+        let round_trip = &mut shared.channel.liveness.round_trip;
+        if let Some(started) = shared.shipping.started_at(ticket.block).filter(|_| !round_trip.is_known()) {
+            round_trip.note(cx.env.now, started);
+        }
         shared.shipping.on_booked(cx.env, cx.carrier, &mut shared.channel, ticket, levels);
         // Neither end then has a key that the other must hear of before a later one is bound.
         let is_blank = hello.secrets.is_empty()
@@ -27,10 +31,19 @@ impl End {
         {
             shared.channel.open_ahead(cx.env, hello, ticket.block);
             self.on_opened(cx, false);
-            self.is_opened_ahead = true;
+            self.opened_ahead = Some(ticket.block);
             if let Some(source) = &mut self.source {
                 source.on_arrived(cx.env, &mut self.shared, shipment);
             }
+        }
+    }
+
+    /// A destination that has needed another secret never had that shipment, so its lot is of no use.
+    pub(super) fn drop_lost_opening(&mut self, cx: &mut Context) {
+        if let Some(block) = self.opened_ahead.take_if(|it| self.shared.channel.secret_in_use() != Some(*it))
+            && let Some(source) = &mut self.source
+        {
+            source.discard_lot(cx.env, &mut self.shared, block);
         }
     }
 

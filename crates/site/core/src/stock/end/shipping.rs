@@ -30,7 +30,7 @@ impl End {
     pub(super) fn on_shipping_message(&mut self, cx: &mut Context, message: ShippingMessage) {
         let ShippingMessage::Arrived(span, receipt) = message;
         let shared = &mut self.shared;
-        if self.is_opened_ahead && shared.channel.secret_in_use() == Some(span.block) {
+        if self.opened_ahead.take_if(|block| *block == span.block).is_some() {
             return;
         }
         let Some(shipment) = shared.shipping.on_arrived(cx.carrier, span, receipt) else {

@@ -17,6 +17,8 @@ use crate::{MILLISECOND, Micros, SECOND};
 /// outlasts the finding of a dead relay, or a new session, and then a booking, a shipment and a bind.
 const LEAD: Micros = SECOND;
 const LEAD_TRIPS: Micros = 8;
+/// A stream's rate takes a second to measure. Until then the gaps between its requests may show this much more.
+const YOUNG: f64 = 15.0;
 /// A lot holds up to this many seconds of demand beyond what is lacking.
 const LOT_S: u64 = 40;
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
@@ -27,10 +29,12 @@ impl Source {
         let wants = cx.common.regulars.wants(shared.id).filter(|_| shared.is_far(now));
         self.supply.spare_in_lot = wants.map(|it| (it.bytes_per_hour / (3600 / LOT_S)).min(MAX_LOT.into()) as u32);
         self.is_behind = false;
-        let Some(mut targets) = wants.map(|wants| wants.keys_by_size.clone()) else { return };
+        let Some(wants) = wants else { return };
+        let (mut targets, rate) = (wants.keys_by_size.clone(), demand.per_second(now));
+        let rate = (wants.bytes_per_hour as f64 / 3600.0).clamp(rate, if demand.is_young(now) { YOUNG * rate } else { rate });
         let lead_s = (LEAD + LEAD_TRIPS * shared.round_trip()) as f64 / SECOND as f64;
         for (key_bytes, share) in demand.sizes.usual() {
-            let more = (share * lead_s * demand.per_second(now)) as u32 / key_bytes;
+            let more = (share * lead_s * rate) as u32 / key_bytes;
             targets.entry(key_bytes).and_modify(|keys| *keys = keys.saturating_add(more));
         }
         let need = self.bind_up_to(cx, shared, &targets, is_in_step);

@@ -51,7 +51,7 @@ impl Supply {
                 let lasts = f64::from(route.bytes) / self.demand.per_second(now) * SECOND as f64;
                 self.next_top_up = now + AFTER_LARGE_LOT.min((lasts / 2.0) as Micros);
             }
-            self.ship(cx, shared, route, purpose);
+            self.ship(cx, shared, route, purpose, 0);
         } else if lacking > 0 {
             self.next_top_up = now + RETRY_AFTER;
             self.draw_on_reserve(cx.env, shared, lacking);
