@@ -77,6 +77,10 @@ impl Outbound {
         holds.filter_map(unreported).collect()
     }
 
+    pub fn first_lapse(&self) -> Option<Micros> {
+        self.parked.iter().map(|parked| parked.until).min()
+    }
+
     pub fn has_parked(&self) -> bool {
         !self.parked.is_empty()
     }
