@@ -324,7 +324,7 @@ impl End {
         self.ledger_sync.compare(cx.env, cx.common, shared);
         match &mut self.source {
             Some(source) => source.advance(cx, shared, self.ledger_sync.may_bind() || self.opened_ahead.is_some()),
-            None => shared.shipping.check_progress(cx.env, cx.carrier, &shared.channel, false),
+            None => shared.shipping.check_progress(cx.env, cx.carrier, &shared.channel, |_| false),
         }
         shared.pool.advance(cx.env, &mut shared.channel);
         while let Some(message) = cx.env.journal.release_next(&mut shared.unsent) {

@@ -427,7 +427,7 @@ impl Shipping {
     }
 
     /// Marks slow shipments as stalled, and gives up on hopeless ones.
-    pub fn check_progress(&mut self, env: &mut Env, carrier: &mut Carrier, channel: &Channel, urgent: bool) {
+    pub fn check_progress(&mut self, env: &mut Env, carrier: &mut Carrier, channel: &Channel, is_urgent: impl Fn(&Purpose) -> bool) {
         let (is_away, direct) = (self.is_destination_away(), channel.liveness.round_trip);
         for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.stalled) {
             let hops = shipment.longest_lane() as u64;
@@ -438,7 +438,7 @@ impl Shipping {
                 (false, _) => round_trip::LONGEST,
             };
             let since = shipment.launched_at.filter(|_| trip > 0).unwrap_or(shipment.started) + trip;
-            shipment.stalled = match urgent {
+            shipment.stalled = match is_urgent(&shipment.contents.purpose) {
                 true if !is_away && shipment.lanes.iter().any(|lane| lane.silent.is_some()) => true,
                 true => env.reached(since + URGENT_STALL + hops * (STALL_PER_HOP + env.slack)),
                 false => env.now >= since + ROUTINE_STALL + hops * env.slack,
