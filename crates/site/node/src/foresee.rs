@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::current::Current;
 use crate::engine::EngineHandle;
+use crate::key_service::stock_grade;
 
 /// The core forgets a pair that it has not heard of for longer.
 const REPEAT_EVERY: Duration = Duration::from_secs(600);
@@ -49,7 +50,7 @@ pub async fn foresee(mut config: Current, mut role: watch::Receiver<Role>, engin
 fn named_pairs(config: &Loaded) -> BTreeSet<(NodeId, Grade, [AppName; 2])> {
     let describe = |pair: [AppName; 2]| {
         let (own, other) = (config.directory.find(&pair[0])?, config.directory.find(&pair[1])?);
-        Some((other.node, own.grade_with(other), pair))
+        Some((other.node, stock_grade(config, [&pair[0], &pair[1]], [own, other]), pair))
     };
     config.directory.named_pairs().filter_map(describe).collect()
 }

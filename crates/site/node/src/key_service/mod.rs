@@ -47,6 +47,15 @@ pub struct KeyService {
     noted_blind: Mutex<HashSet<(AppName, u32)>>,
 }
 
+/// Of the stock that serves this master and slave.
+pub fn stock_grade(config: &Loaded, names: [&str; 2], [master, slave]: [keybraid_config::Enrolment; 2]) -> Grade {
+    let grade = master.grade_with(slave);
+    match config.core.topology.guarantees.rate(names, [master.node, slave.node], grade.shielded) {
+        Some(_) => Grade { priority: keybraid_core::Priority::Guaranteed, ..grade },
+        None => grade,
+    }
+}
+
 impl KeyService {
     pub fn new(engine: EngineHandle, config: Current, audit: AuditReader, refused: Arc<Refused>) -> Self {
         Self {
@@ -203,11 +212,7 @@ impl KeyService {
 
         let request = match ask {
             Ask::Supply => {
-                let guarantees = &config.core.topology.guarantees;
-                let grade = match guarantees.rate([&caller, &peer], [own.node, other.node], grade.shielded) {
-                    Some(_) => Grade { priority: keybraid_core::Priority::Guaranteed, ..grade },
-                    None => grade,
-                };
+                let grade = stock_grade(config, [&caller, &peer], [own, other]);
                 let stock_bytes = self.engine.stock_bytes(other.node, grade, asker.pair.clone()).await;
                 let supply = Supply {
                     node: config.name(config.core.id).into(),
