@@ -195,6 +195,14 @@ impl Channel {
         self.probe(env);
     }
 
+    /// Probes unless it has done so after `since`, however recent the last probe was.
+    pub fn probe_after(&mut self, env: &mut Env, since: Micros) {
+        if self.last_probe <= since {
+            self.with_stream(|stream| stream.next_probe = 0);
+            self.probe(env);
+        }
+    }
+
     /// Probes unless the last probe was within `spacing`. Returns when it would do so again.
     pub fn probe_every(&mut self, env: &mut Env, spacing: Micros) -> Micros {
         if env.now >= self.last_probe + spacing {

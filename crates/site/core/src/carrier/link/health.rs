@@ -94,6 +94,7 @@ impl Link {
         let Some(since) = since.filter(|since| env.reached(since + BOOKING_OVERDUE + env.slack)) else {
             return Vec::new();
         };
+        self.channel.probe_after(env, since);
         // The frame may end the chase before a probe is due, and then no answer would come.
         let has_probed = self.channel.probe_every(env, PROBE_EVERY) == env.now + PROBE_EVERY;
         if has_probed && !self.channel.liveness.is_suspect(env.now) {

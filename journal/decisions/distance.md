@@ -1,0 +1,29 @@
+# Serving far pairs
+
+**The problem.** At `ece3a7b` a first call was refused from a 50 ms round trip. At 150 ms every rekey was late, refused or marked as a possible repeat, and an idle node said `overloaded`.
+A call cannot wait for more than one such round trip, so a far call must wait for none.
+
+Figures are from the simulator, on two cities with standbys, unless they say otherwise.
+
+| Change | What it gains by itself |
+|---|---|
+| No `Check` with a second member; a moved slave's keys wait for its ceiling | A warm rekey at 150 ms: 102 ms and marked, to 2.2 ms and unmarked |
+| One request bound ahead for each pair, ordered as if its call were waiting | A pair that asks every two minutes: always refused, to 2.2 ms. S88. |
+| Timers that grow by the measured round trip | No shipment is replaced, and no relay blamed, for being far |
+| A probe for each booking that a neighbour is silent about | Two bookings 7 to 14 ms apart had every later relay reported as silent, which marked 38 keys in 5,000 as single-path |
+| A node's own shipment no longer makes old news of a link fresh | A second stock's first call, 85 hops away, was refused as `shortage` |
+| The first booking's answer comes back over the links, and the proof and bind go with the waybill | A first call: six round trips to three, so 184 ms at 60 |
+| Each far pair's last ID is stored, and ready keys are taken as they are after a change of machine | A hand-over at either end misses nothing at 150 ms |
+
+## Not taken
+
+- **Connecting to every node ahead of need.** It is done up to 100 nodes. Beyond that its cost grows with the network.
+- **Sending the first waybill over the links.** It would save the same time, but show the stock's secret and its check value's key to the relays.
+- **Naming the destination's run from the shipment,** with no `Hello`. A replay could then open a session.
+- **Issuing with no recent sign of the destination.** It would save a probe every 2 s, but a master would go on getting keys that its slave cannot collect.
+- **Always booking.** A ring of 200 nodes then has no time for its first call, so long lanes still skip it until the stock is known to be far.
+- **Refusing every hopeless call at once.** A client that asks both machines took the second attempt's refusal for the answer. Only a pair that has had no key is refused early.
+
+## Costs
+
+A far stock sends a probe every 2 s, and stores one small record with each reply. A pair that stops asking wastes two requests. A slow pair alone in its stock has a shipment for each key, so it pays 4 bytes of check value for 32.
