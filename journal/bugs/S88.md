@@ -1,11 +1,9 @@
-# S88: some far pairs never got a key
+# S88: some far pairs never get a key
 
-**Found by** the fault search with [lines](../decisions/lines-in-the-laboratory.md), in 98 of its first 1,000 seeds.
+**Known issue.** At a round trip of 150 ms, and rarely of 60 ms, a pair can go without keys for as long as the distance lasts.
 
-**How it showed.** At a round trip of 150 ms, and rarely of 60 ms, a pair went without keys for as long as the distance lasted.
+**Found by** the fault search with [lines](../decisions/lines-in-the-laboratory.md), in 98 of its first 1,000 seeds. In seed 8796093022216 the master's node still answers `overloaded` 30 s after the last fault.
 
-**Cause.** Key was shipped and bound only while a call waited, or for a stock that was asked often. A far call ran out of time first, and left nothing for the next. Its shipments also counted as stalled after 40 ms.
+**Cause.** Not traced. Probably such a call needs more round trips than fit in its 190 ms.
 
-**Fix.** A far stock keeps each pair's last request bound ahead, and its timers follow the round trip. See [the decision](../decisions/distance.md).
-
-**Tests.** `a_hundred_seeds_with_poor_lines_…` in `scenarios/lines.rs`, and `scripted/distance.rs`.
+**Test.** `a_hundred_seeds_with_poor_lines_…` in `scenarios/lines.rs`.

@@ -8,7 +8,7 @@ Figures are from the simulator, on two cities with standbys, unless they say oth
 | Change | What it gains by itself |
 |---|---|
 | No `Check` with a second member; a moved slave's keys wait for its ceiling | A warm rekey at 150 ms: 102 ms and marked, to 2.2 ms and unmarked |
-| One request bound ahead for each pair, ordered as if its call were waiting | A pair that asks every two minutes: always refused, to 2.2 ms. S88. |
+| One request bound ahead for each pair, ordered as if its call were waiting | A pair that asks every two minutes: always refused, to 2.2 ms |
 | Timers that grow by the measured round trip | No shipment is replaced, and no relay blamed, for being far |
 | A probe for each booking that a neighbour is silent about | Two bookings 7 to 14 ms apart had every later relay reported as silent, which marked 38 keys in 5,000 as single-path |
 | A node's own shipment no longer makes old news of a link fresh | A second stock's first call, 85 hops away, was refused as `shortage` |
