@@ -20,6 +20,8 @@ const SIGHTING_LASTS: Micros = 5 * SECOND;
 const SEEN_DOWN_FOR: Micros = 5 * MILLISECOND;
 /// A change of role at one end closes a link, and it is back with its key within this long.
 const REOPENS_WITHIN: Micros = 100 * MILLISECOND;
+/// Beyond this many links, news is often old and a booking slow to correct it. Other stocks must not take it for fresh meanwhile.
+const NEAR_HOPS: usize = 8;
 
 /// The best that is known of a link.
 #[derive(Clone, Copy)]
@@ -155,11 +157,12 @@ impl Levels {
 
     /// Allows for a shipment of this node's own before any report can show it.
     pub fn charge(&mut self, path: &[NodeId], bytes: u32, now: Micros) {
-        for hop in path.windows(2) {
+        for (place, hop) in path.windows(2).enumerate() {
             if let Some(link) = self.topology.link_index(hop[0], hop[1])
                 && let Some(quote) = self.quote(link, now)
             {
-                let (level, as_of) = (quote.level.saturating_sub(bytes), now - quote.age);
+                let as_of = if place < NEAR_HOPS { now } else { now - quote.age };
+                let level = quote.level.saturating_sub(bytes);
                 self.links[link].sighting = Some(Sighting { level, at: now, as_of });
             }
         }

@@ -66,7 +66,7 @@ impl Link {
 
     /// Passes on the bookings that pad is now held for. Returns those that will get none, each with the level
     /// that its source should be told.
-    pub fn settle_bookings(&mut self, env: &mut Env) -> Vec<(Booking, u32)> {
+    pub fn settle_bookings(&mut self, env: &Env) -> Vec<(Booking, u32)> {
         let mut lapsed = Vec::new();
         while let Some(settled) = self.outbound.next_settled(env.now) {
             match settled {
@@ -82,7 +82,6 @@ impl Link {
         {
             lapsed.push((booking, self.level(env)));
         }
-        self.outbound.first_lapse().into_iter().for_each(|at| env.wake_at(at));
         lapsed
     }
 

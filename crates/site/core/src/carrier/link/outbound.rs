@@ -9,8 +9,6 @@ use crate::{MILLISECOND, Micros, Path, SECOND};
 const HOLD: Micros = 2 * SECOND;
 /// How long a booking may wait for a grant, or for the other end to give up pad.
 pub(super) const PARK: Micros = 100 * MILLISECOND;
-/// And this much longer after a change of machine, since the witnesses that a grant needs may have had one too.
-const RESTARTS_WITHIN: Micros = 40 * MILLISECOND;
 
 pub(super) enum Settled {
     Held(Booking),
@@ -48,8 +46,7 @@ impl Outbound {
     pub fn restart(&mut self, now: Micros) {
         let Self { holds, parked, .. } = std::mem::take(self);
         let bookings = holds.into_values().map(|hold| hold.booking);
-        bookings.chain(parked.into_iter().map(|it| it.booking))
-            .for_each(|booking| self.park(now + RESTARTS_WITHIN, booking));
+        bookings.chain(parked.into_iter().map(|it| it.booking)).for_each(|booking| self.park(now, booking));
     }
 
     pub fn bytes(&self) -> u32 {
@@ -78,10 +75,6 @@ impl Outbound {
             (!std::mem::replace(&mut hold.is_reported, true)).then(|| (*ticket, hold.booking.path.clone()))
         };
         holds.filter_map(unreported).collect()
-    }
-
-    pub fn first_lapse(&self) -> Option<Micros> {
-        self.parked.iter().map(|parked| parked.until).min()
     }
 
     pub fn has_parked(&self) -> bool {
