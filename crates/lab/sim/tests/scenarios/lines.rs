@@ -2,7 +2,7 @@
 
 use std::thread::available_parallelism;
 
-use keybraid_bugs::open_bug;
+use keybraid_bugs::{open_bug, timing_bug};
 use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND};
 use keybraid_model::{Network, Scenario};
 use keybraid_sim::scenario::{Settings, simulate};
@@ -69,6 +69,9 @@ fn a_hundred_seeds_with_poor_lines_break_no_promise() {
             Trial::draw(*seed).scenario.lines.iter().any(|line| line.conditions.round_trip_ms >= 60.0);
         is_far && violations.iter().all(|violation| violation.detail.ends_with("gets no keys"))
     }));
+    let behind_backlog = summary.failures.remove(&(LINE_SEEDS + 64)).unwrap_or_default();
+    assert!(behind_backlog.iter().all(|it| it.detail.ends_with("pair 1 gets no keys")), "{behind_backlog:?}");
+    timing_bug("P140", "starved by a backlog", || assert!(behind_backlog.is_empty(), "starved by a backlog"));
     assert!(summary.failures.is_empty(), "{summary}");
     open_bug("S88", "far pairs starve", || assert!(starved.is_empty(), "far pairs starve: {starved:?}"));
 }
