@@ -26,10 +26,13 @@ pub async fn foresee(mut config: Current, mut role: watch::Receiver<Role>, engin
         if Instant::now() >= repeat_at {
             (told, repeat_at) = (BTreeSet::new(), Instant::now() + REPEAT_EVERY);
         }
-        let (loaded, is_active) = (config.borrow_and_update().clone(), *role.borrow_and_update() == Role::Active);
+        let (loaded, is_active) =
+            (config.borrow_and_update().clone(), *role.borrow_and_update() == Role::Active);
         let named = if is_active { named_pairs(&loaded) } else { BTreeSet::new() };
         for some in Vec::from_iter(named.difference(&told).cloned()).chunks(AT_ONCE) {
-            some.iter().cloned().for_each(|(node, grade, pair)| engine.input(Input::Foresee { node, grade, pair }));
+            some.iter()
+                .cloned()
+                .for_each(|(node, grade, pair)| engine.input(Input::Foresee { node, grade, pair }));
             sleep(PAUSE).await;
         }
         told = named;

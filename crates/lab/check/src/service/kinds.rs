@@ -26,8 +26,10 @@ impl Kinds {
         let between_sites = scenario.lines.iter().filter(|line| line.place.target().is_none());
         (0..).zip(between_sites).for_each(|(id, line)| lines.lay(id, line.clone(), Vec::new()));
         let is_far = |from, to| {
-            let delay = Route::fibre_delay(scenario.network.node(from).at_km, scenario.network.node(to).at_km);
-            2 * lines.least_delay(Route { from: MachineId::first(from), to: MachineId::first(to), delay }) >= FAR
+            let delay =
+                Route::fibre_delay(scenario.network.node(from).at_km, scenario.network.node(to).at_km);
+            2 * lines.least_delay(Route { from: MachineId::first(from), to: MachineId::first(to), delay })
+                >= FAR
         };
         let mut all = Vec::from_iter(sites.iter().map(|it| (is_far(it.source, it.destination), f64::MAX)));
         for pair in scenario.pairs() {

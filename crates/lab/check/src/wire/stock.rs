@@ -104,7 +104,8 @@ impl Stocks {
 
     pub fn bind_all(&mut self, id: StockId, binding: &Binding, report: &mut impl FnMut(Result<(), Breach>)) {
         let stock = self.stocks.entry(id).or_default();
-        let is_from_secrets_block = |cut: &KeySpans| cut.spans.iter().all(|span| span.block == binding.secret);
+        let is_from_secrets_block =
+            |cut: &KeySpans| cut.spans.iter().all(|span| span.block == binding.secret);
         if binding.keys.iter().all(is_from_secrets_block)
             && let Some(shipment) = stock.shipments.get_mut(&binding.secret)
         {
@@ -117,12 +118,7 @@ impl Stocks {
         binding.keys.iter().for_each(|cut| report(self.bind(id, cut, streams.as_ref())));
     }
 
-    fn bind(
-        &mut self,
-        stock: StockId,
-        cut: &KeySpans,
-        streams: Option<&KeyStreams>,
-    ) -> Result<(), Breach> {
+    fn bind(&mut self, stock: StockId, cut: &KeySpans, streams: Option<&KeyStreams>) -> Result<(), Breach> {
         match self.cut(stock, cut, streams)?.and_then(|key| self.bound.insert(cut.id, key)) {
             Some(_) => Err((Kind::RepeatedId, format!("bound two keys to {}", cut.id))),
             None => Ok(()),

@@ -108,7 +108,11 @@ impl World {
     pub fn ask_status(&mut self, node: NodeId, about: &IssueRequest) {
         if let Some(process) = self.process(self.host_of(self.favourite(node, &about.master))) {
             let pair = [about.master.clone(), about.slave.clone()];
-            self.give(LOCAL_DELAY, process, Input::Expect { node: about.slave_node, grade: about.grade, pair });
+            self.give(
+                LOCAL_DELAY,
+                process,
+                Input::Expect { node: about.slave_node, grade: about.grade, pair },
+            );
         }
     }
 

@@ -24,7 +24,13 @@ fn two_cities(km: u32, hops: u32) -> Network {
             let is_site = (2..6).contains(&i);
             let kind = if is_site { "standby" } else { "relay_only" };
             nodes.push(format!("{{ name = '{city}{i}', at_km = [{x}, {i}], {kind} = true }}"));
-            let others = if is_site { 6..9 } else if i < 2 { 2..9 } else { 0..0 };
+            let others = if is_site {
+                6..9
+            } else if i < 2 {
+                2..9
+            } else {
+                0..0
+            };
             others.for_each(|j| link(&format!("{city}{i}"), &format!("{city}{j}")));
         }
     }
@@ -32,7 +38,10 @@ fn two_cities(km: u32, hops: u32) -> Network {
         let mut last = format!("a{chain}");
         for i in 1..hops {
             let name = format!("t{chain}-{i}");
-            nodes.push(format!("{{ name = '{name}', at_km = [{}, {chain}], relay_only = true }}", km * i / hops));
+            nodes.push(format!(
+                "{{ name = '{name}', at_km = [{}, {chain}], relay_only = true }}",
+                km * i / hops
+            ));
             link(&std::mem::replace(&mut last, name.clone()), &name);
         }
         link(&last, &format!("b{chain}"));

@@ -79,7 +79,11 @@ fn a_slow_pair_has_one_request_ready_and_nothing_is_hoarded() {
             rekey_at_once(&mut net, pair);
             net.wait(gap / u64::from(pairs));
             net.sent.clear();
-            assert!(stock_bytes(&net) <= allowed, "{} bytes for {pairs} every {period_s} s", stock_bytes(&net));
+            assert!(
+                stock_bytes(&net) <= allowed,
+                "{} bytes for {pairs} every {period_s} s",
+                stock_bytes(&net)
+            );
         }
     }
 }
@@ -98,7 +102,8 @@ fn miss_nothing(net: &mut Net, pair: &Pair, delay: Micros, period: Micros) {
     net.wait(delay);
     for _ in 0..(3 * SECOND).div_ceil(period) {
         let next = net.now() + period;
-        net.try_rekey(pair).unwrap_or_else(|why| panic!("{why:?} at {} µs, every {period}, after {delay}", net.now()));
+        net.try_rekey(pair)
+            .unwrap_or_else(|why| panic!("{why:?} at {} µs, every {period}, after {delay}", net.now()));
         net.wait(next.saturating_sub(net.now()));
     }
 }
@@ -134,7 +139,8 @@ fn nor_does_a_crash_at_the_slaves_site() {
 #[test]
 fn an_heir_keeps_the_order_of_a_pair_that_has_changed_size_or_grade() {
     let (mut net, pair) = warm(150);
-    let others = [pair.clone().with(|it| it.key_bytes = 64), pair.clone().with(|it| it.grade.shielded = true)];
+    let others =
+        [pair.clone().with(|it| it.key_bytes = 64), pair.clone().with(|it| it.grade.shielded = true)];
     for other in others {
         net.within(5 * SECOND, |net| net.try_rekey(&other).is_ok());
         net.world().hand_over(WEST);

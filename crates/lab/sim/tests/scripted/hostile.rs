@@ -194,7 +194,14 @@ fn a_replayed_hello_costs_an_idle_stock_no_key() {
     net.rekey(&pair);
     net.wait(5 * SECOND);
     let channel = ChannelId::Stock(StockId { source: A, destination: B, grade: pair.request.grade });
-    let hello = Packet::Hello(Hello { channel, run: 1, challenge: 1, secrets: Vec::new(), is_reply: false, asked_at: 0 });
+    let hello = Packet::Hello(Hello {
+        channel,
+        run: 1,
+        challenge: 1,
+        secrets: Vec::new(),
+        is_reply: false,
+        asked_at: 0,
+    });
     let start = net.sent.len();
     for _ in 0..600 {
         net.world().inject(B, A, hello.encode());

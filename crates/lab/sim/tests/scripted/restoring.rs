@@ -48,7 +48,14 @@ fn keys_are_not_sent_again_to_a_node_that_has_said_that_it_lost_its_disk_again()
 
     // B falls silent with its links still in use, and says only that it holds no secret.
     net.begin(Fault::Pause(B));
-    let hello = Hello { channel: last.channel, run: 1, challenge: 1, secrets: Vec::new(), is_reply: false, asked_at: 0 };
+    let hello = Hello {
+        channel: last.channel,
+        run: 1,
+        challenge: 1,
+        secrets: Vec::new(),
+        is_reply: false,
+        asked_at: 0,
+    };
     net.world().inject(B, A, Packet::Hello(hello).encode());
     net.wait(10 * MILLISECOND);
     let start = net.sent.len();

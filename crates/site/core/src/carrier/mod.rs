@@ -179,9 +179,14 @@ impl Carrier {
     pub fn book(&mut self, env: &mut Env, mut booking: Booking) {
         let Some(next) = after(env.me(), &booking.path) else {
             if booking.bytes > 0 {
-                env.send(booking.path[0], &Packet::Booked { ticket: booking.ticket, levels: booking.levels.clone() });
+                env.send(
+                    booking.path[0],
+                    &Packet::Booked { ticket: booking.ticket, levels: booking.levels.clone() },
+                );
             }
-            return self.events.extend(booking.introduces.is_some().then_some(CarrierEvent::Introduced(booking)));
+            return self
+                .events
+                .extend(booking.introduces.is_some().then_some(CarrierEvent::Introduced(booking)));
         };
         let is_agreed = is_next_link_agreed(env, &booking.path, &booking.generations);
         let link = self.links.get_mut(&next).filter(|link| is_agreed && link.is_usable(env.now));

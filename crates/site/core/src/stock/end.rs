@@ -26,8 +26,8 @@ use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::{
-    BlockId, Envelope, ForwardingMessage, KeyClaim, Message, PoolMessage, ShippingMessage, StockId, TermsMessage,
-    Ticket,
+    BlockId, Envelope, ForwardingMessage, KeyClaim, Message, PoolMessage, ShippingMessage, StockId,
+    TermsMessage, Ticket,
 };
 use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND, StockStatus};
 
@@ -187,18 +187,18 @@ impl End {
 
     fn on_opened(&mut self, cx: &mut Context, was_open: bool) {
         self.opened_ahead = None;
-                if was_open {
-                    self.shared.shipping.stall_launched();
-                }
-                if was_open && self.source.is_some() {
-                    cx.common.ledger.pairs.pass_all(self.shared.id.destination);
-                }
-                self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
-                (self.shared.unsent, self.shared.known_moves) = Default::default();
-                self.rivals = Rivals::open(cx.common.ledger.account(self.shared.id).complete_to);
-                self.blind_told = 0;
-                self.shared.pool.open_session(&mut self.shared.channel);
-                self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
+        if was_open {
+            self.shared.shipping.stall_launched();
+        }
+        if was_open && self.source.is_some() {
+            cx.common.ledger.pairs.pass_all(self.shared.id.destination);
+        }
+        self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
+        (self.shared.unsent, self.shared.known_moves) = Default::default();
+        self.rivals = Rivals::open(cx.common.ledger.account(self.shared.id).complete_to);
+        self.blind_told = 0;
+        self.shared.pool.open_session(&mut self.shared.channel);
+        self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
     }
 
     fn on_pool_message(&mut self, env: &mut Env, message: PoolMessage) {
@@ -323,7 +323,9 @@ impl End {
         }
         self.ledger_sync.compare(cx.env, cx.common, shared);
         match &mut self.source {
-            Some(source) => source.advance(cx, shared, self.ledger_sync.may_bind() || self.opened_ahead.is_some()),
+            Some(source) => {
+                source.advance(cx, shared, self.ledger_sync.may_bind() || self.opened_ahead.is_some())
+            }
             None => shared.shipping.check_progress(cx.env, cx.carrier, &shared.channel, |_| false),
         }
         shared.pool.advance(cx.env, &mut shared.channel);

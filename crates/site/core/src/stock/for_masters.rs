@@ -36,7 +36,9 @@ impl Stocks {
         for stock in stocks.filter(|stock| stock.destination != stock.source) {
             let end = self.table.activate(env, stock);
             if !end.is_current(env, order.arrived) {
-                awaited = awaited.max(Some(end.ledger_sync.is_answer_due(env.now, order.arrived + end.shared.round_trip())));
+                awaited = awaited.max(Some(
+                    end.ledger_sync.is_answer_due(env.now, order.arrived + end.shared.round_trip()),
+                ));
             }
         }
         match awaited {

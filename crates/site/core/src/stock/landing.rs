@@ -98,7 +98,10 @@ impl Landing {
 
     /// Whether this block's waybill has come, with word of a secret, and its lanes have yet to.
     pub fn awaits_secret(&self, block: BlockId) -> bool {
-        self.parts.get(&block).and_then(|parts| parts.waybill.as_ref()).is_some_and(|it| it.manifest.has_secret)
+        self.parts
+            .get(&block)
+            .and_then(|parts| parts.waybill.as_ref())
+            .is_some_and(|it| it.manifest.has_secret)
     }
 
     pub fn lacks_waybills(&self) -> bool {

@@ -238,7 +238,12 @@ impl Stocks {
             }
             CarrierEvent::Booked(ticket, levels, hello) => {
                 if let Some(end) = self.table.activate_shipper(ticket) {
-                    end.on_introduced(&mut Context { env, carrier, common: &mut self.common }, ticket, &levels, &hello);
+                    end.on_introduced(
+                        &mut Context { env, carrier, common: &mut self.common },
+                        ticket,
+                        &levels,
+                        &hello,
+                    );
                 }
             }
             CarrierEvent::Landed(ticket, manifest, bytes) => {

@@ -159,7 +159,15 @@ impl Regulars {
 impl Regular {
     fn new(now: Micros, stock: StockId) -> Self {
         let (last, asked_at, bytes_per_hour) = Default::default();
-        Self { stock, count: 1, key_bytes: DEFAULT_KEY_BYTES, last, expected_since: now, asked_at, bytes_per_hour }
+        Self {
+            stock,
+            count: 1,
+            key_bytes: DEFAULT_KEY_BYTES,
+            last,
+            expected_since: now,
+            asked_at,
+            bytes_per_hour,
+        }
     }
 }
 

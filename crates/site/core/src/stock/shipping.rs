@@ -312,7 +312,16 @@ impl Shipping {
         let introduces = (channel.needs_seed(env.now) && !channel.is_open()).then_some(stock.grade);
         let booking = |env: &Env, ticket, path: &Path, bytes, claim| {
             let (levels, generations) = (Vec::new(), env.config.topology.generations_along(path));
-            Booking { ticket, path: path.clone(), bytes, claim, levels, refused_percent, generations, introduces }
+            Booking {
+                ticket,
+                path: path.clone(),
+                bytes,
+                claim,
+                levels,
+                refused_percent,
+                generations,
+                introduces,
+            }
         };
         for (ticket, Lane { path, bytes, claim, booked, .. }) in shipment.tickets().zip(&mut shipment.lanes) {
             carrier.expect_load(path, *bytes, env.now);
@@ -397,8 +406,9 @@ impl Shipping {
     }
 
     pub fn on_arrived(&mut self, carrier: &mut Carrier, span: Span, receipt: Receipt) -> Option<Shipment> {
-        let is_it =
-            |shipment: &Shipment| shipment.is_launched() && shipment.span() == span && shipment.receipt == receipt;
+        let is_it = |shipment: &Shipment| {
+            shipment.is_launched() && shipment.span() == span && shipment.receipt == receipt
+        };
         self.remove_if(carrier, is_it).pop()
     }
 
@@ -413,7 +423,8 @@ impl Shipping {
 
     /// Whether a shipment is on its way, and no node on its lanes has been found silent.
     pub fn is_moving(&self) -> bool {
-        self.live().any(|it| it.lanes.iter().all(|lane| lane.booked || lane.silent.is_none() && !lane.awaits_last))
+        self.live()
+            .any(|it| it.lanes.iter().all(|lane| lane.booked || lane.silent.is_none() && !lane.awaits_last))
     }
 
     /// Gives up each shipment that has a lane on such a path. If it arrives after all, it is discarded.
@@ -427,7 +438,13 @@ impl Shipping {
     }
 
     /// Marks slow shipments as stalled, and gives up on hopeless ones.
-    pub fn check_progress(&mut self, env: &mut Env, carrier: &mut Carrier, channel: &Channel, is_urgent: impl Fn(&Purpose) -> bool) {
+    pub fn check_progress(
+        &mut self,
+        env: &mut Env,
+        carrier: &mut Carrier,
+        channel: &Channel,
+        is_urgent: impl Fn(&Purpose) -> bool,
+    ) {
         let (is_away, direct) = (self.is_destination_away(), channel.liveness.round_trip);
         for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.stalled) {
             let hops = shipment.longest_lane() as u64;

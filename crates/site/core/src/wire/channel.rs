@@ -7,19 +7,6 @@ use super::spans::{ChannelId, RunId, SecretId};
 use crate::encoding;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hello {
-    pub channel: ChannelId,
-    pub run: RunId,
-    pub challenge: u64,
-    /// The secrets that the sender holds, newest first.
-    pub secrets: Vec<SecretId>,
-    /// This answers a `Hello`, and needs none in return.
-    pub is_reply: bool,
-    /// When the question was put, by the clock of the end that put it.
-    pub asked_at: crate::Micros,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
     pub channel: ChannelId,
     pub from_leader: bool,

@@ -8,6 +8,7 @@ mod channel;
 mod check;
 mod editions;
 mod forwarding;
+mod hello;
 mod hybrid;
 mod ledger;
 mod link;

@@ -4,7 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::channel::{Body, Envelope, Hello};
+use super::channel::{Body, Envelope};
+use super::hello::Hello;
 use super::editions::EditionsMessage;
 use super::hybrid::HybridMessage;
 use super::link::{Naming, Offer, Recorded};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::channel::Hello;
+use super::hello::Hello;
 use super::spans::{BlockId, RunId, Span};
 use crate::{Grade, NodeId, Path, Priority, StockId};
 

@@ -244,7 +244,10 @@ fn is_unable(reply: &Reply) -> bool {
 
 fn is_final(reply: &Reply) -> bool {
     reply.status.is_success()
-        || matches!(refusal(reply), Some(Refusal::Shortage | Refusal::Quota | Refusal::RateLimit | Refusal::WarmingUp))
+        || matches!(
+            refusal(reply),
+            Some(Refusal::Shortage | Refusal::Quota | Refusal::RateLimit | Refusal::WarmingUp)
+        )
 }
 
 /// Callers lose a machine together, and must not all shake hands with it in the second that it returns.

@@ -48,7 +48,11 @@ pub struct KeyService {
 }
 
 /// Of the stock that serves this master and slave.
-pub fn stock_grade(config: &Loaded, names: [&str; 2], [master, slave]: [keybraid_config::Enrolment; 2]) -> Grade {
+pub fn stock_grade(
+    config: &Loaded,
+    names: [&str; 2],
+    [master, slave]: [keybraid_config::Enrolment; 2],
+) -> Grade {
     let grade = master.grade_with(slave);
     match config.core.topology.guarantees.rate(names, [master.node, slave.node], grade.shielded) {
         Some(_) => Grade { priority: keybraid_core::Priority::Guaranteed, ..grade },

@@ -61,7 +61,9 @@ pub async fn dial(
     let (error, retry_after) = match connect(&config, &names, peer).await {
         Err(error) => (error, RETRY_UNREACHABLE),
         Ok(socket) => {
-            match Box::pin(within(HANDSHAKE_LIMIT, handshake_out(socket, config, peer, None, Some(&drain)))).await {
+            match Box::pin(within(HANDSHAKE_LIMIT, handshake_out(socket, config, peer, None, Some(&drain))))
+                .await
+            {
                 Ok((stream, _, identity)) => {
                     return connection::run(stream, peer, identity, drain, true, events).await;
                 }

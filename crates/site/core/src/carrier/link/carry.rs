@@ -32,7 +32,10 @@ impl Link {
         match self.leads() {
             true => {
                 !env.tenure.may_grant()
-                    || self.pool.granting_since().is_some_and(|since| env.now >= since + PARK + self.round_trip())
+                    || self
+                        .pool
+                        .granting_since()
+                        .is_some_and(|since| env.now >= since + PARK + self.round_trip())
             }
             false => self.peer_beat.reserve_locked,
         }

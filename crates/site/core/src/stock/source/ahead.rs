@@ -27,11 +27,13 @@ impl Source {
     pub(super) fn provide_for_regulars(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) {
         let (now, demand) = (cx.env.now, &self.supply.demand);
         let wants = cx.common.regulars.wants(shared.id).filter(|_| shared.is_far(now));
-        self.supply.spare_in_lot = wants.map(|it| (it.bytes_per_hour / (3600 / LOT_S)).min(MAX_LOT.into()) as u32);
+        self.supply.spare_in_lot =
+            wants.map(|it| (it.bytes_per_hour / (3600 / LOT_S)).min(MAX_LOT.into()) as u32);
         self.is_behind = false;
         let Some(wants) = wants else { return };
         let (mut targets, rate) = (wants.keys_by_size.clone(), demand.per_second(now));
-        let rate = (wants.bytes_per_hour as f64 / 3600.0).clamp(rate, if demand.is_young(now) { YOUNG * rate } else { rate });
+        let rate = (wants.bytes_per_hour as f64 / 3600.0)
+            .clamp(rate, if demand.is_young(now) { YOUNG * rate } else { rate });
         let lead_s = (LEAD + LEAD_TRIPS * shared.round_trip()) as f64 / SECOND as f64;
         for (key_bytes, share) in demand.sizes.usual() {
             let more = (share * lead_s * rate) as u32 / key_bytes;

@@ -303,10 +303,17 @@ impl ReadyKeys {
     }
 
     /// Renumbers carried-over keys, up to the `most` for the count of each size. Returns whether there were any.
-    pub fn renumber_carried(&mut self, cx: &mut Context, shared: &mut Shared, most: impl Fn(u32) -> u32) -> bool {
+    pub fn renumber_carried(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        most: impl Fn(u32) -> u32,
+    ) -> bool {
         let sizes = self.by_size.iter().filter(|(_, ready)| ready.is_overtaken(self.carried_to));
         let sizes = Vec::from_iter(sizes.map(|(key_bytes, _)| *key_bytes));
-        sizes.iter().for_each(|size| _ = self.renumber(cx, shared, *size, self.carried_to, most(self.count(*size))));
+        sizes
+            .iter()
+            .for_each(|size| _ = self.renumber(cx, shared, *size, self.carried_to, most(self.count(*size))));
         !sizes.is_empty()
     }
 
