@@ -26,6 +26,7 @@ mod terms;
 mod views;
 mod witness;
 
+pub use hello::*;
 pub use self::binding::*;
 pub use self::channel::*;
 pub use self::check::*;

@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::channel::{Body, Envelope};
-use super::hello::Hello;
 use super::editions::EditionsMessage;
+use super::hello::Hello;
 use super::hybrid::HybridMessage;
 use super::link::{Naming, Offer, Recorded};
 use super::machine::MachineMessage;
