@@ -26,7 +26,6 @@ mod terms;
 mod views;
 mod witness;
 
-pub use hello::*;
 pub use self::binding::*;
 pub use self::channel::*;
 pub use self::check::*;
@@ -50,6 +49,7 @@ pub use self::views::*;
 pub use self::witness::*;
 pub use crate::StockId;
 pub use crate::encoding::Unreadable;
+pub use hello::*;
 
 /// Nodes connect only if this is the same at both. Raise it when safety rests on a new field or kind,
 /// which an older node would skip in silence.
