@@ -441,6 +441,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P52](P52.md) (**open**): a lossy standby can cost its healthy partner a rekey
 - [P53](P53.md) (**open**): longer check values cost capacity where key is thin
 - [P110](P110.md) (**open**): bulk is refused on young links that have key to spare
+- [P140](P140.md) (**open**): a backlog of shielded keys is sent again one by one
 
 ## Checks that judge wrongly
 
