@@ -1,7 +1,5 @@
 # A34: `revoke` did not erase keys whose owner the master's node had forgotten
 
-**Known issue.** A revoked key can no longer be collected, but stays on disk for its lifetime, if its master's node lost its disk within 2 s of the issue, or both nodes lost theirs in turn.
-
 **Found by** a model testing clients, which put the data folders beside their earlier configuration after a `revoke`, and collected the keys.
 
 **How it showed.** The master's node lost its disk, or was killed within 2 s of the issue. A later `revoke` left the waiting keys on both disks for their lifetime.
@@ -11,8 +9,8 @@
 **Fix.** The source stores the owner with the audit entry ([L31](L31.md)). After 2 s it tells the destination the owner of each key that still waits, and a new session tells the newest 2,048 again.
 Either node then erases a revoked key, and tells the other. The destination gives the source a second's start, and enters the key as expired itself if it has to act. Keepers hear the owners of [shares](L33.md) in the same way.
 
-**What is left.** Nobody knows the owner if the source loses its disk within those 2 s, or if both nodes lose theirs in turn. Such a key is dead at once, and is erased by its lifetime.
-`keys_are_erased_although_no_node_remembers_whose_they_are` shows both, and is expected to fail.
+Nobody knew the owner if the source lost its disk within those 2 s, or if both nodes lost theirs in turn. The source's [recorder](../decisions/recorders.md) now has it before the reply leaves, and gives it back.
+`keys_are_erased_although_no_node_remembers_whose_they_are` shows both.
 
 **Why the destination cannot decide alone.** Without the owner, it holds the same bytes whether the key is the revoked pair's or another's. The tag that would tell is in the ID, which only the slave brings. Erasing such keys on a revocation would lose other pairs' keys.
 

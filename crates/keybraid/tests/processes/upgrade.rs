@@ -444,7 +444,7 @@ async fn the_first_change_gives_the_directory_a_format_and_a_later_one_is_refuse
     Released::each(async |released| {
         released.run("admin --offline sync").succeeds();
         for (name, from, to, refusal) in [
-            ("map.json", "\"format\": 1", "\"format\": 2", "later release"),
+            ("map.json", "\"format\": 2", "\"format\": 3", "later release"),
             ("inventory.json", "\"valid_days\"", "\"later\": 1, \"valid_days\"", "unknown field"),
         ] {
             let path = released.path("operator").join(name);

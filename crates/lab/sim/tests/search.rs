@@ -144,7 +144,6 @@ fn a_seed_replays_exactly() {
 #[cfg(debug_assertions)]
 mod planted {
     use std::collections::VecDeque;
-    use std::ops::Range;
 
     use keybraid_check::Violation;
     use keybraid_check::ViolationKind::{self, *};
@@ -156,11 +155,11 @@ mod planted {
         is_caught_in(0..2000, bug, kinds);
     }
 
-    fn is_caught_in(seeds: Range<u64>, bug: Bug, kinds: &[ViolationKind]) {
+    fn is_caught_in(seeds: impl Iterator<Item = u64>, bug: Bug, kinds: &[ViolationKind]) {
         is_caught_as(seeds, bug, |found| kinds.contains(&found.kind));
     }
 
-    fn is_caught_as(seeds: Range<u64>, bug: Bug, is_sign: impl Fn(&Violation) -> bool) {
+    fn is_caught_as(seeds: impl Iterator<Item = u64>, bug: Bug, is_sign: impl Fn(&Violation) -> bool) {
         let shows_bug = |(_, violations): &(u64, Vec<Violation>)| violations.iter().any(&is_sign);
         let (seed, _) = run_planted(seeds, bug).find(shows_bug).expect("some seed shows the bug");
         assert_eq!(Trial::draw(seed).run(None).violations, [], "the bug is what fails seed {seed}");
@@ -168,7 +167,7 @@ mod planted {
     }
 
     /// Runs ahead on every core, but yields in order, so the result does not depend on their number.
-    fn run_planted(seeds: Range<u64>, bug: Bug) -> impl Iterator<Item = (u64, Vec<Violation>)> {
+    fn run_planted(seeds: impl Iterator<Item = u64>, bug: Bug) -> impl Iterator<Item = (u64, Vec<Violation>)> {
         let mut threads = seeds.map(move |seed| {
             std::thread::spawn(move || {
                 plant(Some(bug));
@@ -281,7 +280,8 @@ mod planted {
 
     #[test]
     fn moving_a_master_whose_old_home_may_still_issue() {
-        is_caught(Bug::MoveUnfenced, &[IdOrder]);
+        let moves_a_master = |seed: &u64| Trial::draw(*seed).to_string().contains("application: \"master");
+        is_caught_in((0..20_000).filter(moves_a_master), Bug::MoveUnfenced, &[IdOrder]);
     }
 
     #[test]

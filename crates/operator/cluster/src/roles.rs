@@ -60,9 +60,14 @@ impl Operator {
         }
     }
 
-    /// The operator's word that this machine's partner has stopped, and will stay so or start afresh.
+    /// The operator's word that this machine's partner has stopped, and will stay so or start afresh. For a node's sole
+    /// machine that waits for its recorder, the word is that no copy of it runs.
     pub async fn take_over(&self, machine: MachineId) -> Result<()> {
-        self.require_standby(machine.node)?;
+        if let Err(cause) = self.require_standby(machine.node) {
+            let report = self.machine_status(machine).await;
+            let waits = report.is_ok_and(|report| report.status.machine.awaited_recorder.is_some());
+            return if waits { self.vouch_for(machine).await } else { Err(cause) };
+        }
         let [name, partner] = [machine, machine.partner()].map(|it| self.map.machine_name(it));
         match tokio::join!(self.machine_status(machine), self.machine_status(machine.partner())) {
             (Ok(_), Ok(_)) => bail!("{partner:?} is running; stop it first"),
@@ -77,14 +82,16 @@ impl Operator {
         self.vouch_for(machine).await
     }
 
-    /// The same for every machine that waits and whose partner does not answer. Returns how each fared,
+    /// The same for every machine that waits and whose partner or recorder does not answer. Returns how each fared,
     /// with a failure for each site of which neither machine answers.
     pub async fn take_over_all(&self) -> Vec<(MachineId, Result<()>)> {
         let reports = self.statuses().await.into_iter();
         let roles: BTreeMap<_, _> =
             reports.filter_map(|(machine, report)| Some((machine, report.ok()?.status.machine))).collect();
         let waiting = roles.iter().filter(|(machine, status)| {
-            status.has_standby && status.role == Role::Waiting && !roles.contains_key(&machine.partner())
+            let waits =
+                status.has_standby && status.role == Role::Waiting || status.awaited_recorder.is_some();
+            waits && !roles.contains_key(&machine.partner())
         });
         let mut outcomes = join_all(waiting.map(async |(it, _)| (*it, self.vouch_for(*it).await))).await;
         for standby in self.map.machines().filter(|machine| machine.side == Side::Second) {
@@ -123,9 +130,9 @@ impl Operator {
 
     async fn vouch_for(&self, machine: MachineId) -> Result<()> {
         self.begin(machine, TAKE_OVER_PATH).await?;
-        self.wait_for(machine, "active", |report| report.status.machine.role == Role::Active)
-            .await
-            .context(Begun)
+        let serves: Test =
+            |it| it.status.machine.role == Role::Active && it.status.machine.awaited_recorder.is_none();
+        self.wait_for(machine, "active", serves).await.context(Begun)
     }
 
     /// Returns once this active machine holds the vote, which it keeps for a while although its partner follows.

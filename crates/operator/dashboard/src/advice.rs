@@ -161,7 +161,7 @@ fn advice(kind: AlarmKind) -> &'static str {
             "The node would stop if its active machine failed now. Bring back its other machine, or its witnesses."
         }
         AlarmKind::NoActive => {
-            "It waits for its partner or for a vote, and refuses every call. Start them, or let them reach it. If every machine that \
+            "It waits for its partner, its recorder or a vote, and refuses every call. Start them, or let them reach it. If every machine that \
              does not answer is off, run `admin DIR take-over --all`. This machine may be behind its partner: \
              that then discards its reserves, and can lose keys between the site's own applications."
         }

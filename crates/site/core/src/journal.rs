@@ -6,6 +6,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding;
+use crate::facts::Facts;
 use crate::planted::{self, Bug};
 use crate::wire::{ChannelId, MaskName, Span, StockId};
 use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, SECOND};
@@ -54,6 +55,8 @@ pub(crate) enum Record {
     Compared(StockId),
     /// What a source knows of a key that it no longer holds, or has yet to get back.
     Deed(StockId, KeyId),
+    /// The machine's own, as that node's recorder. The name of a fact's record follows.
+    Recorded(NodeId),
     /// By a digest of the pair's names.
     Regular(u64),
 }
@@ -100,6 +103,7 @@ impl<T> Pending<T> {
 /// Commits are numbered from 1 in each run.
 #[derive(Default)]
 pub(crate) struct Journal {
+    pub facts: Facts,
     open: Batch,
     /// When the open batch was first seen to hold anything.
     open_since: Option<Micros>,
@@ -123,9 +127,13 @@ impl Journal {
     }
 
     /// Has the node's recorder keep this, if it has one.
-    pub fn tell<T: Serialize>(&mut self, _record: Record, _value: impl FnOnce() -> T) {}
+    pub fn tell<T: Serialize>(&mut self, record: Record, value: impl FnOnce() -> T) {
+        self.facts.change(|| (record.key(), Some(encoding::encode(&value()))));
+    }
 
-    pub fn untell(&mut self, _record: Record) {}
+    pub fn untell(&mut self, record: Record) {
+        self.facts.change(|| (record.key(), None));
+    }
 
     pub fn audit(&mut self, entry: AuditEntry) {
         self.open.audit.push(entry);

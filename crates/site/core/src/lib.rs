@@ -58,6 +58,7 @@ mod channel;
 mod decay;
 mod encoding;
 mod env;
+mod facts;
 mod generations;
 #[cfg(test)]
 mod golden;

@@ -31,6 +31,12 @@ pub enum Bug {
     ReplyUnconfirmed,
     /// Issue keys without asking their destination whether a copy of this machine has served.
     SkipCheck,
+    /// Lead without sealing the last view's recorder, or fetching its facts.
+    SkipSeal,
+    /// As a recorder, go on confirming a leader after a successor's seal.
+    ConfirmWhenSealed,
+    /// As a recorder, call facts stored before they are written.
+    RecordInMemory,
     /// Count a commit as durable before the standby has it.
     CommitToOneDisk,
     /// Use reserve once the members have erased it, before a view's base says so.

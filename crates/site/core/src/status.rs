@@ -64,6 +64,12 @@ pub struct MachineStatus {
     /// It may serve without its partner, which therefore cannot.
     #[serde(default)]
     pub is_alone: bool,
+    /// The witness that confirms the node's replies and keeps its facts, while no standby does.
+    #[serde(default)]
+    pub recorder: Option<NodeId>,
+    /// This machine cannot lead until that recorder has answered.
+    #[serde(default)]
+    pub awaited_recorder: Option<NodeId>,
     /// How often this process has become the active one by a vote, a handover or an operator's word.
     pub takeovers: u64,
     /// It answers calls, itself or through its partner, and its disk works. Some calls need no more than that.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::planted::{self, Bug};
 use crate::pool::Ruling;
-use crate::view::register::{Member, View, Witness};
+use crate::view::register::{Member, Recorders, View, Witness};
 use crate::wire::{Incarnation, Position};
 use crate::{MachineId, NodeId, serials};
 
@@ -30,11 +30,22 @@ pub(crate) enum Aim {
     Renew { base: Position, floor: Option<u64> },
 }
 
+/// Where the node's facts are to be kept, besides its own machines.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Keeping {
+    pub recorder: Option<Member>,
+    /// The leader's. It sends the last recorder nothing from a later one.
+    pub position: Position,
+    /// The second member has stored every fact.
+    pub is_whole: bool,
+}
+
 pub(crate) struct Draft {
     pub aim: Aim,
     pub nonce: u64,
     pub leader: Member,
     pub follower: Option<Member>,
+    pub keeping: Keeping,
     pub machines: Vec<MachineId>,
     pub witnesses: Vec<Witness>,
     pub begins_lineage: bool,
@@ -44,6 +55,15 @@ pub(crate) struct Draft {
 impl Witness {
     pub(crate) fn unnamed(node: NodeId) -> Self {
         Self { machine: node.into(), run: None }
+    }
+}
+
+impl Recorders {
+    fn successors(&self, Keeping { recorder, position, is_whole }: Keeping) -> Self {
+        let former = self.former.iter().copied().chain(self.member.map(|it| (it.machine, position)));
+        let is_needed =
+            |(it, _): &(MachineId, Position)| !is_whole && Some(*it) != recorder.map(|it| it.machine);
+        Self { member: recorder, former: former.filter(is_needed).collect() }
     }
 }
 
@@ -77,9 +97,17 @@ impl View {
         };
         assert!(base >= self.base, "invariant 4: a base never falls");
         assert!(serials.end >= self.serials.end, "invariant 6: serials never fall");
+        assert!(draft.follower.and(draft.keeping.recorder).is_none(), "a view has at most two members");
+        let recorders = self.recorders.successors(match draft.aim {
+            Aim::Renew { .. } => draft.keeping,
+            Aim::Lead { .. } => {
+                let position = Position { incarnation: Incarnation { nonce: 0, ..name }, commits: 0 };
+                Keeping { position, is_whole: false, ..draft.keeping }
+            }
+        });
         let Draft { leader, follower, machines, witnesses, .. } = draft;
         let (leader, followers) = (Some(leader), Vec::from_iter(follower));
-        Self { name, lineage: self.lineage, leader, followers, machines, witnesses, base, serials }
+        Self { name, lineage: self.lineage, leader, followers, machines, witnesses, base, serials, recorders }
     }
 
     /// What becomes of the reserves on the disk from which its leader starts.
@@ -101,6 +129,7 @@ impl View {
     /// Whether it is a view of this node, and leaves room for successors. Only a damaged or false one is not.
     pub(crate) fn is_plausible(&self, node: NodeId) -> bool {
         self.machines.iter().all(|it| it.node == node)
+            && self.recorders.machines().all(|it| it.node != node)
             && self.name.number < 1 << 62
             && self.base.incarnation.number <= self.name.number
             && serials::leaves_room(self.serials.end)

@@ -2,8 +2,21 @@
 //!
 //! Links, stocks and calls learn that only here. The protocols that decide it report here.
 
-use crate::Micros;
+use crate::facts::{Fate, Ticket};
 use crate::journal::{self, Journal, Record};
+use crate::{Micros, NodeId};
+
+/// The second member of the node's view, which shows that no copy of this run serves too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Second {
+    /// The machine holds each reply until that has confirmed it.
+    Standby,
+    /// There is one that answers, or is about to be.
+    Recorder,
+    Lacking,
+    /// The node has no witnesses.
+    Impossible,
+}
 
 /// A history that this disk does not show.
 struct LostHistory {
@@ -17,7 +30,10 @@ pub(crate) struct Tenure {
     may_grant: bool,
     disk_may_be_old: bool,
     lost: Option<LostHistory>,
-    is_alone: bool,
+    second: Second,
+    needs_second: bool,
+    recorder: Option<NodeId>,
+    has_standby: bool,
     stands_alone: bool,
     unrivalled_as_of: Option<Micros>,
     awaits_confirmation: bool,
@@ -46,14 +62,38 @@ impl Tenure {
         self.disk_may_be_old || self.lost.as_ref().is_some_and(|lost| serial < lost.ceiling)
     }
 
-    /// No follower confirms its replies, so nothing else shows that no copy of it serves too.
+    /// No second member confirms its replies, so nothing else shows that no copy of it serves too.
     pub fn is_alone(&self) -> bool {
-        self.is_alone
+        matches!(self.second, Second::Lacking | Second::Impossible)
     }
 
-    /// It is alone, or an operator has told it to be, since its partner may be about to leave. Its voters may never agree.
+    /// It is alone, but need not be. Whatever must outlast its disk waits meanwhile.
+    pub fn lacks_second(&self) -> bool {
+        self.second == Second::Lacking
+    }
+
+    /// It has had a call or a stock, so it is more than a relay.
+    pub fn needs_second(&self) -> bool {
+        self.needs_second
+    }
+
+    /// Its commits reach a second machine, with their bytes.
+    pub fn has_standby(&self) -> bool {
+        self.has_standby
+    }
+
+    #[expect(dead_code, reason = "masks are about to use it")]
+    pub fn recorder(&self) -> Option<NodeId> {
+        self.recorder
+    }
+
+    /// It has no standby, or an operator has said that this may be about to leave. Its voters may never agree.
     pub fn may_be_left_alone(&self) -> bool {
-        self.is_alone || self.stands_alone
+        !self.has_standby || self.stands_alone
+    }
+
+    pub fn fate(&self, journal: &Journal, ticket: Ticket) -> Fate {
+        if self.second == Second::Impossible { Fate::Stored } else { journal.facts.fate(ticket) }
     }
 
     /// See [`Input::Leaving`](crate::Input::Leaving).
@@ -63,7 +103,8 @@ impl Tenure {
 
     /// Whether it has been shown that no copy of this node had taken over by then. If not, that is asked for.
     pub fn confirm_since(&mut self, since: Micros) -> bool {
-        let is_shown = !self.is_alone || self.unrivalled_as_of >= Some(since);
+        let is_shown = matches!(self.second, Second::Standby | Second::Impossible)
+            || self.unrivalled_as_of >= Some(since);
         self.awaits_confirmation |= !is_shown;
         is_shown
     }
@@ -76,7 +117,10 @@ impl Tenure {
             may_grant: false,
             disk_may_be_old: true,
             lost: None,
-            is_alone: true,
+            second: Second::Lacking,
+            needs_second: false,
+            recorder: None,
+            has_standby: false,
             stands_alone: false,
             unrivalled_as_of: None,
             awaits_confirmation: false,
@@ -92,10 +136,19 @@ impl Tenure {
         self.disk_may_be_old = may_be_old;
     }
 
-    /// Returns whether [`is_alone`](Self::is_alone) has changed.
-    pub fn set_alone(&mut self, is_alone: bool, stands_alone: bool) -> bool {
-        self.stands_alone = stands_alone;
-        std::mem::replace(&mut self.is_alone, is_alone) != is_alone
+    /// Returns whether any call may now go on.
+    pub fn set_cover(&mut self, second: Second, has_standby: bool, stands_alone: bool) -> bool {
+        let before = (self.second, self.has_standby);
+        (self.second, self.has_standby, self.stands_alone) = (second, has_standby, stands_alone);
+        before != (second, has_standby)
+    }
+
+    pub fn set_recorder(&mut self, recorder: Option<NodeId>) {
+        self.recorder = recorder;
+    }
+
+    pub fn want_second(&mut self) {
+        self.needs_second = true;
     }
 
     pub fn leave_until(&mut self, until: Micros) {
@@ -107,8 +160,9 @@ impl Tenure {
         std::mem::take(&mut self.awaits_confirmation)
     }
 
-    pub fn on_confirmed(&mut self, as_of: Micros) {
-        self.unrivalled_as_of = Some(as_of);
+    /// Returns whether that is news.
+    pub fn on_confirmed(&mut self, as_of: Micros) -> bool {
+        self.unrivalled_as_of.replace(as_of) != Some(as_of)
     }
 
     pub fn load_lost_history(&mut self, now: Micros, value: &[u8]) -> Option<()> {

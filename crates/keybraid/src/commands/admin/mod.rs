@@ -84,6 +84,7 @@ enum Action {
     /// Vouch that a machine's partner has stopped, so that it serves without the witnesses' vote
     ///
     /// Switch the other machine off first. If it is in fact serving, IDs can fall and keys can be lost.
+    /// It also lets a machine with no standby serve without its recorder. No copy of that machine may be running.
     TakeOver {
         /// The one that is to serve: NODE, or NODE.standby
         #[arg(required_unless_present = "all")]

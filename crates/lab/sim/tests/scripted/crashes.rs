@@ -169,7 +169,7 @@ fn a_failing_relay_costs_pairs_that_pass_through_it_nothing() {
 }
 
 #[test]
-fn keys_bound_ahead_are_issued_for_only_three_seconds_of_silence_and_only_with_a_follower() {
+fn keys_bound_ahead_are_issued_for_only_three_seconds_of_silence() {
     let faults = [Fault::Pause(B), Fault::Partition(Partition { stalls: true, ..Partition::of(vec![B]) })];
     for (fault, has_standby) in faults.into_iter().flat_map(|it| [(it.clone(), false), (it, true)]) {
         let (mut net, pair) = (Net::warm(), Pair::a_to_b());
@@ -187,7 +187,7 @@ fn keys_bound_ahead_are_issued_for_only_three_seconds_of_silence_and_only_with_a
         net.wait(10 * MILLISECOND);
         net.begin(fault);
         net.wait(2900 * MILLISECOND);
-        assert_eq!(refusal(&net.ask(&pair)), (!has_standby).then_some(Refusal::PeerUnreachable));
+        assert_eq!(refusal(&net.ask(&pair)), None);
         net.wait(100 * MILLISECOND);
         // A call that first waits for an idle follower has too little time left to show what is wrong.
         let expected = if has_standby { Refusal::CatchingUp } else { Refusal::PeerUnreachable };

@@ -336,7 +336,9 @@ fn an_old_disk_does_not_bring_back_a_key_that_was_read() {
         let down = KEEPERS.map(|keeper| net.kill(keeper, DiskFate::Kept));
         net.restart(&[A], disk);
         net.wait(SECOND);
-        assert_eq!(refusal(&net.collect(&within_a(), &keys)), Some(Refusal::CatchingUp));
+        // The recorder still has the deed of a key that was read under a token.
+        let denied = pair.request.retry.map_or(Denied::Refused(Refusal::CatchingUp), |_| Denied::NotFound);
+        assert_eq!(net.collect(&within_a(), &keys).unwrap_err(), denied);
         down.into_iter().for_each(|fault| net.end(fault));
         net.wait(5 * SECOND);
         assert_eq!(net.collect(&within_a(), &keys).unwrap_err(), Denied::NotFound);

@@ -25,6 +25,7 @@ mod net;
 mod one_voice;
 mod operations;
 mod readiness;
+mod recorders;
 mod restoring;
 mod rivals;
 mod single_faults;

@@ -33,6 +33,9 @@ pub const THREE_PATHS: &[(NodeId, NodeId)] =
 pub const BYTES_PER_S: u64 = 2500;
 pub const DEADLINE: Micros = 200 * MILLISECOND;
 
+/// The first byte in the name of what a recorder stores.
+pub const RECORDED_RECORD: u8 = 22;
+
 pub type Reply = Result<Served, Denied>;
 
 /// Two applications, and what the master asks for.
@@ -322,17 +325,27 @@ impl Net {
         DiskFate::CopyFrom(self.now())
     }
 
-    /// Whether the node's two disks hold the same, but for the notes, which are each machine's own.
+    /// Whether the node's two disks hold the same, but for its notes and recordings, which are each machine's own.
     pub fn are_disks_alike(&self, node: NodeId) -> bool {
         const NOTE_RECORD: u8 = 1;
         let first = MachineId::first(node);
-        let records =
-            |machine| self.lab.world.machine_disk(machine).iter().filter(|(key, _)| key[0] != NOTE_RECORD);
+        let records = |machine| {
+            self.lab
+                .world
+                .machine_disk(machine)
+                .iter()
+                .filter(|(key, _)| ![NOTE_RECORD, RECORDED_RECORD].contains(&key[0]))
+        };
         BTreeMap::from_iter(records(first)) == BTreeMap::from_iter(records(first.partner()))
     }
 
     pub fn status(&self, node: NodeId) -> NodeStatus {
         self.lab.world.node(node).expect("the node is running").status()
+    }
+
+    /// As its first machine knows it.
+    pub fn recorder(&self, node: NodeId) -> Option<NodeId> {
+        self.lab.world.machine(node.into())?.status().machine.recorder
     }
 
     /// The link as `near` sees it.

@@ -110,16 +110,26 @@ fn a_key_that_both_machines_deliver_is_marked_as_a_repeat() {
 }
 
 #[test]
-fn only_the_first_call_waits_for_a_silent_source_and_none_is_marked_once_it_answers() {
+fn no_call_waits_for_a_silent_source_or_is_marked_for_it() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    net.begin(Fault::Pause(A));
+    let asked_at = net.now();
+    assert!(!net.collect(&pair, &keys).unwrap().possible_repeat);
+    assert!(net.now() < asked_at + 10 * MILLISECOND);
+}
+
+#[test]
+fn only_the_first_call_waits_for_silent_witnesses_and_none_is_marked_once_they_answer() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     let [first, second, third] = [(); 3].map(|()| net.ask(&pair).unwrap());
-    let pause = net.begin(Fault::Pause(A));
+    let pauses = [R1, R2, R3, R4].map(|node| net.begin(Fault::Pause(node)));
     for (keys, limit) in [(first, 110 * MILLISECOND), (second, 10 * MILLISECOND)] {
         let asked_at = net.now();
         assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
         assert!(net.now() < asked_at + limit);
     }
-    net.end(pause);
+    pauses.into_iter().for_each(|pause| net.end(pause));
     net.wait(10 * MILLISECOND);
     assert!(!net.collect(&pair, &third).unwrap().possible_repeat);
 }
@@ -196,7 +206,7 @@ fn and_although_a_copy_never_did() {
     [copy, asleep, apart].into_iter().for_each(|fault| net.end(fault));
     net.wait(SECOND);
     let again = collect_at(&mut net, Side::First, &pair, &keys).expect("the key is not finished");
-    open_bug("L15", "is not marked", || assert!(again.possible_repeat, "the repeat is not marked"));
+    assert!(again.possible_repeat, "the repeat is not marked");
 }
 
 /// The first machines wake to find only each other.

@@ -155,7 +155,7 @@ fn a_witness_that_died_long_ago_is_not_waited_for_again_when_a_quorum_returns() 
         net.wait(SECOND / 2);
         net.rekey(&pair);
     }
-    let down = net.kill(R3, DiskFate::Kept);
+    let down = net.kill(net.recorder(A).unwrap(), DiskFate::Kept);
     for _ in 0..14 {
         assert!(net.ask(&pair).is_err());
         net.wait(SECOND / 2);

@@ -108,6 +108,10 @@ fn links_that_are_reopening_after_takeovers_at_relays_are_no_shortage() {
             net.world().reconfigure(relay, |config| config.witnesses = vec![A, far]);
             net.world().add_standby(relay);
         }
+        // The ends must be able to grant while the relays' first machines are down.
+        for (end, other) in [(A, far), (far, A)] {
+            net.world().reconfigure(end, |config| config.witnesses = vec![other]);
+        }
         net.rekey_for(2 * SECOND, &Pair::new(0, A, far));
         let began = net.now();
         for (relay, delay_ms) in relays.into_iter().zip([0, gap_ms, gap_ms, 0]) {

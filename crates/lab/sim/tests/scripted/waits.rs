@@ -65,7 +65,8 @@ fn a_wait_is_counted_for_as_long_as_it_lasts() {
 fn a_refusal_names_the_wait_that_ran_out() {
     let (mut net, pair) = warm();
     net.begin(Fault::Cut(B, Cut::Everyone));
-    assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::PeerUnreachable));
+    // It is more than is bound ahead.
+    assert_eq!(refusal(&net.ask(&pair.with(|it| it.count = 128))), Some(Refusal::PeerUnreachable));
     assert_eq!(waits(&net, WaitingFor::Peer).overdue, 1);
 }
 

@@ -11,13 +11,16 @@ use super::messages::{Call, Candidate, Follow, Order, ToPartner};
 use super::parts::{LATELY, Parts};
 use super::port::Port;
 use super::reach::ANSWER_WITHIN;
+use super::choice::Recorder;
 use super::term::Term;
 use super::waiting::{LAST_RESORT, PATIENCE};
 use crate::env::Env;
+use crate::facts::Ticket;
 use crate::journal::decode;
 use crate::planted::{self, Bug};
 use crate::quorum::list_hash;
-use crate::succession::Aim;
+use crate::succession::{Aim, Keeping};
+use crate::tenure::Second;
 use crate::view::register::Member;
 use crate::wire::{Incarnation, MachineMessage, Position};
 use crate::{
@@ -49,6 +52,8 @@ struct Commit {
     write: u64,
     mark: Mark,
     position: Position,
+    /// The last that was drawn before it.
+    ticket: Ticket,
 }
 
 /// What the active machine wants of its partner. Commits wait for that in every state but the first.
@@ -80,6 +85,9 @@ pub(super) struct Active {
     is_heir: bool,
     partner: Partner,
     follower: Option<Follower>,
+    pub recorder: Recorder,
+    /// The last that a commit has taken to the partner's disk.
+    partners_ticket: Ticket,
     /// A session that the partner never confirmed, and until when its offers must not hold up a claim.
     unheard: Option<(u64, Micros)>,
     stands_alone_until: Micros,
@@ -125,6 +133,8 @@ impl Active {
             hands_over_until: 0,
             node: None,
             follower: None,
+            recorder: Recorder::default(),
+            partners_ticket: Ticket::default(),
             asked: Vec::new(),
             fence: Fence::default(),
             commit: None,
@@ -396,9 +406,10 @@ impl Active {
     /// The next view, if it wants one now.
     fn plan(&self, parts: &mut Parts) -> Option<Plan> {
         let Some(term) = &self.term else {
-            let aim = Aim::Lead { disk: parts.disk.place, in_doubt: self.has_word };
-            let plan = Plan { aim, follower: None, may_change_list: true, has_word: self.has_word };
-            return self.node.as_ref().map(|_| plan);
+            let (has_word, keeping) = (self.has_word, Recorder::for_newcomer(parts, false));
+            let aim = Aim::Lead { disk: parts.disk.place, in_doubt: has_word };
+            let plan = Plan { aim, follower: None, keeping, may_change_list: true, has_word };
+            return (self.node.is_some() && parts.has_recalled(has_word)).then_some(plan);
         };
         let member = parts.election.view().followers.first().copied();
         let follower = match (self.partner, &self.follower) {
@@ -407,6 +418,14 @@ impl Active {
             (Partner::InStep, Some(it)) => Some(Member { machine: parts.port.me().partner(), run: it.run }),
             _ => member,
         };
+        let (keeping, is_recorder_due) =
+            match (follower, self.recorder.plan(parts, self.node.as_ref(), term.position(parts))) {
+                (Some(_), (keeping, _)) => (
+                    Keeping { recorder: None, is_whole: term.has_begun() && follower == member, ..keeping },
+                    false,
+                ),
+                (None, plan) => plan,
+            };
         let Parts { port, election, .. } = parts;
         // A machine that has been restored with old settings does not undo a change while its partner is there.
         let may_change_list = match &self.follower {
@@ -417,13 +436,15 @@ impl Active {
         let is_wanted = election.is_seeking()
             || follower != member
             || follower != election.possible_follower()
+            || is_recorder_due
+            || election.may_change_recorder()
             || floor.is_some()
             || term.wants_base()
             || election.is_outdated(port, may_change_list)
             || self
                 .probed_at
                 .is_some_and(|at| port.time() < at + PROBE_LASTS && !election.has_stored_since(at));
-        is_wanted.then(|| Plan { aim: term.aim(floor), follower, may_change_list, has_word: false })
+        is_wanted.then(|| Plan { aim: term.aim(floor), follower, keeping, may_change_list, has_word: false })
     }
 
     /// Whether the witnesses have just shown that they could store a successor's view. If not, they are asked.
@@ -573,6 +594,9 @@ impl Active {
         };
         if let Some(commit) = self.commit.take_if(is_done) {
             self.term.iter_mut().for_each(|term| term.on_stored(commit.position));
+            if needs_partner || planted::has(Bug::CommitToOneDisk) {
+                self.partners_ticket = commit.ticket;
+            }
             self.give(parts, Input::Synced);
         }
         let (mut outputs, is_alone) = (std::mem::take(&mut self.outputs), self.is_alone());
@@ -582,16 +606,29 @@ impl Active {
                 .drain(..)
                 .map(Call::into_input)
                 .for_each(|input| node.handle(parts.port.now, input));
-            node.set_alone(is_alone, parts.port.time() < self.stands_alone_until);
-            parts.election.end_roll_call().into_iter().for_each(|as_of| node.on_confirmed(as_of));
+            if self.term.is_some() {
+                self.recorder.tell(parts, node);
+            }
+            let view = parts.election.view();
+            let second = if !view.followers.is_empty() && !is_alone {
+                node.on_facts_stored(self.partners_ticket);
+                Second::Standby
+            } else if view.witnesses.is_empty() {
+                Second::Impossible
+            } else if self.recorder.is_at_hand(parts) {
+                Second::Recorder
+            } else {
+                Second::Lacking
+            };
+            node.set_cover(second, !is_alone, parts.port.time() < self.stands_alone_until);
             parts.replaced.set_witnesses(parts.election.witnesses());
             // A batch that queued behind a note would make later calls wait for three syncs.
             let note_began = parts.disk.busy_since().filter(|_| self.commit.is_none());
             node.hold_commit(note_began.is_some_and(|at| !parts.port.reached(at + TOO_SLOW)));
             node.set_slack(parts.port.lateness.round_trip());
             node.poll(parts.port.now, &mut outputs);
-            if node.take_wish_to_confirm() && self.term.is_some() {
-                parts.election.call_roll(&parts.port);
+            if let Some(term) = &self.term {
+                self.recorder.send(parts, node, term.position(parts));
             }
             parts.port.wake = parts.port.wake.min(node.wake_at());
             outputs.drain(..).for_each(|output| self.perform(parts, output));
@@ -632,7 +669,8 @@ impl Active {
         let mark =
             self.follower.as_mut().map_or(FIRST_MARK, |follower| follower.commit(&mut parts.port, &batch));
         let (began, write) = (parts.port.time(), parts.disk.write(batch));
-        Commit { began, write, mark, position: parts.disk.place.position }
+        let ticket = self.node.as_mut().map_or(Ticket::default(), |node| node.facts().last_ticket());
+        Commit { began, write, mark, position: parts.disk.place.position, ticket }
     }
 }
 

@@ -27,7 +27,7 @@ pub(super) type Records = BTreeMap<RecordKey, Arc<Secret>>;
 
 #[derive(Default)]
 pub(super) struct Disk {
-    /// Every record but the notes, with the writes that are not yet durable. A node that is serving without a
+    /// Every record but this machine's own, with the writes that are not yet durable. A node that is serving without a
     /// standby has no use for it.
     records: Option<Records>,
     pub place: Place,
@@ -37,12 +37,14 @@ pub(super) struct Disk {
     /// Counts writes, of which several may share a commit.
     written: u64,
     durable: u64,
-    /// The last that was not of a note.
+    /// The last that was of the node's records.
     records_written: u64,
     /// The last write of the outstanding commit, and when that began.
     committing: Option<(u64, Micros)>,
     /// When the last commit ended.
     synced_at: Option<Micros>,
+    /// How long that took.
+    sync_time: Micros,
     loading: bool,
 }
 
@@ -88,7 +90,12 @@ impl Disk {
 
     /// Returns a number for [`is_durable`](Self::is_durable).
     pub fn write_note(&mut self, node: NodeId, note: &Note) -> u64 {
-        self.queued.writes.push((Record::Note(node).key(), Some(encode_secret(note))));
+        self.write_own(Record::Note(node).key(), Some(encode_secret(note)))
+    }
+
+    /// Likewise, for any record that is no part of the node.
+    pub fn write_own(&mut self, key: RecordKey, value: Option<Secret>) -> u64 {
+        self.queued.writes.push((key, value));
         self.written += 1;
         self.written
     }
@@ -149,6 +156,11 @@ impl Disk {
         self.committing.map(|(_, since)| since)
     }
 
+    /// How long the last commit took, or this one has.
+    pub fn sync_time(&self, now: Micros) -> Micros {
+        self.busy_since().map_or(0, |since| now - since).max(self.sync_time)
+    }
+
     pub fn has_taken(&self, port: &Port, time: Micros) -> bool {
         self.busy_since().is_some_and(|since| port.time() >= since + port.patience(time))
     }
@@ -170,13 +182,13 @@ impl Disk {
     }
 
     pub fn on_synced(&mut self, now: Micros) {
-        self.synced_at = Some(now);
+        (self.synced_at, self.sync_time) = (Some(now), self.busy_since().map_or(0, |since| now - since));
         self.durable = self.committing.take().map_or(self.durable, |(write, _)| write);
     }
 
     pub fn on_loaded(&mut self, stored: Vec<(RecordKey, Secret)>) {
         let mut records = records_of(stored);
-        apply(&mut records, self.queued.writes.iter().filter(|(key, _)| noted_node(key).is_none()).cloned());
+        apply(&mut records, self.queued.writes.iter().filter(|(key, _)| !is_own(key)).cloned());
         (self.records, self.loading) = (Some(records), false);
     }
 
@@ -208,8 +220,12 @@ impl Disk {
 }
 
 fn records_of(stored: Vec<(RecordKey, Secret)>) -> Records {
-    let records = stored.into_iter().filter(|(key, _)| noted_node(key).is_none());
+    let records = stored.into_iter().filter(|(key, _)| !is_own(key));
     records.map(|(key, value)| (key, Arc::new(value))).collect()
+}
+
+fn is_own(key: &[u8]) -> bool {
+    matches!(journal::decode(key), Some(Record::Note(_) | Record::Recorded(_)))
 }
 
 fn noted_node(key: &[u8]) -> Option<NodeId> {

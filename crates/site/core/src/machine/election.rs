@@ -11,7 +11,7 @@ use super::port::Port;
 use super::voters::{Heard, Urgency, Voters};
 use crate::planted::{self, Bug};
 use crate::quorum::is_quorum;
-use crate::succession::{Aim, Draft};
+use crate::succession::{Aim, Draft, Keeping};
 use crate::view::register::{Answer, Member, Note, Proposer, Quorum, Request, Verb, View, Witness};
 use crate::wire::{Incarnation, Question, ViewMessage};
 use crate::{MILLISECOND, Micros, NodeId, SECOND, serials};
@@ -37,6 +37,7 @@ const MOST_ROUNDS: u64 = 1 << 62;
 pub(super) struct Plan {
     pub aim: Aim,
     pub follower: Option<Member>,
+    pub keeping: Keeping,
     /// Whether it may put the witnesses of its settings in force.
     pub may_change_list: bool,
     /// An operator has said that the partner has stopped. So may the same machines of the witnesses have.
@@ -67,6 +68,7 @@ struct Attempt {
 struct Proposed {
     last: Option<Incarnation>,
     follower: Option<Member>,
+    changes_recorder: bool,
     abandons_list: bool,
 }
 
@@ -80,8 +82,6 @@ pub(super) struct Election {
     proposed: Proposed,
     /// What it had proposed as the last view.
     outcome: Proposed,
-    /// Since when a call has waited to hear that there is no rival.
-    roll_call: Option<Micros>,
 }
 
 impl Election {
@@ -91,7 +91,7 @@ impl Election {
         let (mut voters, hearsay, proposed, outcome): (Voters, _, _, _) = Default::default();
         voters.ask(port.time());
         let (witnesses, proposer) = (view.witness_nodes(), Proposer::new(port.run, view));
-        Self { proposer, witnesses, voters, hearsay, attempt: None, proposed, outcome, roll_call: None }
+        Self { proposer, witnesses, voters, hearsay, attempt: None, proposed, outcome }
     }
 
     /// The last that this run knows to be chosen.
@@ -302,18 +302,23 @@ impl Election {
         self.do_named(|heard| heard.stored_as_of >= Some(since))
     }
 
-    /// Asks whether a rival has been chosen. One question serves all the calls that came before it.
-    pub fn call_roll(&mut self, port: &Port) {
-        if self.roll_call.is_none() {
-            self.roll_call = Some(port.time());
-            self.voters.ask(port.time());
-        }
+    /// Whether it has proposed a successor of the last view with another recorder, or none.
+    pub fn may_change_recorder(&self) -> bool {
+        self.proposed.changes_recorder
     }
 
-    /// The time by which no rival had been, once that is known.
-    pub fn end_roll_call(&mut self) -> Option<Micros> {
-        let began = self.roll_call?;
-        self.do_named(|heard| heard.asked_at >= began && !heard.has_rival).then(|| self.roll_call.take())?
+    /// The witnesses' runs that it has heard, each with how long that has now owed an answer.
+    pub fn candidates(&self, now: Micros) -> impl Iterator<Item = (Member, Micros)> {
+        self.view().witnesses.iter().filter_map(move |&Witness { machine, .. }| {
+            Some((
+                Member { machine, run: self.voters.heard(machine)?.run },
+                self.voters.silence(now, machine),
+            ))
+        })
+    }
+
+    pub fn round_trip(&self, machine: MachineId) -> Micros {
+        self.voters.round_trip(machine)
     }
 
     /// The witnesses whose last answer has run out.
@@ -343,7 +348,7 @@ impl Election {
         if !self.voters.has_due(port) {
             return;
         }
-        let urgency = match self.attempt.is_some() || self.roll_call.is_some() {
+        let urgency = match self.attempt.is_some() {
             true if self.is_overdue(port.time()) => Urgency::Overdue,
             true => Urgency::Awaited,
             false => Urgency::Idle,
@@ -461,6 +466,7 @@ impl Election {
             nonce: port.random(),
             leader: port.member(),
             follower: plan.follower,
+            keeping: plan.keeping,
             machines: port.own_machines(),
             witnesses,
             begins_lineage: quorum == Quorum::Wide,
@@ -477,6 +483,7 @@ impl Election {
         assert!(self.proposer.propose(next, is_wide.then_some(lineage)), "it has the promises");
         if is_own {
             self.proposed.last = Some(name);
+            self.proposed.changes_recorder |= plan.keeping.recorder != self.view().recorders.member;
             self.proposed.follower = self.proposed.follower.or(plan.follower);
         }
         self.proposed.abandons_list |= abandons;

@@ -57,6 +57,7 @@ impl Following {
     /// The active machine has begun a session with this message.
     pub fn new(parts: &mut Parts, line: u64, &Lead { session, nonce, leader, .. }: &Lead) -> Self {
         parts.unissued.clear();
+        parts.recall.end();
         Self {
             leader,
             line,

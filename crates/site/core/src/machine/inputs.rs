@@ -6,7 +6,7 @@ use super::parts::Parts;
 use super::reach::UNHEARD;
 use super::{Machine, State};
 use crate::view::register::{Request, Verb};
-use crate::wire::{Busy, MachineMessage, Packet, ViewMessage};
+use crate::wire::{Busy, MachineMessage, Packet, RecorderMessage, ViewMessage};
 use crate::{Input, NodeId};
 
 impl Machine {
@@ -77,7 +77,7 @@ impl Machine {
 
     /// Takes a message from any machine, even its partner or itself.
     pub(super) fn on_view_message(&mut self, from: Line, message: ViewMessage) {
-        let Parts { port, disk, election, notes, replaced, .. } = &mut self.parts;
+        let Parts { port, disk, election, notes, replaced, recordings, .. } = &mut self.parts;
         match message {
             // The nodes that it is a witness for would name it, and then its original again.
             ViewMessage::Request { .. } if replaced.is_copy => {}
@@ -85,11 +85,34 @@ impl Machine {
                 if from.machine == port.me().partner() {
                     election.learn(port, &request.after);
                 }
+                recordings.on_view(port, from.machine.node, &request.after);
                 notes.on_request(port, disk, from, question, &request)
             }
             ViewMessage::Answer { question, answer, is_stored } => {
                 election.on_answer(port, from, question, answer, is_stored)
             }
+        }
+    }
+
+    fn on_recorder_message(&mut self, from: Line, message: RecorderMessage, bytes: Vec<u8>) {
+        let Parts { port, directory, recordings, recall, replaced, .. } = &mut self.parts;
+        match (message, &mut self.state) {
+            (RecorderMessage::Record { session, number, entry }, _) => {
+                recordings.on_record(port, from, session, number, entry)
+            }
+            (answer @ RecorderMessage::Recorded { .. }, State::Active(active)) => {
+                active.recorder.on_recorded(&mut self.parts, from, answer)
+            }
+            (RecorderMessage::Recorded { .. }, _) => {}
+            (RecorderMessage::Seal { .. }, _) if replaced.is_copy => {}
+            // A copy of a node's sole machine must not hold up its original.
+            (RecorderMessage::Seal { question, since }, _) => {
+                match port.is_paired(from.machine.node) || directory.admits(port, from) {
+                    true => recordings.on_seal(port, from, question, since),
+                    false => directory.defer(port.time(), from, bytes),
+                }
+            }
+            (answer @ RecorderMessage::Sealed { .. }, _) => recall.on_sealed(port, from.machine, answer),
         }
     }
 
@@ -130,6 +153,7 @@ impl Machine {
             Some(Ok(MachineMessage::Replaced { incarnation, by })) => {
                 replaced.on_word(port, node, incarnation, by)
             }
+            Some(Ok(MachineMessage::Recorder(message))) => self.on_recorder_message(from, *message, bytes),
             Some(Ok(MachineMessage::Seat(seat))) => self.on_seat(from, seat),
             Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),

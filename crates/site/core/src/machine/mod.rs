@@ -8,6 +8,7 @@
 mod active;
 mod api;
 mod calls;
+mod choice;
 mod directory;
 mod disk;
 mod election;
@@ -24,6 +25,7 @@ mod notes;
 mod parts;
 mod port;
 mod reach;
+mod recorder;
 mod replaced;
 mod roles;
 mod seat;
@@ -41,6 +43,7 @@ use following::Following;
 use notes::Notes;
 use parts::Parts;
 use port::Port;
+use recorder::Recordings;
 use seat::Seeking;
 use waiting::{PATIENCE, Waiting};
 
@@ -73,12 +76,13 @@ impl Machine {
     pub fn new(
         config: Config,
         machines: Machines,
-        stored: Vec<(RecordKey, Secret)>,
+        mut stored: Vec<(RecordKey, Secret)>,
         mut entropy: impl FnMut() -> Box<dyn rand::CryptoRng + Send> + Send + 'static,
         now: Now,
     ) -> Result<Self, DamagedRecord> {
         let mut port = Port::new(config, machines, entropy(), now);
-        let (directory, reach, calls, replaced, latest_disk) = Default::default();
+        let (directory, reach, calls, replaced, latest_disk, recall) = Default::default();
+        let recordings = Recordings::load(&mut stored)?;
         let (disk, notes) = Disk::new(stored)?;
         let mut parts = Parts {
             election: Election::new(&port, notes.get(&port.config.id).map(|note| note.view.clone())),
@@ -87,6 +91,8 @@ impl Machine {
             disk,
             directory,
             reach,
+            recordings,
+            recall,
             calls,
             replaced,
             latest_disk,
@@ -141,6 +147,9 @@ impl Machine {
                 // The standby is asked while the trouble lasts. Afterwards it would only seem to do better.
                 if matches!(self.state, State::Active(_)) && self.parts.directory.is_held_by(machine) {
                     self.parts.reach.suspect(&mut self.parts.port, machine.node);
+                }
+                if let State::Active(active) = &mut self.state {
+                    active.recorder.on_disconnected(machine);
                 }
                 if self.parts.directory.on_disconnected(&self.parts.port, machine) {
                     self.give(Input::Disconnected(machine.node));
@@ -199,7 +208,8 @@ impl Machine {
         self.tell_of_disk();
         let is_running = self.node().is_some();
         let wants_records = self.parts.port.has_partner() || !is_running;
-        let Parts { port, disk, directory, reach, replaced, .. } = &mut self.parts;
+        let Parts { port, disk, directory, reach, replaced, recordings, .. } = &mut self.parts;
+        recordings.poll(port, disk);
         reach.poll(port, directory);
         replaced.poll(port, directory, is_running);
         disk.poll(
@@ -220,6 +230,7 @@ impl Machine {
     /// Ends the process. Commit the batch after any that is outstanding.
     pub fn stop(mut self) -> Batch {
         self.step_down();
+        self.parts.recordings.write_all(&mut self.parts.disk);
         self.parts.disk.into_batch()
     }
 
@@ -283,7 +294,7 @@ impl Machine {
     }
 
     pub fn status(&self) -> NodeStatus {
-        let Parts { port, calls, election, notes, disk, .. } = &self.parts;
+        let Parts { port, calls, election, notes, disk, recall, .. } = &self.parts;
         let mut status = self.node().map(Node::status).unwrap_or_default();
         let (has_role, is_ready) = match &self.state {
             State::Following(it) => (!port.has_just_woken() && !it.has_hung, it.is_ready && !it.is_rejoining),
@@ -306,6 +317,8 @@ impl Machine {
             has_standby: port.has_partner(),
             covered: self.is_covered(),
             is_alone: self.is_alone(),
+            recorder: election.view().recorders.member.map(|it| it.machine.node),
+            awaited_recorder: recall.silent(port.time()),
             takeovers: self.takeovers,
             is_serving,
             writes: (disk.written(), disk.durable()),

@@ -10,6 +10,7 @@ use super::latest::Latest;
 use super::notes::Notes;
 use super::port::Port;
 use super::reach::Reach;
+use super::recorder::{Recall, Recordings};
 use super::replaced::Replaced;
 use crate::planted::{self, Bug};
 use crate::stock::Unissued;
@@ -30,6 +31,8 @@ pub(super) struct Parts {
     pub election: Election,
     pub reach: Reach,
     pub notes: Notes,
+    pub recordings: Recordings,
+    pub recall: Recall,
     pub calls: Calls,
     pub replaced: Replaced,
     pub latest_disk: Latest,
@@ -82,6 +85,20 @@ impl Parts {
                 MachineMessage::PartnerRevoked,
             );
         }
+    }
+
+    /// Whether it has sealed the last view's recorder, and has the facts that this disk lacks. If not, it sees to that.
+    pub fn has_recalled(&mut self, has_word: bool) -> bool {
+        if has_word {
+            self.recall.on_word(self.port.time());
+        }
+        self.is_leader(self.port.run)
+            || self.recall.is_done(
+                &mut self.port,
+                &self.directory,
+                self.election.view(),
+                self.disk.place.position,
+            )
     }
 
     /// Whether this process must take no role.

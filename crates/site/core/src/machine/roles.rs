@@ -57,7 +57,10 @@ impl Machine {
     pub(super) fn review_service(&mut self) {
         let (is_serving, is_covered, now) = (self.is_serving(), self.is_covered(), self.parts.port.time());
         let awaits_admission = matches!(&self.state, State::Active(active) if !active.is_admitted());
-        let is_out = self.parts.is_out() || awaits_admission && self.parts.election.is_overdue(now);
+        let awaits_recorder = self.parts.recall.silent(now).is_some();
+        let (is_serving, is_overdue) =
+            (is_serving && !awaits_recorder, self.parts.election.is_overdue(now) || awaits_recorder);
+        let is_out = self.parts.is_out() || awaits_admission && is_overdue;
         let Parts { port, calls, replaced, .. } = &mut self.parts;
         self.served_at = if is_serving { now } else { self.served_at };
         self.covered_at = if is_covered || !port.has_partner() { now } else { self.covered_at };
@@ -118,6 +121,7 @@ impl Machine {
     }
 
     pub(super) fn take_over_on_word(&mut self) {
+        self.parts.recall.on_word(self.parts.port.time());
         if !self.is_serving() && !matches!(&self.state, State::Waiting(waiting) if waiting.has_word) {
             self.step_down();
             self.parts.election.rest();
@@ -138,7 +142,7 @@ impl Machine {
                 self.has_stale_calls_until = parts.port.time() + STALE_CALLS_LAST;
                 let mut waiting = Waiting::new(parts, false);
                 if active.is_admitted() {
-                    waiting.give_way(&parts.port, hands_over);
+                    waiting.give_way(parts, hands_over);
                 }
                 waiting
             }

@@ -32,7 +32,10 @@ impl Term {
     }
 
     /// Call before each poll of the node, so that a ruling is in the first commit that names the new lineage.
-    pub fn tell(&mut self, parts: &Parts, node: &mut Node) {
+    pub fn tell(&mut self, parts: &mut Parts, node: &mut Node) {
+        if self.told.is_none() {
+            parts.recall.end().iter().for_each(|(name, value)| node.recall(parts.port.now, name, value));
+        }
         let view = parts.election.view();
         if planted::has(Bug::GrantWithoutBase) {
             self.witness(node, self.reached);
@@ -42,7 +45,11 @@ impl Term {
         }
         node.on_view(parts.port.now, view, parts.disk.place, parts.election.has_abandoned_list());
         self.witness(node, view.base);
-        if self.told.replace(view.clone()).is_some_and(|last| last.followers.len() > view.followers.len()) {
+        let has_lost_member = |last: View| {
+            last.followers.len() > view.followers.len()
+                || last.recorders.member.is_some_and(|it| Some(it) != view.recorders.member)
+        };
+        if self.told.replace(view.clone()).is_some_and(has_lost_member) {
             node.witness_next_commit();
         }
     }
@@ -64,6 +71,17 @@ impl Term {
 
     pub fn on_stored(&mut self, position: Position) {
         self.reached = position;
+    }
+
+    /// Only a disk that has all this run's commits so far, and one more, is past this. Its own may be behind another's
+    /// until its first.
+    pub fn position(&self, parts: &Parts) -> Position {
+        parts.disk.place.position.max(Position { incarnation: self.name, commits: 0 })
+    }
+
+    /// Whether every member has stored its first commit, and so the facts that it began with.
+    pub fn has_begun(&self) -> bool {
+        self.reached.incarnation == self.name
     }
 
     /// Whether a base could now reach a commit that waits for one.

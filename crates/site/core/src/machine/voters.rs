@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::api::{Line, MachineId};
 use super::port::Port;
+use crate::round_trip::RoundTrip;
 use crate::view::register::{Answer, View, Witness};
 use crate::wire::{Question, RunId};
 use crate::{MILLISECOND, Micros, SECOND};
@@ -30,8 +31,6 @@ pub(super) enum Urgency {
 pub(super) struct Heard {
     pub run: RunId,
     pub asked_at: Micros,
-    /// It has accepted a view that another run leads.
-    pub has_rival: bool,
     /// When it was last asked for an answer that showed one of this run's proposals to be stored.
     pub stored_as_of: Option<Micros>,
     line: u64,
@@ -50,6 +49,7 @@ struct Debt {
 struct Voter {
     heard: Option<Heard>,
     debt: Option<Debt>,
+    round_trip: RoundTrip,
     /// The numbers of the last questions.
     sent: u64,
     answered: u64,
@@ -101,12 +101,12 @@ impl Voters {
         if voter.heard.is_some_and(|heard| question.asked_at < heard.asked_at) {
             return;
         }
+        voter.round_trip.note(port.time(), question.asked_at);
         let accepted = answer.note.accepted.as_ref();
         let has_stored = is_stored && accepted.is_some_and(|(ballot, _)| ballot.run == port.run);
         voter.heard = Some(Heard {
             run: answer.run,
             asked_at: question.asked_at,
-            has_rival: accepted.is_some_and(|(_, next)| next.leader != Some(port.member())),
             stored_as_of: has_stored
                 .then_some(question.asked_at)
                 .or(voter.heard.and_then(|it| it.stored_as_of)),
@@ -126,6 +126,10 @@ impl Voters {
 
     pub fn heard(&self, machine: MachineId) -> Option<Heard> {
         self.by_machine.get(&machine)?.heard
+    }
+
+    pub fn round_trip(&self, machine: MachineId) -> Micros {
+        self.by_machine.get(&machine).map_or(0, |voter| voter.round_trip.get())
     }
 
     /// Whether it has answered the last question.

@@ -5,6 +5,7 @@ use super::election::Plan;
 use super::messages::{Candidate, ToPartner};
 use super::parts::Parts;
 use super::port::Port;
+use super::choice::Recorder;
 use super::seat::Seeking;
 use crate::planted::{self, Bug};
 use crate::succession::Aim;
@@ -80,11 +81,12 @@ impl Waiting {
         }
     }
 
-    /// If it `hands_over`, its partner answers at once unless that has just failed.
-    pub fn give_way(&mut self, port: &Port, hands_over: bool) {
+    /// If it `hands_over`, its partner needs only two syncs to lead, unless that has just failed.
+    pub fn give_way(&mut self, Parts { port, disk, .. }: &Parts, hands_over: bool) {
         self.gives_way_until = port.time() + PATIENCE;
         if hands_over {
-            self.claim_at = port.time() + port.patience(HEIR_ANSWERS_WITHIN);
+            self.claim_at =
+                port.time() + port.patience(HEIR_ANSWERS_WITHIN) + 2 * disk.sync_time(port.time());
             self.partner_heard = Some(port.time());
         }
     }
@@ -191,9 +193,10 @@ impl Waiting {
             Title::WholeSite | Title::Word => !partner.is_some_and(is_of_this_history),
         };
         let follower = partner.filter(|it| is_agreed && it.disk == disk && !disk.has_more);
-        Some(Plan {
+        parts.has_recalled(self.has_word).then(|| Plan {
             aim: Aim::Lead { disk, in_doubt },
             follower: follower.map(|it| Member { machine: parts.port.me().partner(), run: it.run }),
+            keeping: Recorder::for_newcomer(parts, follower.is_some()),
             may_change_list: title != Title::Member,
             has_word: self.has_word,
         })

@@ -37,7 +37,7 @@ impl Node {
             Record::LostDisk => env.tenure.load_lost_history(env.now, value)?,
             Record::Blind(number) => env.blind.load(number, value)?,
             Record::Debts => self.service.caps.load(env.now, value)?,
-            Record::Position | Record::Note(_) => {}
+            Record::Position | Record::Note(_) | Record::Recorded(_) => {}
             Record::Retired0 | Record::Retired7 => return None,
         }
         Some(())

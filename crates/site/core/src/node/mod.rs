@@ -2,6 +2,7 @@
 
 mod load;
 mod packets;
+mod second;
 mod standing;
 
 use std::collections::BTreeSet;
@@ -119,9 +120,13 @@ impl Node {
             }
             Input::Issue(id, request) => {
                 self.has_masters = true;
+                env.tenure.want_second();
                 self.service.issue(env, id, request)
             }
-            Input::Collect(id, request) => self.service.collect(env, stocks, id, request),
+            Input::Collect(id, request) => {
+                env.tenure.want_second();
+                self.service.collect(env, stocks, id, request)
+            }
             Input::Replied { ids, progress } => {
                 self.service.news.of_replies = true;
                 stocks.on_replied(env, &ids, progress)
@@ -287,20 +292,6 @@ impl Node {
     /// Where the next view's serials must start, if it needs others.
     pub(crate) fn wanted_serials(&self) -> Option<u64> {
         self.stocks.common.serials.wanted()
-    }
-
-    /// Whether a call has waited to hear that the node has no rival, since this was last asked.
-    pub(crate) fn take_wish_to_confirm(&mut self) -> bool {
-        self.env.tenure.take_wish_to_confirm()
-    }
-
-    pub(crate) fn on_confirmed(&mut self, as_of: Micros) {
-        self.env.tenure.on_confirmed(as_of);
-        self.progress = true;
-    }
-
-    pub(crate) fn set_alone(&mut self, is_alone: bool, stands_alone: bool) {
-        self.progress |= self.env.tenure.set_alone(is_alone, stands_alone);
     }
 
     pub(crate) fn take_probed(&mut self) -> [BTreeSet<NodeId>; 2] {

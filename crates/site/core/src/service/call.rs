@@ -1,5 +1,6 @@
 //! A call, and the stages that it passes through.
 
+use crate::facts::Ticket;
 use crate::journal::Pending;
 use crate::stock::Order;
 use crate::waiting::Wait;
@@ -14,14 +15,15 @@ pub(super) struct Call {
 }
 
 pub(super) enum Stage {
-    /// `enc_keys`, until the stocks take it. A retry has the commit that was begun for it.
-    Issue(Order, Option<Pending>),
+    /// `enc_keys`, until the stocks take it. A retry has the commit that was begun for it, and its facts' ticket.
+    Issue(Order, Option<(Pending, Ticket)>),
     /// `dec_keys`, with when it reached this run.
     Collect(CollectRequest, Micros),
     Reply(Reply),
 }
 
-/// Keys that have been taken for a call. They leave once their audit entries are durable.
+/// Keys that have been taken for a call. They leave once their audit entries are durable, and the second member has
+/// done its part.
 pub(super) struct Reply {
     pub ids: Vec<KeyId>,
     pub served: Pending<Served>,
@@ -29,12 +31,23 @@ pub(super) struct Reply {
 }
 
 pub(super) enum Caller {
-    Master,
+    Master(Backing),
     /// No copy of this node may have delivered the keys by then, or the reply is marked as a possible repeat.
     UncheckedSlave(Micros),
     Slave {
         is_repeat: bool,
     },
+}
+
+/// What a master's reply needs of the view's second member.
+pub(super) enum Backing {
+    /// There is none, and the destination has answered in its place.
+    None,
+    /// A confirmation since its keys were issued, which also shows that a recorder has their facts in memory. It waits
+    /// behind the replies that hold tickets.
+    Confirmed { order: Box<Order>, since: Micros, after: Ticket },
+    /// No other node could say which keys a token had, or bring back a key within the node.
+    Stored(Ticket),
 }
 
 /// What a look at a call has found.

@@ -2,7 +2,9 @@
 
 use super::call::{Stage, Step};
 use super::caps::Caps;
+use super::replies::for_second;
 use crate::env::Env;
+use crate::facts::{Fate, Ticket};
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::stock::{Order, Quota, Replay, Stocks};
@@ -18,7 +20,7 @@ pub(super) fn look(
     stocks: &mut Stocks,
     caps: &mut Caps,
     mut order: Order,
-    commit: Option<Pending>,
+    begun: Option<(Pending, Ticket)>,
 ) -> Step {
     order.request.refuse_single_path |= env.blind.must_spare_slave(&order.request);
     let request = &order.request;
@@ -28,13 +30,19 @@ pub(super) fn look(
     }
     let (answer, stored) = match stocks.replay(env, request) {
         Replay::New => return order_new_keys(env, stocks, caps, order),
-        Replay::Wait(what) => return Step::Wait(what, Stage::Issue(order, commit)),
+        Replay::Wait(what) => return Step::Wait(what, Stage::Issue(order, None)),
         Replay::Same(served, stored) => (Ok(served), stored),
         Replay::Gone => (Err(Denied::NotFound), Pending::default()),
     };
-    let commit = commit.unwrap_or_else(|| env.journal.once_durable(())).and(&stored);
-    if !env.journal.is_done(&commit) && !planted::has(Bug::ReplyUnconfirmed) {
-        return Step::Wait(WaitingFor::Commit, Stage::Issue(order, Some(commit)));
+    let begun = begun.filter(|(_, ticket)| env.tenure.fate(&env.journal, *ticket) != Fate::Lost);
+    let (commit, ticket) = begun.unwrap_or_else(|| {
+        let ids = answer.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
+        (env.journal.once_durable(()), stocks.tell_facts_again(env, ids))
+    });
+    let commit = commit.and(&stored);
+    let is_done = env.journal.is_done(&commit) && env.tenure.fate(&env.journal, ticket) == Fate::Stored;
+    if !is_done && !planted::has(Bug::ReplyUnconfirmed) {
+        return Step::Wait(for_second(env), Stage::Issue(order, Some((commit, ticket))));
     }
     stocks.common.ledger.on_seen(request);
     Step::Answer(answer)
@@ -74,10 +82,7 @@ fn admit(env: &mut Env, stocks: &mut Stocks, caps: &mut Caps, order: &mut Order)
     if is_within_node && !stocks.common.serials.has(request.count) {
         return unless(stocks.common.serials.is_lease_overdue(env.now), WaitingFor::Witnesses);
     }
-    if is_within_node
-        && (order.is_charged || caps.has_room(env.now, request))
-        && !env.tenure.confirm_since(order.arrived)
-    {
+    if request.rests_on_facts(env.me()) && env.tenure.lacks_second() {
         return unless(!env.tenure.may_grant(), WaitingFor::Witnesses);
     }
     if !std::mem::replace(&mut order.is_charged, true) && !caps.admit(env, request) {

@@ -13,7 +13,7 @@ mod table;
 
 use std::collections::VecDeque;
 
-use call::{Call, Caller, Reply, Stage, Step};
+use call::{Backing, Call, Caller, Reply, Stage, Step};
 use caps::Caps;
 use guesses::Guesses;
 use table::Table;
@@ -86,7 +86,7 @@ impl Service {
     /// The run is ending, and its successor gets the calls afresh.
     pub fn stop(self, env: &mut Env, stocks: &mut Stocks) {
         for call in self.table.into_calls() {
-            if let Stage::Reply(reply @ Reply { to: Caller::Master, .. }) = call.stage {
+            if let Stage::Reply(reply @ Reply { to: Caller::Master(_), .. }) = call.stage {
                 reply.withdraw(env, stocks);
             }
         }
@@ -99,10 +99,10 @@ impl Service {
                 StockEvent::Filled(mut order, ids, served) => {
                     order.wait.end(&mut env.counters.waits, env.now);
                     let Order { id, deadline, ref request, .. } = order;
-                    if !env.tenure.is_alone() && (request.retry.is_some() || request.slave_node == env.me()) {
-                        self.covered.push_back((served.hold(()), order, ids.clone()));
+                    if env.tenure.has_standby() && request.slave_node == env.me() {
+                        self.covered.push_back((served.hold(()), order.clone(), ids.clone()));
                     }
-                    let reply = Reply { ids, served, to: Caller::Master };
+                    let reply = Reply { ids, served, to: Caller::Master(Backing::of(env, order)) };
                     self.look(env, stocks, Call::new(id, deadline, Stage::Reply(reply)));
                 }
                 StockEvent::Refused(id, mut wait, refusal) => {
@@ -161,11 +161,13 @@ impl Service {
     /// A commit that was under way as this machine became alone ends with only its own disk.
     fn review_cover(&mut self, env: &mut Env, stocks: &mut Stocks) {
         while let Some((_, order, ids)) =
-            self.covered.pop_front_if(|(commit, ..)| env.tenure.is_alone() || env.journal.is_done(commit))
+            self.covered.pop_front_if(|(commit, ..)| !env.tenure.has_standby() || env.journal.is_done(commit))
         {
-            if env.tenure.is_alone()
+            if !env.tenure.has_standby()
                 && stocks.on_cover_lost(env, &order.request, &ids)
-                && self.table.remove(WaitingFor::Commit, |call| call.id == order.id).is_some()
+                && [WaitingFor::Commit, WaitingFor::Witnesses]
+                    .iter()
+                    .any(|what| self.table.remove(*what, |call| call.id == order.id).is_some())
             {
                 self.start_again(env, stocks, order);
             }

@@ -1,17 +1,60 @@
-//! Sends keys once their audit entries are durable. Each waits for the next commit, so a pair's leave in order.
+//! Sends keys once their audit entries are durable, and the second member has confirmed that this run still leads.
+//!
+//! The two go on side by side. Each reply waits for the next of both, so a pair's leave in order.
 
-use super::call::{Caller, Reply, Stage, Step};
+use super::call::{Backing, Caller, Reply, Stage, Step};
 use crate::env::{Env, STARVED_SLACK};
-use crate::stock::Stocks;
+use crate::facts::Fate;
+use crate::planted::{self, Bug};
+use crate::stock::{Order, Stocks};
 use crate::{Micros, Progress, WaitingFor};
+
+impl Backing {
+    /// For keys that have just been issued.
+    pub fn of(env: &mut Env, order: Order) -> Self {
+        match order.request.rests_on_facts(env.me()) {
+            true => Self::Stored(env.journal.facts.draw_ticket()),
+            false if env.tenure.is_alone() => Self::None,
+            false => Self::Confirmed {
+                order: order.into(),
+                since: env.now,
+                after: env.journal.facts.last_ticket(),
+            },
+        }
+    }
+}
+
+/// A call that waits for the second member.
+pub(super) fn for_second(env: &Env) -> WaitingFor {
+    if env.tenure.lacks_second() { WaitingFor::Witnesses } else { WaitingFor::Commit }
+}
 
 impl Reply {
     pub fn look(mut self, env: &mut Env, stocks: &mut Stocks, deadline: Micros) -> Step {
-        if let Caller::UncheckedSlave(made_at) = self.to {
-            match stocks.may_be_delivered_by_copy(env, &self.ids, made_at) {
-                None if env.now < deadline => return Step::Wait(WaitingFor::Answer, Stage::Reply(self)),
-                verdict => self.to = Caller::Slave { is_repeat: verdict.unwrap_or(true) },
+        let is_backed = match &mut self.to {
+            Caller::UncheckedSlave(made_at) => {
+                match stocks.may_be_delivered_by_copy(env, &self.ids, *made_at) {
+                    None if !env.reached(deadline) => false,
+                    verdict => {
+                        self.to = Caller::Slave { is_repeat: verdict.unwrap_or(true) };
+                        true
+                    }
+                }
             }
+            Caller::Slave { .. } | Caller::Master(Backing::None) => true,
+            Caller::Master(Backing::Confirmed { since, after, .. }) => {
+                let is_next = env.tenure.is_alone() || env.tenure.fate(&env.journal, *after) != Fate::Awaited;
+                env.tenure.confirm_since(*since) && is_next
+            }
+            Caller::Master(Backing::Stored(ticket)) => {
+                if env.tenure.fate(&env.journal, *ticket) == Fate::Lost {
+                    *ticket = stocks.tell_facts_again(env, self.ids.iter().copied());
+                }
+                env.tenure.fate(&env.journal, *ticket) == Fate::Stored
+            }
+        };
+        if !is_backed && !planted::has(Bug::ReplyUnconfirmed) {
+            return self.wait_for_second(env, stocks);
         }
         let mut served = match env.journal.release(self.served) {
             Ok(served) => served,
@@ -26,9 +69,20 @@ impl Reply {
         Step::Answer(Ok(served))
     }
 
+    /// If there is none any more, a call that its destination can answer for starts again.
+    fn wait_for_second(self, env: &mut Env, stocks: &mut Stocks) -> Step {
+        match self.to {
+            Caller::Master(Backing::Confirmed { order, .. }) if env.tenure.is_alone() => {
+                stocks.on_replied(env, &self.ids, Progress::Unsent);
+                Step::GoOn(Stage::Issue(*order, None))
+            }
+            _ => Step::Wait(for_second(env), Stage::Reply(self)),
+        }
+    }
+
     /// A slave's key is spent already, so a machine that is short of CPU answers it late rather than refuse it.
     pub fn may_be_late(&self, env: &Env) -> bool {
-        !matches!(self.to, Caller::Master) && env.slack >= STARVED_SLACK && !env.journal.has_hung(env.now)
+        !matches!(self.to, Caller::Master(_)) && env.slack >= STARVED_SLACK && !env.journal.has_hung(env.now)
     }
 
     pub fn withdraw(&self, env: &mut Env, stocks: &mut Stocks) {

@@ -17,7 +17,6 @@ use super::landing::Landing;
 use super::ledger::Ledger;
 use super::ledger_sync::{CLAIMS_PER_MESSAGE, LedgerSync};
 use super::order::Order;
-use super::rivals::Rivals;
 use super::shared::Shared;
 use super::source::Source;
 use crate::carrier::Carrier;
@@ -40,7 +39,8 @@ pub(super) struct End {
     /// `None` at the destination.
     source: Option<Box<Source>>,
     pub shared: Shared,
-    pub rivals: Rivals,
+    /// A copy of this node may have had a session since the keys up to this one were bound.
+    pub earlier_keys: KeyId,
     landing: Landing,
     pub ledger_sync: LedgerSync,
     bad_frame_until: Option<Micros>,
@@ -57,7 +57,7 @@ impl End {
         Self {
             source: (id.source == env.me()).then(|| Source::new(id).into()),
             shared: Shared::new(env, id),
-            rivals: Rivals::default(),
+            earlier_keys: KeyId::default(),
             landing: Landing::default(),
             ledger_sync: LedgerSync::default(),
             bad_frame_until: None,
@@ -195,7 +195,7 @@ impl End {
         }
         self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
         (self.shared.unsent, self.shared.known_moves) = Default::default();
-        self.rivals = Rivals::open(cx.common.ledger.account(self.shared.id).complete_to);
+        self.earlier_keys = cx.common.ledger.account(self.shared.id).complete_to;
         self.blind_told = 0;
         self.shared.pool.open_session(&mut self.shared.channel);
         self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
@@ -245,6 +245,8 @@ impl End {
             || self.ledger_sync.is_waiting()
             || self.landing.lacks_waybills()
             || self.source.as_deref().is_some_and(Source::is_waiting)
+            // Its secret may be waiting for a second path.
+            || self.source.is_some() && !self.shared.channel.is_open() && self.shared.channel.liveness.greeted.is_some()
     }
 
     /// Runs slow timers. Returns whether [`advance`](Self::advance) has anything to do.

@@ -3,8 +3,9 @@
 use super::ledger::{Ledger, Replay, StoredKey, TagKey};
 use super::{Order, Stocks};
 use crate::env::Env;
+use crate::facts::Ticket;
 use crate::wire::StockId;
-use crate::{IssueRequest, KeyId, Refusal, WaitingFor};
+use crate::{IssueRequest, KeyId, NodeId, Refusal, WaitingFor};
 
 pub(crate) enum Quota {
     HasRoom,
@@ -13,6 +14,13 @@ pub(crate) enum Quota {
     /// It has not answered, so nobody knows.
     Unanswered,
     Full,
+}
+
+impl IssueRequest {
+    /// Whether its reply needs a second member to have stored its facts, since no other node has them.
+    pub(crate) fn rests_on_facts(&self, source: NodeId) -> bool {
+        self.retry.is_some() || self.slave_node == source
+    }
 }
 
 impl Stocks {
@@ -97,6 +105,13 @@ impl Stocks {
         }
     }
 
+    /// Has the second member store these keys' facts, which it may not have been sent.
+    pub fn tell_facts_again(&mut self, env: &mut Env, ids: impl IntoIterator<Item = KeyId>) -> Ticket {
+        self.common.ledger.tell_deeds_of(env, ids);
+        env.journal.hurry();
+        env.journal.facts.draw_ticket()
+    }
+
     /// Whether another node must first send any of these keys, or say that it has not erased them. It is asked.
     fn awaits_word_of(
         &mut self,
@@ -135,7 +150,7 @@ impl Stocks {
                 || StoredKey::new(env.random_secret(order.request.key_bytes as usize), &tag_key, false);
             let keys = ids.iter().map(|id| (*id, make())).collect();
             _ = self.common.ledger.bind(env, stock, keys, ());
-            match order.request.call().filter(|_| !env.tenure.is_alone()) {
+            match order.request.call().filter(|_| env.tenure.has_standby()) {
                 Some(call) => {
                     let stored = self.common.ledger.store_own_memos(env, stock, &ids, call);
                     self.common.queues.push_after(stored, order, ids.clone(), vec![(stock, ids)]);

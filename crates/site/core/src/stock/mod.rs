@@ -38,7 +38,7 @@ use context::{Common, Context};
 pub(crate) use for_masters::Quota;
 pub(crate) use for_slaves::Finding;
 use ledger::Ledger;
-pub(crate) use ledger::Replay;
+pub(crate) use ledger::{Place, Replay};
 pub(crate) use order::Order;
 use table::Table;
 
@@ -48,7 +48,7 @@ use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::serials::{self, Serials};
 use crate::wire::{Booking, ChannelId, Envelope, Hello, HybridMessage, StockId, Ticket};
-use crate::{AppName, Config, KeyId, Micros, Moves, NodeId, StockStatus};
+use crate::{AppName, Config, Grade, KeyId, Micros, Moves, NodeId, StockStatus};
 
 /// Bound keys that nobody has had, each with its destination.
 pub(crate) type Unissued = Vec<(NodeId, KeyId)>;
@@ -107,7 +107,6 @@ impl Stocks {
     }
 
     /// Takes what a recorder was told. Returns `None` if it is damaged.
-    #[expect(dead_code, reason = "recorders are about to use it")]
     pub fn recall(&mut self, env: &mut Env, record: Record, value: &[u8]) -> Option<()> {
         let Record::Deed(stock, id) = record else { return None };
         self.common.ledger.recall(env, (stock, id), value)
@@ -115,6 +114,12 @@ impl Stocks {
 
     pub fn bytes(&self, stock: StockId) -> u64 {
         self.table.get(stock).map_or(0, |end| end.bytes())
+    }
+
+    pub fn has_any_with(&self, me: NodeId, peer: NodeId) -> bool {
+        let stocks =
+            |(source, destination)| Grade::all().map(move |grade| StockId { source, destination, grade });
+        [(me, peer), (peer, me)].into_iter().flat_map(stocks).any(|stock| self.table.get(stock).is_some())
     }
 
     pub fn frozen_bytes(&self) -> u64 {
@@ -329,6 +334,7 @@ impl Stocks {
         let Common { seeker, ledger, .. } = &mut self.common;
         std::mem::take(&mut ledger.to_compare)
             .into_iter()
+            .filter(|stock| stock.source != stock.destination)
             .for_each(|stock| self.table.activate(env, stock).connect(env));
         seeker.tick(env, ledger);
         for stock in seeker.visits.owed_stocks(env) {

@@ -3,6 +3,7 @@
 use crate::waiting::Wait;
 use crate::{IssueRequest, Micros, RequestId};
 
+#[derive(Clone)]
 pub(crate) struct Order {
     pub id: RequestId,
     pub request: IssueRequest,

@@ -267,6 +267,7 @@ impl Shipping {
             .flat_map(|shipment| shipment.lanes.iter().filter(|lane| shipment.is_launched() || !lane.booked))
             .filter(|lane| !lane.has_landed);
         match self.silent_relays().next() {
+            _ if self.is_destination_away() => Vec::new(),
             Some(_) => self.silent_relays().collect(),
             None => lanes.flat_map(|lane| lane.path.iter().copied()).collect(),
         }

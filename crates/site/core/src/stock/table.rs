@@ -28,6 +28,7 @@ impl Table {
 
     /// This node's end of the stock, made if need be. It will run at the next poll.
     pub fn activate(&mut self, env: &mut Env, id: StockId) -> &mut End {
+        env.tenure.want_second();
         self.active.insert(id);
         self.ends.entry(id).or_insert_with(|| End::new(env, id))
     }

@@ -1,4 +1,4 @@
-//! Asking a stock's other end whether a copy of this node has served.
+//! Asking a stock's destination whether a copy of this node has served.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 pub enum CheckMessage {
     /// Asks whether a copy of the source has bound keys. The answer repeats the source's time, and gives the highest
     /// serial number that the destination has bound from that node, in any grade.
-    /// A destination asks too, to learn that the session is still its own.
     Check(u64),
     Checked(u64, u64),
 }

@@ -91,6 +91,19 @@ fn a_node_that_knows_of_fewer_revocations_erases_nothing() {
 fn make_format_4(net: &mut Net, node: NodeId) {
     const TERMS_RECORD: u8 = 12;
     net.world().records_mut(node.into()).unwrap().retain(|name, _| name[0] != TERMS_RECORD);
+    forget_recordings(net, node);
+}
+
+/// No release had recorders.
+fn forget_recordings(net: &mut Net, node: NodeId) {
+    let of_node = [RECORDED_RECORD, node.0 as u8];
+    for other in EVERY_NODE {
+        if net.world().disk(other).keys().any(|name| name.starts_with(&of_node)) {
+            let down = net.world().node(other).is_some().then(|| net.kill(other, DiskFate::Kept));
+            net.world().records_mut(other.into()).unwrap().retain(|name, _| !name.starts_with(&of_node));
+            down.into_iter().for_each(|down| net.end(down));
+        }
+    }
 }
 
 /// As the store does at the next start, where the first pair has these counts.
@@ -130,7 +143,10 @@ fn collect_from_a_disk_of_format_4(pair: Pair, at_upgrade: Revoked, later: Revok
     let (mut net, home) = (Net::warm(), pair.request.slave_node);
     let keys = net.ask(&pair).unwrap();
     // Nor did it say whose each key was.
-    net.restart(&[A], DiskFate::Empty);
+    let down = net.kill(A, DiskFate::Empty);
+    net.wait(SECOND);
+    forget_recordings(&mut net, A);
+    net.end(down);
     net.wait(10 * SECOND);
     let down = EVERY_NODE.map(|node| net.kill(node, DiskFate::Kept));
     EVERY_NODE.into_iter().for_each(|node| make_format_4(&mut net, node));
@@ -181,7 +197,7 @@ fn the_counts_of_a_master_node_from_long_before_the_upgrade_kill_no_key() {
     let keys = net.ask(&Pair::a_to_b()).unwrap();
     net.wait(3 * SECOND);
     let down = [net.kill(A, copy), net.kill(B, DiskFate::Kept)];
-    make_format_4(&mut net, B);
+    [A, B].into_iter().for_each(|node| make_format_4(&mut net, node));
     let pair = revoke(&mut net, &[B], [2, 1]);
     convert(&mut net, A, [0, 0]);
     convert(&mut net, B, [2, 1]);
@@ -234,7 +250,7 @@ fn keys_are_erased_although_no_node_remembers_whose_they_are() {
         let heirs = revoke(&mut net, &EVERY_NODE, [1, 0]);
         net.wait(10 * SECOND);
         assert_eq!(net.collect(&heirs, &keys).unwrap_err(), Denied::NotFound);
-        open_bug("A34", "still on a disk", || assert!(is_erased(&net, &keys), "the key is still on a disk"));
+        assert!(is_erased(&net, &keys), "the key is still on a disk after {lost:?} lost theirs");
     }
 }
 

@@ -261,7 +261,7 @@ fn disks_within_the_limit_refuse_no_call() {
     assert_eq!([&within_a, &with_token].map(|pair| refusals_on_disks(45, pair)), [0; 2]);
     let [within_a, with_token] = [&within_a, &with_token].map(|pair| refusals_on_disks(85, pair));
     open_bug("P34", "were refused", || assert_eq!(within_a, 0, "calls within the node were refused"));
-    open_bug("P39", "were refused", || assert_eq!(with_token, 0, "calls with a token were refused"));
+    assert_eq!(with_token, 0, "calls with a token were refused");
 }
 
 #[test]

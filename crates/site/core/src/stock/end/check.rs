@@ -1,4 +1,4 @@
-//! Handles questions about a copy of either node, and their answers.
+//! Handles questions about a copy of the source, and their answers.
 
 use super::End;
 use crate::stock::context::Context;
@@ -9,14 +9,14 @@ impl End {
         use CheckMessage::*;
         let (common, shared) = (&mut *cx.common, &mut self.shared);
         match (message, &mut self.source) {
-            (Check(asked_at), _) => {
+            (Check(asked_at), None) => {
                 shared.send(Checked(asked_at, common.ledger.highest_serial(shared.id.source).unwrap_or(0)))
             }
-            (Checked(asked_at, _), None) => self.rivals.check.on_answer(asked_at),
             (Checked(asked_at, highest), Some(source)) => {
                 source.check.on_answer(asked_at);
                 common.serials.on_bound_at_peer(highest);
             }
+            (Check(_), Some(_)) | (Checked(..), None) => {}
         }
     }
 }

@@ -116,8 +116,16 @@ impl Ledger {
         }
     }
 
+    /// A reply rests on these keys' deeds, which the recorder may not have been sent.
+    pub fn tell_deeds_of(&self, env: &mut Env, ids: impl IntoIterator<Item = KeyId>) {
+        for untagged in ids.into_iter().map(KeyId::untagged) {
+            self.locate(env.me(), untagged)
+                .into_iter()
+                .for_each(|stock| self.tell_deed(env, stock, untagged));
+        }
+    }
+
     /// For a new recorder. Looks at up to `most` keys from that place on, and returns where to go on.
-    #[expect(dead_code, reason = "recorders are about to use it")]
     pub fn tell_deeds(&self, env: &mut Env, from: Option<Place>, most: usize) -> Option<Place> {
         let me = env.me();
         let led =
@@ -197,6 +205,11 @@ impl Ledger {
         let stored = &mut account.entries.get_mut(&untagged).expect("the key is whole").stored;
         if facts.issued.is_some() && stored.issued.as_ref().is_none_or(|it| it.retry.is_none()) {
             stored.is_untrailed |= stored.issued.is_none();
+            facts
+                .issued
+                .iter()
+                .filter(|_| stored.issued.is_none())
+                .for_each(|it| self.pairs.load(env.now, it, false));
             (stored.issued, stored.revoked) = (facts.issued, facts.revoked);
             self.retries.remember(stock, stored);
         }

@@ -27,6 +27,7 @@ mod terms;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use account::Account;
+pub(crate) use deeds::Place;
 use expiry::Sweeps;
 pub(crate) use key::{HeldKey, Issued, Promise, ReadyKey, State, StoredKey};
 use memos::Memos;

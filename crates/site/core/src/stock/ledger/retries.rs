@@ -180,7 +180,9 @@ impl Ledger {
             return Replay::Wait(WaitingFor::Answer);
         }
         let mut served = Served::default();
-        for &id in &reply.ids {
+        // A call that started again has its later keys.
+        let ids = &reply.ids[reply.ids.len().saturating_sub(count as usize)..];
+        for &id in ids {
             let held = self.get(reply.stock, id.untagged()).map(|entry| &entry.stored);
             if let Some(stored) = held.or_else(|| self.retries.finished.get(&id.untagged())) {
                 if stored.promise == Promise::Withdrawn {
@@ -193,7 +195,7 @@ impl Ledger {
         if served.keys.len() != count as usize {
             return Replay::Gone;
         }
-        let (stock, mut waiting) = (reply.stock, Vec::from_iter(reply.ids.iter().map(|id| id.untagged())));
+        let (stock, mut waiting) = (reply.stock, Vec::from_iter(ids.iter().map(|id| id.untagged())));
         waiting.retain(|id| self.get(stock, *id).is_some_and(|held| !held.stored.is_handed_over));
         let ends_soon = |held| self.accounts[&stock].terms.expiry(held) < env.now + TIME_TO_COLLECT;
         if waiting

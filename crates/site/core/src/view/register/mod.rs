@@ -40,6 +40,21 @@ pub struct Witness {
     pub run: Option<RunId>,
 }
 
+/// The witnesses that keep a node's facts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recorders {
+    /// The second member of a view that has no follower.
+    pub member: Option<Member>,
+    /// Each may have facts that the members were never sent, and that a disk lacks unless it is past that position.
+    pub former: Vec<(MachineId, Position)>,
+}
+
+impl Recorders {
+    pub fn machines(&self) -> impl Iterator<Item = MachineId> {
+        self.member.iter().map(|it| it.machine).chain(self.former.iter().map(|(it, _)| *it))
+    }
+}
+
 /// Who holds a node, and who chooses the next holder. Before its first view, a node has one with only voters.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
@@ -48,7 +63,7 @@ pub struct View {
     /// A view that a wide quorum chooses again keeps its name, and differs only in this.
     pub lineage: u64,
     pub leader: Option<Member>,
-    /// The members besides the leader.
+    /// The members that are the node's own machines, besides the leader.
     pub followers: Vec<Member>,
     /// The node's own machines, members or not. Every quorum has one of them, unless there are none.
     pub machines: Vec<MachineId>,
@@ -57,9 +72,11 @@ pub struct View {
     /// The leader's position when it proposed.
     pub base: Position,
     pub serials: Range<u64>,
+    pub recorders: Recorders,
 }
 
 impl View {
+    /// Without any recorder.
     pub fn members(&self) -> impl Iterator<Item = Member> {
         self.leader.iter().chain(&self.followers).copied()
     }

@@ -150,7 +150,7 @@ impl Ledger {
         };
         let neighbours = env.config.topology.neighbours(env.me());
         request.slave_node == env.me()
-            && env.tenure.is_alone()
+            && !env.tenure.has_standby()
             && !neighbours.is_empty()
             && neighbours.iter().all(|(node, _)| is_silent(*node))
     }

@@ -1,0 +1,261 @@
+//! A lone machine and the witness that confirms its replies and keeps its facts.
+
+use keybraid_core::wire::{CheckMessage, MachineMessage, Message, Packet, RecorderMessage};
+use keybraid_core::{MILLISECOND, NodeId, Refusal, SECOND};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
+
+use crate::net::*;
+
+fn with_token(number: u8) -> Pair {
+    Pair::a_to_b().with(|request| request.retry = Some([number; 16]))
+}
+
+/// Also returns `A`'s recorder.
+fn recorded() -> (Net, NodeId) {
+    let mut net = Net::warm();
+    net.rekey_for(SECOND, &Pair::a_to_b());
+    let recorder = net.recorder(A).expect("a node with calls has a recorder");
+    (net, recorder)
+}
+
+fn to_recorders(net: &Net) -> impl Iterator<Item = (&Sent, &RecorderMessage)> {
+    net.sent.iter().filter_map(|sent| match &sent.packet {
+        Packet::Machine(MachineMessage::Recorder(message)) => Some((sent, &**message)),
+        _ => None,
+    })
+}
+
+fn facts_at(net: &mut Net, recorder: NodeId) -> usize {
+    let of_a = [RECORDED_RECORD, A.0 as u8];
+    net.world()
+        .disk(recorder)
+        .keys()
+        .filter(|name| name.len() > of_a.len() && name.starts_with(&of_a))
+        .count()
+}
+
+#[track_caller]
+fn retry(net: &mut Net, pair: &Pair) -> keybraid_core::Served {
+    let mut reply = None;
+    net.within(5 * SECOND, |net| {
+        reply = net.ask(pair).ok();
+        reply.is_some()
+    });
+    reply.unwrap()
+}
+
+#[test]
+fn only_the_ends_have_recorders_and_no_call_asks_the_other_end() {
+    let (mut net, _) = recorded();
+    assert_eq!(
+        EVERY_NODE.map(|node| net.recorder(node).is_some()),
+        EVERY_NODE.map(|node| [A, B].contains(&node))
+    );
+    let seen = net.sent.len();
+    (0..20).for_each(|number| drop(net.rekey(&with_token(number))));
+    let mut messages = net.sent[seen..].iter().flat_map(|sent| sent.packet.messages());
+    assert!(!messages.any(|message| matches!(message, Message::Check(CheckMessage::Check(_)))));
+}
+
+#[test]
+fn a_recorder_is_sent_no_key_and_keeps_no_fact_of_a_finished_one() {
+    let (mut net, recorder) = recorded();
+    let pairs = [Pair::a_to_b(), Pair::new(1, A, A)];
+    let keys = pairs.each_ref().map(|pair| net.ask(pair).unwrap());
+    net.wait(SECOND);
+    assert!(facts_at(&mut net, recorder) >= keys.len());
+    for (pair, keys) in pairs.iter().zip(&keys) {
+        let key = keys.keys[0].1.expose();
+        assert!(!net.disk_holds(recorder, key));
+        let shows_key = |sent: &Sent| sent.bytes.windows(8).any(|run| key.windows(8).any(|own| own == run));
+        assert!(!to_recorders(&net).any(|(sent, _)| shows_key(sent)));
+        net.collect(pair, keys).unwrap();
+    }
+    net.within(5 * SECOND, |net| facts_at(net, recorder) == 0);
+}
+
+#[test]
+fn a_token_costs_one_sync_at_each_member_side_by_side() {
+    let (mut net, _) = recorded();
+    net.world().sync_time = 20 * MILLISECOND;
+    let waits = (0..20).map(|number| {
+        net.wait(130 * MILLISECOND);
+        let asked_at = net.now();
+        net.ask(&with_token(number)).unwrap();
+        net.now() - asked_at
+    });
+    let mut waits = Vec::from_iter(waits);
+    waits.sort_unstable();
+    assert!(waits[10] < 22 * MILLISECOND && waits[19] < 42 * MILLISECOND, "{waits:?}");
+}
+
+/// The recorder loses power as the reply leaves, so only what it had synced is left.
+#[test]
+fn a_token_outlives_the_leaders_disk_and_the_recorders_memory() {
+    for is_empty in [false, true] {
+        let (mut net, recorder) = recorded();
+        let old = net.back_up();
+        net.begin(Fault::SlowDisk { node: recorder, sync_time: 30 * MILLISECOND });
+        let keys = net.ask(&with_token(1)).unwrap();
+        let down =
+            [net.kill(A, if is_empty { DiskFate::Empty } else { old }), net.kill(recorder, DiskFate::Kept)];
+        net.wait(SECOND);
+        down.into_iter().for_each(|down| net.end(down));
+        assert_eq!(retry(&mut net, &with_token(1)).keys, keys.keys);
+        net.collect(&with_token(1), &keys).unwrap();
+    }
+}
+
+#[test]
+fn no_rekey_is_missed_or_marked_when_the_recorder_fails() {
+    let faults: [fn(NodeId) -> Fault; 6] = [
+        |node| Fault::Kill(node, Crash::default()),
+        |node| Fault::Kill(node, Crash { silent: true, ..Crash::default() }),
+        |node| Fault::Cut(node, Cut::Everyone),
+        |node| Fault::SlowDisk { node, sync_time: 300 * MILLISECOND },
+        Fault::Pause,
+        Fault::HungDisk,
+    ];
+    for (fault, end) in faults.into_iter().flat_map(|it| [(it, A), (it, B)]) {
+        let (mut net, _) = recorded();
+        let recorder = net.recorder(end).unwrap();
+        net.begin(fault(recorder));
+        for number in 0..20 {
+            let (began, pair) = (net.now(), with_token(number));
+            let keys = net.ask(&pair).unwrap();
+            assert!(!net.collect(&pair, &keys).unwrap().possible_repeat);
+            assert!(net.now() < began + 150 * MILLISECOND);
+            net.wait(50 * MILLISECOND);
+        }
+        assert_ne!(net.recorder(A), Some(recorder).filter(|_| end == A));
+    }
+}
+
+/// The next recorder has been sent only what the last call rested on.
+#[test]
+fn a_lost_disk_waits_for_a_former_recorder_that_has_facts_which_the_next_lacks() {
+    let (mut net, first) = recorded();
+    let keys = net.ask(&with_token(1)).unwrap();
+    let asleep = net.begin(Fault::Pause(first));
+    net.world().sync_time = 5 * MILLISECOND;
+    while net.recorder(A) == Some(first) {
+        net.wait(100);
+    }
+    let second = net.recorder(A).unwrap();
+    let down = [net.kill(A, DiskFate::Empty), net.kill(second, DiskFate::Kept)];
+    assert_eq!(facts_at(&mut net, second), 0);
+    down.into_iter().for_each(|down| net.end(down));
+    net.wait(5 * SECOND);
+    assert_eq!(refusal(&net.ask(&with_token(1))), Some(Refusal::CatchingUp));
+    assert_eq!(net.status(A).machine.awaited_recorder, Some(first));
+    net.end(asleep);
+    assert_eq!(retry(&mut net, &with_token(1)).keys, keys.keys);
+}
+
+#[test]
+fn a_backlog_is_copied_to_the_next_recorder_and_the_last_erases_it() {
+    let (mut net, first) = recorded();
+    let calls = Vec::from_iter((0..10).map(|number| with_token(number).with(|request| request.count = 32)));
+    let keys = Vec::from_iter(calls.iter().map(|call| retry(&mut net, call)));
+    let asleep = net.begin(Fault::Pause(first));
+    net.rekey_for(6 * SECOND, &Pair::new(1, A, B));
+    net.restart(&[A], DiskFate::Empty);
+    for (call, keys) in calls.iter().zip(keys) {
+        assert_eq!(retry(&mut net, call).keys, keys.keys);
+    }
+    assert!(facts_at(&mut net, first) >= 320);
+    net.end(asleep);
+    net.within(10 * SECOND, |net| facts_at(net, first) == 0);
+}
+
+#[test]
+fn a_recorder_that_loses_its_disk_is_sent_every_fact_again() {
+    let (mut net, recorder) = recorded();
+    let keys = net.ask(&with_token(1)).unwrap();
+    net.wait(5 * SECOND);
+    net.restart(&[recorder], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    net.restart(&[A], DiskFate::Empty);
+    assert_eq!(retry(&mut net, &with_token(1)).keys, keys.keys);
+}
+
+#[test]
+fn a_restart_waits_for_its_recorder_or_an_operators_word_and_relays_meanwhile() {
+    for has_word in [false, true] {
+        let (mut net, recorder) = recorded();
+        let keys = net.ask(&with_token(1)).unwrap();
+        let down = [A, recorder].map(|node| net.kill(node, DiskFate::Kept));
+        net.end(down[0]);
+        net.wait(5 * SECOND);
+        let asked_at = net.now();
+        assert_eq!(refusal(&net.ask(&Pair::a_to_b())), Some(Refusal::CatchingUp));
+        assert!(net.now() < asked_at + 10 * MILLISECOND && net.link(A, R1).usable);
+        assert_eq!(net.status(A).machine.awaited_recorder, Some(recorder));
+        if has_word {
+            net.world().take_over(A.into())
+        } else {
+            net.end(down[1])
+        }
+        assert_eq!(retry(&mut net, &with_token(1)).keys, keys.keys);
+        assert_eq!(net.status(A).frozen_bytes, 0);
+    }
+}
+
+#[test]
+fn a_restart_fetches_only_the_facts_that_its_disk_may_lack() {
+    let (mut net, _) = recorded();
+    retry(&mut net, &with_token(1).with(|request| request.count = 32));
+    net.wait(10 * SECOND);
+    net.restart(&[A], DiskFate::Kept);
+    retry(&mut net, &with_token(2));
+    let fetched = to_recorders(&net).filter_map(|(_, message)| match message {
+        RecorderMessage::Sealed { facts, .. } => Some(facts.len()),
+        _ => None,
+    });
+    assert_eq!(fetched.max(), Some(0));
+}
+
+#[test]
+fn in_a_minority_a_node_serves_all_with_its_recorder_and_without_it_marks_keys_and_refuses_tokens() {
+    for has_recorder in [true, false] {
+        let (mut net, recorder) = recorded();
+        let pair = Pair::new(1, B, A);
+        let keys = net.ask(&pair).unwrap();
+        let relay = if has_recorder { recorder } else { R1 };
+        let split = net.begin(Fault::Partition(Partition::of(vec![A, B, relay])));
+        net.rekey(&Pair::a_to_b());
+        assert_eq!(net.collect(&pair, &keys).unwrap().possible_repeat, !has_recorder);
+        assert_eq!(refusal(&net.ask(&with_token(1))), (!has_recorder).then_some(Refusal::CatchingUp));
+        net.end(split);
+        retry(&mut net, &with_token(1));
+    }
+}
+
+/// The original still reaches its recorder, and hears from nobody else that it has been replaced.
+#[test]
+fn a_sealed_recorder_confirms_nothing_for_the_original() {
+    let (mut net, recorder) = recorded();
+    let asleep = [Fault::Pause(A), Fault::Cut(A, Cut::OriginalFromEveryone)].map(|fault| net.begin(fault));
+    let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: false });
+    net.within(5 * SECOND, |net| {
+        let call = net.world().call_copy(A, Request::Issue(Pair::a_to_b().request), Delivery::Whole);
+        net.finish_asking(&Pair::a_to_b(), call).unwrap().is_ok()
+    });
+    net.end(copy);
+    net.begin(Fault::Partition(Partition::of(vec![A, recorder])));
+    let calls = [(); 3].map(|()| net.begin_asking(&Pair::a_to_b()));
+    asleep.into_iter().for_each(|fault| net.end(fault));
+    assert!(calls.into_iter().all(|call| net.finish_asking(&Pair::a_to_b(), call).unwrap().is_err()));
+}
+
+#[test]
+fn a_site_has_a_recorder_only_while_its_standby_is_away() {
+    let (mut net, _) = recorded();
+    net.world().add_standby(A);
+    net.within(5 * SECOND, |net| net.status(A).machine.covered && net.recorder(A).is_none());
+    let down = net.begin(Fault::Kill(A, Crash::default()).at(Which::Standby));
+    net.ask(&with_token(1)).unwrap();
+    let recorder = net.recorder(A).unwrap();
+    net.end(down);
+    net.within(10 * SECOND, |net| net.recorder(A).is_none() && facts_at(net, recorder) == 0);
+}

@@ -1,0 +1,94 @@
+//! A node's **facts**: what it knows of the keys that it has issued, without their secrets.
+//!
+//! A standby gets them in the node's commits. A recorder gets them as they change, so that its sync need not queue behind
+//! this machine's.
+
+use std::collections::BTreeMap;
+
+use serde_bytes::ByteBuf;
+
+use crate::RecordKey;
+use crate::wire::Change;
+
+/// Names the changes that had been made when it was drawn.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket(u64);
+
+/// What has become of the changes that a ticket names.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// A second member has synced them, and so was still a member after the ticket was drawn.
+    Stored,
+    Awaited,
+    /// There is a new recorder, which was not sent them.
+    Lost,
+}
+
+#[derive(Default)]
+pub(crate) struct Facts {
+    /// `None` while no recorder is to be sent them.
+    unsent: Option<BTreeMap<RecordKey, Option<Vec<u8>>>>,
+    drawn: Ticket,
+    stored: Ticket,
+    lost: Ticket,
+}
+
+/// For the node.
+impl Facts {
+    /// No value deletes it.
+    pub fn change(&mut self, change: impl FnOnce() -> (RecordKey, Option<Vec<u8>>)) {
+        if let Some(unsent) = &mut self.unsent {
+            unsent.extend([change()]);
+        }
+    }
+
+    pub fn draw_ticket(&mut self) -> Ticket {
+        self.drawn.0 += 1;
+        self.drawn
+    }
+
+    pub fn fate(&self, ticket: Ticket) -> Fate {
+        match ticket {
+            _ if ticket <= self.lost => Fate::Lost,
+            _ if ticket <= self.stored => Fate::Stored,
+            _ => Fate::Awaited,
+        }
+    }
+}
+
+/// For its machine.
+impl Facts {
+    pub fn last_ticket(&self) -> Ticket {
+        self.drawn
+    }
+
+    /// Returns whether that is news.
+    pub fn on_stored(&mut self, ticket: Ticket) -> bool {
+        let is_news = ticket > self.stored.max(self.lost);
+        self.stored = self.stored.max(ticket);
+        is_news
+    }
+
+    /// A session with a recorder has begun, or the last has ended.
+    pub fn set_recorded(&mut self, is_recorded: bool) {
+        self.unsent = is_recorded.then(BTreeMap::new);
+        if is_recorded {
+            self.lost = self.drawn;
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.unsent.as_ref().is_some_and(|unsent| !unsent.is_empty())
+    }
+
+    pub fn take_changes(&mut self, most_bytes: usize) -> Vec<Change> {
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        while bytes < most_bytes
+            && let Some((name, value)) = self.unsent.as_mut().and_then(BTreeMap::pop_first)
+        {
+            bytes += name.len() + value.as_ref().map_or(0, Vec::len);
+            changes.push((ByteBuf::from(name), value.map(ByteBuf::from)));
+        }
+        changes
+    }
+}

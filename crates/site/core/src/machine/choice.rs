@@ -1,0 +1,171 @@
+//! Which witness a leader names as its recorder, and when it names another. No promise rests on the timers here.
+
+use std::collections::BTreeMap;
+
+use super::recorder::Session;
+use super::api::Line;
+use super::disk::TOO_SLOW;
+use super::parts::Parts;
+use crate::succession::Keeping;
+use crate::view::register::Member;
+use crate::wire::{Incarnation, Position, RecorderMessage};
+use crate::{MILLISECOND, MachineId, Micros, Node, SECOND};
+
+/// A recorder that owes an answer for this long, and two round trips, is replaced.
+const SILENCE: Micros = 40 * MILLISECOND;
+/// So is one that owes a voter's answer for this long, which is how an idle node finds out.
+const IDLE_SILENCE: Micros = SECOND;
+/// Calls wait this long for the next. Then they go on without one, if they can.
+const NEXT_WITHIN: Micros = 40 * MILLISECOND;
+/// One that has been replaced is the last choice for this long.
+const SHUNNED_FOR: Micros = 60 * SECOND;
+/// Changes pile up for a silent recorder for no longer. It then gets a new copy.
+const START_AGAIN_AFTER: Micros = 2 * SECOND;
+
+/// The view's recorder has failed, or there is none.
+#[derive(Clone, Copy)]
+struct Lack {
+    since: Micros,
+    /// The view in which it began.
+    view: Incarnation,
+}
+
+#[derive(Default)]
+pub(super) struct Recorder {
+    session: Option<Session>,
+    /// The node has applications, and witnesses.
+    is_needed: bool,
+    lack: Option<Lack>,
+    /// The session's connection has closed, and it has not answered since.
+    is_disconnected: bool,
+    shunned_until: BTreeMap<MachineId, Micros>,
+    confirm_since: Option<Micros>,
+}
+
+impl Recorder {
+    /// Whether calls should count on one.
+    pub fn is_at_hand(&self, parts: &mut Parts) -> bool {
+        let is_given_up = |lack: Lack| parts.port.reached(lack.since + parts.port.patience(NEXT_WITHIN));
+        self.is_needed && !self.lack.is_some_and(is_given_up)
+    }
+
+    pub fn on_disconnected(&mut self, machine: MachineId) {
+        self.is_disconnected |= self.session.as_ref().is_some_and(|it| it.recorder.machine == machine);
+    }
+
+    pub fn on_recorded(&mut self, parts: &mut Parts, from: Line, answer: RecorderMessage) {
+        if let Some(session) = self.session.as_mut().filter(|it| it.recorder.machine == from.machine) {
+            session.on_recorded(&mut parts.port, parts.election.view().name, from.serial, answer);
+            self.is_disconnected = false;
+        }
+    }
+
+    /// Call before each poll of the node.
+    pub fn tell(&mut self, parts: &mut Parts, node: &mut Node) {
+        let (now, view) = (parts.port.time(), parts.election.view());
+        self.is_needed = node.needs_second_member() && !view.witnesses.is_empty();
+        let is_wanted = self.is_needed && view.followers.is_empty();
+        let (named, last) = (view.recorders.member, self.session.as_ref());
+        let is_stale = last.and_then(|it| it.silent_since).is_some_and(|at| now >= at + START_AGAIN_AFTER);
+        if named != last.map(|it| it.recorder) {
+            (self.lack, self.is_disconnected) = (None, false);
+        }
+        if named != last.map(|it| it.recorder) || is_stale {
+            self.session = named.map(|recorder| Session::new(&mut parts.port, recorder));
+            node.set_recorder(named.map(|it| it.machine.node));
+        }
+        let has_failed = is_wanted && (is_stale || self.has_failed(parts));
+        if has_failed && self.lack.is_none() {
+            self.lack = Some(Lack { since: now, view: parts.election.view().name });
+            self.shunned_until.extend(named.map(|it| (it.machine, now + SHUNNED_FOR)));
+            parts.election.ask_now(&parts.port);
+        }
+        self.lack.take_if(|_| !has_failed);
+        // A successor of a view that names another would not seal this one.
+        if let Some(session) = self.session.as_ref().filter(|_| !parts.election.may_change_recorder()) {
+            session.confirmed.into_iter().for_each(|as_of| node.on_confirmed(as_of));
+            node.on_facts_stored(session.stored_ticket);
+        }
+    }
+
+    fn has_failed(&self, Parts { port, election, disk, .. }: &mut Parts) -> bool {
+        let Some(session) = &self.session else { return true };
+        let machine = session.recorder.machine;
+        let sync_time = disk.sync_time(port.time());
+        let mut has_waited = |since: Option<Micros>, time: Micros| {
+            let time = port.patience(time) + 2 * election.round_trip(machine);
+            since.is_some_and(|since| port.has_waited_until(since + time))
+        };
+        // Its sync may have queued behind another, on a disk that is as slow as this one.
+        has_waited(session.syncing_since(), TOO_SLOW + 2 * sync_time)
+            || has_waited(session.silent_since, SILENCE)
+            || self.lack.is_some() && session.confirmed.is_none()
+            || self.is_disconnected
+            || election.may_change_recorder()
+            || !election
+                .candidates(port.time())
+                .any(|(it, silence)| it == session.recorder && silence < IDLE_SILENCE)
+    }
+
+    /// Call after each poll of the node.
+    pub fn send(&mut self, parts: &mut Parts, node: &mut Node, position: Position) {
+        if node.take_wish_to_confirm() {
+            self.confirm_since = Some(parts.port.time());
+        }
+        let at = (parts.election.view().name, position);
+        self.session
+            .iter_mut()
+            .for_each(|session| session.poll(&mut parts.port, at, node, self.confirm_since));
+    }
+
+    /// For a run that is to lead. Its node has yet to say whether it needs one, so it goes by the last view.
+    pub fn for_newcomer(parts: &Parts, has_follower: bool) -> Keeping {
+        let view = parts.election.view();
+        let had_second = !view.followers.is_empty() || view.recorders.member.is_some();
+        Keeping {
+            recorder: Self::default().choose(parts, None).filter(|_| had_second && !has_follower),
+            ..Keeping::default()
+        }
+    }
+
+    /// For a leader's next view without a follower. Also whether that is worth a view now.
+    pub fn plan(&self, parts: &Parts, node: Option<&Node>, position: Position) -> (Keeping, bool) {
+        let (election, named) = (&parts.election, parts.election.view().recorders.member);
+        let (recorder, is_due) = match self.lack {
+            _ if !self.is_needed => (None, named.is_some()),
+            _ if named.is_none() => (self.choose(parts, node), election.view().followers.is_empty()),
+            // It would lose the use of this one, if that came back first.
+            Some(Lack { since, .. }) if !election.is_heard_since(since) => (named, false),
+            // Any other view gets past a seal.
+            Some(Lack { view, .. }) => {
+                let next = self.choose(parts, node).or(named);
+                (next, next != named || view == election.view().name)
+            }
+            None => (named, false),
+        };
+        let is_whole =
+            !self.is_needed || recorder == named && self.session.as_ref().is_some_and(Session::is_whole);
+        (Keeping { recorder, position, is_whole }, is_due && (recorder.or(named)).is_some())
+    }
+
+    /// The best of the witnesses that answer.
+    fn choose(&self, Parts { port, election, .. }: &Parts, node: Option<&Node>) -> Option<Member> {
+        let named = election.view().recorders.member.map(|it| it.machine);
+        let rank = |(it, silence): &(Member, Micros)| {
+            let is_shunned = self.shunned_until.get(&it.machine).is_some_and(|until| port.time() < *until);
+            let distance = election.round_trip(it.machine) / (5 * MILLISECOND);
+            // A neighbour may keep a part of the same keys, and a peer's applications need this node while that one is down.
+            let is_neighbour = port.config.topology.link_index(port.config.id, it.machine.node).is_some();
+            let is_peer = node.is_some_and(|node| node.has_stock_with(it.machine.node));
+            (
+                *silence > 0 && !election.is_seeking() || *silence >= SILENCE,
+                is_shunned,
+                Some(it.machine) != named,
+                distance,
+                is_peer,
+                is_neighbour,
+            )
+        };
+        election.candidates(port.time()).min_by_key(rank).map(|(it, _)| it)
+    }
+}

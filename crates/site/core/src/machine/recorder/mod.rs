@@ -1,0 +1,34 @@
+//! A leader that has no standby in step has a **recorder** as its view's second member: a witness that is sent its
+//! [facts](crate::facts), and confirms each reply.
+//!
+//! | Part | Is |
+//! |---|---|
+//! | [`Recordings`] | What a machine keeps for the nodes that name it |
+//! | [`Session`] | A leader's side, with the witness of its [choice](super::choice) |
+//! | [`Recall`] | A successor's side: it seals the recorder, and fetches what its own disk lacks |
+
+mod recall;
+mod recordings;
+mod session;
+
+pub(super) use recall::Recall;
+pub(super) use recordings::Recordings;
+pub(super) use session::Session;
+
+use super::port::Port;
+use crate::wire::{MachineMessage, RecorderMessage};
+use crate::{MILLISECOND, MachineId, Micros};
+
+/// Facts go in messages of about this size, so that no confirmation waits long behind one on a slow line.
+const PART_BYTES: usize = 8 << 10;
+/// A question that something waits for is repeated after the first, and then ever less often, up to the second.
+const REPEAT: [Micros; 2] = [20 * MILLISECOND, 200 * MILLISECOND];
+
+fn send(port: &mut Port, to: MachineId, line: Option<u64>, message: RecorderMessage) {
+    port.send(to, line, MachineMessage::Recorder(message.into()));
+}
+
+/// When to repeat a question that has been open `since` then, and was `last` put then.
+fn repeat_at(since: Micros, last: Micros) -> Micros {
+    last + (last.saturating_sub(since) / 2).clamp(REPEAT[0], REPEAT[1])
+}

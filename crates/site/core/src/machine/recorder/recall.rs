@@ -1,0 +1,90 @@
+//! What a run does before it proposes to lead: it seals the last view's recorder, and fetches the facts that its own disk
+//! may lack.
+//!
+//! Any run of the recorder's machine will do. If that is not the named one, then either this machine is bad and the named
+//! run has ended, or that one is bad and this disk has everything.
+
+use std::collections::BTreeMap;
+
+use serde_bytes::ByteBuf;
+
+use super::{repeat_at, send};
+use crate::machine::directory::Directory;
+use crate::machine::port::Port;
+use crate::planted::{self, Bug};
+use crate::view::register::View;
+use crate::wire::{Incarnation, Position, RecorderMessage, Sealing};
+use crate::{MachineId, Micros, NodeId, SECOND};
+
+/// A recorder is reported after this long, and an operator's word can then stand in for it.
+const SILENT_AFTER: Micros = SECOND;
+
+/// A question that a recorder has yet to answer.
+struct Open {
+    from: ByteBuf,
+    since: Micros,
+    asked_at: Option<Micros>,
+}
+
+#[derive(Default)]
+pub(in crate::machine) struct Recall {
+    /// The view to be succeeded, and the disk that is to lead.
+    aim: Option<(Incarnation, Position)>,
+    open: BTreeMap<MachineId, Open>,
+    facts: Vec<(ByteBuf, ByteBuf)>,
+}
+
+impl Recall {
+    /// Whether this run may propose a successor of `view`. If not, it is working towards that.
+    pub fn is_done(&mut self, port: &mut Port, directory: &Directory, view: &View, disk: Position) -> bool {
+        let now = port.time();
+        if self.aim.replace((view.name, disk)) != Some((view.name, disk)) {
+            let former = view.recorders.former.iter().filter(|(_, until)| disk <= *until).map(|(it, _)| *it);
+            let asked = former.chain(view.recorders.member.map(|it| it.machine));
+            self.open =
+                asked.map(|it| (it, Open { from: ByteBuf::new(), since: now, asked_at: None })).collect();
+            self.facts.clear();
+        }
+        let (gone, retired) = (port.machines.gone.clone(), &port.config.topology.retired);
+        self.open.retain(|it, _| !gone.contains(&it.node) && !retired.contains(&it.node));
+        for (machine, Open { from, since, asked_at }) in &mut self.open {
+            if asked_at.is_none_or(|at| port.reached(repeat_at(*since, at))) {
+                let question = Sealing { view: view.name, run: port.run, from: from.clone() };
+                send(
+                    port,
+                    *machine,
+                    directory.line_to(*machine),
+                    RecorderMessage::Seal { question, since: disk },
+                );
+                port.reached(repeat_at(*since, *asked_at.insert(now)));
+            }
+        }
+        self.open.is_empty() || planted::has(Bug::SkipSeal)
+    }
+
+    pub fn on_sealed(&mut self, port: &Port, from: MachineId, answer: RecorderMessage) {
+        let RecorderMessage::Sealed { question, facts, rest } = answer else { return };
+        let is_current = question.run == port.run && self.aim.is_some_and(|(view, _)| view == question.view);
+        if is_current && self.open.get(&from).is_some_and(|open| open.from == question.from) {
+            self.facts.extend(facts);
+            self.open.remove(&from);
+            let rest = rest.filter(|rest| *rest > question.from);
+            self.open
+                .extend(rest.map(|rest| (from, Open { from: rest, since: port.time(), asked_at: None })));
+        }
+    }
+
+    /// An operator says that no other process serves the node, so it goes on without the recorders that are silent.
+    pub fn on_word(&mut self, now: Micros) {
+        self.open.retain(|_, open| now < open.since + SILENT_AFTER);
+    }
+
+    pub fn silent(&self, now: Micros) -> Option<NodeId> {
+        self.open.iter().find(|(_, open)| now >= open.since + SILENT_AFTER).map(|(it, _)| it.node)
+    }
+
+    /// This run has taken a role. Returns what it had fetched.
+    pub fn end(&mut self) -> Vec<(ByteBuf, ByteBuf)> {
+        std::mem::take(self).facts
+    }
+}

@@ -1,0 +1,186 @@
+//! A leader's session with its recorder: what it has sent, and what the recorder has confirmed and stored.
+//!
+//! What replies wait for goes first. A copy of all other facts follows, a part at a time, so a new recorder serves at once.
+
+use std::collections::VecDeque;
+
+use super::{PART_BYTES, repeat_at, send};
+use crate::facts::{Fate, Ticket};
+use crate::journal::LAZY_DELAY;
+use crate::machine::port::Port;
+use crate::stock::Place;
+use crate::view::register::Member;
+use crate::wire::{self, Entry, Incarnation, Position, RecorderMessage};
+use crate::{MILLISECOND, Micros, Node, SECOND};
+
+/// While one confirmation is on its way, later replies gather for the next, for up to this long.
+const GATHER_FOR: Micros = MILLISECOND;
+/// While there are calls, a recorder is asked at least this often. Its failure is then found before most have to wait.
+const BEAT: Micros = 25 * MILLISECOND;
+const BEATS_FOR: Micros = 2 * SECOND;
+/// A part of a copy is the deeds of up to this many keys.
+const KEYS_PER_PART: usize = 128;
+/// Bounds what piles up for a recorder that is slow.
+const MOST_UNCONFIRMED: usize = 64;
+
+/// How far the copy has come.
+enum Copy {
+    /// It goes on from this key, once that entry has come.
+    From(Option<Place>, u64),
+    /// This entry ends it.
+    Sent(u64),
+}
+
+pub(in crate::machine) struct Session {
+    pub recorder: Member,
+    number: u64,
+    nonce: u64,
+    /// Where it last answered.
+    line: Option<u64>,
+    sent: u64,
+    sent_at: Micros,
+    asked_at: Micros,
+    beats_until: Micros,
+    /// Each with its number and when it was first sent.
+    unconfirmed: VecDeque<(u64, Micros, Entry)>,
+    /// The urgent entries that it has yet to store, each with when it was sent and the last ticket that it covers.
+    unstored: VecDeque<(u64, Micros, Ticket)>,
+    last_ticket: Ticket,
+    /// Word of a gap that it saw up to this entry is out of date.
+    resent_to: u64,
+    stored: u64,
+    copy: Copy,
+    /// Since when it has owed a confirmation, and given none.
+    pub silent_since: Option<Micros>,
+    /// It was still a member after this time, and has stored what this ticket covers.
+    pub confirmed: Option<Micros>,
+    pub stored_ticket: Ticket,
+}
+
+impl Session {
+    pub fn new(port: &mut Port, recorder: Member) -> Self {
+        let now = port.time();
+        Self {
+            recorder,
+            number: now,
+            nonce: port.random(),
+            line: None,
+            sent: 0,
+            sent_at: now,
+            asked_at: now,
+            beats_until: now + BEATS_FOR,
+            unconfirmed: VecDeque::new(),
+            unstored: VecDeque::new(),
+            last_ticket: Ticket::default(),
+            resent_to: 0,
+            stored: 0,
+            copy: Copy::From(None, 0),
+            silent_since: None,
+            confirmed: None,
+            stored_ticket: Ticket::default(),
+        }
+    }
+
+    /// Whether the recorder's disk has every fact.
+    pub fn is_whole(&self) -> bool {
+        matches!(self.copy, Copy::Sent(last) if last <= self.stored)
+    }
+
+    /// Since when it has owed a sync.
+    pub fn syncing_since(&self) -> Option<Micros> {
+        self.unstored.front().map(|(_, sent_at, _)| *sent_at)
+    }
+
+    pub fn on_recorded(&mut self, port: &mut Port, view: Incarnation, line: u64, answer: RecorderMessage) {
+        let RecorderMessage::Recorded { nonce, received, stored, lacks } = answer else { return };
+        if nonce != self.nonce {
+            return;
+        }
+        (self.line, self.stored) = (Some(line), self.stored.max(stored.min(self.sent)));
+        while let Some((_, sent_at, _)) = self.unconfirmed.pop_front_if(|(number, ..)| *number <= received) {
+            self.confirmed = Some(sent_at);
+            self.silent_since = (!self.unconfirmed.is_empty()).then_some(port.time());
+        }
+        while let Some((.., ticket)) = self.unstored.pop_front_if(|(number, ..)| *number <= stored) {
+            self.stored_ticket = ticket;
+        }
+        if lacks > Some(self.resent_to) {
+            self.resent_to = self.sent;
+            for (number, _, entry) in &self.unconfirmed {
+                self.put(port, view, *number, Some(entry.clone()));
+            }
+        }
+    }
+
+    /// `wanted` is the time since which some reply needs a confirmation.
+    pub fn poll(
+        &mut self,
+        port: &mut Port,
+        (view, position): (Incarnation, Position),
+        node: &mut Node,
+        wanted: Option<Micros>,
+    ) {
+        let has_room = self.unconfirmed.len() < MOST_UNCONFIRMED;
+        let oldest = self.unconfirmed.front().map_or(u64::MAX, |(number, ..)| *number);
+        let copied = match self.copy {
+            Copy::From(from, last_part) if has_room && oldest > last_part => {
+                Some(node.tell_facts(from, KEYS_PER_PART))
+            }
+            _ => None,
+        };
+        let (facts, ends_copy) = (node.facts(), copied == Some(None));
+        let ticket = facts.last_ticket();
+        let has_ticket = ticket > self.last_ticket && facts.fate(ticket) == Fate::Awaited;
+        let is_awaited =
+            has_ticket || wanted > Some(self.sent_at) || wanted == Some(self.sent_at) && facts.has_changes();
+        if is_awaited {
+            self.beats_until = port.time() + BEATS_FOR;
+        }
+        let pause = match is_awaited {
+            true if self.unconfirmed.is_empty() => Some(port.lateness.spacing()),
+            true => Some(port.lateness.spacing().max(GATHER_FOR)),
+            false if self.unconfirmed.is_empty() && port.time() < self.beats_until => {
+                Some(port.patience(BEAT))
+            }
+            false => facts.has_changes().then_some(LAZY_DELAY),
+        };
+        if copied.is_some() || has_room && pause.is_some_and(|pause| port.reached(self.sent_at + pause)) {
+            let mut changes = facts.take_changes(PART_BYTES);
+            while facts.has_changes() {
+                let changes = std::mem::replace(&mut changes, facts.take_changes(PART_BYTES));
+                self.send(port, view, Entry { position, changes, ..Entry::default() });
+            }
+            self.send(port, view, Entry { position, changes, ends_copy, is_urgent: has_ticket || ends_copy });
+            self.last_ticket = ticket;
+            self.unstored.extend(has_ticket.then_some((self.sent, port.time(), ticket)));
+        }
+        match copied {
+            Some(None) => self.copy = Copy::Sent(self.sent),
+            Some(rest) => self.copy = Copy::From(rest, self.sent),
+            None => {}
+        }
+        let owed_since = self.silent_since.or(self.syncing_since());
+        if let Some(since) = owed_since.filter(|since| port.reached(repeat_at(*since, self.asked_at))) {
+            // The connection that it last answered on may have died unseen.
+            (self.line, self.resent_to, self.asked_at) =
+                (self.line.filter(|_| self.silent_since.is_none()), 0, port.time());
+            self.put(port, view, self.sent, None);
+            port.reached(repeat_at(since, self.asked_at));
+        }
+    }
+
+    fn send(&mut self, port: &mut Port, view: Incarnation, entry: Entry) {
+        (self.sent, self.sent_at) = (self.sent + 1, port.time());
+        if self.silent_since.is_none() {
+            (self.silent_since, self.asked_at) = (Some(self.sent_at), self.sent_at);
+        }
+        self.put(port, view, self.sent, Some(entry.clone()));
+        self.unconfirmed.push_back((self.sent, self.sent_at, entry));
+    }
+
+    fn put(&self, port: &mut Port, view: Incarnation, number: u64, entry: Option<Entry>) {
+        let session =
+            wire::Session { view, recorder: self.recorder.run, number: self.number, nonce: self.nonce };
+        send(port, self.recorder.machine, self.line, RecorderMessage::Record { session, number, entry });
+    }
+}

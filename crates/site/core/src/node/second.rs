@@ -1,0 +1,58 @@
+//! What a node and its machine tell each other of the view's second member.
+
+use super::Node;
+use crate::facts::{Facts, Ticket};
+use crate::journal;
+use crate::stock::Place;
+use crate::tenure::Second;
+use crate::{Micros, NodeId, Now};
+
+impl Node {
+    pub(crate) fn needs_second_member(&self) -> bool {
+        self.env.tenure.needs_second()
+    }
+
+    pub(crate) fn has_stock_with(&self, peer: NodeId) -> bool {
+        self.stocks.has_any_with(self.env.me(), peer)
+    }
+
+    pub(crate) fn set_cover(&mut self, second: Second, has_standby: bool, stands_alone: bool) {
+        self.progress |= self.env.tenure.set_cover(second, has_standby, stands_alone);
+    }
+
+    /// A session with that recorder has begun, or the last has ended.
+    pub(crate) fn set_recorder(&mut self, recorder: Option<NodeId>) {
+        self.env.tenure.set_recorder(recorder);
+        self.facts().set_recorded(recorder.is_some());
+        self.service.news.of_this_node = true;
+    }
+
+    pub(crate) fn facts(&mut self) -> &mut Facts {
+        &mut self.env.journal.facts
+    }
+
+    /// Counts the facts of up to `most` keys as changed, for a copy. Returns where to go on.
+    pub(crate) fn tell_facts(&mut self, from: Option<Place>, most: usize) -> Option<Place> {
+        self.stocks.common.ledger.tell_deeds(&mut self.env, from, most)
+    }
+
+    /// Takes a fact from a recorder, before the first call. One that cannot be read is no fact.
+    pub(crate) fn recall(&mut self, now: Now, name: &[u8], value: &[u8]) {
+        self.set_time(now);
+        self.env.tenure.want_second();
+        journal::decode(name).and_then(|record| self.stocks.recall(&mut self.env, record, value));
+    }
+
+    /// Whether a call has waited to hear that the node has no rival, since this was last asked.
+    pub(crate) fn take_wish_to_confirm(&mut self) -> bool {
+        self.env.tenure.take_wish_to_confirm()
+    }
+
+    pub(crate) fn on_confirmed(&mut self, as_of: Micros) {
+        self.service.news.of_this_node |= self.env.tenure.on_confirmed(as_of);
+    }
+
+    pub(crate) fn on_facts_stored(&mut self, ticket: Ticket) {
+        self.service.news.of_this_node |= self.facts().on_stored(ticket);
+    }
+}

@@ -1,0 +1,53 @@
+//! What passes between a node and its recorder. Only TLS protects it, and it holds no key or pad.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::{Incarnation, Position, RunId};
+
+/// The name of a fact's record, and its value unless it has been deleted.
+pub type Change = (ByteBuf, Option<ByteBuf>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecorderMessage {
+    /// From a leader. Entries are numbered from 1 in each session. With none, it asks whether that one has come.
+    Record { session: Session, number: u64, entry: Option<Entry> },
+    /// The recorder had not been sealed when it `received` that entry. `lacks` is a later one that it has heard of.
+    Recorded { nonce: u64, received: u64, stored: u64, lacks: Option<u64> },
+    /// From a run that would succeed this view. The recorder confirms nothing more in it, and returns the facts that a
+    /// disk at `since` may lack.
+    Seal { question: Sealing, since: Position },
+    /// `rest` is where to ask for more.
+    Sealed { question: Sealing, facts: Vec<(ByteBuf, ByteBuf)>, rest: Option<ByteBuf> },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Session {
+    /// The last that the leader knows, and the run that this names as recorder.
+    pub view: Incarnation,
+    pub recorder: RunId,
+    /// Rises in each run of a leader.
+    pub number: u64,
+    /// Names the session, so that no other run's can pass for it.
+    pub nonce: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Entry {
+    /// Any disk that is past this has these changes.
+    pub position: Position,
+    pub changes: Vec<Change>,
+    /// The node has no facts but those that this session has sent.
+    pub ends_copy: bool,
+    /// A reply waits until this is on the recorder's disk.
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealing {
+    pub view: Incarnation,
+    /// The asker's.
+    pub run: RunId,
+    /// The first name that it wants.
+    pub from: ByteBuf,
+}
