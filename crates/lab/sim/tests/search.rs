@@ -167,7 +167,10 @@ mod planted {
     }
 
     /// Runs ahead on every core, but yields in order, so the result does not depend on their number.
-    fn run_planted(seeds: impl Iterator<Item = u64>, bug: Bug) -> impl Iterator<Item = (u64, Vec<Violation>)> {
+    fn run_planted(
+        seeds: impl Iterator<Item = u64>,
+        bug: Bug,
+    ) -> impl Iterator<Item = (u64, Vec<Violation>)> {
         let mut threads = seeds.map(move |seed| {
             std::thread::spawn(move || {
                 plant(Some(bug));

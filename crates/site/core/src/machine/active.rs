@@ -2,6 +2,7 @@
 //! member of the view has them.
 
 use super::api::Action;
+use super::choice::Recorder;
 use super::disk::{DISK_HANG, DISK_LAG, TOO_SLOW};
 use super::election::Plan;
 use super::fence::Fence;
@@ -11,7 +12,6 @@ use super::messages::{Call, Candidate, Follow, Order, ToPartner};
 use super::parts::{LATELY, Parts};
 use super::port::Port;
 use super::reach::ANSWER_WITHIN;
-use super::choice::Recorder;
 use super::term::Term;
 use super::waiting::{LAST_RESORT, PATIENCE};
 use crate::env::Env;

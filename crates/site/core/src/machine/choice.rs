@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::recorder::Session;
 use super::api::Line;
 use super::disk::TOO_SLOW;
 use super::parts::Parts;
+use super::recorder::Session;
 use crate::succession::Keeping;
 use crate::view::register::Member;
 use crate::wire::{Incarnation, Position, RecorderMessage};

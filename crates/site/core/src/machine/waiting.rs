@@ -1,11 +1,11 @@
 //! A machine with no role. It proposes itself as the next leader if it has a [`Title`], unless its partner leads it first.
 
+use super::choice::Recorder;
 use super::disk::{DISK_LAG, TOO_SLOW};
 use super::election::Plan;
 use super::messages::{Candidate, ToPartner};
 use super::parts::Parts;
 use super::port::Port;
-use super::choice::Recorder;
 use super::seat::Seeking;
 use crate::planted::{self, Bug};
 use crate::succession::Aim;

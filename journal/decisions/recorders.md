@@ -1,0 +1,33 @@
+# Recorders
+
+**Problem.** A lone machine had no second member. So it asked the far node before each reply, had that node store each token, and called the roll of its witnesses for a pair of its own.
+At a round trip of 150 ms every rekey was late or marked. Two syncs in turn refused calls on slow disks ([P39](../bugs/P39.md)), and a copy could still deliver a key that the original then left unmarked ([L15](../bugs/L15.md)).
+
+[Recorders](../../docs/recorders.md) has the rules. Paths are under `crates/site/core/src`.
+
+| File | Job |
+|---|---|
+| `facts.rs` | The changes that are yet to be sent, and the tickets that replies hold |
+| `service/replies.rs` | What each reply needs of the second member |
+| `machine/choice.rs` | Whom a leader names, and when it names another |
+| `machine/recorder/` | The leader's session, the recorder's own side, and a successor's seal |
+
+## Choices
+
+| Question | Turned down | Chosen |
+|---|---|---|
+| What waits for the recorder? | Each commit, as for a standby. A silent recorder would stall the node's relaying, and a fact sent with its commit can wait for three syncs. | Only replies. Facts go as they change. |
+| Which facts are synced first? | All | Those of a token or a key within the node. Another key's owner matters only to how soon a revoked key is erased, so it is confirmed from memory and written within 400 ms. |
+| When may a new recorder serve? | Once it has a copy, with a spare kept nearly current. That doubles the traffic, and a standby that takes over would need one ready. | At once. The view lists former recorders until the copy is stored. |
+| How does a disk catch up? | Its facts are replaced by the recorder's. That needs a whole recorder, and costs the backlog at each restart. | It merges those that were sent since its position. Peers still say which keys are finished. |
+| What does a leader do with no recorder and no quorum? | Stop, or keep the far node's memos as a second way to store tokens | `Check` for calls with no token, and a mark on every delivery |
+
+## What failed
+
+| First try | What went wrong | Now |
+|---|---|---|
+| A confirmation since the call came | It could be of an entry that was sent before the key was issued, so an empty disk lost the owner | Since the issue |
+| Facts dated by the leader's disk | The model found that a new leader on an old disk dates them below another disk, which then does not fetch them | By its term, if that is later |
+| The first witness that answers | It was often a keeper or the pair's other end, so one failure held up both | It prefers neither |
+| Asking a recorder only for a call | One that had died silently added 40 ms to a rekey that was nearly late | It is asked every 25 ms while there are calls |
+| A machine that gives way tries again after 80 ms | On disks of 85 and 110 ms it outbid its heir, and 48 of 570 calls were refused | It also allows two syncs |
