@@ -164,7 +164,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA
 - [A31](A31.md): a move wiped out a master's debt under its cap
 - [A33](A33.md): A saved removal that could not go ahead held up `revoke`
-- [A34](A34.md) (**open**): `revoke` did not erase keys whose owner the master's node had forgotten
+- [A34](A34.md): `revoke` did not erase keys whose owner the master's node had forgotten
 - [A35](A35.md): a name that was revoked at the upgrade left its keys to its next holder
 - [A36](A36.md): `install-cert` revived a certificate that was revoked by a hand edit
 - [A38](A38.md): A `retire-node` that lost a race to `renew` held up every later change
@@ -426,7 +426,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P36](P36.md): keys that reached the far end late were fetched one at a time
 - [P37](P37.md): one device's small far store throttled the link's other devices
 - [P38](P38.md): a far device that lost its store stopped the link for minutes
-- [P39](P39.md) (**open**): disks within the limit refuse calls with an `Idempotency-Key` at a lone node
+- [P39](P39.md): disks within the limit refuse calls with an `Idempotency-Key` at a lone node
 - [P40](P40.md): shares of keys that had been sent were restored at any price
 - [P41](P41.md): a slow device's link stayed down long after its far end was back
 - [P42](P42.md): a dropped key was sent again over and over
