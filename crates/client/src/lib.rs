@@ -191,8 +191,16 @@ impl Client {
         let (deadline, mut pause, mut earlier) = (Instant::now() + self.deadline, FIRST_PAUSE, None);
         loop {
             let attempt = timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), self.attempt(&request));
+            let mut wait = pause;
             let error = match attempt.await {
-                Ok(Ok(reply)) => return Ok(reply),
+                Ok(Ok(reply)) => {
+                    let Err(error) = reply.success() else { return Ok(reply) };
+                    // Only with this reason does the node know how long it will be.
+                    if let (Some(Refusal::WarmingUp), Some(seconds)) = (error.reason, reply.retry_after_s) {
+                        wait = Duration::from_secs(seconds.into()).max(pause);
+                    }
+                    ClientError::Api(error).into()
+                }
                 Ok(Err(error)) => Error::from(error),
                 // A try that the deadline cuts short says less than the one before.
                 Err(late) => {
@@ -203,7 +211,7 @@ impl Client {
             if !error.is_temporary() || spare.is_zero() {
                 return Err(error);
             }
-            sleep(pause.min(spare)).await;
+            sleep(wait.min(spare)).await;
             (pause, earlier) = ((2 * pause).min(LONGEST_PAUSE), Some(error));
         }
     }
@@ -220,7 +228,6 @@ impl Client {
         ScopeGuard::into_inner(silence);
         // Only a later request on it shows the node that this reply was read.
         self.idle().push(site);
-        reply.success()?;
         Ok(reply)
     }
 

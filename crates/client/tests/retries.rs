@@ -73,6 +73,15 @@ async fn retries_of_one_call_share_a_token_and_other_calls_do_not() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_warming_up_is_asked_again_when_it_says() {
+    let (client, tokens) = scripted(vec![Step::Fail(Refusal::WarmingUp.into()), Step::Serve(1)]).await;
+    let began = std::time::Instant::now();
+    assert_eq!(client.new_key("bob").await.unwrap().id.as_u128(), 1);
+    assert!(began.elapsed() >= Duration::from_secs(1));
+    assert!(matches!(&tokens.lock().unwrap()[..], [first, second] if first == second));
+}
+
+#[tokio::test]
 async fn a_lasting_shortage_is_reported_as_one() {
     let (client, _) = scripted(vec![Step::Fail(Refusal::Shortage.into())]).await;
     let error = client.with_deadline(Duration::from_secs(2)).new_key("bob").await.unwrap_err();
