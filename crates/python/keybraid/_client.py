@@ -67,7 +67,7 @@ class Client(_Base):
         return _keys(_wait(self._native.new_keys(slave, count, bits, shielded)))
 
     def collect_key(self, master: str, key_id: UUID | str) -> Key:
-        """Each key can be collected once. After a failure, ask this client again for the same ID."""
+        """Each key can be collected once. After a failure or a cancellation, ask this client again for the same ID."""
         return self.collect_keys(master, [key_id])[0]
 
     def collect_keys(self, master: str, key_ids: Iterable[UUID | str]) -> list[Key]:
@@ -128,9 +128,10 @@ def _numbers(key_ids: Iterable[UUID | str]) -> list[int]:
 def _wait(call: "_native.Call[T]") -> T:
     try:
         os.read(call.fileno(), 1)
-        return call.result()
-    finally:
+    except BaseException:
         call.cancel()
+        raise
+    return call.result()
 
 
 async def _await(call: "_native.Call[T]") -> T:
@@ -138,7 +139,9 @@ async def _await(call: "_native.Call[T]") -> T:
     loop.add_reader(call.fileno(), has_ended.set)
     try:
         await has_ended.wait()
-        return call.result()
-    finally:
+    except BaseException:
         call.cancel()
+        raise
+    finally:
         loop.remove_reader(call.fileno())
+    return call.result()

@@ -3,6 +3,7 @@
 //! A call runs on the client's own thread, which never touches Python, and ends by making a pipe readable. So Python
 //! waits in its own way, with signals and cancellation, and the interpreter can end at any time.
 
+use std::collections::VecDeque;
 use std::io::{PipeReader, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::PathBuf;
@@ -20,6 +21,9 @@ import_exception!(keybraid._errors, BadCredentials);
 import_exception!(keybraid._errors, NoAnswer);
 import_exception!(keybraid._errors, Refused);
 import_exception!(keybraid._errors, Rejected);
+
+/// Past this, the oldest is forgotten.
+const MAX_ABANDONED: usize = 4096;
 
 fn raise(error: &Error) -> PyErr {
     let message = error.to_string();
@@ -39,12 +43,43 @@ enum Answer {
     Nothing,
 }
 
+type Slot = Arc<OnceLock<Result<Answer, Error>>>;
+/// The master, and the IDs.
+type Collection = (String, Vec<Uuid>);
+
+/// Collections that Python stopped waiting for. One may have ended first, and then it has the only copy of its keys.
+#[derive(Default)]
+struct Abandoned(Mutex<VecDeque<(Collection, Slot)>>);
+
+impl Abandoned {
+    fn add(&self, collection: Collection, slot: Slot) {
+        let mut all = self.0.lock().expect("nothing panics under it");
+        if all.len() == MAX_ABANDONED {
+            all.pop_front();
+        }
+        all.push_back((collection, slot));
+    }
+
+    /// On the client's one thread, where no cancelled call can still be running.
+    fn take(&self, collection: &Collection) -> Option<KeyContainer> {
+        let mut found = None;
+        self.0.lock().expect("nothing panics under it").retain(|(other, slot)| {
+            if let Some(Ok(Answer::Keys(keys))) = slot.get().filter(|_| other == collection) {
+                found = Some(keys.clone());
+            }
+            other != collection
+        });
+        found
+    }
+}
+
 /// A call in progress.
 #[pyclass(frozen)]
 struct Call {
     has_ended: Arc<PipeReader>,
-    answer: Arc<OnceLock<Result<Answer, Error>>>,
+    answer: Slot,
     task: AbortHandle,
+    collection: Option<(Collection, Arc<Abandoned>)>,
 }
 
 #[pymethods]
@@ -53,8 +88,12 @@ impl Call {
         self.has_ended.as_raw_fd()
     }
 
+    /// In place of `result`.
     fn cancel(&self) {
         self.task.abort();
+        if let Some((collection, abandoned)) = &self.collection {
+            abandoned.add(collection.clone(), self.answer.clone());
+        }
     }
 
     fn result(&self, py: Python) -> PyResult<Py<PyAny>> {
@@ -78,6 +117,7 @@ type Shared = Arc<keybraid_client::Client>;
 struct Client {
     /// Until it is closed.
     client: Mutex<Option<Shared>>,
+    abandoned: Arc<Abandoned>,
     runtime: Option<Runtime>,
     process: u32,
 }
@@ -98,7 +138,7 @@ impl Client {
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("keybraid").enable_all().build()?;
         let client = Mutex::new(Some(Arc::new(client.with_deadline(deadline))));
-        Ok(Self { client, runtime: Some(runtime), process: std::process::id() })
+        Ok(Self { client, abandoned: Arc::default(), runtime: Some(runtime), process: std::process::id() })
     }
 
     fn status(&self, slave: String) -> PyResult<Call> {
@@ -117,7 +157,15 @@ impl Client {
 
     fn collect_keys(&self, master: String, ids: Vec<u128>) -> PyResult<Call> {
         let (client, ids) = (self.client()?, Vec::from_iter(ids.into_iter().map(Uuid::from_u128)));
-        self.start(async move { client.collect_keys(&master, &ids).await.map(Answer::Keys) })
+        let (collection, abandoned) = ((master, ids), self.abandoned.clone());
+        let on_cancel = Some((collection.clone(), abandoned.clone()));
+        let call = self.start(async move {
+            match abandoned.take(&collection) {
+                Some(keys) => Ok(Answer::Keys(keys)),
+                None => client.collect_keys(&collection.0, &collection.1).await.map(Answer::Keys),
+            }
+        })?;
+        Ok(Call { collection: on_cancel, ..call })
     }
 
     /// While another call is in progress, it cannot say that every reply has been read.
@@ -158,7 +206,7 @@ impl Client {
             let _ = signal.write(&[0]);
             drop(reader);
         });
-        Ok(Call { has_ended, answer, task: task.abort_handle() })
+        Ok(Call { has_ended, answer, task: task.abort_handle(), collection: None })
     }
 }
 

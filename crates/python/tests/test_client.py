@@ -115,6 +115,28 @@ class OnANetwork(unittest.TestCase):
 
         asyncio.run(run())
 
+    def test_a_collection_that_is_cancelled_after_its_reply_came_loses_no_key(self) -> None:
+        """L180"""
+
+        async def run() -> None:
+            async with self.open(AsyncClient, "alice") as alice, self.open(AsyncClient, "bob") as bob:
+                key, other = await alice.new_keys("bob", 2)
+                collection = asyncio.create_task(bob.collect_key("alice", key.id))
+                await asyncio.sleep(0)
+                # The reply comes while the event loop is busy.
+                time.sleep(1)  # noqa: ASYNC251
+                collection.cancel()
+                with self.assertRaises(asyncio.CancelledError):
+                    await collection
+                # This shows the node that the first reply was read.
+                await bob.collect_key("alice", other.id)
+                self.assertEqual(await bob.collect_key("alice", key.id), key)
+                await bob.status("alice")
+                with self.assertRaises(Rejected):
+                    await bob.collect_key("alice", key.id)
+
+        asyncio.run(run())
+
     def test_batches_errors_and_the_life_of_a_client(self) -> None:
         with self.open(Client, "alice") as alice, self.open(Client, "bob") as bob:
             self.assertLessEqual(Status.__required_keys__, alice.status("bob").keys())
