@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Keys an IPsec tunnel between two network namespaces, and puts it through crashes, a takeover and a lack of key.
 # Needs root, `keybraid` on the path, and Debian's strongswan-charon, strongswan-swanctl, libcharon-extra-plugins,
-# libstrongswan-standard-plugins, nftables, iputils-ping, curl and jq.
+# libstrongswan-standard-plugins, nftables, iputils-ping, openssl, curl and jq.
 # Usage: examples/ipsec.sh NEW_DIRECTORY
 # shellcheck source-path=SCRIPTDIR source=tunnels/sites.sh
 source "$(dirname "$0")/tunnels/sites.sh"
@@ -10,11 +10,16 @@ source "$examples/tunnels/tour.sh"
 start_network "$examples/small.toml"
 
 # strongSwan keeps its own credentials. The agents add their keys to those.
-echo "secrets { ike { secret = 0s$(head -c 32 /dev/urandom | base64)
-} }" >swanctl.conf
+start_strongswan() {
+    start_charon "$1"
+    SWANCTL_DIR=$PWD/$1 swan "$1" --load-creds >/dev/null
+}
+declare -A far=([west]=east [east]=west)
 for site in west east; do
-    start_charon "$site"
-    swan "$site" --load-creds --file "$PWD/swanctl.conf" >/dev/null
+    mkdir -p "$site/private"
+    : >"$site/swanctl.conf"
+    openssl req -x509 -newkey rsa:2048 -noenc -subj "/CN=$site" -keyout "$site/private/key.pem" -out "$site.pem" 2>/dev/null
+    start_strongswan "$site"
 done
 
 tunnel() {
@@ -24,8 +29,8 @@ tunnel() {
 
 [tunnel.ipsec]
 remote_addrs = ["192.0.2.$there"]
-local = { auth = "psk", id = "site$here" }
-remote = { auth = "psk", id = "site$there" }
+local = { auth = "pubkey", id = "CN=$1", certs = ["$PWD/$1.pem"] }
+remote = { auth = "pubkey", id = "CN=${far[$1]}", certs = ["$PWD/${far[$1]}.pem"] }
 children.net = { local_ts = ["10.$here.0.0/16"], remote_ts = ["10.$there.0.0/16"] }
 END
 }
@@ -39,4 +44,39 @@ session() {
     grep -qF "using PPK for PPK_ID '$name'" "$1-charon.log" && echo "$name $id"
 }
 
-tour
+is_guarded() { at west nft list table inet keybraid_alice; }
+has_no_session() { ! swan west --list-sas | grep ^office && ! swan east --list-sas | grep ^office; }
+
+without_strongswan_or_agents() {
+    say "reloading west's firewall, and then stopping its strongSwan"
+    at west nft delete table inet keybraid_alice
+    await is_guarded
+    kill "$(</run/west/charon.pid)"
+    await test ! -e /run/west/charon.pid
+    ! passes || fail "traffic passes without strongSwan"
+    (($(in_clear) == 0)) || fail "$(in_clear) packets left in clear"
+    start_strongswan west
+    # It numbers its sessions from 1 again.
+    sed -i 's/ west-[0-9]*//' seen.txt
+    rekeyed
+
+    say "killing both agents"
+    crash_agent east
+    await unloaded west
+    crash_agent west
+    local killed=$SECONDS
+    await passes
+    await has_no_session
+    # A key lasts 10 s here, and strongSwan takes up to 12 more.
+    ((SECONDS - killed <= 24)) || fail "the session outlived its key"
+    # A reload removes strongSwan's own guard.
+    SWANCTL_DIR=$PWD/west swan west --load-conns >/dev/null
+    ! passes || fail "traffic passes under a stale key"
+    say "strongSwan has ended the session by itself"
+    start_agent west
+    start_agent east
+    rekeyed
+}
+unloaded() { ! swan "$1" --list-conns | grep -E '^office@[0-9a-f]+:'; }
+
+tour without_strongswan_or_agents

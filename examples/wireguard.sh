@@ -3,7 +3,7 @@
 # Needs root, `keybraid` on the path, and Debian's wireguard-go, wireguard-tools, nftables, iputils-ping, curl and jq.
 # Usage: examples/wireguard.sh NEW_DIRECTORY
 # shellcheck source-path=SCRIPTDIR source=tunnels/sites.sh
-source "$(dirname "$0")/tunnels/sites.sh"
+source "$(dirname "${BASH_SOURCE[0]}")/tunnels/sites.sh"
 # shellcheck source-path=SCRIPTDIR source=tunnels/tour.sh
 source "$examples/tunnels/tour.sh"
 start_network "$examples/small.toml"
@@ -29,4 +29,5 @@ session() {
     ((handshake > 0)) && echo "$(sha256sum <<<"$key" | cut -c -16) $handshake"
 }
 
-tour
+# A test reads this file for its two sites.
+if [[ $0 == "${BASH_SOURCE[0]}" ]]; then tour true; fi

@@ -63,7 +63,11 @@ END
 
 declare -A agents
 start_agent() {
-    keybraid tunnel --config "$1.toml" 2>>"$1-agent.log" &
+    # The agent runs beside the nodes here, so its firewall has to be sent to its site.
+    mkdir -p "$1-bin"
+    printf '#!/bin/sh\nexec ip netns exec %s %s "$@"\n' "$1" "$(command -v nft)" >"$1-bin/nft"
+    chmod +x "$1-bin/nft"
+    PATH=$PWD/$1-bin:$PATH keybraid tunnel --config "$1.toml" 2>>"$1-agent.log" &
     agents[$1]=$!
 }
 crash_agent() {
@@ -83,10 +87,10 @@ start_charon() {
     cat >"$1-strongswan.conf" <<END
 charon {
     # With a kernel that has ESP, leave out kernel-libipsec.
-    load = random nonce openssl hmac kdf kernel-libipsec kernel-netlink socket-default vici
+    load = random nonce pem pkcs1 pkcs8 x509 openssl hmac kdf kernel-libipsec kernel-netlink socket-default vici
     filelog { stderr { default = ${2:-1} } }
 }
-swanctl { load = random }
+swanctl { load = random pem pkcs1 pkcs8 x509 openssl }
 END
     # shellcheck disable=SC2016
     STRONGSWAN_CONF=$PWD/$1-strongswan.conf at "$1" \

@@ -19,7 +19,8 @@ rekeyed() {
     say "traffic passes in a new session, under key $(tail -n 1 seen.txt | cut -d ' ' -f 1)"
 }
 
-tour() {
+begin() {
+    local site
     : >seen.txt
     { identity west alice 9101 && cat <<END && tunnel west; } >west.toml
 vici = "/run/west/charon.vici"
@@ -46,9 +47,14 @@ END
     rekeyed
     for site in west east; do
         at "$site" nft 'add table ip watch; add counter ip watch clear
-            add chain ip watch out { type filter hook postrouting priority 0; }
+            add chain ip watch out { type filter hook postrouting priority 1000; }
             add rule ip watch out oifname wire ip daddr 10.0.0.0/8 counter name clear'
     done
+}
+
+# Any arguments are a further step.
+tour() {
+    begin
     ip netns exec west ping -i 0.01 -I 10.1.0.1 10.2.0.1 >ping.txt &
     local ping=$! site
     rekeyed
@@ -92,6 +98,7 @@ END
     say "the tunnel has stopped"
     kill -CONT "${standbys[0]}"
     rekeyed
+    "$@"
     (($(in_clear) == 0)) || fail "$(in_clear) packets left in clear"
     # The watch does count what takes the wire.
     at west ping -c 1 -W 0.1 10.3.0.1 >/dev/null || true

@@ -15,7 +15,7 @@ loaded: WireGuard reads it at the next handshake, and strongSwan only in a new I
 | Restarts | A record in `/run`, written before each load, on the clock that counts from boot | Stopping at each start interrupts the tunnel. Trusting the device lets a crash loop keep a key for ever. |
 | A WireGuard handshake | The master removes and adds its peer in one call | Waiting for the next takes up to 120 s, and needs traffic. It would lose no packet. |
 | Which PPK a session has | A connection for each key, named after it | `ppk: yes` does not say which |
-| Nothing in clear | strongSwan's own drop policy | A blackhole route outlives strongSwan, but breaks a tunnel whose subnets hold the far gateway. It is left to the operator. |
+| Nothing in clear | strongSwan's own drop policy, and [an nftables table](../bugs/K180.md) that outlives it | A blackhole route breaks a tunnel whose subnets hold the far gateway |
 | strongSwan's protocol | 200 lines of our own | By its source, `rsvici` 0.1.5 spins once the socket closes, and wipes no key |
 | Python | PyO3 on the Rust client. A call ends by writing to a pipe. | Calling Python from Rust's threads needs care at the interpreter's exit, and twice the bindings for asyncio. |
 

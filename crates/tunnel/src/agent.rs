@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keybraid_client::{Client, Uuid, Want};
 use keybraid_https::listen;
-use keybraid_tls::{Credentials, Trust, application_client, peer_server};
+use keybraid_tls::{Credentials, Role, Trust, application_client, peer_server};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::Semaphore;
@@ -16,8 +16,9 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use crate::clock;
-use crate::config::Config;
+use crate::config::{Config, Tunnel};
 use crate::devices::Device;
+use crate::devices::firewall::Firewall;
 use crate::devices::ipsec::{Charon, Handshakes, Ipsec};
 use crate::devices::wireguard::{Interface, WireGuard};
 use crate::lines::{self, Delivery, Inboxes, PROTOCOL, QUEUE};
@@ -47,6 +48,7 @@ impl Agent {
     /// Reads the certificates, and changes nothing.
     pub fn new(config: Config) -> Result<Self> {
         let own = Credentials::load(&config.cert, &config.key)?;
+        ensure!(own.identity.role == Role::Application, "`cert` is for {}, not an application", own.identity);
         let client = Client::new(&config.url, &own, &Trust::load([&config.ca])?).context("`url`")?;
         let peers_trust = Trust::load([config.peer_ca.as_ref().unwrap_or(&config.ca)])?;
         for tunnel in &config.tunnels {
@@ -55,6 +57,9 @@ impl Agent {
                 "tunnel {:?}: `peer` is this agent's own name",
                 tunnel.name
             );
+            if let Some(ipsec) = &tunnel.ipsec {
+                ipsec.with_files().with_context(|| format!("tunnel {:?}", tunnel.name))?;
+            }
         }
         Ok(Self { config, own, peers_trust, client })
     }
@@ -70,6 +75,10 @@ impl Agent {
         let (mut called, mut callers, mut turns) =
             (HashMap::new(), HashMap::<String, Inboxes>::new(), HashMap::new());
         let (mut tasks, mut handshakes) = (JoinSet::new(), HashMap::new());
+        let rules = config.tunnels.iter().map(Tunnel::firewall_rules).collect::<Result<_>>()?;
+        if let Some(firewall) = Firewall::raise(&own.identity.name, rules).await? {
+            tasks.spawn(firewall.keep_up());
+        }
         for tunnel in &config.tunnels {
             let (name, peer, is_master) =
                 (tunnel.name.clone(), tunnel.peer.clone(), tunnel.connect.is_some());
@@ -96,7 +105,7 @@ impl Agent {
                 Keeper { name: name.clone(), peer, shielded: tunnel.shielded, turns, shared: shared.clone() };
             if let Some(settings) = tunnel.ipsec.clone() {
                 let handshakes = handshakes.entry(&tunnel.peer).or_insert_with(Handshakes::new).clone();
-                let device = Ipsec { charon: charon.clone(), handshakes, name, settings, is_master };
+                let device = Ipsec { charon: charon.clone(), handshakes, name, settings, max_age, is_master };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             } else if let Some(settings) = &tunnel.wireguard {
                 let new = || Arc::new(Interface::new(&settings.interface));

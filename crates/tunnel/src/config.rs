@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use hyper::http::uri::Authority;
 use serde::Deserialize;
 
 use crate::devices::{ipsec, wireguard};
@@ -46,10 +47,25 @@ pub struct Tunnel {
     pub connect: Option<String>,
     #[serde(default)]
     pub shielded: bool,
+    /// Turn it off only for rules of your own: without any, IPsec traffic leaves in clear while strongSwan is down.
+    firewall: Option<bool>,
     interval_s: Option<u32>,
     max_age_s: Option<u32>,
     pub wireguard: Option<wireguard::Settings>,
     pub ipsec: Option<ipsec::Settings>,
+}
+
+impl Tunnel {
+    pub(crate) fn firewall_rules(&self) -> Result<String> {
+        let guarded = self.ipsec.as_ref().filter(|_| self.firewall != Some(false));
+        guarded.map_or(Ok(String::new()), ipsec::Settings::firewall_rules)
+    }
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    address.parse::<Authority>().is_ok_and(|it| {
+        !it.host().is_empty() && !address.contains('@') && it.port_u16().is_some_and(|port| port > 0)
+    })
 }
 
 fn default_state() -> PathBuf {
@@ -98,6 +114,7 @@ impl Config {
             is_plain && (1..=MAX_NAME_BYTES).contains(&tunnel.name.len()),
             "a name is 1 to {MAX_NAME_BYTES} ASCII letters, digits, `-` and `_`"
         );
+        ensure!(!tunnel.peer.is_empty(), "`peer` is empty");
         let [interval, max_age] = self.times(tunnel).map(|time| time / SECOND);
         ensure!(interval > 0, "`interval_s` must be at least 1");
         ensure!(
@@ -106,10 +123,8 @@ impl Config {
         );
         match &tunnel.connect {
             Some(address) => ensure!(
-                address
-                    .rsplit_once(':')
-                    .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()),
-                "`connect` must be HOST:PORT"
+                is_host_and_port(address),
+                "`connect` must be HOST:PORT, with an IPv6 address in brackets"
             ),
             None => {
                 ensure!(self.listen.is_some(), "it has no `connect`, so the agent needs `listen`");
@@ -117,9 +132,28 @@ impl Config {
             }
         }
         match (&tunnel.wireguard, &tunnel.ipsec) {
+            (Some(_), None) if tunnel.firewall.is_some() => bail!("`firewall` is only for `ipsec`"),
             (Some(wireguard), None) => wireguard.check(),
-            (None, Some(ipsec)) => ipsec.check(),
+            (None, Some(ipsec)) => ipsec.check().and_then(|()| tunnel.firewall_rules().map(drop)),
             _ => bail!("it needs either `wireguard` or `ipsec`"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// W180
+    #[test]
+    fn an_address_that_could_never_be_called_is_refused() {
+        let example = include_str!("../../../examples/tunnels/tunnel.toml");
+        let takes = |address: &str| Config::parse(&example.replace("east.example:7400", address), Path::new("")).is_ok();
+        for address in ["east:7400", "192.0.2.2:7400", "[2001:db8::2]:7400"] {
+            assert!(takes(address), "{address}");
+        }
+        for address in ["https://east:7400", "2001:db8::2", "::1", "east:0", "east", ":7400", "bob@east:7400"] {
+            assert!(!takes(address), "{address}");
         }
     }
 }

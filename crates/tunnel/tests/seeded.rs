@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keybraid_bugs::open_bug;
 use keybraid_client::{Secret, Uuid};
 use keybraid_tunnel::protocol::*;
 use rand::prelude::*;
@@ -348,6 +349,32 @@ fn a_key_that_is_only_loaded_does_not_count() {
         assert!(world.used.len() == 1 && world.sites.iter().all(|site| site.record.held.is_none()));
         assert!(world.issued.len() < 15, "{} keys were spent in vain", world.issued.len());
         world.comes_to_one_fresh_key(45 * SECOND);
+    });
+}
+
+/// S180
+#[test]
+fn a_key_that_works_ends_the_pause_that_failures_brought() {
+    for_each_seed(|world| {
+        world.run(MAX_AGE, Faults { no_handshake: true, ..Faults::default() });
+        world.comes_to_one_fresh_key(45 * SECOND);
+        world.run(TICK, Faults::default());
+        world.comes_to_one_fresh_key(INTERVAL + 2 * SECOND);
+    });
+}
+
+#[test]
+fn a_wireguard_slave_that_dies_in_a_rekey_leaves_one_key_in_both_devices() {
+    let mut world = World::new(Kind::WireGuard, 0);
+    while world.born.len() < 2 {
+        world.run(TICK, Faults::default());
+    }
+    // It has loaded the key, and its answer dies with it.
+    world.in_flight.clear();
+    (world.sites[SLAVE].agent, world.sites[SLAVE].starts_at) = (None, Millis::MAX);
+    world.run(60 * SECOND, Faults::default());
+    open_bug("S181", "the next handshake would fail", || {
+        assert!(world.sites[MASTER].loaded == world.sites[SLAVE].loaded, "the next handshake would fail");
     });
 }
 

@@ -2,9 +2,10 @@
 //!
 //! Only a new session reads a PPK. So each key gets a connection of its own, `TUNNEL@MARK`, whose session comes up
 //! beside the old one. Both are unloaded once used, so that neither can open another. `TUNNEL@guard` drops the
-//! traffic that no session takes.
+//! traffic that no session takes. strongSwan itself ends a session soon after its key's greatest age, since it then
+//! has to authenticate again, and no longer can.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +15,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::vici::{self, Section, Value};
-use super::{Device, MAX_CALLS, SharedLook, TIMEOUT};
-use crate::protocol::{Key, Trial};
+use super::{Device, MAX_CALLS, SharedLook, TIMEOUT, firewall};
+use crate::clock;
+use crate::protocol::{Key, Millis, Trial};
 
 /// For packets that are still on their way under the old session.
 const LINGER: Duration = Duration::from_millis(300);
@@ -23,13 +25,22 @@ const LINGER: Duration = Duration::from_millis(300);
 const HANDSHAKE_MS: &str = "2000";
 /// Each takes one of strongSwan's 16 threads.
 const MAX_HANDSHAKES: usize = 6;
+/// strongSwan ends a session this long after `reauth_time`. The master may try this much before the slave's.
+const OVER_TIME_S: u64 = 5;
+/// So that an agent that is running acts first.
+const GRACE_S: u64 = 2;
 const FIXED: [(&str, &str); 4] =
-    [("version", "2"), ("ppk_required", "yes"), ("unique", "never"), ("reauth_time", "0")];
+    [("version", "2"), ("ppk_required", "yes"), ("unique", "never"), ("rand_time", "0")];
+/// With these, a child takes only what the operator steers to it, whatever its subnets.
+const STEERING: [&str; 3] = ["mark_out", "if_id_out", "interface"];
 /// These would open sessions behind the agent's back.
 const ACTIONS: [&str; 3] = ["start_action", "close_action", "dpd_action"];
 /// What says which packets a child is for.
 const SELECTORS: [&str; 7] =
     ["local_ts", "remote_ts", "mark_in", "mark_out", "if_id_in", "if_id_out", "interface"];
+/// strongSwan wants the contents of these files. Each list has the folder in which `swanctl` looks.
+const FILES: [(&str, &str); 3] =
+    [("certs", "/etc/swanctl/x509"), ("cacerts", "/etc/swanctl/x509ca"), ("pubkeys", "/etc/swanctl/pubkey")];
 
 /// A connection, as in `swanctl.conf`.
 #[derive(Clone, Debug, Deserialize)]
@@ -61,9 +72,32 @@ fn section_of(table: toml::Table) -> Result<Section> {
     })
 }
 
+fn read_files(section: &mut Section) -> Result<()> {
+    for (name, value) in &mut section.0 {
+        match (FILES.iter().find(|(list, _)| list == name), value) {
+            (_, Value::Section(inner)) => read_files(inner)?,
+            (Some((_, folder)), Value::List(items)) => {
+                for item in items {
+                    let path = Path::new(folder).join(str::from_utf8(item)?);
+                    *item = std::fs::read(&path).with_context(|| format!("`{name}`: {}", path.display()))?;
+                }
+            }
+            (Some(_), _) => bail!("`{name}` must be a list of files"),
+            (None, _) => {}
+        }
+    }
+    Ok(())
+}
+
 impl Settings {
+    /// The files are read each time, so that a renewed certificate is used from the next key.
+    pub(crate) fn with_files(&self) -> Result<Section> {
+        let mut connection = self.0.clone();
+        read_files(&mut connection).map(|()| connection)
+    }
+
     pub(crate) fn check(&self) -> Result<()> {
-        for name in FIXED.map(|(name, _)| name).into_iter().chain(["ppk_id"]) {
+        for name in FIXED.map(|(name, _)| name).into_iter().chain(["ppk_id", "reauth_time", "over_time"]) {
             ensure!(self.0.get(name).is_none(), "the agent sets `{name}` itself");
         }
         ensure!(self.children().next().is_some(), "`ipsec` needs `children`");
@@ -83,6 +117,14 @@ impl Settings {
             }
         }
         self.0.encode(&mut Vec::new())
+    }
+
+    pub(crate) fn firewall_rules(&self) -> Result<String> {
+        let is_steered = |section: &Section| STEERING.iter().any(|name| section.get(name).is_some());
+        self.children()
+            .filter(|(_, child)| !is_steered(&self.0) && !is_steered(child))
+            .map(|(_, child)| firewall::rules(child.list("local_ts"), child.list("remote_ts")))
+            .collect()
     }
 
     fn children(&self) -> impl Iterator<Item = (&str, &Section)> {
@@ -179,6 +221,7 @@ pub(crate) struct Ipsec {
     pub charon: Arc<Charon>,
     pub name: String,
     pub settings: Settings,
+    pub max_age: Millis,
     pub is_master: bool,
 }
 
@@ -229,7 +272,9 @@ impl Device for Ipsec {
         let (name, key) = (self.name_of(&trial.held.key), trial.held.key.expose());
         let ppk = Section::default().with("id", &name).with("type", "ppk").with("data", key);
         self.charon.change("load-shared", ppk.and("owners", Value::List(vec![name.clone().into()]))).await?;
-        let connection = self.settings.0.clone().with("ppk_id", &name);
+        let life_s = clock::until(trial.held.since + self.max_age).as_secs() + GRACE_S + OVER_TIME_S;
+        let connection = self.settings.with_files()?.with("ppk_id", &name);
+        let connection = connection.with("reauth_time", life_s.to_string()).with("over_time", OVER_TIME_S.to_string());
         let connection =
             FIXED.iter().fold(connection, |connection, (name, value)| connection.with(name, value));
         self.charon.change("load-conn", Section::default().with_section(&name, connection)).await?;

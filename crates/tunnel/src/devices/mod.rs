@@ -1,15 +1,20 @@
 //! The programs that encrypt.
 
+pub(crate) mod firewall;
 pub mod ipsec;
 pub mod vici;
 pub mod wireguard;
 
+use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
+use zeroize::Zeroizing;
 
 use crate::protocol::{Key, Trial};
 
@@ -29,6 +34,23 @@ pub(crate) trait Device: Send + Sync + 'static {
     fn try_out(&self, trial: &Trial) -> impl Future<Output = Result<bool>> + Send;
     fn settle(&self, keep: Option<&Key>, withdrawn: Option<&Key>) -> impl Future<Output = Result<()>> + Send;
     fn audit(&self, keep: Option<&Key>) -> impl Future<Output = Result<bool>> + Send;
+}
+
+/// Returns what the program prints. An error quotes its first two arguments.
+async fn run(program: &str, words: &[&str], input: &str) -> Result<Zeroizing<String>> {
+    let mut command = Command::new(program);
+    command.args(words).kill_on_drop(true);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().with_context(|| format!("cannot run `{program}`"))?;
+    let converse = async {
+        // If it has ended already, it says why.
+        let _ = child.stdin.take().expect("it is piped").write_all(input.as_bytes()).await;
+        child.wait_with_output().await
+    };
+    let output = timeout(TIMEOUT, converse).await.with_context(|| format!("`{program}` does not answer"))??;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{program} {}: {}", words[..2].join(" "), complaint.trim());
+    Ok(Zeroizing::new(String::from_utf8(output.stdout)?))
 }
 
 struct Look<T> {

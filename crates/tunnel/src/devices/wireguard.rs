@@ -4,20 +4,17 @@
 //! removed and added again, in one call, so that no crash comes between.
 
 use std::collections::HashMap;
-use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
-use tokio::io::AsyncWriteExt;
-use tokio::process::Command;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use zeroize::Zeroizing;
 
-use super::{Device, MAX_CALLS, SharedLook, TIMEOUT};
+use super::{Device, MAX_CALLS, SharedLook, run};
 use crate::clock;
 use crate::protocol::{Key, Trial};
 
@@ -88,16 +85,7 @@ impl Interface {
     }
 
     async fn wg(&self, verb: &str, words: &[&str], input: &str) -> Result<Zeroizing<String>> {
-        let mut command = Command::new("wg");
-        command.args([verb, &self.name]).args(words).kill_on_drop(true);
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut child = command.spawn().context("cannot run `wg`, from wireguard-tools")?;
-        // If it has ended already, it says why.
-        let _ = child.stdin.take().expect("it is piped").write_all(input.as_bytes()).await;
-        let output = timeout(TIMEOUT, child.wait_with_output()).await.context("`wg` does not answer")??;
-        let complaint = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "wg {verb} {}: {}", self.name, complaint.trim());
-        Ok(Zeroizing::new(String::from_utf8(output.stdout)?))
+        run("wg", &[&[verb, &self.name], words].concat(), input).await
     }
 }
 

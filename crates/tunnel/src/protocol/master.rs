@@ -146,8 +146,11 @@ impl Master {
 
     /// After a key has been spent. The pause grows with each that was spent in vain, when `until` is 0.
     fn rest(&mut self, now: Millis, until: Millis) {
-        self.not_before = now + self.pause;
-        self.pause = if until == 0 { (2 * self.pause).min(LONGEST_PAUSE) } else { REPEAT_EVERY };
+        let (pause, next) = match until {
+            0 => (self.pause, (2 * self.pause).min(LONGEST_PAUSE)),
+            _ => (REPEAT_EVERY, REPEAT_EVERY),
+        };
+        (self.not_before, self.pause) = (now + pause, next);
         self.enter(Phase::Resting, until);
     }
 
