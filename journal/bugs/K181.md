@@ -6,6 +6,6 @@
 
 **Fix.** Each session's `reauth_time` falls just after its key's greatest age. Its PPK has been unloaded by then, so strongSwan cannot open another. [K182](K182.md) is what remains.
 
-**Cost.** Raising `max_age_s` no longer lengthens a session that has begun. An IKE rekey, which by default never comes within a key's life, has 5 s to finish.
+**Cost.** Raising `max_age_s` no longer lengthens a session that has begun. IKE's own rekeys are off: without their jitter, both ends began each at once, and sessions were left half deleted. Children still rekey.
 
 **Test.** The last steps of `examples/ipsec.sh`.

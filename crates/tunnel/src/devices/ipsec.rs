@@ -29,8 +29,11 @@ const MAX_HANDSHAKES: usize = 6;
 const OVER_TIME_S: u64 = 5;
 /// So that an agent that is running acts first.
 const GRACE_S: u64 = 2;
-const FIXED: [(&str, &str); 4] =
-    [("version", "2"), ("ppk_required", "yes"), ("unique", "never"), ("rand_time", "0")];
+/// strongSwan counts seconds in 32 bits.
+const LONGEST_LIFE_S: u64 = 1 << 30;
+/// New sessions take the place of IKE's rekeys, which both ends would begin at once.
+const FIXED: [(&str, &str); 5] =
+    [("version", "2"), ("ppk_required", "yes"), ("unique", "never"), ("rekey_time", "0"), ("rand_time", "0")];
 /// With these, a child takes only what the operator steers to it, whatever its subnets.
 const STEERING: [&str; 3] = ["mark_out", "if_id_out", "interface"];
 /// These would open sessions behind the agent's back.
@@ -273,6 +276,7 @@ impl Device for Ipsec {
         let ppk = Section::default().with("id", &name).with("type", "ppk").with("data", key);
         self.charon.change("load-shared", ppk.and("owners", Value::List(vec![name.clone().into()]))).await?;
         let life_s = clock::until(trial.held.since + self.max_age).as_secs() + GRACE_S + OVER_TIME_S;
+        let life_s = life_s.min(LONGEST_LIFE_S);
         let connection = self.settings.with_files()?.with("ppk_id", &name);
         let connection = connection.with("reauth_time", life_s.to_string()).with("over_time", OVER_TIME_S.to_string());
         let connection =
