@@ -148,11 +148,14 @@ mod tests {
     #[test]
     fn an_address_that_could_never_be_called_is_refused() {
         let example = include_str!("../../../examples/tunnels/tunnel.toml");
-        let takes = |address: &str| Config::parse(&example.replace("east.example:7400", address), Path::new("")).is_ok();
+        let takes = |address: &str| {
+            Config::parse(&example.replace("east.example:7400", address), Path::new("")).is_ok()
+        };
         for address in ["east:7400", "192.0.2.2:7400", "[2001:db8::2]:7400"] {
             assert!(takes(address), "{address}");
         }
-        for address in ["https://east:7400", "2001:db8::2", "::1", "east:0", "east", ":7400", "bob@east:7400"] {
+        for address in ["https://east:7400", "2001:db8::2", "::1", "east:0", "east", ":7400", "bob@east:7400"]
+        {
             assert!(!takes(address), "{address}");
         }
     }

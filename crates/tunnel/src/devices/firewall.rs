@@ -33,7 +33,8 @@ struct Subnet {
 
 impl Subnet {
     fn parse(text: &str) -> Result<Self> {
-        let (address, bits) = text.split_once('/').map_or((text, None), |(address, bits)| (address, Some(bits)));
+        let (address, bits) =
+            text.split_once('/').map_or((text, None), |(address, bits)| (address, Some(bits)));
         let address: IpAddr = address.parse()?;
         let most = if address.is_ipv4() { 32 } else { 128 };
         let bits = bits.map_or(Ok(most), str::parse)?;
@@ -68,7 +69,9 @@ pub(super) fn rules<'a>(
         let (to, mut spared) = (to?, String::new());
         let (ip, sources) = (to.family(), local.iter().filter(|from| from.family() == to.family()));
         // The site's own subnets may lie inside the far one, as they do in 0.0.0.0/0.
-        spared.extend(sources.clone().filter(|own| own.bits > to.bits).map(|own| format!("{ip} daddr != {own} ")));
+        spared.extend(
+            sources.clone().filter(|own| own.bits > to.bits).map(|own| format!("{ip} daddr != {own} ")),
+        );
         rules.extend(sources.map(|from| format!("{ip} saddr {from} {ip} daddr {to} {spared}counter drop\n")));
     }
     Ok(rules)
@@ -82,7 +85,8 @@ pub(crate) struct Firewall {
 impl Firewall {
     /// Replaces what the last run of this agent left. With no rules, that is only removed.
     pub async fn raise(agent: &str, rules: String) -> Result<Option<Self>> {
-        let table = format!("keybraid_{}", agent.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_"));
+        let table =
+            format!("keybraid_{}", agent.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_"));
         if rules.is_empty() {
             // There may be no such table, or no `nft` at all.
             let _ = run("nft", &["delete", "table", "inet", &table], "").await;
@@ -108,7 +112,9 @@ impl Firewall {
     async fn write(&self) -> Result<()> {
         let Self { table, rules } = self;
         let table = format!("table inet {table}");
-        run("nft", &["-f", "-"], &format!("add {table}\ndelete {table}\n{table} {{{CHAINS}{rules}}}\n}}\n")).await.map(drop)
+        run("nft", &["-f", "-"], &format!("add {table}\ndelete {table}\n{table} {{{CHAINS}{rules}}}\n}}\n"))
+            .await
+            .map(drop)
     }
 }
 
@@ -135,7 +141,9 @@ mod tests {
 
     #[test]
     fn only_plain_subnets_reach_the_rules() {
-        for text in ["10.0.0.0/8[tcp/80]", "10.0.0.1-10.0.0.9", "10.0.0.0/33", "10.0.0.0/8; flush ruleset", ""] {
+        for text in
+            ["10.0.0.0/8[tcp/80]", "10.0.0.1-10.0.0.9", "10.0.0.0/33", "10.0.0.0/8; flush ruleset", ""]
+        {
             assert!(of(&["10.1.0.0/16"], &[text]).is_err(), "{text}");
         }
     }

@@ -278,7 +278,8 @@ impl Device for Ipsec {
         let life_s = clock::until(trial.held.since + self.max_age).as_secs() + GRACE_S + OVER_TIME_S;
         let life_s = life_s.min(LONGEST_LIFE_S);
         let connection = self.settings.with_files()?.with("ppk_id", &name);
-        let connection = connection.with("reauth_time", life_s.to_string()).with("over_time", OVER_TIME_S.to_string());
+        let connection =
+            connection.with("reauth_time", life_s.to_string()).with("over_time", OVER_TIME_S.to_string());
         let connection =
             FIXED.iter().fold(connection, |connection, (name, value)| connection.with(name, value));
         self.charon.change("load-conn", Section::default().with_section(&name, connection)).await?;

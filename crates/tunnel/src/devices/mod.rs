@@ -47,7 +47,8 @@ async fn run(program: &str, words: &[&str], input: &str) -> Result<Zeroizing<Str
         let _ = child.stdin.take().expect("it is piped").write_all(input.as_bytes()).await;
         child.wait_with_output().await
     };
-    let output = timeout(TIMEOUT, converse).await.with_context(|| format!("`{program}` does not answer"))??;
+    let output =
+        timeout(TIMEOUT, converse).await.with_context(|| format!("`{program}` does not answer"))??;
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{program} {}: {}", words[..2].join(" "), complaint.trim());
     Ok(Zeroizing::new(String::from_utf8(output.stdout)?))
