@@ -34,6 +34,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K26](K26.md): one relay could see all of a key that was not marked
 - [K27](K27.md): a sole neighbour could read a key within one node
 - [K30](K30.md) (**open**): an upgraded node with no holder issues keys that are not hybrid
+- [K180](K180.md): IPsec traffic left in clear while strongSwan was down
+- [K181](K181.md): an IPsec session outlived its key once both agents were stopped
+- [K182](K182.md) (**open**): a WireGuard tunnel outlives its key once both agents are stopped
+- [K183](K183.md) (**open**): a tunnel's traffic leaves in clear while nothing claims it
 
 ## Saved data is lost
 
@@ -129,6 +133,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L100](L100.md): a mask's holder could retire with the only copy of a mask
 - [L101](L101.md) (**open**): new keys took a mask whose holder was long dead
 - [L110](L110.md): a leader took its partner's answers to one session for the next
+- [L180](L180.md): a cancelled collection in Python lost its key
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -289,6 +294,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W95](W95.md): `sync` reports success while nodes wait for a lost edition
 - [W98](W98.md): a restart ends a token's last 3 s
 - [W110](W110.md): an original that was cut off denied a key that its copy had issued
+- [W180](W180.md): `tunnel --check` passed files that could never work
 
 ## Limits of the design
 
@@ -386,6 +392,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S95](S95.md): a machine that had given way would not relieve its partner for a minute
 - [S100](S100.md) (**open**): a drained holder cannot retire for an hour after a busy node restarts
 - [S110](S110.md): two copies of a machine took turns for ever if their witnesses were far off
+- [S180](S180.md): the first good key after failures still waited out their pause
+- [S181](S181.md) (**open**): a WireGuard slave that dies in a rekey leaves the devices on different keys
+- [S182](S182.md): an IPsec connection that named its certificates never loaded
 
 ## Not served in 200 ms, or not refused at once
 
