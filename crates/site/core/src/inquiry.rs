@@ -46,7 +46,7 @@ impl Testimony {
 pub enum Unsettled {
     /// One of the node's machines has not said that it knows of the move.
     MayBeIssuing,
-    /// The node cannot give its ceiling, and without these witnesses there is no majority that can.
+    /// Without these witnesses, no majority can say whether another run has had a later lease.
     SilentWitnesses(Vec<NodeId>),
 }
 
@@ -74,7 +74,7 @@ impl Inquiry<'_> {
         self.heard.iter().filter(|(node, _)| *node == self.node).filter_map(|(_, said)| said.debt).max()
     }
 
-    /// The stay's [`ceiling`](crate::Stay::ceiling). Without the node, it rests on what a restart of the node would.
+    /// The stay's [`ceiling`](crate::Stay::ceiling). It rests on what a restart of the node would.
     pub fn ceiling(&self) -> Result<u64, Unsettled> {
         let own = self
             .heard
@@ -85,8 +85,11 @@ impl Inquiry<'_> {
         }
         let ceilings = self.heard.iter().filter_map(|(_, said)| said.ceiling.max(said.noted_ceiling));
         let highest = ceilings.max().unwrap_or(0);
-        if own.clone().any(|(_, said)| said.is_leased) {
-            return Ok(highest);
+        let lease = own.clone().filter(|(_, said)| said.is_leased).filter_map(|(_, said)| said.noted_ceiling).max();
+        // A later lease is a copy's, which may not know of the move.
+        let is_latest = lease.map(|end| self.heard.iter().all(|(_, said)| said.noted_ceiling <= Some(end)));
+        if is_latest == Some(false) && !self.has_stopped {
+            return Err(Unsettled::MayBeIssuing);
         }
         let voters = self.heard.iter().filter(|(_, said)| said.noted_ceiling.is_some());
         let answered: BTreeSet<_> = voters.map(|(node, _)| *node).collect();
@@ -99,6 +102,6 @@ impl Inquiry<'_> {
                 return Err(Unsettled::SilentWitnesses(silent));
             }
         }
-        Ok(highest.max(serials::clock_bound(self.unix_ms)))
+        Ok(if is_latest == Some(true) { highest } else { highest.max(serials::clock_bound(self.unix_ms)) })
     }
 }

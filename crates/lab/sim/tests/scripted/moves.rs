@@ -446,3 +446,26 @@ fn an_old_disk_gives_up_a_key_whose_other_end_is_retired_as_a_possible_repeat() 
         assert!(net.collect_within(5 * SECOND, &pair, &waiting).possible_repeat);
     }
 }
+
+/// The operator reaches only the original, which knows nothing of its copy's lease.
+#[test]
+fn a_move_takes_no_ceiling_from_an_original_that_its_copy_has_outdone() {
+    let (mut net, mut mover, mut pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    net.rekey_for(SECOND, &pair);
+    let cut = net.begin(Fault::Cut(A, Cut::OriginalFromEveryone));
+    let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: false });
+    net.wait(SECOND);
+    let call = net.world().call_copy(A, Request::Issue(pair.request.clone()), Delivery::Whole);
+    let last = net.finish_asking(&pair, call).unwrap().unwrap();
+    net.end(copy);
+    mover.relocate(&"master-0".into(), A, R1);
+    tell(&mut net, &mover, &EVERY_NODE);
+    let unwitnessed = mover.settle(net.world(), "master-0", false, |machine| machine.node == A);
+    assert!(matches!(unwitnessed, Err(Unsettled::SilentWitnesses(_))), "{unwitnessed:?}");
+    assert_eq!(mover.settle(net.world(), "master-0", false, |_| true), Err(Unsettled::MayBeIssuing));
+    net.end(cut);
+    net.within(10 * SECOND, |net| mover.settle(net.world(), "master-0", false, |_| true).is_ok());
+    tell(&mut net, &mover, &EVERY_NODE);
+    pair.node = R1;
+    assert!(net.rekey(&pair).keys[0].0 > last.keys[0].0);
+}
