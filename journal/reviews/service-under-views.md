@@ -12,6 +12,7 @@ Each argument gives two histories with the same inputs at the machine that is as
 | 4. No takeover while most witnesses' disks hang | Issuing is argued below. Marked delivery is possible, and not built. |
 | 5. A lone node loses its quorum with its witnesses' first machines | Won back where three near nodes have no standby. Elsewhere it takes three arbiters, as for a site with a standby. |
 | 6. One witness can depose a leader | Won back |
+| 7. A move waits for most of its old node's witnesses | The price of [W111](../bugs/W111.md), argued there |
 
 ## 1b and 2: a new leader with no quorum
 

@@ -19,3 +19,4 @@
 | Two tests in `operator/model/src/witnesses.rs` | A lone node whose nearest witnesses mostly have standbys now expects those without, and such a list can be improved | It lost its quorum with their first machines (seed 20021556) |
 | S60's seed | Its reason is now the page's other symptom, that a pair gets no keys | Its nodes have other witnesses, which moved its timing |
 | `one_of_two_copies_stops_although_an_empty_disk_…` | The emptied machine is now the one that stops, and is restarted | It learns the list in force, which favours the copy, whose disk is the whole one |
+| `the_new_home_waits_until_the_old_one_…` | Three of five witnesses answer too, where only the old node did | Its word alone gave IDs that went back ([W111](../bugs/W111.md)) |

@@ -25,8 +25,8 @@ pub struct Finding {
 type Answers = Vec<(NodeId, Vec<Testimony>)>;
 
 impl Operator {
-    /// Tells the old nodes of the moves and asks them. Only if that is not enough are the other nodes
-    /// asked, so that one which is slow to answer does not hold the applications up.
+    /// Tells the old nodes of the moves and asks them. If they know their ceilings, other nodes are asked only until
+    /// most witnesses have answered, so that one which is slow does not hold the applications up.
     ///
     /// `has_stopped` is the operator's word that a stay's node issues no more keys.
     pub async fn inquire(
@@ -35,7 +35,7 @@ impl Operator {
         has_stopped: impl Fn(&OpenStay) -> bool,
     ) -> Result<Vec<Finding>> {
         let left: BTreeSet<_> = stays.iter().map(|stay| stay.node).collect();
-        let (old, others): (Vec<_>, Vec<_>) =
+        let (old, mut others): (Vec<_>, Vec<_>) =
             self.map.machines().partition(|machine| left.contains(&machine.node));
         let running =
             self.each(&old, async |machine| self.machine_status(machine).await.map(|_| machine)).await;
@@ -50,8 +50,18 @@ impl Operator {
                     && said[index].knows_of_move(stay.place, stay.next_home)
             })
         };
-        if !stays.iter().enumerate().all(knows_its_ceiling) {
-            answers.extend(self.ask(&others, stays).await?);
+        let needs_all = !stays.iter().enumerate().all(knows_its_ceiling);
+        let lacks_witnesses = |answers: &Answers| {
+            let findings = self.judge(stays, answers, &has_stopped);
+            findings.iter().any(|it| matches!(it.ceiling, Err(Unsettled::SilentWitnesses(_))))
+        };
+        others.sort_by_key(|machine| !stays.iter().any(|stay| stay.witnesses.contains(&machine.node)));
+        let calls = stream::iter(others.chunks(1)).map(|machine| self.ask(machine, stays));
+        let mut calls = calls.buffer_unordered(MACHINES_AT_ONCE);
+        while (needs_all || lacks_witnesses(&answers))
+            && let Some(answer) = calls.next().await
+        {
+            answers.extend(answer?);
         }
         Ok(self.judge(stays, &answers, &has_stopped))
     }

@@ -86,7 +86,7 @@ fn the_new_home_waits_until_the_old_one_is_known_to_have_stopped() {
     net.rekey(&old);
 
     tell(&mut net, &mover, &[A]);
-    mover.settle(net.world(), "master-0", false, |machine| machine.node == A).unwrap();
+    mover.settle(net.world(), "master-0", false, |machine| [A, R2, R3, R4].contains(&machine.node)).unwrap();
     tell(&mut net, &mover, &[R1]);
     net.rekey(&new);
     net.restart(&[R1], DiskFate::Empty);
