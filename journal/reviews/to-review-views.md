@@ -20,3 +20,4 @@
 | S60's seed | Its reason is now the page's other symptom, that a pair gets no keys | Its nodes have other witnesses, which moved its timing |
 | `one_of_two_copies_stops_although_an_empty_disk_…` | The emptied machine is now the one that stops, and is restarted | It learns the list in force, which favours the copy, whose disk is the whole one |
 | `the_new_home_waits_until_the_old_one_…` | Three of five witnesses answer too, where only the old node did | Its word alone gave IDs that went back ([W111](../bugs/W111.md)) |
+| `what_the_losing_side_has_issued_keys_under_is_kept` | The old node first gets a witness on its own side. Its assertions are as they were. | It finished a move among two nodes of five, which W111's fix refuses |

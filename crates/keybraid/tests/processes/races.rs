@@ -3,8 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use keybraid_cluster::{Deployment, Operator, pull};
-use keybraid_config::MapLink;
-use keybraid_core::Unsettled;
+use keybraid_config::admin_api::TESTIMONY_PATH;
+use keybraid_config::{MapLink, NodeSettings};
+use keybraid_core::{NodeId, Testimony, Unsettled};
+use keybraid_etsi::Request;
 use keybraid_tls::Identity;
 
 use crate::harness::*;
@@ -82,7 +84,19 @@ async fn a_lost_move_off_a_retired_node_is_kept_and_nobody_is_revoked() {
 
 #[tokio::test]
 async fn what_the_losing_side_has_issued_keys_under_is_kept() {
-    let (mut fleet, copy) = with_two_operators().await;
+    let (mut fleet, _) = with_two_operators().await;
+    // A move needs most of its old node's witnesses.
+    let path = fleet.dir.join("nodes/n0/node.toml");
+    let settings = NodeSettings { witnesses: vec!["n1".into()], ..NodeSettings::parse(&read(path.clone())).unwrap() };
+    std::fs::write(path, settings.to_text().unwrap()).unwrap();
+    fleet.admin("sync").succeeds();
+    let (operator, question) = (fleet.operator(), Request::post(TESTIMONY_PATH, br#"[["alice", 0]]"#.to_vec()));
+    let has_one_witness = async || {
+        let said: Vec<Testimony> = operator.call_machine(NodeId(0).into(), &question).await.unwrap().json().unwrap();
+        said[0].witnesses.as_ref().is_some_and(|(_, list)| list.len() == 1)
+    };
+    until("n0 has changed its list", has_one_witness).await;
+    let copy = fleet.copy();
     split(&mut fleet, 2, &["enrol dave --node n1", "move alice --node n1"], (&copy, &["drain n3"])).await;
     let key = client_in(&fleet.dir, "alice").new_key("dave").await.unwrap();
 
