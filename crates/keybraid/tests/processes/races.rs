@@ -84,7 +84,7 @@ async fn a_lost_move_off_a_retired_node_is_kept_and_nobody_is_revoked() {
 
 #[tokio::test]
 async fn what_the_losing_side_has_issued_keys_under_is_kept() {
-    let (mut fleet, _) = with_two_operators().await;
+    let (mut fleet, copy) = with_two_operators().await;
     // A move needs most of its old node's witnesses.
     let path = fleet.dir.join("nodes/n0/node.toml");
     let settings = NodeSettings { witnesses: vec!["n1".into()], ..NodeSettings::parse(&read(path.clone())).unwrap() };
@@ -96,6 +96,7 @@ async fn what_the_losing_side_has_issued_keys_under_is_kept() {
         said[0].witnesses.as_ref().is_some_and(|(_, list)| list.len() == 1)
     };
     until("n0 has changed its list", has_one_witness).await;
+    std::fs::remove_dir_all(copy).unwrap();
     let copy = fleet.copy();
     split(&mut fleet, 2, &["enrol dave --node n1", "move alice --node n1"], (&copy, &["drain n3"])).await;
     let key = client_in(&fleet.dir, "alice").new_key("dave").await.unwrap();
