@@ -48,3 +48,24 @@ Six scripted tests failed only because views changed the timing. Each showed an 
 | Four single faults | A destination came back on one lane before the other, so for an instant a relay seemed to blame, and key went by one path | A shipment that was silent on both lanes blames no path until it arrives |
 | A flood elsewhere | The second lane was sought only for the largest lot, so a pair that refuses one path was refused | It is sought for the least lot too |
 | A change of role on a slow line | A rekey took 200.6 ms, of which 55 were behind two pages of late memos | 48 are in flight, for 128 |
+
+## What they cost
+
+| Measure | Release 0.2.0 | Views, before recorders |
+|---|---|---|
+| CPU of `simulate steady --duration 20`, one run each on a busy machine, with the round's other changes | 7.2 s | 6.7 s |
+| The same with `--standbys` | 10.3 s | 10.2 s |
+
+`simulate takeovers --standbys` missed none of 492,000 rekeys. **The drill on real processes has no valid run.** The one try got under 4 of its 8 cores and ran out of open files in its proxy, and missed 99%.
+A takeover takes two syncs at the witnesses, and a handover three. A leader could propose its heir's view in its own first ballot, for one sync, but that is not built. [Some service is given up](../reviews/service-under-views.md).
+
+## Broken variants
+
+| The models catch | Plant | The search catches it |
+|---|---|---|
+| A bare majority of any runs; recovery by name | `AnyMajority`, `RecoverByName` | Only in the seeds that aim at views, where a witness forgets between two quorums |
+| A member joins before it has caught up | `JoinBehind` | The same. The standby must be deaf, since a small copy arrives in one message. |
+| A wide quorum keeps its lineage; a disk's lineage is ignored | `TrustMemory`, `OneLineage` | Yes |
+| A grant with no new base | `GrantWithoutBase` | Yes |
+| One restarted member suffices; a copy overwrites later bytes | `ClaimWithAnyDisk` | Yes |
+| A retry with no commit | Part of `ReplyUnconfirmed` | **Not by itself,** in 900 seeds. The scripts of [W87](../bugs/W87.md) are its tests. |

@@ -131,3 +131,20 @@ fn a_machine_that_could_not_serve_takes_no_vote_while_its_partner_is_held_up() {
         }
     }
 }
+
+/// Its ballot is at every voter, and which of two equal rounds wins is a matter of chance.
+#[test]
+fn an_heir_that_dies_in_its_ballot_holds_nobody_up() {
+    for (turns, after) in (0..2).flat_map(|turns| (300..3000).step_by(150).map(move |after| (turns, after))) {
+        let (mut net, pair) = (covered(), Pair::a_to_b());
+        (0..turns).for_each(|_| net.world().hand_over(A));
+        net.rekey_for(SECOND, &pair);
+        let heir = net.world().resolve(A, Which::Standby);
+        net.world().hand_over(A);
+        net.wait(after);
+        net.begin(Fault::Kill(A, Crash { silent: true, ..Crash::default() }).at(Which::Side(heir.side)));
+        net.wait(115 * MILLISECOND);
+        let survivor = net.world().machine(heir.partner()).unwrap();
+        assert_eq!(survivor.role(), Role::Active, "after {turns} turns and {after} µs");
+    }
+}

@@ -56,6 +56,8 @@ struct Attempt {
     phase: Phase,
     phase_began: Micros,
     ballots: u32,
+    /// It serves meanwhile.
+    is_leader: bool,
     /// A silent witness's other machine answers for it, as if that had lost its disk.
     takes_stand_ins: bool,
     retry_at: Option<Micros>,
@@ -188,9 +190,9 @@ impl Election {
         }
         self.learn(port, &answer.note.view);
         self.voters.on_answer(port, from, question, &answer, is_stored);
-        let leads = |view: &View| view.leader == Some(port.member());
+        let is_leader = self.attempt.as_ref().is_some_and(|attempt| attempt.is_leader);
         let leaves_out = accepted.is_some_and(|next| {
-            next.members().all(|it| it.machine != port.me()) || leads(self.view()) && !leads(next)
+            next.members().all(|it| it.machine != port.me()) || is_leader && next.leader != Some(port.member())
         });
         let seat = self.seat_of(port, from.machine);
         match &mut self.attempt {
@@ -216,6 +218,7 @@ impl Election {
                 phase,
                 phase_began: now,
                 ballots: 0,
+                is_leader,
                 takes_stand_ins: plan.has_word,
                 retry_at: None,
                 put_aside,
@@ -263,6 +266,11 @@ impl Election {
             }
             _ => {}
         }
+    }
+
+    /// Call before a first ballot, which could otherwise lose a tie to a partner that died in the middle of its own.
+    pub fn heed(&mut self, own: &Note) {
+        self.proposer.heed(own);
     }
 
     pub fn rest(&mut self) {

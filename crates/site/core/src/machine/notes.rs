@@ -49,6 +49,10 @@ impl Notes {
         Self { by_node, held: Vec::new(), started: port.time() }
     }
 
+    pub fn get(&self, node: NodeId) -> Option<&Note> {
+        self.by_node.get(&node).map(|kept| &kept.note)
+    }
+
     /// The last view of that node which may have been chosen.
     pub fn latest(&self, node: NodeId) -> Option<&View> {
         self.by_node.get(&node).map(|kept| latest(&kept.note))

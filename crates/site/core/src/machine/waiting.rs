@@ -147,6 +147,9 @@ impl Waiting {
         if parts.port.has_partner() {
             self.make_offer(parts);
         }
+        if let Some(own) = parts.notes.get(parts.port.config.id).filter(|_| !parts.election.is_seeking()) {
+            parts.election.heed(own);
+        }
         match self.plan(parts) {
             Some(plan) => parts.election.seek(&mut parts.port, plan),
             None => parts.election.rest(),

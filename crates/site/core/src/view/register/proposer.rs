@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Answer, Ballot, Member, Quorum, Request, Verb, View};
+use super::{Answer, Ballot, Member, Note, Quorum, Request, Verb, View};
 use crate::MachineId;
 use crate::names::RunId;
 
@@ -102,6 +102,13 @@ impl Proposer {
         true
     }
 
+    /// Has its next ballot begin above what this note has promised.
+    pub fn heed(&mut self, note: &Note) {
+        if note.view.name == self.view.name {
+            self.highest = self.highest.max(note.promised);
+        }
+    }
+
     /// Whether some voter has promised a higher ballot. This one may still win among the others.
     pub fn is_outbid(&self) -> bool {
         self.highest > self.ballot
@@ -112,7 +119,7 @@ impl Proposer {
         if note.view.name != self.view.name {
             return self.learn(&note.view);
         }
-        self.highest = self.highest.max(note.promised);
+        self.heed(note);
         let voter = Member { machine: from, run: *run };
         match &mut self.stage {
             Stage::Preparing { accepted } if note.promised == self.ballot => {
