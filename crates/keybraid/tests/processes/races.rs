@@ -87,12 +87,15 @@ async fn what_the_losing_side_has_issued_keys_under_is_kept() {
     let (mut fleet, copy) = with_two_operators().await;
     // A move needs most of its old node's witnesses.
     let path = fleet.dir.join("nodes/n0/node.toml");
-    let settings = NodeSettings { witnesses: vec!["n1".into()], ..NodeSettings::parse(&read(path.clone())).unwrap() };
+    let settings =
+        NodeSettings { witnesses: vec!["n1".into()], ..NodeSettings::parse(&read(path.clone())).unwrap() };
     std::fs::write(path, settings.to_text().unwrap()).unwrap();
     fleet.admin("sync").succeeds();
-    let (operator, question) = (fleet.operator(), Request::post(TESTIMONY_PATH, br#"[["alice", 0]]"#.to_vec()));
+    let (operator, question) =
+        (fleet.operator(), Request::post(TESTIMONY_PATH, br#"[["alice", 0]]"#.to_vec()));
     let has_one_witness = async || {
-        let said: Vec<Testimony> = operator.call_machine(NodeId(0).into(), &question).await.unwrap().json().unwrap();
+        let said: Vec<Testimony> =
+            operator.call_machine(NodeId(0).into(), &question).await.unwrap().json().unwrap();
         said[0].witnesses.as_ref().is_some_and(|(_, list)| list.len() == 1)
     };
     until("n0 has changed its list", has_one_witness).await;

@@ -85,7 +85,8 @@ impl Inquiry<'_> {
         }
         let ceilings = self.heard.iter().filter_map(|(_, said)| said.ceiling.max(said.noted_ceiling));
         let highest = ceilings.max().unwrap_or(0);
-        let lease = own.clone().filter(|(_, said)| said.is_leased).filter_map(|(_, said)| said.noted_ceiling).max();
+        let lease =
+            own.clone().filter(|(_, said)| said.is_leased).filter_map(|(_, said)| said.noted_ceiling).max();
         // A later lease is a copy's, which may not know of the move.
         let is_latest = lease.map(|end| self.heard.iter().all(|(_, said)| said.noted_ceiling <= Some(end)));
         if is_latest == Some(false) && !self.has_stopped {

@@ -192,7 +192,8 @@ impl Election {
         self.voters.on_answer(port, from, question, &answer, is_stored);
         let is_leader = self.attempt.as_ref().is_some_and(|attempt| attempt.is_leader);
         let leaves_out = accepted.is_some_and(|next| {
-            next.members().all(|it| it.machine != port.me()) || is_leader && next.leader != Some(port.member())
+            next.members().all(|it| it.machine != port.me())
+                || is_leader && next.leader != Some(port.member())
         });
         let seat = self.seat_of(port, from.machine);
         match &mut self.attempt {
