@@ -294,6 +294,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W95](W95.md): `sync` reports success while nodes wait for a lost edition
 - [W98](W98.md): a restart ends a token's last 3 s
 - [W110](W110.md): an original that was cut off denied a key that its copy had issued
+- [W111](W111.md): a move took its ceiling from a machine that its copy had outdone
 - [W180](W180.md): `tunnel --check` passed files that could never work
 
 ## Limits of the design
@@ -450,6 +451,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P52](P52.md) (**open**): a lossy standby can cost its healthy partner a rekey
 - [P53](P53.md) (**open**): longer check values cost capacity where key is thin
 - [P110](P110.md) (**open**): bulk is refused on young links that have key to spare
+- [P111](P111.md): a survivor lost a tie to its dead heir's ballot
 - [P140](P140.md) (**open**): a backlog of shielded keys is sent again one by one
 
 ## Checks that judge wrongly
