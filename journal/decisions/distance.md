@@ -14,6 +14,7 @@ Figures are from the simulator, on two cities with standbys, unless they say oth
 | A node's own shipment no longer makes old news of a link fresh | A second stock's first call, 85 hops away, was refused as `shortage` |
 | The first booking's answer comes back over the links, and the proof and bind go with the waybill | A first call: six round trips to three, so 184 ms at 60 |
 | Each far pair's last ID is stored, and ready keys are taken as they are after a change of machine | A hand-over at either end misses nothing at 150 ms |
+| The ready keys are listed in a commit, for an heir | A crash at the master's site: five round trips without a key, to no miss |
 
 ## Not taken
 

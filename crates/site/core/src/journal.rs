@@ -59,6 +59,7 @@ pub(crate) enum Record {
     Recorded(NodeId),
     /// By a digest of the pair's names.
     Regular(u64),
+    Pledge(StockId),
 }
 
 impl Record {

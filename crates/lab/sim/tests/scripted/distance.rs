@@ -124,16 +124,52 @@ fn a_hand_over_at_either_end_misses_nothing() {
 }
 
 #[test]
-fn nor_does_a_crash_at_the_slaves_site() {
-    let (mut net, pair) = warm(150);
-    miss_nothing(&mut net, &pair, 0, SECOND / 2);
-    for turn in 0..12 {
-        let crash = Crash { silent: turn % 2 == 0, ..Crash::default() };
-        let kill = net.begin(Fault::Kill(EAST, crash).at(Which::Active));
-        miss_nothing(&mut net, &pair, turn * 50 * MILLISECOND, SECOND / 2);
-        net.end(kill);
-        (0..3).for_each(|_| miss_nothing(&mut net, &pair, 0, SECOND / 2));
+fn nor_does_a_crash_at_either_end() {
+    for (node, period) in [(EAST, SECOND / 2), (WEST, SECOND / 2), (WEST, 20 * SECOND)] {
+        let (mut net, pair) = warm(150);
+        miss_nothing(&mut net, &pair, 0, period);
+        for turn in 0..24 {
+            let crash = Crash { silent: turn % 2 == 0, ..Crash::default() };
+            let kill = net.begin(Fault::Kill(node, crash).at(Which::Active));
+            miss_nothing(&mut net, &pair, turn * 25 * MILLISECOND, period);
+            net.end(kill);
+            (0..3).for_each(|_| miss_nothing(&mut net, &pair, 0, period));
+        }
     }
+}
+
+/// The checker finds any key that is issued twice, or that its slave cannot collect.
+#[test]
+fn an_heir_issues_no_key_that_was_issued_or_renumbered_as_its_partner_died() {
+    for (overtakes, after_us) in [false, true].into_iter().flat_map(|it| (0..1500).step_by(100).map(move |us| (it, us))) {
+        let (mut net, pair) = warm(150);
+        let (other, wide) = (Pair::new(1, WEST, EAST), pair.clone().with(|it| it.key_bytes = 64));
+        for pair in [&other, &wide, &other] {
+            net.within(5 * SECOND, |net| net.try_rekey(pair).is_ok());
+            net.wait(SECOND);
+        }
+        let last = if overtakes { &pair } else { &other };
+        let call = net.begin_asking(last);
+        net.wait(after_us);
+        net.begin(Fault::Kill(WEST, Crash::default()).at(Which::Active));
+        let keys = net.finish_asking(last, call).unwrap();
+        keys.iter().for_each(|keys| drop(net.collect(last, keys).unwrap()));
+        (0..3).for_each(|_| _ = net.try_rekey(&other));
+        net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
+    }
+}
+
+#[test]
+fn a_run_that_starts_from_a_disk_issues_none_of_its_ready_keys() {
+    let (mut net, pair) = warm(150);
+    let disk = net.back_up();
+    let keys = net.ask(&pair).unwrap();
+    let crash = Crash { disk, ..Crash::default() };
+    let both = [Which::Standby, Which::Active].map(|it| net.begin(Fault::Kill(WEST, crash).at(it)));
+    net.wait(SECOND / 10);
+    both.into_iter().for_each(|kill| net.end(kill));
+    net.within(10 * SECOND, |net| net.try_rekey(&pair).is_ok());
+    net.collect(&pair, &keys).unwrap();
 }
 
 #[test]

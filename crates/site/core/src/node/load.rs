@@ -29,6 +29,7 @@ impl Node {
             | Record::Page(..)
             | Record::Deed(..)
             | Record::Regular(_)
+            | Record::Pledge(_)
             | Record::Watermark(_)
             | Record::Compared(_)
             | Record::Terms(_)

@@ -194,7 +194,7 @@ impl Node {
 
     pub(crate) fn inherit(&mut self, unissued: Unissued, is_heir: bool) {
         self.stocks.common.ledger.inherit_comparisons(&mut self.env, is_heir);
-        self.stocks.inherit(&mut self.env, unissued);
+        self.stocks.inherit(&mut self.env, unissued, is_heir);
         if self.first_generations != self.generations {
             let (first, topology) = (&self.first_generations, self.env.config.topology.clone());
             self.stocks

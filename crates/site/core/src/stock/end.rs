@@ -24,6 +24,7 @@ use crate::channel::Received;
 use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
+use crate::pool::Ruling;
 use crate::wire::{
     BlockId, Envelope, ForwardingMessage, KeyClaim, Message, PoolMessage, ShippingMessage, StockId,
     TermsMessage, Ticket,
@@ -70,6 +71,7 @@ impl End {
     pub fn load(&mut self, record: Record, value: &[u8]) -> Option<()> {
         match record {
             Record::Secrets(_) => self.shared.channel.load(journal::decode(value)?),
+            Record::Pledge(_) => self.source.as_mut()?.load_pledge(value)?,
             _ => self.shared.pool.load(record, value)?,
         }
         Some(())
@@ -228,6 +230,17 @@ impl End {
         }
     }
 
+    pub fn inherit_pledge(&mut self, env: &mut Env, ledger: &mut Ledger, is_heir: bool) {
+        self.source.iter_mut().for_each(|source| source.inherit_pledge(env, ledger, self.shared.id, is_heir));
+    }
+
+    pub fn apply(&mut self, env: &mut Env, ledger: &mut Ledger, ruling: Ruling) {
+        self.shared.pool.apply(env, &mut self.shared.channel, ruling);
+        if !matches!(ruling, Ruling::Vouched | Ruling::Thaw | Ruling::DiscardFrozen) {
+            self.source.iter_mut().for_each(|source| source.on_lineage_broken(env, ledger));
+        }
+    }
+
     /// Returns whether this is the source, which alone knows the paths.
     pub fn discard_by_path(&mut self, cx: &mut Context, is_doomed: &impl Fn(&[NodeId]) -> bool) -> bool {
         self.source.as_mut().map(|source| source.discard_by_path(cx, &mut self.shared, is_doomed)).is_some()
@@ -261,7 +274,7 @@ impl End {
             env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.shared.channel.peer), false);
         }
         let has_work = |source: &Source| {
-            source.has_work(&self.shared, now) || (self.ledger_sync.may_bind() && source.is_top_up_due(now))
+            source.has_work(&self.shared, now) || source.has_unpledged_keys(env, &self.shared) || (self.ledger_sync.may_bind() && source.is_top_up_due(now))
         };
         account.is_some_and(|account| account.has_news() || account.has_owners_due(now))
             || self.shared.channel.has_output()
@@ -291,6 +304,7 @@ impl End {
         }
         shared.pool.trim(env, &mut shared.channel, 0);
         env.journal.delete(Record::Secrets(shared.channel.id));
+        env.journal.delete(Record::Pledge(shared.id));
         ledger.account(shared.id).is_caught_up = false;
         false
     }
@@ -340,6 +354,8 @@ impl End {
         self.ledger_sync.report(cx.env.now, &mut cx.common.ledger, shared);
         self.ledger_sync.finish_lapsed(cx.env, &mut cx.common.ledger, shared);
         self.ledger_sync.restoring.advance(cx, shared);
-        shared.channel.flush(cx.env, None);
+        if self.source.as_mut().is_none_or(|source| source.review_pledge(cx.env, &cx.common.ledger, shared)) {
+            shared.channel.flush(cx.env, None);
+        }
     }
 }

@@ -98,6 +98,7 @@ impl Stocks {
             }
             Record::Secrets(ChannelId::Stock(stock))
             | Record::Reserve(ChannelId::Stock(stock), _)
+            | Record::Pledge(stock)
             | Record::Frozen(ChannelId::Stock(stock)) => {
                 self.table.activate(env, stock).load(record, value)?
             }
@@ -292,7 +293,11 @@ impl Stocks {
     }
 
     /// At the start of a run, with what [`stop`](Self::stop) returned. No other run may be given that.
-    pub fn inherit(&mut self, env: &mut Env, unissued: Unissued) {
+    pub fn inherit(&mut self, env: &mut Env, unissued: Unissued, is_heir: bool) {
+        self.table.each(|end| {
+            end.inherit_pledge(env, &mut self.common.ledger, is_heir);
+            false
+        });
         for (destination, id) in unissued {
             if let Some(stock) =
                 StockId::holding(id, destination).filter(|stock| stock.peer_of(env.me()).is_some())
@@ -320,7 +325,7 @@ impl Stocks {
             env.tenure.note_lost_history(&mut env.journal, env.now);
         }
         self.table.each(|end| {
-            end.shared.pool.apply(env, &mut end.shared.channel, ruling);
+            end.apply(env, &mut self.common.ledger, ruling);
             true
         });
     }

@@ -1,6 +1,6 @@
 //! The keys that both of a stock's nodes hold durably, from their bind until they are finished.
 //!
-//! A bind spends a key: it is issued at most once, by the run of the source that bound it. After a
+//! A bind spends a key: it is issued at most once, by the run of the source that bound it or by an heir. After a
 //! restart the source takes every key here as issued, and keeps it until it is collected or expires.
 
 mod account;
@@ -188,8 +188,9 @@ impl Ledger {
         env.journal.once_durable(value)
     }
 
-    /// The run before this one has said that it never issued the key, and has told no other run so.
+    /// The run before this one had the key ready, and has stored an owner for it if it issued it. No other run knows that.
     pub fn inherit(&mut self, stock: StockId, untagged: KeyId) -> Option<&StoredKey> {
+        self.get(stock, untagged).filter(|held| held.stored.issued.is_none() && held.stored.memo.is_none())?;
         let account = self.accounts.get_mut(&stock)?;
         let held = account.remove(untagged, true)?;
         account.insert(untagged, HeldKey { state: State::Fresh, ..held }, true);

@@ -39,6 +39,10 @@ impl Source {
             let more = (share * lead_s * rate) as u32 / key_bytes;
             targets.entry(key_bytes).and_modify(|keys| *keys = keys.saturating_add(more));
         }
+        // An only key is renumbered once there is another.
+        for (_, keys) in targets.iter_mut().filter(|(size, _)| self.ready.has_carried(**size)) {
+            *keys = 2.max(*keys);
+        }
         let need = self.bind_up_to(cx, shared, &targets, is_in_step);
         self.is_behind = need.keys > 0;
         if self.is_behind && now >= self.next_order_ahead && !shared.channel.liveness.is_suspect(now) {

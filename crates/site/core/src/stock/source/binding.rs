@@ -177,7 +177,7 @@ impl Source {
     pub(super) fn renumber_carried(&mut self, cx: &mut Context, shared: &mut Shared) {
         // Half of a far stock's stay at hand meanwhile.
         let is_far = shared.is_far(cx.env.now);
-        let most = |ready: u32| if is_far { ready.div_ceil(2).min(BATCH) } else { BATCH };
+        let most = |ready: u32| if is_far { BATCH.min(ready / 2) } else { BATCH };
         if self.bind_paused_until.is_none()
             && !(is_far && self.ready.is_binding())
             && self.ready.renumber_carried(cx, shared, most)

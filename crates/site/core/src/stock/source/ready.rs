@@ -65,12 +65,21 @@ pub(in crate::stock) struct ReadyKeys {
     confirmed: KeyId,
     /// Every ready key up to this one is carried over.
     carried_to: KeyId,
+    pub(super) changes: Changes,
+}
+
+/// Since the [pledge](super::pledge) was stored.
+#[derive(Default)]
+pub(super) struct Changes {
+    pub has_added: bool,
+    /// A key has left other than to a pair.
+    pub has_withdrawn: bool,
 }
 
 impl ReadyKeys {
     pub fn new(stock: StockId) -> Self {
-        let (by_size, binding, offers, confirmed, carried_to) = Default::default();
-        Self { stock, by_size, binding, offers, confirmed, carried_to }
+        let (by_size, binding, offers, confirmed, carried_to, changes) = Default::default();
+        Self { stock, by_size, binding, offers, confirmed, carried_to, changes }
     }
 
     /// Keys of this size, ready or about to be.
@@ -82,6 +91,10 @@ impl ReadyKeys {
 
     pub fn bytes(&self) -> u64 {
         self.by_size.iter().map(|(key_bytes, ready)| u64::from(*key_bytes) * ready.keys.len() as u64).sum()
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = KeyId> {
+        self.by_size.values().flat_map(|ready| ready.keys.keys().copied())
     }
 
     pub fn is_binding(&self) -> bool {
@@ -142,6 +155,7 @@ impl ReadyKeys {
                     .extend(keys.into_iter().map(|key| (key.id, key))),
                 Err(keys) => return self.binding.push_front(Bind { keys, ..bind }),
             }
+            self.changes.has_added = true;
         }
     }
 
@@ -166,6 +180,7 @@ impl ReadyKeys {
             // The destination reports as finished any key that it could not bind.
             if unfit(key) || ledger.get(self.stock, last).is_none() {
                 ready.keys.remove(&last);
+                self.changes.has_withdrawn = true;
                 ledger.finish(env, self.stock, last, Ending::Unused);
             } else {
                 fit.push(last);
@@ -180,6 +195,7 @@ impl ReadyKeys {
     }
 
     pub(super) fn offer(&mut self, offer: Offer) {
+        self.changes.has_withdrawn = true;
         if let Some(first) = offer.keys.first() {
             self.offers.insert(first.id, offer);
         }
@@ -266,6 +282,7 @@ impl ReadyKeys {
         let ids: Vec<_> = keys.iter().map(|key| key.id).collect();
         let count = ids.len() as u32;
         if count > 0 {
+            self.changes.has_withdrawn = true;
             shared.send(BindingMessage::Renumber(moves));
             self.binding.push_back(Bind { key_bytes, ids, keys: ledger.bind(cx.env, stock, stored, keys) });
         }
@@ -277,6 +294,7 @@ impl ReadyKeys {
             while let Some(oldest) = ready.keys.first_entry().filter(|oldest| oldest.get().is_stale(env.now))
             {
                 ledger.finish(env, self.stock, oldest.remove().id, Ending::Unused);
+                self.changes.has_withdrawn = true;
             }
         }
         self.by_size.retain(|_, ready| !ready.keys.is_empty());
@@ -288,7 +306,7 @@ impl ReadyKeys {
         for id in self.binding.drain(..).flat_map(|bind| bind.ids) {
             ledger.finish(env, self.stock, id, Ending::Unused);
         }
-        let ids = Vec::from_iter(self.by_size.values().flat_map(|ready| ready.keys.keys().copied()));
+        let ids = Vec::from_iter(self.ids());
         (self.confirmed, self.carried_to) = (KeyId::default(), ids.iter().copied().max().unwrap_or_default());
         ids
     }
@@ -298,8 +316,12 @@ impl ReadyKeys {
         if let Some(bytes) = &stored.key {
             let key = ReadyKey { id, single_path: stored.single_path, bound_at: now };
             self.by_size.entry(bytes.len() as u32).or_default().keys.insert(id, key);
-            self.carried_to = self.carried_to.max(id);
+            (self.carried_to, self.changes.has_added) = (self.carried_to.max(id), true);
         }
+    }
+
+    pub fn has_carried(&self, key_bytes: u32) -> bool {
+        self.is_overtaken(key_bytes, self.carried_to)
     }
 
     /// Renumbers carried-over keys, up to the `most` for the count of each size. Returns whether there were any.
@@ -310,7 +332,7 @@ impl ReadyKeys {
         most: impl Fn(u32) -> u32,
     ) -> bool {
         let sizes = self.by_size.iter().filter(|(_, ready)| ready.is_overtaken(self.carried_to));
-        let sizes = Vec::from_iter(sizes.map(|(key_bytes, _)| *key_bytes));
+        let sizes = Vec::from_iter(sizes.map(|(size, _)| *size).filter(|size| most(self.count(*size)) > 0));
         sizes
             .iter()
             .for_each(|size| _ = self.renumber(cx, shared, *size, self.carried_to, most(self.count(*size))));
@@ -343,6 +365,7 @@ impl ReadyKeys {
         for (id, _) in
             self.by_size.values_mut().flat_map(|ready| ready.keys.extract_if(.., |id, _| is_lost(*id)))
         {
+            self.changes.has_withdrawn = true;
             ledger.finish(env, self.stock, id, Ending::Unused);
         }
     }

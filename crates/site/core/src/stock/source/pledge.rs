@@ -1,0 +1,90 @@
+//! Lets a standby issue a far stock's ready keys after a crash, when new ones would take five round trips.
+//!
+//! The source stores which keys are ready: its **pledge**. Every reply waits for the standby to store whose its keys are.
+//! So an heir, which has been a member throughout, knows that a pledged key with no owner was never issued. No other run
+//! does, and nor does any that the witnesses cannot vouch for.
+//!
+//! A key that is given up or renumbered leaves the pledge, durably, before the destination hears of that.
+
+use std::ops::Range;
+
+use super::Source;
+use crate::env::Env;
+use crate::journal::{self, Pending, Record};
+use crate::stock::ledger::Ledger;
+use crate::stock::shared::Shared;
+use crate::wire::StockId;
+use crate::{KeyId, MILLISECOND, Micros};
+
+/// New keys are added this often at most, since that looks at all of them.
+const RENEW_EVERY: Micros = 100 * MILLISECOND;
+
+#[derive(Default)]
+pub(super) struct Pledge {
+    is_stored: bool,
+    /// The serials that the last run pledged.
+    loaded: Vec<Range<u64>>,
+    withdrawal: Option<Pending>,
+    next_renewal: Micros,
+}
+
+impl Pledge {
+    pub fn is_waiting(&self) -> bool {
+        self.withdrawal.is_some()
+    }
+}
+
+impl Source {
+    pub fn load_pledge(&mut self, value: &[u8]) -> Option<()> {
+        (self.pledge.loaded, self.pledge.is_stored) = (journal::decode(value)?, true);
+        Some(())
+    }
+
+    /// Call as the run starts.
+    pub fn inherit_pledge(&mut self, env: &mut Env, ledger: &mut Ledger, stock: StockId, is_heir: bool) {
+        let serials = std::mem::take(&mut self.pledge.loaded).into_iter().flatten().filter(|_| is_heir);
+        for id in serials.map(|serial| KeyId::new(serial, stock.source, stock.grade)) {
+            if let Some(stored) = ledger.inherit(stock, id) {
+                self.ready.inherit(env.now, id, stored);
+            }
+        }
+        if !is_heir && std::mem::take(&mut self.pledge.is_stored) {
+            env.journal.delete(Record::Pledge(stock));
+        }
+    }
+
+    /// The node's other machine may have gone on in a history of its own, and issued the pledged keys there.
+    pub fn on_lineage_broken(&mut self, env: &mut Env, ledger: &mut Ledger) {
+        if self.pledge.is_stored || self.pledge.is_waiting() {
+            self.ready.discard_where(env, ledger, |_| true);
+            self.ready.carry_over(env, ledger);
+        }
+    }
+
+    /// Returns whether the destination may be sent anything.
+    pub fn review_pledge(&mut self, env: &mut Env, ledger: &Ledger, shared: &Shared) -> bool {
+        let (pledge, changes) = (&mut self.pledge, &mut self.ready.changes);
+        let is_withdrawn = std::mem::take(&mut changes.has_withdrawn) && pledge.is_stored;
+        let is_wanted = shared.may_be_far(env.now) && !env.tenure.is_alone();
+        if is_withdrawn || is_wanted && changes.has_added && env.now >= pledge.next_renewal {
+            (changes.has_added, pledge.next_renewal) = (false, env.now + RENEW_EVERY);
+            let ids = self.ready.ids().filter(|id| is_wanted && ledger.get(shared.id, *id).is_some());
+            let serials = runs_of(ids.map(KeyId::serial).collect());
+            pledge.is_stored = !serials.is_empty();
+            match pledge.is_stored {
+                true => env.journal.put(Record::Pledge(shared.id), &serials),
+                false => env.journal.delete(Record::Pledge(shared.id)),
+            }
+            if is_withdrawn {
+                pledge.withdrawal = Some(env.journal.once_durable(()));
+            }
+        }
+        pledge.withdrawal.take_if(|commit| env.journal.is_done(commit));
+        pledge.withdrawal.is_none()
+    }
+}
+
+fn runs_of(mut serials: Vec<u64>) -> Vec<Range<u64>> {
+    serials.sort_unstable();
+    serials.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len() as u64).collect()
+}
