@@ -65,7 +65,7 @@ impl Source {
     pub fn review_pledge(&mut self, env: &mut Env, ledger: &Ledger, shared: &Shared) -> bool {
         let (pledge, changes) = (&mut self.pledge, &mut self.ready.changes);
         let is_withdrawn = std::mem::take(&mut changes.has_withdrawn) && pledge.is_stored;
-        let is_wanted = shared.may_be_far(env.now) && !env.tenure.is_alone();
+        let is_wanted = shared.may_be_far(env.now) && env.tenure.has_standby();
         if is_withdrawn || is_wanted && changes.has_added && env.now >= pledge.next_renewal {
             (changes.has_added, pledge.next_renewal) = (false, env.now + RENEW_EVERY);
             let ids = self.ready.ids().filter(|id| is_wanted && ledger.get(shared.id, *id).is_some());
