@@ -141,7 +141,9 @@ fn nor_does_a_crash_at_either_end() {
 /// The checker finds any key that is issued twice, or that its slave cannot collect.
 #[test]
 fn an_heir_issues_no_key_that_was_issued_or_renumbered_as_its_partner_died() {
-    for (overtakes, after_us) in [false, true].into_iter().flat_map(|it| (0..1500).step_by(100).map(move |us| (it, us))) {
+    for (overtakes, after_us) in
+        [false, true].into_iter().flat_map(|it| (0..1500).step_by(100).map(move |us| (it, us)))
+    {
         let (mut net, pair) = warm(150);
         let (other, wide) = (Pair::new(1, WEST, EAST), pair.clone().with(|it| it.key_bytes = 64));
         for pair in [&other, &wide, &other] {

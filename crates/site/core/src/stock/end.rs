@@ -274,7 +274,9 @@ impl End {
             env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.shared.channel.peer), false);
         }
         let has_work = |source: &Source| {
-            source.has_work(&self.shared, now) || source.has_unpledged_keys(env, &self.shared) || (self.ledger_sync.may_bind() && source.is_top_up_due(now))
+            source.has_work(&self.shared, now)
+                || source.has_unpledged_keys(env, &self.shared)
+                || (self.ledger_sync.may_bind() && source.is_top_up_due(now))
         };
         account.is_some_and(|account| account.has_news() || account.has_owners_due(now))
             || self.shared.channel.has_output()
