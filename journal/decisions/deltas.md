@@ -14,7 +14,7 @@ One enrolment sent the whole directory to every node, which took 2 s at 100,000 
 - `admin batch` makes up to 1,000 changes as one edition, from a file or a pipe.
 - A command asks up to 64 machines and the applications' homes, and gives the slower half 250 ms. It gives them the delta, and only then tells the rest.
 - The directory appends to its log, and each bundle has a hard link to it. A node never appends to a file with two names.
-- When a connection opens, the machine that is ahead sends the heads of the revocations that the other lacks.
+- When a connection opens, the machine that is ahead sends the heads of the revocations that the other lacks. Calls for pairs with it [wait](../bugs/A190.md) until the other has them all.
 
 | Option | Why not |
 |---|---|
@@ -22,7 +22,7 @@ One enrolment sent the whole directory to every node, which took 2 s at 100,000 
 | Deltas at every size | `applications.jsonl` would fall behind, where scripts read it |
 | Pushing each delta to every contact | A node would be sent it once for each |
 | Asking every machine first | One that hangs held each revocation back for 5 s, and a continent always has one |
-| Refusing a pair while its peer node has shown a later edition | It would make a rule of what is now a race, but stops those pairs for all of a whole edition's transfer. Not built. |
+| Refusing a pair while its peer node has shown a later edition | It stops those pairs for all of a whole edition's transfer. They now wait only if a new connection has shown other revocations. |
 
 ## Measured
 
@@ -50,8 +50,7 @@ With 7.5 MB of deltas one `cap` took about 140 ms of CPU. A command at a full lo
 | All run, having only just started | **1.55**, **2.91**, 0.85, **1.28**, 0.34 |
 | Then one hangs and one is dead | 0.60, 0.59, 0.66, 0.60, 0.79 |
 
-Across a cut that healed, with a round trip of 60 ms, none of 1,635 rekeys of the revoked application was served in five runs. In the first two its node gave it keys for a moment, which the other end
-was refused. With heads sent as a connection opens, it gave none in three runs.
+Across a cut that healed, with a round trip of 60 ms, none of 1,635 rekeys of the revoked application was served in five runs. That was by timing: on a slow line its node gave it keys for 13 s, until [A190](../bugs/A190.md) was closed.
 
 ## What failed
 
@@ -64,5 +63,5 @@ was refused. With heads sent as a connection opens, it gave none in three runs.
 
 - A whole edition comes every 16 MiB of deltas, which is 6 minutes at 100 changes a second. It stalls a batch for 20 s, with the revocations in it, and nodes give no final denial meanwhile.
   A command that only revokes has twice the room. Pieces would have to go to disk as they come, for a node to stay under 256 MB.
-- Each move makes every stock report to its peer, and each revocation starts a sweep of the node's keys. That was not measured at a hub.
+- Each move makes every stock report to its peer, and each revocation starts a sweep of the node's keys. At a hub with five neighbours, 5,000 moves took 1 s and cost no rekey. A larger one was not tried.
 - An open dashboard reads the whole directory again after a delta.

@@ -447,6 +447,10 @@ impl Loaded {
         checked.context("the node's certificate is out of date, or not from a CA that the node trusts")
     }
 
+    pub fn revoked_certs(&self) -> &BTreeSet<Fingerprint> {
+        &self.revoked.certs
+    }
+
     pub fn name(&self, node: NodeId) -> &str {
         self.nodes.get(node.index()).map_or("unknown", |node| &node.name)
     }

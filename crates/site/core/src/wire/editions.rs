@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::MachineId;
+
 /// Between daemons, before one gives a final answer that rests on its directory. Only TLS protects it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EditionsMessage {
@@ -15,4 +17,6 @@ pub enum EditionsMessage {
     After(String, u64),
     /// The first of those deltas, and those heads.
     Deltas(Vec<String>, Vec<String>),
+    /// First on each connection: the IDs of the editions that this machine holds, and a checksum of what it has revoked.
+    Greeting(MachineId, Vec<String>, u64),
 }

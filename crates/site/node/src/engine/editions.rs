@@ -8,6 +8,7 @@ use keybraid_core::wire::{EditionsMessage, Packet};
 use keybraid_core::{Line, MILLISECOND, MachineId, Micros, SECOND};
 use tokio::sync::{mpsc, oneshot};
 
+use super::greetings::Greetings;
 use crate::peers::Peers;
 
 const UNASKED: Micros = 0;
@@ -43,6 +44,7 @@ struct Informant {
 }
 
 pub struct Inquiries {
+    pub(super) greetings: Greetings,
     waiting: Vec<Waiting>,
     informants: BTreeMap<MachineId, Informant>,
     /// Takes the machines with which to compare editions.
@@ -52,7 +54,7 @@ pub struct Inquiries {
 
 impl Inquiries {
     pub fn new(ahead: mpsc::Sender<MachineId>, relay: mpsc::Sender<(MachineId, EditionsMessage)>) -> Self {
-        Self { waiting: Vec::new(), informants: BTreeMap::new(), ahead, relay }
+        Self { greetings: Greetings::default(), waiting: Vec::new(), informants: BTreeMap::new(), ahead, relay }
     }
 
     /// `caller` is told whether this machine has reached every edition that those had.
@@ -63,7 +65,11 @@ impl Inquiries {
     pub fn on_message(&mut self, config: &Loaded, peers: &mut Peers, from: Line, message: EditionsMessage) {
         match message {
             EditionsMessage::Which(asked_at) => tell(config, peers, from, asked_at),
+            EditionsMessage::Greeting(of, ids, checksum) => {
+                self.greetings.on_greeting(config, peers, [from.machine, of], (ids, checksum))
+            }
             EditionsMessage::These(asked_at, ids) => {
+                self.greetings.on_answer(config, from.machine, &ids);
                 // The one that is behind may be unable to dial.
                 if asked_at == UNASKED && ids != config.revision.editions {
                     let _ = self.ahead.try_send(from.machine);
@@ -80,12 +86,14 @@ impl Inquiries {
         }
     }
 
-    pub fn on_connected(&self, config: &Loaded, peers: &mut Peers, line: Line) {
+    pub fn on_connected(&mut self, config: &Loaded, peers: &mut Peers, line: Line) {
+        self.greetings.on_connected(config, peers, line);
         tell(config, peers, line, UNASKED);
     }
 
     /// Asks, and answers the calls that need wait no longer. Returns when to do so again.
-    pub fn poll(&mut self, now: Micros, held: &Editions, peers: &mut Peers) -> Micros {
+    pub fn poll(&mut self, now: Micros, config: &Loaded, peers: &mut Peers) -> Micros {
+        let (held, look_at) = (&config.editions, self.greetings.poll(now, config, peers));
         for Waiting { doubt, since, caller } in std::mem::take(&mut self.waiting) {
             let mut is_owed = false;
             for machine in &doubt.asked {
@@ -110,7 +118,7 @@ impl Inquiries {
                 self.waiting.push(Waiting { doubt, since, caller });
             }
         }
-        if self.waiting.is_empty() { Micros::MAX } else { now + ASK_SPACING }
+        if self.waiting.is_empty() { look_at } else { now + ASK_SPACING }
     }
 }
 

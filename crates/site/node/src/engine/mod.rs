@@ -6,6 +6,7 @@ mod calls;
 mod devices;
 mod disk;
 mod editions;
+mod greetings;
 mod handle;
 mod receipt;
 mod report;
@@ -199,7 +200,7 @@ impl Engine {
             self.follow_role();
             actions.drain(..).for_each(|action| self.act(now.micros, action));
             self.stock_queries.answer(now.micros, &self.machine);
-            let ask_at = self.inquiries.poll(now.micros, &self.config.borrow().editions, &mut self.peers);
+            let ask_at = self.inquiries.poll(now.micros, &self.config.borrow(), &mut self.peers);
 
             let lingers = if self.calls.is_idle() || !self.has_partner() { 0 } else { STOP_GRACE };
             let stop_at = self.stop_at.map_or(Micros::MAX, |at| at + lingers);
@@ -230,6 +231,9 @@ impl Engine {
             Event::Machine(event) => self.machine.handle(now, event),
             Event::Call(.., caller) if now.micros < self.leaves_until => {
                 drop(caller.send(Err(Denied::Refused(Refusal::CatchingUp))))
+            }
+            Event::Call(call, came, caller) if self.inquiries.greetings.holds_up(&call) => {
+                self.inquiries.greetings.hold(call, came, caller, &self.handle)
             }
             Event::Call(call, came, caller) => {
                 // One of two passes calls on to the end, so that nobody is refused.
