@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keybraid_config::admin_api::{CONFIGURATION_PATH, DELTAS_PATH, UPLOAD_PATH, Upload};
-use keybraid_config::{Edition, Piece, Revision, SharedFile, Update};
+use keybraid_config::{Delta, Edition, Piece, Revision, SharedFile, Update};
 use keybraid_etsi::{ApiError, Reply, Request, StatusCode};
 
 /// For each request.
@@ -44,8 +44,15 @@ pub(crate) async fn deliver_deltas(
     for _ in 0..2 {
         let reached: Option<String> =
             send(Request::post(DELTAS_PATH, serde_json::to_vec(&deltas)?)).await?.json()?;
-        match reached.and_then(|id| edition.deltas_after(&id)) {
+        match reached.as_ref().and_then(|id| edition.deltas_after(id)) {
             Some(rest) if !rest.is_empty() => deltas = rest,
+            // They have lost a race. The machine has kept the heads of those that revoke, and waits for their edition,
+            // which perhaps no other machine has. It sets that aside, and refuses it.
+            None if deltas.iter().any(Delta::revokes) && reached.is_some_and(|id| !edition.has_passed(&id)) => {
+                let rival = Update::shared(vec![edition.clone()], []);
+                let _ = send(Request::post(CONFIGURATION_PATH, serde_json::to_vec(&rival)?)).await;
+                break;
+            }
             rest => return Ok(rest.is_some()),
         }
     }
