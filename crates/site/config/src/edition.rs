@@ -212,10 +212,12 @@ impl Edition {
     }
 
     /// One with no files that stands for editions which nobody has any more, so that nodes stop waiting for them.
+    /// It keeps what their heads revoke.
     pub fn giving_up(operator: &Credentials, lost: &[Head]) -> Result<Self> {
         let what = vec!["give up editions that no node has".into()];
-        let mut contents =
-            Self::sign(operator, &[], what, &BTreeMap::new(), Revocations::default())?.clone_contents();
+        let mut revocations = Revocations::default();
+        lost.iter().flat_map(|head| &head.delta).for_each(|delta| revocations.add(&delta.revocations));
+        let mut contents = Self::sign(operator, &[], what, &BTreeMap::new(), revocations)?.clone_contents();
         for head in lost {
             let (by, what) = (signer_name(head.signer()), vec!["(only its head is known)".into()]);
             contents
