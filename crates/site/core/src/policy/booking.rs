@@ -4,7 +4,7 @@
 //! tools run this, and nodes get the result in the map.
 
 use super::paths::{self, Cost, Hop};
-use crate::guarantees::{Booked, Guarantee, Lanes, Loads};
+use crate::guarantees::{Booked, Guarantee, Lanes, Loads, links_of};
 use crate::{LinkEnds, NodeId, Topology};
 
 /// The share of a link's nominal rate that can be booked. The rest covers dips in its rate, check values and second lanes.
@@ -16,17 +16,18 @@ const ROUNDS: u32 = 12;
 const PIECE: f64 = 1.0 / 128.0;
 const MOST_PIECES: u32 = 32;
 
-/// Books every guarantee that lacks room, and moves others to make some. Where there is too little, those that had none
-/// lose their backups and then their paths, the last in the list first.
+/// Books every guarantee that lacks room, and moves others to make some. Where there is too little, newcomers lose their
+/// backups and then their paths, the last in the list first. Of the rest, none loses its paths while another keeps a backup
+/// there. So the removal of one link suspends none that would have survived its cut.
 pub fn book(topology: &Topology, all: &mut [Guarantee]) {
-    let mut book = Book { topology, loads: Loads::default(), steepness: STEEPNESS };
-    let is_booked = |it: &Guarantee| {
-        it.is_protected()
-            && it.bookings.iter().map(|booked| u64::from(booked.bits_per_s)).sum::<u64>()
-                == it.bits_per_s.into()
-            && it.links().all(|link| topology.link_index(link.leader, link.follower).is_some())
+    let empty = Book { topology, loads: Loads::default(), steepness: STEEPNESS };
+    let booked_rate = |it: &Guarantee| it.bookings.iter().map(|booked| u64::from(booked.bits_per_s)).sum::<u64>();
+    let is_whole = |it: &Guarantee| {
+        booked_rate(it) == it.bits_per_s.into() && it.links().all(|link| exists(topology, link))
     };
-    let (kept, fresh): (Vec<usize>, Vec<usize>) = (0..all.len()).partition(|&at| is_booked(&all[at]));
+    let (kept, fresh): (Vec<usize>, Vec<usize>) =
+        (0..all.len()).partition(|&at| all[at].is_protected() && is_whole(&all[at]));
+    let (mut book, mut as_it_was) = (empty.clone(), all.to_vec());
     kept.iter().for_each(|&at| book.add(&all[at], 1));
     fresh.iter().for_each(|&at| book.place(&mut all[at]));
     if book.overbooked().is_none() {
@@ -34,15 +35,41 @@ pub fn book(topology: &Topology, all: &mut [Guarantee]) {
     }
     let (mut trial, mut moved) = (book.clone(), all.to_vec());
     let Err(short) = trial.make_room(&mut moved) else { return all.clone_from_slice(&moved) };
-    let order = Vec::from_iter(fresh.iter().rev().chain(kept.iter().rev()).copied());
-    trial.cut_down(&mut moved, &order, short);
-    book.cut_down(all, &order, short);
+    let order = fresh.iter().rev().chain(kept.iter().rev());
+    let (newcomers, holders): (Vec<usize>, Vec<usize>) =
+        order.partition(|&&at| booked_rate(&as_it_was[at]) < as_it_was[at].bits_per_s.into());
+
+    let mut fallback = empty;
+    as_it_was.iter_mut().for_each(|it| fall_back(topology, it, short));
+    let (stay, go): (Vec<usize>, Vec<usize>) = (0..all.len()).partition(|&at| is_whole(&as_it_was[at]));
+    stay.iter().for_each(|&at| fallback.add(&as_it_was[at], 1));
+    go.iter().for_each(|&at| fallback.place(&mut as_it_was[at]));
+
+    let mut ways = [(book, all.to_vec()), (trial, moved), (fallback, as_it_was)];
+    ways.iter_mut().for_each(|(book, all)| book.cut_down(all, [&newcomers, &holders], short));
     let losses = |all: &[Guarantee]| {
-        [&kept, &fresh].map(|of| of.iter().filter(|&&at| !all[at].is_protected()).count())
+        let suspended = holders.iter().filter(|&&at| all[at].bookings.is_empty()).count();
+        (suspended, [&kept, &fresh].map(|of| of.iter().filter(|&&at| !all[at].is_protected()).count()))
     };
-    if losses(&moved) < losses(all) {
-        all.clone_from_slice(&moved);
+    all.clone_from_slice(&ways.iter().min_by_key(|(_, all)| losses(all)).expect("there are three").1);
+}
+
+fn exists(topology: &Topology, link: LinkEnds) -> bool {
+    topology.link_index(link.leader, link.follower).is_some()
+}
+
+/// Puts each backup in the place of a path that has lost a link, for which it had room.
+fn fall_back(topology: &Topology, guarantee: &mut Guarantee, short: LinkEnds) {
+    let is_broken = |path: &mut Vec<NodeId>| links_of(path).any(|link| !exists(topology, link));
+    for booked in &mut guarantee.bookings {
+        booked.backup.take_if(is_broken);
+        for path in &mut booked.paths {
+            if let Some(backup) = booked.backup.take_if(|_| is_broken(path)) {
+                *path = backup;
+            }
+        }
     }
+    guarantee.short = Some(short).filter(|_| !guarantee.is_protected());
 }
 
 #[derive(Clone)]
@@ -87,17 +114,18 @@ impl Book<'_> {
         self.overbooked().map_or(Ok(()), Err)
     }
 
-    /// Takes room from them in this order, until no link is too full. `short` is the true bottleneck, where any other link
-    /// may be full only by an earlier choice.
-    fn cut_down(&mut self, all: &mut [Guarantee], order: &[usize], short: LinkEnds) {
-        for &at in order {
+    /// Takes room from each group in its order, until no link is too full. `short` is the true bottleneck, where any other
+    /// link may be full only by an earlier choice.
+    fn cut_down(&mut self, all: &mut [Guarantee], [newcomers, holders]: [&[usize]; 2], short: LinkEnds) {
+        let lose_backups: fn(&mut Vec<Booked>) = |all| all.iter_mut().for_each(|booked| booked.backup = None);
+        let losses = [lose_backups, Vec::clear];
+        let of_newcomers = newcomers.iter().flat_map(|at| losses.map(|lose| (at, lose)));
+        let of_holders = losses.into_iter().flat_map(|lose| holders.iter().map(move |at| (at, lose)));
+        for (&at, lose) in of_newcomers.chain(of_holders) {
             let guarantee = &mut all[at];
-            while guarantee.links().any(|link| self.fill(link) > 1.0) {
+            if guarantee.links().any(|link| self.fill(link) > 1.0) {
                 self.add(guarantee, -1);
-                let backups = guarantee.bookings.iter_mut().filter_map(|booked| booked.backup.take());
-                if backups.count() == 0 {
-                    guarantee.bookings.clear();
-                }
+                lose(&mut guarantee.bookings);
                 guarantee.short = Some(short);
                 self.add(guarantee, 1);
             }
@@ -198,7 +226,6 @@ fn ends(hop: Hop) -> LinkEnds {
 mod tests {
     use super::*;
     use crate::LinkSpec;
-    use crate::guarantees::links_of;
     use proptest::prelude::*;
     use std::collections::{BTreeMap, BTreeSet};
 
@@ -259,8 +286,11 @@ mod tests {
             let mut all = Vec::from_iter(pairs.iter().map(|&(from, step, rate)| wanted(from, (from + step) % 7, rate)));
             book(&network(links.clone()), &mut all);
             // Some were booked on a link that has since gone.
-            let topology = network(links[1..].to_vec());
+            let (topology, before) = (network(links[1..].to_vec()), all.clone());
             book(&topology, &mut all);
+            for (now, before) in all.iter().zip(&before) {
+                prop_assert!(!now.bookings.is_empty() || !before.is_protected(), "a removal has suspended one");
+            }
             for lost in topology.links() {
                 let mut carried = BTreeMap::<LinkEnds, u32>::new();
                 for guarantee in &all {
