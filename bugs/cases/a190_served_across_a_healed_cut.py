@@ -9,7 +9,20 @@ import socket
 from collections.abc import Callable
 from dataclasses import replace
 
-from bugs.rig import KEYBRAID, Background, Faults, Net, bug, bundle, now, rekey, ring, stage, tally, wait_for
+from bugs.rig import (
+    KEYBRAID,
+    Background,
+    Faults,
+    Net,
+    bug,
+    bundle,
+    now,
+    rekey,
+    ring,
+    stage,
+    tally,
+    wait_for,
+)
 from bugs.rig.certificates import large_crl
 from bugs.rig.lines import HALF_A_MEGABIT, Lines
 

@@ -48,7 +48,9 @@ pub(crate) async fn deliver_deltas(
             Some(rest) if !rest.is_empty() => deltas = rest,
             // They have lost a race. The machine has kept the heads of those that revoke, and waits for their edition,
             // which perhaps no other machine has. It sets that aside, and refuses it.
-            None if deltas.iter().any(Delta::revokes) && reached.is_some_and(|id| !edition.has_passed(&id)) => {
+            None if deltas.iter().any(Delta::revokes)
+                && reached.is_some_and(|id| !edition.has_passed(&id)) =>
+            {
                 let rival = Update::shared(vec![edition.clone()], []);
                 let _ = send(Request::post(CONFIGURATION_PATH, serde_json::to_vec(&rival)?)).await;
                 break;

@@ -21,7 +21,8 @@ const MOST_PIECES: u32 = 32;
 /// there. So the removal of one link suspends none that would have survived its cut.
 pub fn book(topology: &Topology, all: &mut [Guarantee]) {
     let empty = Book { topology, loads: Loads::default(), steepness: STEEPNESS };
-    let booked_rate = |it: &Guarantee| it.bookings.iter().map(|booked| u64::from(booked.bits_per_s)).sum::<u64>();
+    let booked_rate =
+        |it: &Guarantee| it.bookings.iter().map(|booked| u64::from(booked.bits_per_s)).sum::<u64>();
     let is_whole = |it: &Guarantee| {
         booked_rate(it) == it.bits_per_s.into() && it.links().all(|link| exists(topology, link))
     };

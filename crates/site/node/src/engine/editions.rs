@@ -54,7 +54,13 @@ pub struct Inquiries {
 
 impl Inquiries {
     pub fn new(ahead: mpsc::Sender<MachineId>, relay: mpsc::Sender<(MachineId, EditionsMessage)>) -> Self {
-        Self { greetings: Greetings::default(), waiting: Vec::new(), informants: BTreeMap::new(), ahead, relay }
+        Self {
+            greetings: Greetings::default(),
+            waiting: Vec::new(),
+            informants: BTreeMap::new(),
+            ahead,
+            relay,
+        }
     }
 
     /// `caller` is told whether this machine has reached every edition that those had.

@@ -50,7 +50,8 @@ impl Greetings {
     pub fn on_connected(&mut self, config: &Loaded, peers: &mut Peers, line: Line) {
         let own = (config.me(), config.revision.editions.clone(), self.checksum.of(config));
         let is_partner = line.machine == config.me().partner();
-        let others = self.ahead.iter().filter(|_| is_partner).map(|(id, it)| (*id, it.ids.clone(), it.checksum));
+        let others =
+            self.ahead.iter().filter(|_| is_partner).map(|(id, it)| (*id, it.ids.clone(), it.checksum));
         for (machine, ids, checksum) in [own].into_iter().chain(others) {
             let greeting = Packet::Editions(EditionsMessage::Greeting(machine, ids, checksum));
             peers.send(line.machine, Some(line.serial), &greeting.encode());
@@ -99,7 +100,13 @@ impl Greetings {
     }
 
     /// The core refuses it afterwards if either name has been revoked meanwhile.
-    pub fn hold(&mut self, call: KeyRequest, came: Instant, caller: oneshot::Sender<Answer>, engine: &EngineHandle) {
+    pub fn hold(
+        &mut self,
+        call: KeyRequest,
+        came: Instant,
+        caller: oneshot::Sender<Answer>,
+        engine: &EngineHandle,
+    ) {
         self.held.push(Held { call, came, caller, engine: engine.clone() });
     }
 
@@ -144,7 +151,8 @@ impl Checksum {
     fn of(&mut self, config: &Loaded) -> u64 {
         let revocations = &config.core.revocations;
         self.names.take_if(|(known, _)| !Arc::ptr_eq(known, revocations));
-        let (_, names) = self.names.get_or_insert_with(|| (revocations.clone(), hash(revocations.counts.iter())));
+        let (_, names) =
+            self.names.get_or_insert_with(|| (revocations.clone(), hash(revocations.counts.iter())));
         hash([(*names, hash(config.revoked_certs()), &config.revision.ca)])
     }
 }
