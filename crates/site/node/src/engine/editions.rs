@@ -9,6 +9,7 @@ use keybraid_core::{Line, MILLISECOND, MachineId, Micros, SECOND};
 use tokio::sync::{mpsc, oneshot};
 
 use super::greetings::Greetings;
+use super::handle::Doubt;
 use crate::peers::Peers;
 
 const UNASKED: Micros = 0;
@@ -17,15 +18,6 @@ const ASK_SPACING: Micros = 2 * MILLISECOND;
 const SILENT_AFTER: Micros = 50 * MILLISECOND;
 /// Silence towards an older question than this says nothing of the next.
 const SILENCE_COUNTS_FOR: Micros = SECOND;
-
-/// Whom a call must hear from.
-pub struct Doubt {
-    pub asked: Vec<MachineId>,
-    /// Groups of those, of each of which one must answer.
-    pub needed: Vec<Vec<MachineId>>,
-    /// How long the call can wait.
-    pub within: Micros,
-}
 
 struct Waiting {
     doubt: Doubt,

@@ -7,7 +7,7 @@ use keybraid_config::Loaded;
 use keybraid_config::admin_api::{Holdings, StatusReport};
 use keybraid_core::wire::EditionsMessage;
 use keybraid_core::{
-    AppName, CollectRequest, Denied, Grade, Input, IssueRequest, MachineId, NodeId, Refusal, Served,
+    AppName, CollectRequest, Denied, Grade, Input, IssueRequest, MachineId, Micros, NodeId, Refusal, Served,
     Testimony,
 };
 use keybraid_https::Backlog;
@@ -15,7 +15,6 @@ use keybraid_store::StoreError;
 use tokio::sync::{mpsc, oneshot};
 
 use super::busy::BusyNodes;
-use super::editions::Doubt;
 use super::receipt::Receipt;
 
 const ASK_DISK_EVERY: Duration = Duration::from_millis(50);
@@ -38,6 +37,15 @@ impl KeyRequest {
             Self::Collect(request) => Self::Collect(CollectRequest { queued, ..request }),
         }
     }
+}
+
+/// Whom a call must hear from.
+pub struct Doubt {
+    pub asked: Vec<MachineId>,
+    /// Groups of those, of each of which one must answer.
+    pub needed: Vec<Vec<MachineId>>,
+    /// How long the call can wait.
+    pub within: Micros,
 }
 
 /// Keys come with a receipt, which tells the core how far their reply gets.

@@ -35,10 +35,9 @@ use tokio::time::{Instant, sleep_until};
 use calls::Calls;
 use devices::Devices;
 use disk::{Disk, Job};
-pub use editions::Doubt;
 use editions::Inquiries;
 use handle::Event;
-pub use handle::{DiskFailure, EngineHandle, KeyRequest};
+pub use handle::{DiskFailure, Doubt, EngineHandle, KeyRequest};
 pub use receipt::Receipt;
 use stock::StockQueries;
 
