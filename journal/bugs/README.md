@@ -196,6 +196,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A59](A59.md): `audit verify` passed an export by anyone
 - [A60](A60.md): a node two steps from the holder serves a revoked application
 - [A61](A61.md): an edition from release 0.2.0 holds up no start
+- [A190](A190.md): a revoked application is served across a cut that has healed
+- [A192](A192.md): `pull --force` undoes a revocation of which nodes have only the head
 
 ## Wrong answers
 
@@ -396,6 +398,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S180](S180.md): the first good key after failures still waited out their pause
 - [S181](S181.md) (**open**): a WireGuard slave that dies in a rekey leaves the devices on different keys
 - [S182](S182.md): an IPsec connection that named its certificates never loaded
+- [S191](S191.md): a revocation that loses a race of deltas leaves every node waiting
 
 ## Not served in 200 ms, or not refused at once
 
@@ -453,6 +456,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P110](P110.md) (**open**): bulk is refused on young links that have key to spare
 - [P111](P111.md): a survivor lost a tie to its dead heir's ballot
 - [P140](P140.md) (**open**): a backlog of shielded keys is sent again one by one
+- [P193](P193.md): retiring one link suspends guarantees that would have survived its cut
+- [P194](P194.md) (**open**): a node takes about 1 GB during a whole edition of a million applications
+- [P195](P195.md) (**open**): some revocations wait for a whole edition
 
 ## Checks that judge wrongly
 
