@@ -17,6 +17,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [lost-replies](decisions/lost-replies.md): when a reply counts as read, and whom a quota stops.
 - [moving-applications](decisions/moving-applications.md): keeping keys and the order of IDs through a move.
 - [hybrid-keys](decisions/hybrid-keys.md): hiding every key from its relays and keepers.
+- [wrapped-keys](decisions/wrapped-keys.md): a second copy of keys within one node, and of tokens.
 - [link-devices](decisions/link-devices.md): drawing from devices that disagree.
 
 ## Routing and shortage

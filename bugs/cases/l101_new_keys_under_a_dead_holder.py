@@ -1,6 +1,6 @@
 """Whatever a node acknowledges must be on two disks (docs/keepers.md).
 
-East holds west's mask, and dies with its disk. Later west issues a key between two of its own applications, and then
+East is west's recorder, and dies with its disk. Later west issues a key between two of its own applications, and then
 loses its disk too. In the controls east keeps its disk.
 """
 
@@ -32,6 +32,6 @@ def long_after_its_death(control: bool) -> Faults:
     yield from issue_after(signal.SIGKILL, 40, control)
 
 
-@bug("L101", "open", "the slave got 400", seconds=40)
+@bug("L101", "fixed", seconds=40)
 def with_its_connections_open(control: bool) -> Faults:
     yield from issue_after(signal.SIGSTOP, 15, control)

@@ -1,6 +1,6 @@
-"""A drained holder can retire once no key needs its masks.
+"""A drained node that keeps no pad can retire.
 
-West restarts, and two of its applications then rekey five times a second. East, which holds west's masks, is drained and
+West restarts, and two of its applications then rekey five times a second. East, west's recorder, is drained and
 retired. In the control west does not restart.
 """
 
@@ -9,7 +9,7 @@ import time
 from bugs.rig import Background, Faults, bug, deploy, diamond, rekey, stage
 
 
-@bug("S100", "open", "it holds the masks", seconds=45)
+@bug("S100", "fixed", seconds=45)
 def after_its_node_has_restarted(control: bool) -> Faults:
     with deploy(diamond(200, west=("alice", "anna"), east=())) as net:
         key = net.caller("alice").issue("anna")

@@ -1,6 +1,6 @@
 # L15: two copies of one machine put IDs out of order
 
-**Known issue.** If the machines of both of a pair's nodes have copies, and the originals reach only each other, IDs can fall.
+**A limit,** which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md). IDs can fall if both of a pair's nodes have a second copy, and the originals reach only each other.
 
 **Found by** a model testing the calls of applications.
 
@@ -26,7 +26,7 @@
 **Cost.** A round trip in each `enc_keys` at a lone machine. In `drill steady --head-start 8 --duration 15` on eight cores, with the dev profile, the medians of three runs went from 2.89 to 3.23 cores for the nodes, and from 1.74 to 1.87 ms of wait. No run missed a rekey.
 A lone machine refuses at the first call after its destination falls silent, and refuses pairs of its own while it has no quorum of witnesses. With two sites, that is whenever the other is down.
 
-**Tests.** `scripted/rivals.rs`, in which `ids_rise_although_…` is expected to fail. None shows a follower's copy.
+**Tests.** `scripted/rivals.rs`, in which `ids_fall_only_if_…` shows the limit. None shows a follower's copy.
 
 ## With recorders
 

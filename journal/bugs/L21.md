@@ -1,6 +1,6 @@
 # L21: a SKIP slave was refused its master's single-path key
 
-**Known issue.** A single-path key that is issued before its SKIP slave's first call is refused to that slave, unless it was enrolled to accept or refuse one path.
+**A limit,** which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md). A single-path key that is issued before its SKIP slave's first call is refused to that slave, unless it was enrolled to accept or refuse one path.
 
 **Found by** a model testing the delivery of keys. With default terms, an ETSI 014 master got a key over one path, and its SKIP slave a final 401.
 
@@ -20,4 +20,4 @@
 
 Only the operator can tell the two apart, and `--refuse-single-path` or `--accept-single-path` says it. Requiring one for SKIP would refuse the same call in the same way, and every SKIP slave that works today as well.
 
-**Test.** `crates/lab/sim/tests/scripted/delivery/blind.rs`. What is left is shown by `no_key_is_issued_that_is_too_weak_for_a_slave_that_cannot_see_the_mark` in `resending.rs` beside it, which is expected to fail.
+**Test.** `crates/lab/sim/tests/scripted/delivery/blind.rs`. What is left is shown by `a_marked_key_from_before_its_first_call_is_refused_to_a_slave_that_cannot_see_the_mark` in `resending.rs` beside it.

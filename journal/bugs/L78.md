@@ -1,6 +1,6 @@
 # L78: after a restore of every node, a key that only a stray copy of a standby had was not found
 
-**Known issue.** A key that only a stray copy of a standby has is lost if that copy is cut off while the restored machines pair up. No node can tell.
+**Known issue.** If every machine is restored but a stray copy of a standby, which is cut off meanwhile, a key that only it has stays lost after it is heard again. That is past the fault budget.
 
 **Found by** the fault search, in seed 3299424886232. It has been shown only in virtual time.
 
@@ -18,8 +18,21 @@ So the fence and the vote meet no order of events that they could not meet befor
 
 **What lost.** Voters could pass the copy's position on, but one voter's false word must not stop a node, and the partner hears it first-hand anyway. Stopping the copy sooner would only have had the search count the key as lost with a disk.
 
-**Open.** No rule can cover this. A copy that is paused or cut off while the two machines pair up is never heard. They then have exactly the inputs of a restored site with no copy, which must serve. That copy counts as a lost disk.
-
 **Cost.** A machine whose partner is down dials it 20 times a second, where a lone one did so twice. While a copy with the latest disk speaks but cannot take a role, its site waits for it, and raises `no-active`.
 
-**Tests.** `a_restored_machine_pairs_with_the_copy_of_its_partner_that_has_the_latest_disk` and `it_does_not_wait_for_such_a_copy_once_that_has_gone` in `crates/lab/sim/tests/scripted/copies.rs`, and the seed in `crates/lab/sim/tests/search.rs`. The open case is `the_key_outlasts_a_second_in_which_that_copy_is_cut_off` in `copies.rs`, which is expected to fail.
+**Tests.** `a_restored_machine_pairs_with_the_copy_of_its_partner_that_has_the_latest_disk` and `it_does_not_wait_for_such_a_copy_once_that_has_gone` in `crates/lab/sim/tests/scripted/copies.rs`, and the seed in `crates/lab/sim/tests/search.rs`.
+
+## What is proved
+
+Take two histories. In the first, every machine loses power on Monday. In the second they run until Tuesday, and all but a stray copy are restored to Monday. The outages are as long, and that copy is cut off.
+
+1. Each machine that can be reached has the same disk, clock and messages in both. Views change nothing, since the witnesses' notes are on those disks.
+2. The first network must come back by itself. So the second does.
+3. A slave in the first that names an ID which nobody issued must get 400. Tuesday's ID is such an ID there, so it gets 400 in the second too.
+
+`a_slave_that_asks_while_that_copy_is_cut_off_…` in `copies.rs` is the second history.
+
+## What is open
+
+The histories part once the copy is heard again, and `the_key_outlasts_a_second_in_which_that_copy_is_cut_off`, which is expected to fail, asks only then. No proof can cover that, since the key could be taken from the copy.
+It would mean entering keys below a ledger's highest ID, which both ends take for finished, from a disk of another lineage. That rule is what keeps a read key from coming back, so it was not given up for a case with every machine bad.

@@ -31,6 +31,8 @@ Keys that were bound before the upgrade need nothing. A restart counts them all 
 
 ## Keys within one node
 
+Holders have since given way to [wrapped keys](wrapped-keys.md).
+
 | Where the mask is | Against |
 |---|---|
 | A third share | Half as much link key again, and a third node in every call |

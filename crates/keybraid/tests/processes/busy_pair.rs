@@ -7,9 +7,9 @@ use keybraid_etsi::Request;
 
 use crate::harness::*;
 
-/// The client reads under tokens, so no key is finished until a minute after the removal's hand-over.
+/// The client reads under tokens, so its keys are not finished, and must be wrapped.
 #[tokio::test]
-async fn an_active_standby_leaves_once_a_busy_pair_has_moved_on() {
+async fn an_active_standby_leaves_while_a_pair_is_busy() {
     let fleet =
         Fleet::start(&SMALL.replace("apps = [\"alice\"]", "standby = true, apps = ['alice', 'amy']")).await;
     fleet.admin("hand-over west --to west.standby").succeeds();
@@ -20,11 +20,11 @@ async fn an_active_standby_leaves_once_a_busy_pair_has_moved_on() {
     };
     let (standby, request) =
         (operator.map.machine_named("west.standby").unwrap(), Request::get(HOLDINGS_PATH));
-    // Under load a machine may be alone for a moment, and its key then has shares.
-    until("a key has no shares", async || {
+    // Under load a machine may be alone for a moment, and its key is then wrapped.
+    until("a key is not wrapped", async || {
         rekey().await;
         let held = operator.call_machine(standby, &request).await.unwrap().json::<Holdings>().unwrap();
-        held.stocks.iter().flatten().any(|it| it.unshared > 0)
+        held.stocks.iter().flatten().any(|it| it.unwrapped > 0)
     })
     .await;
 

@@ -356,16 +356,17 @@ async fn only_keys_that_a_retired_node_had_issued_keep_their_slaves_node() {
 #[tokio::test]
 async fn a_removal_that_is_refused_for_a_waiting_key_does_not_hand_back() {
     let fleet = Fleet::start(&diamond(true)).await;
+    // A shielded key cannot be wrapped with one neighbour.
+    fleet.admin("retire-link west north").succeeds();
     fleet.admin("hand-over west --to west.standby").succeeds();
     let (operator, request) = (fleet.operator(), Request::get(HOLDINGS_PATH));
-    let has_unshared_key = async || {
+    let has_unwrapped_key = async || {
         let held = operator.call_machine(operator.map.machine_named("west.standby").unwrap(), &request).await;
-        held.unwrap().json::<Holdings>().unwrap().stocks.iter().flatten().any(|it| it.unshared > 0)
+        held.unwrap().json::<Holdings>().unwrap().stocks.iter().flatten().any(|it| it.unwrapped > 0)
     };
-    // Under load a machine may be alone for a moment, and its key then has shares.
-    while !has_unshared_key().await {
-        client_in(&fleet.dir, "alice").new_key("carol").await.unwrap();
-    }
+    let want = keybraid_client::Want { shielded: true, ..Default::default() };
+    eventually(async || client_in(&fleet.dir, "alice").new_keys("carol", want).await).await;
+    assert!(has_unwrapped_key().await);
     fleet.admin("remove-standby west").fails(1, "keeps its new roles");
     assert_eq!(fleet.report("west").await.status.machine.role, Role::Active);
 }

@@ -1,4 +1,4 @@
-//! The masks of keys within one node, as machines are replaced and retired.
+//! The masks of keys within one node, as machines are replaced.
 
 use keybraid_cluster::Layout;
 use rustix::process::{Pid, Signal, kill_process};
@@ -25,19 +25,3 @@ async fn a_key_is_hidden_from_a_sole_neighbour_and_outlives_its_machine_and_bund
     pair.collect(&waiting).await;
 }
 
-#[tokio::test]
-async fn a_holder_is_not_retired_while_a_waiting_key_needs_its_mask() {
-    let scratch = Scratch::new();
-    let up =
-        Up::start(scratch.path(), &SMALL.replace("apps = [\"alice\"]", "apps = ['alice', 'anna']")).await;
-    let mut pair = Pair::enrolled(&up.dir, "alice", "anna");
-    // On a busy machine the first key may not wait for its holder.
-    for _ in 0..5 {
-        pair.issue().await;
-        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
-    }
-    run_in(&up.dir, "admin revoke bob").succeeds();
-    run_in(&up.dir, "admin retire-node east").fails(2, "masks of keys between applications of \"west\"");
-    run_in(&up.dir, "admin revoke anna").succeeds();
-    run_in(&up.dir, "admin retire-node east").succeeds();
-}

@@ -6,7 +6,6 @@ use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use keybraid_bugs::open_bug;
 use keybraid_client::Want;
 use keybraid_cluster::{Departures, Deployment};
 use keybraid_config::NodeSettings;
@@ -41,11 +40,11 @@ async fn finish(carol: &App, key: &Key) {
     carol.collect("alice", key).await;
 }
 
-/// How many keys within `west` have no shares.
-async fn unshared(fleet: &Fleet) -> u64 {
+/// How many keys within `west` lack a wrap.
+async fn unwrapped(fleet: &Fleet) -> u64 {
     let (operator, request) = (fleet.operator(), Request::get(HOLDINGS_PATH));
     let held = operator.call_machine(operator.map.machine_named("west").unwrap(), &request).await;
-    held.unwrap().json::<Holdings>().unwrap().stocks.iter().flatten().map(|it| it.unshared).sum()
+    held.unwrap().json::<Holdings>().unwrap().stocks.iter().flatten().map(|it| it.unwrapped).sum()
 }
 
 fn kept_trail(said: &str) -> String {
@@ -95,9 +94,9 @@ async fn a_node_waits_for_a_new_disk_that_serves_but_has_not_met_it() {
 }
 
 #[tokio::test]
-async fn a_keeper_is_not_retired_while_it_has_a_share_of_a_waiting_key() {
+async fn a_keeper_is_not_retired_while_it_has_a_pad_of_a_waiting_key() {
     let fleet = Fleet::start(&SMALL.replace("apps = [\"alice\"]", "apps = ['alice', 'carol']")).await;
-    // A shielded key has a share at both of its node's neighbours.
+    // A shielded key has a pad at both of its node's neighbours.
     let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
     let key = alice.new_keys("carol", want).await.unwrap().keys.remove(0);
     fleet.admin("retire-node north").fails(2, "between applications of \"west\"");
@@ -121,28 +120,26 @@ async fn nor_is_it_while_a_key_that_was_read_is_kept_for_a_retry() {
 }
 
 #[tokio::test]
-async fn a_standby_leaves_only_once_each_key_within_its_node_has_shares() {
+async fn a_standby_leaves_only_once_each_key_within_its_node_is_wrapped() {
     let mut fleet = Fleet::start(&with_standby()).await;
-    let (carol, dir) = (fleet.app_at("carol", "west"), fleet.dir.clone());
-    let is_alone = async || fleet.report("west").await.status.machine.is_alone;
     fleet.admin("hand-over west --to west").succeeds();
-    let mut earlier = Vec::new();
-    // Under load a machine may be alone for a moment, and its key then has shares.
-    while unshared(&fleet).await == 0 {
-        earlier.push(issue(&fleet, "alice", "carol").await);
+    let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
+    let mut keys = Vec::new();
+    // Under load a machine may be alone for a moment, and its key is then wrapped.
+    while unwrapped(&fleet).await == 0 {
+        keys.extend(alice.new_keys("carol", want).await.unwrap().keys);
     }
+    // A shielded key needs two keepers.
+    fleet.admin("retire-link west north").succeeds();
     fleet.admin("remove-standby west").fails(2, "the second copy of");
     until("it is covered again", async || fleet.report("west").await.status.machine.covered).await;
 
-    let remove = std::thread::spawn(move || run_in(&dir, "admin remove-standby west"));
-    until("it stands alone", is_alone).await;
-    let later = issue(&fleet, "alice", "carol").await;
-    for key in &earlier {
-        finish(&carol, key).await;
-    }
-    remove.join().unwrap().succeeds();
+    fleet.admin("add-link west north --kbps 30").succeeds();
+    fleet.admin("remove-standby west").succeeds();
     fleet.install(&fleet.dir.clone(), "west");
-    collect(&fleet, "carol", &later).await;
+    for key in keys {
+        collect(&fleet, "carol", &Key { id: key.id, bytes: key.bytes }).await;
+    }
 }
 
 #[tokio::test]
@@ -291,7 +288,7 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_as_having_left_no_keys() 
 #[tokio::test]
 async fn a_node_that_has_lost_its_disk_does_not_retire_before_its_keepers_have_answered() {
     let mut fleet = Fleet::start(&sites()).await;
-    // A shielded key has a share at both of its node's neighbours.
+    // A shielded key has a pad at both of its node's neighbours.
     let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
     let key = alice.new_keys("carol", want).await.unwrap().keys.remove(0);
     for name in ["alice", "carol"] {
@@ -300,13 +297,13 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_before_its_keepers_have_a
     fleet.kill(&["north"]);
     fleet.install(&fleet.dir.clone(), "west");
     until("it is active", async || fleet.report("west").await.status.machine.is_serving).await;
-    fleet.admin("retire-node west").fails(2, "\"north\" is not serving");
+    fleet.admin("retire-node west").fails(2, "the only copy of up to 1 keys");
     fleet.revive(&["north"]);
     collect(&fleet, "carol", &Key { id: key.id, bytes: key.bytes }).await;
 }
 
 #[tokio::test]
-async fn a_node_that_has_lost_its_disk_does_not_retire_while_a_former_neighbour_keeps_a_share() {
+async fn a_node_that_has_lost_its_disk_does_not_retire_while_a_former_neighbour_keeps_a_pad() {
     let mut fleet = Fleet::start(&sites()).await;
     let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
     let key = alice.new_keys("carol", want).await.unwrap().keys.remove(0);
@@ -318,7 +315,7 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_while_a_former_neighbour_
     }
     fleet.install(&fleet.dir.clone(), "west");
     until("it is active", async || fleet.report("west").await.status.machine.is_serving).await;
-    fleet.admin("retire-node west").fails(2, "keeps shares of 1 keys");
+    fleet.admin("retire-node west").fails(2, "the only copy of up to 1 keys");
     for change in ["add-link west north --kbps 30", "add-link west south --kbps 30"] {
         fleet.admin(change).succeeds();
     }
@@ -376,19 +373,22 @@ async fn a_last_machine_does_not_leave_if_it_has_restarted_during_the_export() {
     assert!(refusal.contains("has restarted") || refusal.contains("cannot leave yet"), "{refusal}");
 }
 
-/// Ends the order to stand alone, as a minute would. Returns a key that has no shares.
+/// Ends the order to stand alone, as a minute would. Returns a key that is not wrapped.
 async fn issue_after_a_lapse(fleet: &Fleet) -> Key {
     let (operator, stand_down) = (fleet.operator(), Request::post(STAND_ALONE_PATH, b"false".to_vec()));
     eventually(async || {
         operator.call_machine(operator.map.machine_named("west").unwrap(), &stand_down).await.unwrap();
         let key = issue(fleet, "alice", "carol").await;
-        if unshared(fleet).await > 0 { Ok(key) } else { Err("each key has shares") }
+        if unwrapped(fleet).await > 0 { Ok(key) } else { Err("each key is wrapped") }
     })
     .await
 }
 
-/// Whether `carol` gets the key once `west` has lost its disk.
+/// Whether `carol` gets the key if `west` loses its disk, once it has made up for the loss of its standby.
 async fn outlives_the_disk(fleet: &mut Fleet, key: &Key) -> bool {
+    until("its keys are wrapped", async || unwrapped(fleet).await == 0).await;
+    // Its reply waits for the recorder, which is told of things in order.
+    issue(fleet, "alice", "carol").await;
     fleet.install(&fleet.dir.clone(), "west");
     let (carol, request) = (fleet.app_at("carol", "west"), Request::dec_keys("alice", &[key.id]));
     let answer = async || carol.send(&request).await.ok().filter(|it| it.status != 503).ok_or("no answer");
@@ -416,8 +416,7 @@ async fn a_removal_that_is_suspended_after_its_last_check_loses_no_key() {
     let key = issue_after_a_lapse(&fleet).await;
     std::io::copy(&mut terminal, &mut std::io::sink()).unwrap();
     remove.wait().unwrap();
-    let is_kept = outlives_the_disk(&mut fleet, &key).await;
-    open_bug("L76", "is gone", || assert!(is_kept, "the key is gone"));
+    assert!(outlives_the_disk(&mut fleet, &key).await, "the key is gone");
 }
 
 #[tokio::test]
@@ -442,11 +441,11 @@ async fn a_site_with_no_voters_gives_its_keys_shares_while_its_standby_is_remove
 }
 
 #[tokio::test]
-async fn a_standby_does_not_leave_if_it_was_in_step_for_a_key_during_the_export() {
+async fn a_key_that_a_standby_stored_during_the_export_is_wrapped_before_that_leaves() {
     let mut fleet = Fleet::start(&with_standby()).await;
     let lapse = async |fleet: &mut Fleet| _ = issue_after_a_lapse(fleet).await;
-    let refusal = refusal_of(&mut fleet, remove_standby, lapse).await.unwrap();
-    assert!(refusal.contains("the second copy of"), "{refusal}");
+    assert_eq!(refusal_of(&mut fleet, remove_standby, lapse).await, None);
+    assert_eq!(unwrapped(&fleet).await, 0);
 }
 
 #[tokio::test]
@@ -482,6 +481,5 @@ async fn a_standby_whose_change_lost_a_race_leaves_no_key_with_one_copy() {
     let key = issue_after_a_lapse(&fleet).await;
     run_in(&copy, "admin pull").succeeds();
     fleet.admin("pull").succeeds();
-    let is_kept = outlives_the_disk(&mut fleet, &key).await;
-    open_bug("L66", "is gone", || assert!(is_kept, "the key is gone"));
+    assert!(outlives_the_disk(&mut fleet, &key).await, "the key is gone");
 }

@@ -28,7 +28,6 @@ mod hybrid;
 mod last_copies;
 mod monitoring;
 mod moves;
-mod open_bugs;
 mod planning;
 mod races;
 mod recovery;

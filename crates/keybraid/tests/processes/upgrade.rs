@@ -8,7 +8,7 @@ use std::process::Command;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use keybraid_bugs::open_bug;
+use keybraid_config::admin_api::{HOLDINGS_PATH, Holdings};
 use keybraid_cluster::{IdentityFiles, Layout, Operator};
 use keybraid_config::admin_api::TAKE_OVER_PATH;
 use keybraid_core::{NodeId, Role};
@@ -311,23 +311,29 @@ fn a_signed_export_still_verifies() {
 
 #[tokio::test]
 async fn a_key_within_one_node_from_before_the_upgrade_outlives_its_disk() {
-    let released = Released::format_2();
+    Released::each(lose_a_disk_after_the_upgrade).await;
+}
+
+async fn lose_a_disk_after_the_upgrade(released: Released) {
     let _links = released.start("links", "links");
     let mut nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
     until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
     let alice = released.app(&"alice".into());
-    // New keys have their shares by now.
+    let operator = keybraid_cluster::Operator::open(&released.path("operator")).unwrap();
+    let (west, request) = (operator.map.machine_named("west").unwrap(), Request::get(HOLDINGS_PATH));
+    until("its keys are wrapped", async || {
+        let held: Holdings = operator.call_machine(west, &request).await.unwrap().json().unwrap();
+        held.stocks.is_some_and(|stocks| stocks.iter().all(|it| it.unwrapped == 0))
+    })
+    .await;
+    // Its reply waits for the recorder, which is told of things in order.
     eventually(async || alice.enc_keys("carol").await).await;
     drop(nodes.remove(0));
     std::fs::remove_dir_all(released.path("machines/west/data")).unwrap();
     let _west = released.start("node", "west");
 
     let key = released.json("waiting.jsonl").into_iter().find(|key| key["slave"] == "carol").unwrap();
-    let (carol, request) = (released.app(&key["slave"]), Request::dec_keys("alice", &[&key["key_ID"]]));
-    let answer = async || carol.send(&request).await.ok().filter(|it| it.status != 503).ok_or("no answer");
-    let status = eventually(answer).await.status;
-    assert!([200, 400].contains(&status.as_u16()), "the slave got {status}");
-    open_bug("L33", "is gone", || assert_eq!(status, 200, "the key is gone"));
+    released.assert_is_collected(&key).await;
 }
 
 /// Format 4 does not say how often a key's names had been revoked, which is not to say never.

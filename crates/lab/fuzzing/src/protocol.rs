@@ -17,7 +17,7 @@ use crate::edit::{Edit, harmless};
 pub const FORGED_PACKETS: Target = Target {
     name: "forged_packets",
     run: |input| {
-        let mut run = Run::with_packets_edited(input, false);
+        let mut run = Run::with_packets_edited(input);
         assert_eq!(run.lab.safety.finish().expect("nothing is spilled"), []);
         run.collected > 0
     },
@@ -32,7 +32,7 @@ pub const FAULTY_PEER: Target = Target {
         // Only a build with debug assertions, as cargo-fuzz's is, can switch authentication off.
         #[cfg(debug_assertions)]
         planted::plant(Some(planted::Bug::SkipAuthentication));
-        Run::with_packets_edited(input, true).collected > 0
+        Run::with_packets_edited(input).collected > 0
     },
     examples: late_edits,
     test_inputs: 1500,
@@ -95,7 +95,7 @@ fn collect(ids: Vec<KeyId>) -> CollectRequest {
 
 impl Run {
     /// Each edit lets some packets pass, and has a changed copy of the next delivered after it.
-    fn with_packets_edited(input: &[u8], trusted: bool) -> Self {
+    fn with_packets_edited(input: &[u8]) -> Self {
         let mut run =
             Self { lab: Lab::new(&SCENARIO, Limits::default()), collected: 0, uncollected: Vec::new() };
         let crash = Crash { disk: DiskFate::Empty, ..Crash::default() };
@@ -117,7 +117,7 @@ impl Run {
                             edits.next_if(|edit| passed > edit.subject() && is_worthwhile(edit))
                         {
                             passed = 0;
-                            run.inject(from, to, edited(packet, &bytes, edit, trusted));
+                            run.inject(from, to, Some(edited(packet, &bytes, edit)));
                         }
                     }
                     (Notice::Answered(call, Some(Ok(served))), _) => {
@@ -155,8 +155,7 @@ impl Run {
 }
 
 /// Moves the packet on in its stream, or it would be dropped as a repeat, and applies the edit.
-/// Only a trusted peer can send a witness's messages, which nothing but TLS protects.
-fn edited(mut packet: Packet, sent: &[u8], edit: Edit, trusted: bool) -> Option<Vec<u8>> {
+fn edited(mut packet: Packet, sent: &[u8], edit: Edit) -> Vec<u8> {
     let tag = &sent[packet.encode().len()..];
     if let Packet::Sealed(Envelope { body: Body::Stream(segment), .. }) = &mut packet
         && !edit.flag()
@@ -167,14 +166,14 @@ fn edited(mut packet: Packet, sent: &[u8], edit: Edit, trusted: bool) -> Option<
     let mut bytes = packet.encode();
     edit.apply(&mut bytes);
     bytes.extend(tag);
-    (trusted || !matches!(Packet::decode(&bytes), Some((Packet::Witness(_), _)))).then_some(bytes)
+    bytes
 }
 
 /// What each end of the pair has on its disk after a run, and the keys that wait there.
 type Disks = ([Vec<(RecordKey, Secret)>; 2], Vec<KeyId>, [Config; 2]);
 
 static DISKS: LazyLock<Disks> = LazyLock::new(|| {
-    let Run { lab, uncollected, .. } = Run::with_packets_edited(&[], false);
+    let Run { lab, uncollected, .. } = Run::with_packets_edited(&[]);
     let disks = [MASTER_NODE, SLAVE_NODE].map(|node| {
         let mut records = Vec::from_iter(lab.world.disk(node).clone());
         records.sort_by(|a, b| a.0.cmp(&b.0));

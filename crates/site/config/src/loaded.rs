@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_core::{AlarmKind, AppName, LinkEnds, LinkSpec, MachineId, Machines, NodeId, Side, Topology};
+use keybraid_core::{AlarmKind, AppName, LinkSpec, MachineId, Machines, NodeId, Side, Topology};
 use keybraid_https::Standing;
 use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
 
@@ -229,7 +229,6 @@ impl Loaded {
             self.directory.revoke(&self.revoked.applications);
         }
         self.drop_retired_links();
-        self.recall_former_links();
         let (certs, grants) = (&self.revoked.certs, &self.revoked.withdrawn.grants);
         if (certs.len(), grants) != (before.0, &before.1) {
             let trust = self.trust.without(certs)?;
@@ -267,13 +266,6 @@ impl Loaded {
             (new.retired, new.guarantees) = (old.retired.clone(), old.guarantees.clone());
             self.core.topology = Arc::new(new);
         }
-    }
-
-    fn recall_former_links(&mut self) {
-        let ended = self.revoked.withdrawn.links.iter().chain(&self.revoked.withdrawn.pads);
-        let former =
-            ended.filter_map(|([a, b], _)| Some(LinkEnds::new(*self.ids.get(a)?, *self.ids.get(b)?)));
-        Arc::make_mut(&mut self.core.topology).former_links = former.collect();
     }
 
     /// The same files, with the revocations of `other`'s editions in force too.

@@ -1,4 +1,4 @@
-//! The secret that hides keys within a node from their keepers, while no other node can hold a mask.
+//! The secret that hides keys within a node from their keepers and its recorder.
 
 use std::io::ErrorKind;
 use std::path::Path;
@@ -17,13 +17,13 @@ pub(crate) fn own_mask(path: &Path) -> Result<Option<Mixer>> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         read => Zeroizing::new(read.with_context(|| path.display().to_string())?),
     };
-    let secret = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text).trim_ascii();
-    ensure!(
-        secret.len() >= LEAST_CHARACTERS,
-        "{}: it needs {LEAST_CHARACTERS} or more random characters",
-        path.display()
-    );
-    Ok(Some(Mixer::extract("keybraid own mask", secret)))
+    parse_mask(&text).with_context(|| path.display().to_string()).map(Some)
+}
+
+pub(crate) fn parse_mask(text: &[u8]) -> Result<Mixer> {
+    let secret = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text).trim_ascii();
+    ensure!(secret.len() >= LEAST_CHARACTERS, "it needs {LEAST_CHARACTERS} or more random characters");
+    Ok(Mixer::extract("keybraid own mask", secret))
 }
 
 #[cfg(test)]

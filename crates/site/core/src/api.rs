@@ -41,7 +41,7 @@ pub struct Config {
     /// The nodes that vouch for this one's disk, and vote on which of its machines serves.
     pub witnesses: Vec<NodeId>,
     pub limits: Limits,
-    /// Hides keys within this node from their keepers while no other node can hold a mask. It must outlive the disk.
+    /// Hides keys within this node from their keepers and its recorder. It must outlive the disk.
     pub own_mask: Option<crate::hybrid::Mixer>,
 }
 
@@ -107,8 +107,6 @@ pub enum Input {
     /// An operator says that the disk which this [run](crate::NodeStatus::run) started from is no
     /// restored copy, or has its frozen key discarded. Any other run ignores it.
     Thaw { run: u64, discard: bool },
-    /// An operator is about to remove this node's last machine. For so long it keeps no new share of a neighbour's key.
-    Leaving(Micros),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -341,6 +339,7 @@ pub enum AlarmKind {
     /// A link's device serves only keys whose IDs have been taken before, which are dropped.
     RepeatedIds,
     /// Keys that are shared with this node have one copy, until the one that lost its disk has been sent them again.
+    /// Or keys within it have, until they are wrapped.
     OneCopy,
     /// This link is on a path of a shipment that failed its check value here.
     BadPath,

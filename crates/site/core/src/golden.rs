@@ -53,7 +53,7 @@ fn released_bytes_keep_their_meaning() {
 fn a_packets_head_shows_whether_it_vouches() {
     for line in text_of("golden").lines().filter_map(|line| line.strip_prefix("Packet ")) {
         let (bytes, meaning) = line.split_once(' ').unwrap();
-        let vouches = meaning.starts_with("Witness(") || meaning.contains("body: Proof");
+        let vouches = meaning.contains("body: Proof");
         assert_eq!(Packet::vouches(&hex::decode(bytes).unwrap()), vouches, "{meaning}");
     }
 }

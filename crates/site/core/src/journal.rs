@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding;
 use crate::facts::Facts;
 use crate::planted::{self, Bug};
-use crate::wire::{ChannelId, MaskName, Span, StockId};
+use crate::wire::{ChannelId, Span, StockId};
 use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, SECOND};
 
 /// How long a write that nothing waits for may stay in memory. Erasures are among them.
@@ -46,13 +46,8 @@ pub(crate) enum Record {
     Generations,
     /// They are numbered from 0, with no gap.
     Blind(u32),
-    /// It is there while the [tenure](crate::tenure) lacks a history, and holds the ceiling of its serials.
-    LostDisk,
+    Retired17,
     Suspects,
-    /// For the keys within that node, which is this one or one that it is the holder for.
-    Mask(NodeId, MaskName),
-    /// It is there if the ledgers have been compared since a run last started from a disk alone.
-    Compared(StockId),
     /// What a source knows of a key that it no longer holds, or has yet to get back.
     Deed(StockId, KeyId),
     /// The machine's own, as that node's recorder. The name of a fact's record follows.

@@ -106,11 +106,6 @@ impl Serials {
         self.first_leased.is_none_or(|first| serial < first.max(self.rivals_ceiling))
     }
 
-    /// Above every serial that this run has used or heard of.
-    pub fn lowest_unused(&self) -> u64 {
-        self.next
-    }
-
     /// Another run may have used any serial below `ceiling`.
     pub fn on_rival(&mut self, ceiling: u64) {
         self.raise(ceiling);

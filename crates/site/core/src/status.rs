@@ -150,13 +150,12 @@ pub struct Holding {
     pub issued: u64,
     /// The rest, at the destination. It is not always told when one is issued.
     pub unclaimed: u64,
-    /// At a keeper, its shares of keys between the source's own applications. No share counts above.
-    pub shares: u64,
-    /// Of the keys between this node's own applications, those that have no share, although it has a link.
-    pub unshared: u64,
-    /// At the destination, the masks that it holds for the source.
+    /// At the source, those that keys between its own applications are wrapped under.
     #[serde(default)]
-    pub masks: u64,
+    pub pads: u64,
+    /// Of the keys between this node's own applications, those that lack a wrap, although it has a link and a witness.
+    #[serde(default)]
+    pub unwrapped: u64,
     /// Names the session in which the two ledgers were compared, if neither has lacked a key since as far as this
     /// node knows. So both have every key if both name the same.
     pub in_step: Option<[u64; 2]>,

@@ -3,6 +3,7 @@
 //! The layouts are spelt out here, since they must stay as they are whatever becomes of the core's. Fields that a
 //! record lacks at its end read as zero, so a record that has only grown needs nothing.
 
+mod shares;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ const WATERMARK: u8 = 6;
 const DELIVERED: u8 = 7;
 const PAGE: u8 = 11;
 const TERMS: u8 = 12;
+const LOST_DISK: u8 = 17;
 
 type TagKey = [u8; 16];
 type Paths = Vec<(Vec<NodeId>, u32)>;
@@ -36,11 +38,15 @@ impl Conversion {
         records: impl IntoIterator<Item = (&'a RecordKey, &'a Secret)>,
     ) -> Option<Changes> {
         let (mut changes, mut stocks) = (Changes::new(), Stocks::default());
-        let mut standing = views::Standing::default();
+        let (mut standing, mut shares) = (views::Standing::default(), shares::Shares::default());
         for (name, value) in records {
             let ((&kind, rest), value) = (name.split_first()?, value.expose());
             match kind {
-                KEY => stocks.add_key(read(rest)?),
+                KEY => {
+                    stocks.add_key(read(rest)?);
+                    shares.add_key(self.node, read(rest)?, value)?;
+                }
+                LOST_DISK => changes.push((name.clone(), None)),
                 PAGE => stocks.add_key(last_in_page(read(rest)?, value)?),
                 WATERMARK => _ = stocks.watermarks.insert(read(rest)?, read(value)?),
                 TERMS => _ = stocks.with_terms.insert(read(rest)?),
@@ -55,6 +61,7 @@ impl Conversion {
             }
         }
         changes.extend(stocks.without_terms().map(|(stock, last_key)| self.terms(stock, last_key)));
+        changes.extend(shares.changes());
         changes.extend(standing.changes(self.node));
         Some(changes)
     }

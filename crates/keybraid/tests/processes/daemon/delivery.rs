@@ -141,7 +141,7 @@ async fn a_lost_disk_loses_no_key_within_its_node_and_no_masters_token() {
 async fn a_lost_disk_does_not_forget_a_keeper_whose_link_was_retired() {
     let mut net = Net::start(NETWORK).await;
     let (alice, anna) = (net.app("alice"), net.app("anna"));
-    // A key that took two paths has a share at both neighbours.
+    // A key that took two paths has a pad at both neighbours.
     let keys = eventually(async || {
         let reply = once_recovered(async || alice.enc_keys("anna").await).await.unwrap();
         if reply.extension.single_path { Err(()) } else { Ok(reply.keys) }

@@ -105,8 +105,13 @@ impl Safety {
         let lost_both_machines = !self.is_within_budget
             && self.outages.standbys.contains(&ends.0)
             && self.outages.lost_write(ends.0, asked_s, acknowledged_s);
-        let is_gone =
-            may_be_finished && has_restarted || lost_both_machines || self.lost_both_copies(exchange);
+        let lost_recorder_too = !self.is_within_budget
+            && (self.recorder(id))
+                .is_some_and(|it| self.outages.lost_both_copies((ends.0, it), asked_s, acknowledged_s));
+        let is_gone = may_be_finished && has_restarted
+            || lost_both_machines
+            || lost_recorder_too
+            || self.lost_both_copies(exchange);
         let may_forget = may_be_finished && at_s - asked_s >= RETRY_WINDOW_S
             || self.excuse_if(is_gone, Excuse::RetryAfterRestart)
             || self.excuse_by_copy(ends.0, asked_s..at_s);
@@ -208,14 +213,14 @@ impl Safety {
         }
     }
 
-    /// A key between two applications of one node has its other copy at its keepers and its mask's holder, or else on a standby.
+    /// A key between two applications of one node has its other copy at its keepers and its recorder, or else on a standby.
     fn lost_both_copies(&self, &Exchange { id, ends, asked_s, acknowledged_s, .. }: &Exchange) -> bool {
         let mut others = match ends.0 == ends.1 {
-            true => Vec::from_iter(self.wire.stocks.shares(id).map(|(keeper, _)| keeper)),
+            true => Vec::from_iter(self.pads(id).iter().map(|(stock, _)| stock.destination)),
             false => vec![ends.1],
         };
-        others.extend(self.mask(id).map(|mask| mask.holder).filter(|holder| *holder != ends.0));
-        if others.is_empty() && self.outages.standbys.contains(&ends.0) {
+        others.extend(self.recorder(id).filter(|_| ends.0 == ends.1 && !self.pads(id).is_empty()));
+        if ends.0 == ends.1 && self.outages.standbys.contains(&ends.0) {
             others.push(ends.0);
         }
         !self.is_within_budget

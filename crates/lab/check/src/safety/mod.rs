@@ -180,14 +180,14 @@ impl Safety {
         self.wire.stocks.latest_key()
     }
 
-    /// For a key between two applications of one node, each keeper that the wire has shown, with its share.
-    pub fn shares(&self, id: KeyId) -> Vec<(NodeId, KeyId)> {
-        self.wire.stocks.shares(id).collect()
+    /// For a key between two applications of one node, the pads that the wire has shown.
+    pub fn pads(&self, id: KeyId) -> &[keybraid_core::wire::Place] {
+        self.wire.stocks.pads(id)
     }
 
-    /// The mask that those shares name.
-    pub fn mask(&self, id: KeyId) -> Option<keybraid_core::wire::MaskId> {
-        self.wire.stocks.mask(id)
+    /// The node that was last sent its deed, if it is wrapped or has a token.
+    pub fn recorder(&self, id: KeyId) -> Option<NodeId> {
+        self.wire.stocks.recorder(id)
     }
 
     /// Slaves have had until `end_s` to collect their keys. Each one that is left needs an excuse.
@@ -238,7 +238,7 @@ impl Safety {
         }
         match key.ends.0 == key.ends.1 {
             _ if !self.has_wire => {}
-            true => self.wire.stocks.check_shares(key, self.lone_nodes.contains(&key.ends.0), &mut self.log),
+            true => self.wire.stocks.check_wrap(key, self.lone_nodes.contains(&key.ends.0), &mut self.log),
             false => self.wire.stocks.check_issued(key, &mut self.log),
         }
     }

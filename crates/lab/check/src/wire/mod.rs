@@ -7,8 +7,7 @@ mod shipment;
 mod stock;
 
 use keybraid_core::wire::{
-    BindingMessage, Body, ChannelId, Confirmation, HybridMessage, LedgerMessage, LinkMessage, MaskMessage,
-    MemoMessage, Message, Packet, PoolMessage, RelayMessage, RestoringMessage, RunId, ShippingMessage,
+    BindingMessage, Body, ChannelId, Confirmation, HybridMessage, LedgerMessage, LinkMessage, Message, Packet, PoolMessage, RelayMessage, RestoringMessage, RunId, ShippingMessage,
 };
 use keybraid_core::{LinkEnds, NodeId};
 use rustc_hash::FxHashMap;
@@ -56,7 +55,11 @@ impl Wire {
                 link.release_block(offer.block);
             }
             Packet::Hybrid(HybridMessage::Waybill(waybill)) => self.stocks.announced(waybill),
-            Packet::Mask(MaskMessage::Hold(mixer)) => self.stocks.note_mask(mixer),
+            Packet::Machine(_) => {
+                for (place, deed) in packet.deeds() {
+                    report(self.stocks.note_deed(place, to, &deed.facts));
+                }
+            }
             Packet::Sealed(envelope) => {
                 let Body::Stream(segment) = &envelope.body else { return };
                 for message in &segment.messages {
@@ -97,9 +100,6 @@ impl Wire {
             }
             (ChannelId::Stock(_), Message::Ledger(LedgerMessage::Finished(slots))) => {
                 self.stocks.finished(slots)
-            }
-            (ChannelId::Stock(stock), Message::Memo(MemoMessage::Memos(memos))) => {
-                self.stocks.note_shares(stock.destination, memos)
             }
             (ChannelId::Stock(stock), Message::Binding(BindingMessage::Bind(binding))) => {
                 self.stocks.bind_all(stock, binding, report)

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_core::hybrid::{KeyStreams, Mixer};
+use keybraid_core::hybrid::KeyStreams;
 use keybraid_core::wire::{
-    Binding, BlockId, Frame, KeySpans, Manifest, MaskId, MaskName, Memo, Span, StockId, Waybill,
+    Binding, BlockId, Facts, Frame, KeySpans, Manifest, Place, Span, StockId, Waybill, Wrap,
 };
 use keybraid_core::{KeyId, NodeId, Path};
 use rustc_hash::FxHashMap;
@@ -22,16 +22,29 @@ pub struct KeyPaths {
     pub paths: Vec<(Vec<NodeId>, u32)>,
 }
 
+const TAG_KEY_BYTES: usize = 16;
+
+/// But for `texts`, as the key's latest wrap has it.
+#[derive(Default)]
+struct Wrapped {
+    /// Of each of its wraps, by their pads.
+    texts: BTreeMap<Vec<Place>, Vec<u8>>,
+    pads: Vec<Place>,
+    without_pads: Vec<u8>,
+    is_masked: bool,
+    has_two_paths: bool,
+    is_shielded: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Stocks {
     stocks: FxHashMap<StockId, Stock>,
     /// By slot, the keys seen on the wire that no master has yet been seen to get.
     bound: FxHashMap<KeyId, CutKey>,
-    /// For each key between two applications of one node, its shares by their keepers.
-    shares: FxHashMap<KeyId, BTreeMap<NodeId, KeyId>>,
-    /// The mask of each such key, and those that have been seen on their way to a holder.
-    masked: FxHashMap<KeyId, MaskId>,
-    masks: FxHashMap<MaskName, Mixer>,
+    /// The keys between two applications of one node that recorders have been told of.
+    wrapped: FxHashMap<KeyId, Wrapped>,
+    /// For those, and for keys with a token, the node that was last sent the deed.
+    recorders: FxHashMap<KeyId, NodeId>,
     latest_issued: Option<(KeyId, CutKey)>,
     /// A buffer for the key that is being cut.
     bytes: Vec<u8>,
@@ -215,63 +228,68 @@ impl Stocks {
         self.latest_issued = Some((key.id, bound));
     }
 
-    pub fn note_shares(&mut self, keeper: NodeId, memos: &[(KeyId, Memo)]) {
-        for (share, memo) in memos.iter().filter(|(_, memo)| memo.shares > 0) {
-            self.shares.entry(memo.id).or_default().insert(keeper, *share);
-            self.masked.extend(memo.mask.map(|mask| (memo.id, mask)));
+    /// A recorder is being sent it, perhaps not for the first time.
+    pub fn note_deed(&mut self, (own, id): Place, recorder: NodeId, facts: &Facts) -> Result<(), Breach> {
+        if facts.wrap.is_some() || facts.issued.as_ref().is_some_and(|issued| issued.retry.is_some()) {
+            self.recorders.insert(id, recorder);
         }
+        let Some(wrap) = &facts.wrap else { return Ok(()) };
+        let known = self.wrapped.entry(id).or_default();
+        if known.texts.get(&wrap.pads).is_some_and(|text| *text == wrap.text) {
+            return Ok(());
+        }
+        known.texts.insert(wrap.pads.clone(), wrap.text.clone());
+        (known.pads, known.is_masked) = (wrap.pads.clone(), wrap.mask.is_some());
+        known.without_pads = wrap.text.get(TAG_KEY_BYTES..).unwrap_or_default().to_vec();
+        let has_two_keepers = matches!(wrap.pads[..], [(a, _), (b, _)] if a.destination != b.destination);
+        (known.has_two_paths, known.is_shielded) = (has_two_keepers, has_two_keepers);
+        for (stock, pad) in &wrap.pads {
+            let is_fit = |it: &CutKey| {
+                it.stock == *stock && stock.source == own.source && it.bytes.len() == known.without_pads.len()
+            };
+            let Some(bound) = self.bound.remove(pad).filter(is_fit) else {
+                return Err((Kind::KeyBytesReused, format!("wrapped {id} under a pad that is used, short or unbound")));
+            };
+            known.has_two_paths &= bound.has_two_paths;
+            known.is_shielded &= stock.grade.shielded;
+            known.without_pads.iter_mut().zip(&bound.bytes).for_each(|(sum, byte)| *sum ^= byte);
+            self.pad.in_keys_bytes += bound.pad_bytes;
+        }
+        Ok(())
     }
 
-    pub fn note_mask(&mut self, mixer: &Mixer) {
-        self.masks.insert(mixer.mask_name(), mixer.clone());
+    pub fn recorder(&self, id: KeyId) -> Option<NodeId> {
+        self.recorders.get(&id.untagged()).copied()
     }
 
-    pub fn mask(&self, id: KeyId) -> Option<MaskId> {
-        self.masked.get(&id.untagged()).copied()
-    }
-
-    pub fn shares(&self, id: KeyId) -> impl Iterator<Item = (NodeId, KeyId)> {
-        self.shares.get(&id.untagged()).into_iter().flatten().map(|(keeper, share)| (*keeper, *share))
+    pub fn pads(&self, id: KeyId) -> &[Place] {
+        self.wrapped.get(&id.untagged()).map_or(&[], |wrapped| &wrapped.pads)
     }
 
     /// The same for a key between two applications of one node. No other may have had all of it, unless it is marked.
-    pub fn check_shares(&mut self, key: &Issued, needs_keepers: bool, log: &mut Log) {
+    pub fn check_wrap(&mut self, key: &Issued, needs_keepers: bool, log: &mut Log) {
         let mut report =
             |kind, what| log.add(key.at_s, kind, format!("pair {} got {}, {what}", key.pair, key.id));
-        let Some(shares) = self.shares.get(&key.id.untagged()) else {
+        let Some(wrapped) = self.wrapped.get(&key.id.untagged()) else {
             if needs_keepers {
-                report(Kind::NotOnWire, "which neither a standby nor a keeper holds");
+                report(Kind::NotOnWire, "which neither a standby nor a recorder holds");
             }
             return;
         };
-        let mut joined = vec![0; key.key_bytes as usize];
-        for share in shares.values() {
-            let Some(bound) = self.bound.remove(share) else {
-                return report(Kind::KeyBytesReused, "whose share was issued before, or never bound");
-            };
-            if (shares.len() == 1 || !bound.has_two_paths) && !key.single_path {
-                report(Kind::UnmarkedSinglePath, "which one other node may know, and was not marked");
-            }
-            if key.shielded && (shares.len() == 1 || !bound.stock.grade.shielded) {
-                report(Kind::ShieldBroken, "which was to be shielded and is not");
-            }
-            joined.iter_mut().zip(&bound.bytes).for_each(|(sum, byte)| *sum ^= byte);
-            self.pad.in_keys_bytes += bound.pad_bytes;
+        if !wrapped.has_two_paths && !key.single_path {
+            report(Kind::UnmarkedSinglePath, "whose pads one other node may know, and was not marked");
         }
-        let mask = self.mask(key.id);
-        if mask.is_some_and(|mask| shares.contains_key(&mask.holder)) {
-            report(Kind::ShieldBroken, "whose mask one of its keepers holds");
+        if key.shielded && !wrapped.is_shielded {
+            report(Kind::ShieldBroken, "which was to be shielded and is not");
         }
-        if let Some(mixer) = mask.and_then(|mask| self.masks.get(&mask.name)) {
-            mixer.key_streams().mix(key.id, &mut joined);
-        }
-        let is_right = match mask {
-            // That mask never leaves its node.
-            Some(mask) if mask.holder == key.ends.0 => Digest::of(&joined) != key.digest || key.key_bytes < 8,
-            _ => Digest::of(&joined) == key.digest,
+        let bytes = wrapped.without_pads.get(..key.key_bytes as usize).unwrap_or_default();
+        let is_right = match wrapped.is_masked {
+            // The mask never leaves its node.
+            true => Digest::of(bytes) != key.digest || key.key_bytes < 8,
+            false => Digest::of(bytes) == key.digest,
         };
-        if !is_right {
-            report(Kind::KeyMismatch, "which is not what its shares and mask make up");
+        if !is_right || wrapped.without_pads.len() != bytes.len() + Wrap::CHECK_BYTES {
+            report(Kind::KeyMismatch, "which is not what its wrap, pads and mask make up");
         }
     }
 

@@ -106,7 +106,7 @@ impl Traffic {
 
 fn packet_kind(packet: &Packet) -> Kind {
     match packet {
-        Packet::Witness(_) | Packet::Editions(_) => Kind::Witness,
+        Packet::Editions(_) => Kind::Witness,
         Packet::Booked { .. } => Kind::Reservation,
         _ => Kind::Envelope,
     }

@@ -401,7 +401,7 @@ impl Clients {
         if !is_retry
             && !order.is_revoked
             && let Some(machine) = disks::lacking(&lab.world, (node, slave_node), &served.keys)
-                .or_else(|| lacking_unshared(lab, order, ids[0]))
+                .or_else(|| lacking_unwrapped(lab, order, ids[0]))
         {
             let detail =
                 format!("pair {pair} got {}, which is not on the disk of {machine:?}", served.keys[0].0);
@@ -454,7 +454,7 @@ impl Clients {
         let ends = order.ends.expect("it has been asked for");
         order.watches = ids
             .iter()
-            .map(|id| Watch::new(ends, *id, lab.safety.shares(*id), lab.safety.mask(*id)))
+            .map(|id| Watch::new(ends, *id, lab.safety.pads(*id), lab.safety.recorder(*id)))
             .collect();
         order.ids = ids;
         order.look_at_disks(&lab.world, None);
@@ -513,12 +513,12 @@ impl Clients {
     }
 }
 
-/// A key within one node that no keeper has a share of must be on both of its machines' disks.
-fn lacking_unshared(lab: &Lab, order: &Order, id: KeyId) -> Option<MachineId> {
+/// A key within one node that is not wrapped must be on both of its machines' disks.
+fn lacking_unwrapped(lab: &Lab, order: &Order, id: KeyId) -> Option<MachineId> {
     let (ends @ (node, slave_node), time_s) = (order.ends?, seconds(order.asked_at)..lab.now_s());
     // A second copy may have taken either machine's place.
     let is_in_doubt = lab.safety.outages.has_copy(node, time_s);
-    let needs_both = node == slave_node && lab.safety.shares(id).is_empty() && !is_in_doubt;
+    let needs_both = node == slave_node && lab.safety.pads(id).is_empty() && !is_in_doubt;
     let lacks = |machine: &MachineId| {
         !disks::holds(&lab.world, *machine, ends, id)
             && !lab.world.has_lost_disk_since(*machine, order.asked_at)

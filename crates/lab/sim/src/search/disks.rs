@@ -1,15 +1,16 @@
 //! Looks for keys on the modelled disks, so that a verdict rests on what was really stored.
 
-use keybraid_core::wire::{MaskId, MaskName, Shares, StockId};
+use keybraid_core::wire::{Place, Shares, StockId};
 use keybraid_core::{KeyId, MachineId, NodeId, Role, Secret};
 
 use crate::world::{Records, Which, World};
 
-/// The places among the kinds of record of a reserve, one key, a page of 64 and a mask, which are part of the stored format.
+/// The places among the kinds of record of a reserve, one key, a page of 64, a deed and what a recorder keeps, which are part of the stored format.
 pub(super) const RESERVE_RECORD: u8 = 3;
 const KEY_RECORD: u8 = 5;
 pub(super) const PAGE_RECORD: u8 = 11;
-const MASK_RECORD: u8 = 19;
+const DEED_RECORD: u8 = 19;
+const RECORDED_RECORD: u8 = 20;
 
 /// The master's node and the slave's.
 type Ends = (NodeId, NodeId);
@@ -18,19 +19,17 @@ type Ends = (NodeId, NodeId);
 #[derive(Clone)]
 pub(super) struct Watch {
     key: Sighting,
-    /// Those at its keepers and its mask, which together can stand in for it.
-    shares: Vec<Sighting>,
+    /// Its pads and its deed, which together can stand in for it.
+    parts: Vec<Sighting>,
 }
 
-/// What has been seen of a key, or of a share or mask of one, on the disks of its two nodes.
+/// What has been seen of a key, or of a pad or deed of one, on the disks of its two nodes.
 #[derive(Clone, Copy)]
 struct Sighting {
     ends: Ends,
     id: KeyId,
-    /// A share is of use only with the memo that names this key.
-    share_of: Option<KeyId>,
-    /// It is this mask that is looked for.
-    mask: Option<MaskName>,
+    /// It is the key's deed that is looked for, and the second node is its recorder.
+    is_deed: bool,
     /// Whether each end's disk had it at the last look, and its second copy's too, since either may be thrown away.
     held: [bool; 2],
     /// At some moment it was on neither, although no node had erased it.
@@ -40,39 +39,44 @@ struct Sighting {
 }
 
 impl Watch {
-    pub fn new(ends: Ends, id: KeyId, shares: Vec<(NodeId, KeyId)>, mask: Option<MaskId>) -> Self {
-        let (held, went_with_disks, was_erased) = Default::default();
-        let key = Sighting { ends, id, share_of: None, mask: None, held, went_with_disks, was_erased };
-        let share =
-            |(keeper, share)| Sighting { ends: (ends.0, keeper), id: share, share_of: Some(id), ..key };
-        let mask = mask.filter(|mask| mask.holder != ends.0);
-        let mask = mask.map(|it| Sighting { ends: (ends.0, it.holder), mask: Some(it.name), ..key });
-        Self { key, shares: shares.into_iter().map(share).chain(mask).collect() }
+    pub fn new(ends: Ends, id: KeyId, pads: &[Place], recorder: Option<NodeId>) -> Self {
+        let (is_deed, held, went_with_disks, was_erased) = Default::default();
+        let key = Sighting { ends, id, is_deed, held, went_with_disks, was_erased };
+        let pad = |&(stock, id): &Place| Sighting { ends: (ends.0, stock.destination), id, ..key };
+        let deed = recorder.filter(|_| !pads.is_empty()).map(|recorder| Sighting { ends: (ends.0, recorder), is_deed: true, ..key });
+        Self { key, parts: pads.iter().map(pad).chain(deed).collect() }
     }
 
     /// `struck` has just stopped or started, and may have another disk.
     pub fn look(&mut self, world: &World, struck: Option<NodeId>) {
-        [&mut self.key].into_iter().chain(&mut self.shares).for_each(|seen| seen.look(world, struck));
+        // A standby that has the key takes the recorder's place.
+        let (Sighting { ends, id, .. }, first) = (self.key, MachineId::first(self.key.ends.0));
+        if !self.parts.is_empty()
+            && world.machines_of(ends.0).count() == 2
+            && [first, first.partner()].into_iter().all(|machine| holds(world, machine, ends, id))
+        {
+            self.parts.clear();
+        }
+        [&mut self.key].into_iter().chain(&mut self.parts).for_each(|seen| seen.look(world, struck));
     }
 
     pub fn went_with_disks(&self) -> bool {
         self.key.went_with_disks
-            && (self.shares.is_empty() || self.shares.iter().any(|share| share.went_with_disks))
+            && (self.parts.is_empty() || self.parts.iter().any(|part| part.went_with_disks))
     }
 }
 
 impl Sighting {
     fn look(&mut self, world: &World, struck: Option<NodeId>) {
-        let Self { ends, id, share_of, mask, .. } = *self;
+        let Self { ends, id, is_deed, .. } = *self;
         let is_on = |disk: &Records| {
-            if let Some(name) = mask {
-                return disk.contains_key(&encode((MASK_RECORD, ends.0, name)));
+            if !is_deed {
+                return entry_on(disk, ends, id).flatten().is_some();
             }
-            let names = |key: KeyId| {
-                let record = own_record(disk, ends, id).unwrap_or_default();
-                record.array_windows().any(|run| run == key.untagged().0.as_bytes())
-            };
-            entry_on(disk, ends, id).flatten().is_some() && share_of.is_none_or(names)
+            let own = (ends.0, ends.0);
+            let name = (DEED_RECORD, stock_of(own, id), id.untagged());
+            own_record(disk, own, id).is_some()
+                || [encode(name), encode((RECORDED_RECORD, ends.0, name))].iter().any(|it| disk.contains_key(it))
         };
         let mut is_anywhere = false;
         for (node, held) in [ends.0, ends.1].into_iter().zip(&mut self.held) {
@@ -114,6 +118,11 @@ pub(super) fn lacking(world: &World, ends: Ends, keys: &[(KeyId, Secret)]) -> Op
 
 pub(super) fn holds(world: &World, machine: MachineId, ends: Ends, id: KeyId) -> bool {
     entry(world, machine, ends, id).flatten().is_some()
+}
+
+/// As the stock's destination has it.
+pub fn key_on_disk(world: &World, stock: StockId, id: KeyId) -> Option<Vec<u8>> {
+    Some(entry(world, stock.destination.into(), (stock.source, stock.destination), id)??.to_vec())
 }
 
 fn is_running(world: &World, node: NodeId) -> bool {

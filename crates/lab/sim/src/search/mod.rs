@@ -36,6 +36,7 @@ use strum::IntoEnumIterator;
 
 pub use self::budget::BUDGET_SEEDS;
 pub use self::coverage::Reached;
+pub use self::disks::key_on_disk;
 pub use self::draw::{MIXED_SEEDS, Trial};
 pub use self::lines::LINE_SEEDS;
 pub use self::roles::ROLE_SEEDS;

@@ -1,7 +1,6 @@
 //! What each machine has been told, and the earlier settings that a restore brings back.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use keybraid_core::{Config, Input, MachineId, Micros, NodeId};
 
@@ -24,15 +23,7 @@ impl Settings {
         self.restored.map_or(self.latest(), |place| &self.given[place].1)
     }
 
-    /// A map lists the links that have been removed, as `admin` has it.
-    fn give(&mut self, now: Micros, mut config: Config) {
-        let before = &self.latest().topology;
-        let ends = before.links().iter().map(|link| link.ends);
-        let removed = ends.filter(|ends| config.topology.link_index(ends.leader, ends.follower).is_none());
-        let former_links = removed.chain(before.former_links.iter().copied()).collect();
-        if config.topology.former_links != former_links {
-            Arc::make_mut(&mut config.topology).former_links = former_links;
-        }
+    fn give(&mut self, now: Micros, config: Config) {
         self.given.push((now, config));
     }
 

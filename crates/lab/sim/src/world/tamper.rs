@@ -29,5 +29,5 @@ pub(super) fn forge(mut bytes: Vec<u8>, rng: &mut impl Rng) -> Option<Vec<u8>> {
         2 | 3 => alter_frames(&mut bytes, rng),
         _ => flip_a_bit(&mut bytes, rng),
     }
-    (!matches!(Packet::decode(&bytes), Some((Packet::Witness(_) | Packet::Machine(_), _)))).then_some(bytes)
+    (!matches!(Packet::decode(&bytes), Some((Packet::Machine(_), _)))).then_some(bytes)
 }

@@ -571,6 +571,19 @@ fn the_key_outlasts_a_second_in_which_that_copy_is_cut_off() {
     open_bug("L78", "Some(NotFound)", || assert_eq!(denial, None, "the copy's disk has the key"));
 }
 
+/// Its answer is that of a network which has only lost power, to an ID that nobody issued.
+#[test]
+fn a_slave_that_asks_while_that_copy_is_cut_off_is_denied_and_new_keys_flow() {
+    let (mut net, _) = covered_and_active_on(Side::First);
+    net.rekey_for(SECOND, &Pair::a_to_b());
+    let (keys, standby, rest) = restore_all_but_a_copy(&mut net, Side::First, false);
+    net.begin(Fault::Cut(A, Cut::CopyFromEveryone));
+    net.wait(100 * MILLISECOND);
+    rest.into_iter().chain([standby]).for_each(|restore| net.end(restore));
+    assert_eq!(final_reply(&mut net, &Pair::a_to_b(), &keys).err(), Some(keybraid_core::Denied::NotFound));
+    net.within(10 * SECOND, |net| net.try_rekey(&Pair::a_to_b()).is_ok());
+}
+
 #[test]
 fn it_does_not_wait_for_such_a_copy_once_that_has_gone() {
     let (mut net, _) = covered_and_active_on(Side::First);

@@ -3,9 +3,7 @@
 mod attacker;
 mod masks;
 
-use std::collections::BTreeSet;
-
-use attacker::{Attacker, memos, mixers};
+use attacker::Attacker;
 use keybraid_core::hybrid::Mixer;
 use keybraid_core::planted::{self, Bug};
 use keybraid_core::wire::*;

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keybraid_core::view::register;
-use keybraid_core::wire::{Frame, MachineMessage, Message, Packet, Question, RelayMessage, ViewMessage};
+use keybraid_core::wire::{Place, Wrap, Frame, MachineMessage, Message, Packet, Question, RelayMessage, ViewMessage};
 use keybraid_core::{
     Alarm, AlarmKind, AlarmSubject, CollectRequest, Denied, Grade, IssueRequest, Limits, LinkEnds,
     LinkStatus, MILLISECOND, MachineId, Micros, NodeId, NodeStatus, Refusal, RequestId, SECOND, Secret,
@@ -34,7 +34,7 @@ pub const BYTES_PER_S: u64 = 2500;
 pub const DEADLINE: Micros = 200 * MILLISECOND;
 
 /// The first byte in the name of what a recorder stores.
-pub const RECORDED_RECORD: u8 = 22;
+pub const RECORDED_RECORD: u8 = 20;
 
 pub type Reply = Result<Served, Denied>;
 
@@ -385,6 +385,16 @@ impl Net {
         let runs: BTreeSet<_> = bytes.windows(8).collect();
         let mut stored = self.lab.world.disk(node).values().flat_map(|value| value.expose().windows(8));
         stored.any(|run| runs.contains(run))
+    }
+
+    /// The latest wrap of the first of these keys, and the recorder that it was sent to.
+    pub fn wrap_of(&self, keys: &Served) -> Option<(NodeId, Wrap)> {
+        let mut deeds = self.sent.iter().rev().flat_map(|it| it.packet.deeds().into_iter().map(|deed| (it.to, deed)));
+        deeds.find_map(|(to, ((_, id), deed))| Some((to, *deed.facts.wrap.filter(|_| id == keys.keys[0].0.untagged())?)))
+    }
+
+    pub fn pads_of(&self, keys: &Served) -> Vec<Place> {
+        self.wrap_of(keys).map_or_else(Vec::new, |(_, wrap)| wrap.pads)
     }
 
     /// Takes one notice. Returns false once `until` has come.

@@ -1,6 +1,6 @@
 //! Tampered links, and forged, replayed, lost and repeated packets.
 
-use keybraid_core::wire::{Message, Packet, RelayMessage, ShippingMessage, Span};
+use keybraid_core::wire::{Message, RelayMessage, ShippingMessage, Span};
 use keybraid_core::{AlarmKind, LinkEnds, MILLISECOND, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{DiskFate, Fault, Noise};
@@ -59,8 +59,7 @@ fn junk_and_forgeries_drain_no_pool() {
     };
     let before = pools(&net);
 
-    let real = net.sent.iter().filter(|sent| !matches!(sent.packet, Packet::Witness(_)));
-    let real: Vec<_> = real.map(|sent| (sent.from, sent.to, sent.bytes.clone())).collect();
+    let real: Vec<_> = net.sent.iter().map(|sent| (sent.from, sent.to, sent.bytes.clone())).collect();
     for (index, (from, to, mut bytes)) in real.into_iter().enumerate() {
         let at = index % (bytes.len() - 1) + 1;
         bytes[at] ^= 1 << (index % 8);

@@ -165,7 +165,7 @@ impl Departures {
             let checked = match it.survivor {
                 None => it.check(deployment, self).await,
                 Some(survivor) if it.kind == Kind::Unpaired && !it.is_stray => {
-                    it.wait_for_unshared_keys(survivor).await
+                    it.wait_for_wraps(survivor).await
                 }
                 // A successor is sent them all. A stray's site can win no vote, and may not serve until it has gone.
                 Some(_) => Ok(()),

@@ -3,7 +3,7 @@
 //! A node's last machine may leave once each stock in which it has unfinished keys is in step with a node that stays. Both ends must name
 //! the same session for that, since neither notices at once that the other has lost its disk.
 //!
-//! A standby leaves for good once each key between its node's own applications has shares.
+//! A standby leaves for good once each key between its node's own applications is wrapped.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -71,12 +71,12 @@ impl Departure {
     ///
     /// After the removal's own hand-over, a slave must read on for a minute before any is finished. So it then also waits
     /// while the node delivers keys.
-    pub(super) async fn wait_for_unshared_keys(&self, survivor: MachineId) -> Result<()> {
+    pub(super) async fn wait_for_wraps(&self, survivor: MachineId) -> Result<()> {
         let (started, mut fewest, mut delivered) = (Instant::now(), u64::MAX, 0);
         let mut deadline = started;
         loop {
             let stocks = self.former.holdings(survivor).await?.stocks;
-            let count = stocks.context("its partner is active no longer")?.iter().map(|it| it.unshared).sum();
+            let count = stocks.context("its partner is active no longer")?.iter().map(|it| it.unwrapped).sum();
             self.awaits_keys.set(count > 0);
             if count == 0 {
                 return Ok(());
@@ -91,8 +91,8 @@ impl Departure {
             }
             ensure!(
                 Instant::now() < deadline,
-                "it has the second copy of {count} keys between its node's own applications. Run this again once \
-                 they are finished or expire. If more keep coming, stop it, and keep its disk until then"
+                "it has the second copy of {count} keys between its node's own applications, which cannot \
+                 be wrapped for want of link key or a second keeper. Run this again once they are finished or expire"
             );
             sleep(ASK_EVERY).await;
         }
@@ -128,14 +128,6 @@ impl Departure {
                 );
                 return Ok(());
             }
-            ensure!(
-                own.shares == 0 || self.kind != Kind::Retired || leaving.is_some(),
-                Unsettled(format!(
-                    "it keeps the second copy of {} keys between applications of {name:?}. Remove its link to that \
-                     node so that it gets no more, and keep it until they are finished or expire",
-                    own.shares
-                ))
-            );
             let operator = leaving.map_or(staying, |it| &it.former);
             let Some((theirs, is_leaving)) = operator.holdings_of(other).await else {
                 bail!(
@@ -143,6 +135,15 @@ impl Departure {
                      node back first, on its new machine if it was replaced"
                 );
             };
+            let is_same = |it: &&Holding| (it.source, it.destination, it.grade) == (other, node, own.grade);
+            let pads: u64 = theirs.iter().filter(is_same).map(|it| it.pads).sum();
+            ensure!(
+                pads == 0 || self.kind != Kind::Retired || leaving.is_some(),
+                Unsettled(format!(
+                    "it keeps the second copy of {pads} keys between applications of {name:?}. Remove its link to that \
+                     node so that it gets no more, and keep it until they are finished or expire"
+                ))
+            );
             let Some(twin) = twin(own, &theirs) else {
                 bail!(Unsettled(format!(
                     "it may have the only copy of keys that {name:?} has lost. Keep it until the two have compared \
@@ -155,63 +156,11 @@ impl Departure {
             );
             Ok(())
         };
-        let at_stake =
-            stocks.iter().filter(|it| it.issued > 0 || it.shares > 0 || it.unclaimed > 0 && has_slaves);
-        try_join_all(at_stake.map(check)).await?;
-        let masks = stocks.iter().filter(|it| self.kind == Kind::Retired && it.masks > 0);
-        for held in masks.filter(|it| !is_retired(deployment, it.source)) {
-            // A mask is needed only while a share is, and its own node may have lost its disk.
-            let keepers = ever_linked_to(&self.former.map, held.source)
-                .filter(|it| *it != node && !is_retired(deployment, *it));
-            let kept = join_all(keepers.map(|keeper| staying.holdings_of(keeper))).await;
-            let is_no_share = |it: &Holding| it.source != held.source || it.shares == 0;
-            ensure!(
-                kept.iter().all(|it| it.as_ref().is_some_and(|(stocks, _)| stocks.iter().all(is_no_share))),
-                Unsettled(format!(
-                    "it holds the masks of keys between applications of {:?}. Drain it so that it gets no more, and \
-                     keep it until they are finished or expire",
-                    self.former.map.nodes.get(held.source.index()).map_or("a new node", |it| &it.name)
-                ))
-            );
-        }
-        match self.kind == Kind::Retired && has_slaves {
-            true => self.check_no_share_is_kept(deployment, all, staying).await,
-            false => Ok(()),
-        }
-    }
-
-    /// Only this node can join the shares of its own applications' keys, and after a lost disk it may not know of them.
-    async fn check_no_share_is_kept(
-        &self,
-        deployment: &Deployment,
-        all: &Departures,
-        staying: &Operator,
-    ) -> Result<()> {
-        let node = self.machine.node;
-        let check = async |keeper: NodeId| {
-            let name = &self.former.map.nodes[keeper.index()].name;
-            let operator = match all.last_machine_of(keeper) {
-                Some(leaving) => &leaving.former,
-                None if is_retired(deployment, keeper) => return Ok(()),
-                None => staying,
-            };
-            let Some((theirs, _)) = operator.holdings_of(keeper).await else {
-                bail!(
-                    "{name:?} is not serving, and may keep shares of keys between its own applications. Bring that node \
-                     back first, or retire it"
-                );
-            };
-            let count: u64 = theirs.iter().filter(|it| it.source == node).map(|it| it.shares).sum();
-            ensure!(
-                count == 0,
-                Unsettled(format!(
-                    "{name:?} keeps shares of {count} keys that only it can give out. Keep it until they are finished \
-                     or expire"
-                ))
-            );
-            Ok(())
-        };
-        try_join_all(ever_linked_to(&self.former.map, node).map(check)).await.map(drop)
+        // Only its neighbour knows which keys are pads.
+        let neighbours = BTreeSet::from_iter(ever_linked_to(&self.former.map, node));
+        let may_be_pads = |it: &Holding| neighbours.contains(&it.source) && !is_retired(deployment, it.source);
+        let at_stake = stocks.iter().filter(|it| it.issued > 0 || it.unclaimed > 0 && (has_slaves || may_be_pads(it)));
+        try_join_all(at_stake.map(check)).await.map(drop)
     }
 }
 
@@ -249,7 +198,7 @@ impl Operator {
             return false;
         };
         let is_known =
-            |it: &Holding| it.source != node || it.unclaimed + it.shares == 0 || twin(it, &own).is_some();
+            |it: &Holding| it.source != node || it.unclaimed == 0 || twin(it, &own).is_some();
         report.status.uncollected_keys == 0
             && !report.has_applications
             && held.iter().all(|it| it.as_ref().is_some_and(|(stocks, _)| stocks.iter().all(is_known)))

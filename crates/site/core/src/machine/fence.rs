@@ -21,7 +21,7 @@ type HeldPackets = VecDeque<(Mark, Vec<u8>)>;
 pub(super) struct Fence {
     replies: VecDeque<(Mark, RequestId, Result<Served, Denied>)>,
     /// By peer, and by whether they are to or from a witness. No session waits behind those.
-    packets: BTreeMap<(NodeId, bool), HeldPackets>,
+    packets: BTreeMap<NodeId, HeldPackets>,
     /// The partner's calls that the node has yet to answer: its number for each, and whether it collects.
     passed: BTreeMap<RequestId, (RequestId, bool)>,
     /// The keys that the partner is handing to slaves.
@@ -71,7 +71,7 @@ impl Fence {
         self.replies.push_back((mark, id, reply));
     }
 
-    /// A session or a witness's word outlasts this machine's turn, and a peer whose disk has been restored would
+    /// A session outlasts this machine's turn, and a peer whose disk has been restored would
     /// believe what it says of stored key. So each begins only with a confirmation, which what follows must not pass.
     pub fn send(
         &mut self,
@@ -82,11 +82,10 @@ impl Fence {
         bytes: Vec<u8>,
     ) {
         let asks = !is_alone && Packet::vouches(&bytes) && !planted::has(Bug::VouchUnconfirmed);
-        let queue = (to, asks && matches!(Packet::decode(&bytes), Some((Packet::Witness(_), _))));
-        if !asks && !self.packets.contains_key(&queue) {
+        if !asks && !self.packets.contains_key(&to) {
             return parts.directory.send(&mut parts.port, to, bytes);
         }
-        let held = self.packets.entry(queue).or_default();
+        let held = self.packets.entry(to).or_default();
         if held.len() < MAX_HELD_FOR_PEER {
             held.push_back((if asks { follower.map_or(FIRST_MARK, Follower::mark) } else { 0 }, bytes));
         }
@@ -97,7 +96,7 @@ impl Fence {
         let taken = follower.as_ref().map_or(0, |follower| follower.confirmed);
         while self.issuing.pop_front_if(|(mark, _)| *mark <= taken).is_some() {}
         let confirmed = if is_alone { Mark::MAX } else { taken };
-        self.packets.retain(|(to, _), held| {
+        self.packets.retain(|to, held| {
             while let Some((_, bytes)) = held.pop_front_if(|(mark, _)| *mark <= confirmed) {
                 parts.directory.send(&mut parts.port, *to, bytes);
             }

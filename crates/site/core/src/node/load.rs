@@ -31,15 +31,12 @@ impl Node {
             | Record::Regular(_)
             | Record::Pledge(_)
             | Record::Watermark(_)
-            | Record::Compared(_)
             | Record::Terms(_)
-            | Record::Mask(..)
             | Record::Visit(_) => self.stocks.load(env, record, value)?,
-            Record::LostDisk => env.tenure.load_lost_history(env.now, value)?,
             Record::Blind(number) => env.blind.load(number, value)?,
             Record::Debts => self.service.caps.load(env.now, value)?,
             Record::Position | Record::Note(_) | Record::Recorded(_) => {}
-            Record::Retired0 | Record::Retired7 => return None,
+            Record::Retired0 | Record::Retired7 | Record::Retired17 => return None,
         }
         Some(())
     }

@@ -145,7 +145,6 @@ impl Node {
                 self.apply(if discard { Ruling::DiscardFrozen } else { Ruling::Thaw })
             }
             Input::Thaw { .. } => {}
-            Input::Leaving(lasts) => env.tenure.leave_until(env.now + lasts),
             Input::Amend(config) => {
                 let before = std::mem::replace(&mut env.config, config);
                 stocks.on_reconfigured(env, &before);
@@ -193,7 +192,6 @@ impl Node {
     }
 
     pub(crate) fn inherit(&mut self, unissued: Unissued, is_heir: bool) {
-        self.stocks.common.ledger.inherit_comparisons(&mut self.env, is_heir);
         self.stocks.inherit(&mut self.env, unissued, is_heir);
         if self.first_generations != self.generations {
             let (first, topology) = (&self.first_generations, self.env.config.topology.clone());

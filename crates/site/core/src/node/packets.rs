@@ -1,7 +1,7 @@
-//! Gives each packet from another node to the link, stock or witness that it is for.
+//! Gives each packet from another node to the link or stock that it is for.
 
 use super::Node;
-use crate::wire::{ChannelId, Packet, StockId, Unreadable, WitnessMessage};
+use crate::wire::{ChannelId, Packet, StockId, Unreadable};
 use crate::{LinkEnds, NodeId};
 
 impl Node {
@@ -27,11 +27,6 @@ impl Node {
             }
             Ok(Packet::Booked { ticket, levels }) => stocks.on_booked(env, carrier, ticket, &levels),
             Ok(Packet::Hybrid(message)) => stocks.on_hybrid_message(env, from, message),
-            Ok(Packet::Mask(message)) => {
-                self.service.news.from_peers = true;
-                stocks.common.ledger.on_mask_message(env, from, message)
-            }
-            Ok(Packet::Witness(message)) => self.on_witness_message(from, message),
             Ok(Packet::Machine(_) | Packet::Editions(_)) | Err(Unreadable::UnknownKind) => {}
             packet => {
                 let Some(link) = carrier.link(from) else { return };
@@ -40,19 +35,6 @@ impl Node {
                     // No node sends this, so it was altered on the way.
                     Err(_) => link.quarantine(env),
                 }
-            }
-        }
-    }
-
-    fn on_witness_message(&mut self, from: NodeId, message: WitnessMessage) {
-        let env = &mut self.env;
-        match message {
-            WitnessMessage::AskKept { nonce, wants_tokens } => {
-                self.stocks.common.ledger.on_asked_what_is_kept(env, from, nonce, wants_tokens)
-            }
-            WitnessMessage::Kept { nonce, kept } => {
-                self.service.news.from_peers = true;
-                self.stocks.on_kept(env, from, nonce, kept)
             }
         }
     }

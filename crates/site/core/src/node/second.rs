@@ -3,8 +3,8 @@
 use super::Node;
 use crate::facts::{Facts, Ticket};
 use crate::journal;
-use crate::stock::Place;
 use crate::tenure::Second;
+use crate::wire::Place;
 use crate::{Micros, NodeId, Now};
 
 impl Node {
@@ -22,7 +22,6 @@ impl Node {
 
     /// A session with that recorder has begun, or the last has ended.
     pub(crate) fn set_recorder(&mut self, recorder: Option<NodeId>) {
-        self.env.tenure.set_recorder(recorder);
         self.facts().set_recorded(recorder.is_some());
         self.service.news.of_this_node = true;
     }

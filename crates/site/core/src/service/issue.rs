@@ -88,11 +88,5 @@ fn admit(env: &mut Env, stocks: &mut Stocks, caps: &mut Caps, order: &mut Order)
     if !std::mem::replace(&mut order.is_charged, true) && !caps.admit(env, request) {
         return Err(Lasting(Refusal::RateLimit));
     }
-    if is_within_node {
-        stocks.common.ledger.on_servable(env, request);
-        if stocks.common.ledger.is_held_up(env, request) {
-            return Err(Passing(WaitingFor::Recovery));
-        }
-    }
     Ok(())
 }

@@ -36,7 +36,7 @@ pub(crate) struct Service {
     arrived: Vec<Order>,
     table: Table<Call>,
     pub news: News,
-    /// The orders that would have needed shares or memos but for the partner, until it has stored their keys.
+    /// The orders that would have needed pads but for the partner, until it has stored their keys.
     covered: VecDeque<(Pending, Order, Vec<KeyId>)>,
     pub caps: Caps,
     allowances: Allowances,
@@ -60,7 +60,7 @@ impl Service {
         }
         let deadline =
             arrived + REQUEST_DEADLINE.saturating_sub(request.queued.saturating_add(request.waited));
-        self.arrived.push(Order { id, request, arrived, deadline, wait, is_charged: false, share_of: None });
+        self.arrived.push(Order { id, request, arrived, deadline, wait, is_charged: false, pad_for: None });
     }
 
     pub fn collect(&mut self, env: &mut Env, stocks: &mut Stocks, id: RequestId, request: CollectRequest) {

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use super::forwarding::Seeker;
 use super::keepers::{Keepers, Taken};
 use super::ledger::{Ending, Ledger};
-use super::memos::Queues;
 use super::order::Order;
 use super::regulars::Regulars;
 use crate::carrier::Carrier;
@@ -13,8 +12,7 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::serials::Serials;
 use crate::waiting::Wait;
-use crate::wire::Memo;
-use crate::{KeyId, Refusal, RequestId, Served, WaitingFor};
+use crate::{KeyId, Refusal, RequestId, Served};
 
 /// How an order ended. Each gets exactly one.
 pub(crate) enum StockEvent {
@@ -31,7 +29,6 @@ pub(crate) struct Common {
     pub serials: Serials,
     pub(super) seeker: Seeker,
     pub(super) keepers: Keepers,
-    pub(super) queues: Queues,
     pub(super) regulars: Regulars,
     pub events: VecDeque<StockEvent>,
 }
@@ -39,8 +36,8 @@ pub(crate) struct Common {
 impl Common {
     /// The ID that the pair's next must come after, wherever the two have lived. `None` if a move or a
     /// revocation forbids any.
-    pub fn last_id(&self, env: &Env, Order { request, share_of, .. }: &Order) -> Option<KeyId> {
-        if share_of.is_some() {
+    pub fn last_id(&self, env: &Env, Order { request, pad_for, .. }: &Order) -> Option<KeyId> {
+        if pad_for.is_some() {
             return Some(KeyId::default());
         }
         let moves = &env.config.moves;
@@ -61,42 +58,21 @@ impl Common {
         ids.iter().all(|id| *id > last && self.ledger.is_vacant(stock, *id)).then_some(ids)
     }
 
-    /// Whether the pair's other orders have used the room that this one had, or its call has turned out to have keys,
-    /// or its slave to be blind.
-    pub fn is_outdated(&self, env: &Env, Order { request, share_of, .. }: &Order) -> bool {
-        let ledger = &self.ledger;
-        let may_have_keys = || ledger.recalled(env, request).is_some() || ledger.is_held_up(env, request);
-        share_of.is_none()
-            && (ledger.pairs.exceeds_quota(env, request)
-                || may_have_keys()
-                || env.blind.must_spare_slave(request))
+    /// Whether the pair's other orders have used the room that this one had, or its slave has turned out to be blind.
+    pub fn is_outdated(&self, env: &Env, Order { request, pad_for, .. }: &Order) -> bool {
+        pad_for.is_none() && (self.ledger.pairs.exceeds_quota(env, request) || env.blind.must_spare_slave(request))
     }
 
     /// With bound keys of its own stock.
-    pub fn fill(&mut self, env: &mut Env, mut order: Order, ids: Vec<KeyId>) {
-        let (stock, call) = (order.request.stock_at(env.me()), order.request.call());
-        if let Some(number) = order.share_of {
+    pub fn fill(&mut self, env: &mut Env, order: Order, ids: Vec<KeyId>) {
+        let stock = order.request.stock_at(env.me());
+        if let Some(number) = order.pad_for {
             let is_marked = |id: &KeyId| self.ledger.get(stock, *id).is_some_and(|it| it.stored.single_path);
             let single_path = ids.iter().any(is_marked);
             return self.keepers.on_filled(env.now, number, (stock, ids), single_path);
         }
-        let needs_memos = call.is_some() && env.tenure.is_alone() && stock.destination != stock.source;
-        if needs_memos {
-            ids.iter()
-                .for_each(|&id| self.ledger.send_memo(stock, id, Memo { id, call, shares: 0, mask: None }));
-        }
-        match needs_memos || self.queues.has_any_of(&order.request) {
-            true => {
-                order.wait.go_on(&mut env.counters.waits, env.now, WaitingFor::Answer);
-                self.queues.push(order, ids.clone(), vec![(stock, ids)], None)
-            }
-            false => self.issue(env, order, ids),
-        }
-    }
-
-    pub(super) fn issue(&mut self, env: &mut Env, order: Order, ids: Vec<KeyId>) {
         let served = self.ledger.issue(env, &order.request, &ids);
-        ids.iter().for_each(|id| self.ledger.tell_owner(env.now, order.request.stock_at(env.me()), *id));
+        ids.iter().for_each(|id| self.ledger.tell_owner(env.now, stock, *id));
         self.events.push_back(StockEvent::Filled(order, ids, served));
     }
 
@@ -107,7 +83,7 @@ impl Common {
     }
 
     pub fn refuse(&mut self, order: &Order, refusal: Refusal) {
-        match order.share_of {
+        match order.pad_for {
             Some(number) => self.keepers.on_refused(number, refusal),
             None => {
                 self.abandon(order);

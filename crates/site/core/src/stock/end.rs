@@ -7,7 +7,6 @@ mod check;
 mod forwarding;
 mod introduction;
 mod ledger;
-mod memos;
 mod restoring;
 mod shipping;
 mod terms;
@@ -96,9 +95,9 @@ impl End {
         }
     }
 
-    pub fn on_share_used(&mut self, now: Micros, request: &IssueRequest, ids: &[KeyId]) {
+    pub fn on_pads_used(&mut self, now: Micros, request: &IssueRequest, ids: &[KeyId]) {
         if let Some(source) = &mut self.source {
-            source.on_share_used(now, request, ids);
+            source.on_pads_used(now, request, ids);
         }
     }
 
@@ -179,7 +178,6 @@ impl End {
                         Message::Forwarding(message) => self.on_forwarding_message(cx, message),
                         Message::Terms(message) => self.on_terms_message(cx, message),
                         Message::Check(message) => self.on_check_message(cx, message),
-                        Message::Memo(message) => self.on_memo_message(cx, message),
                         Message::Link(_) | Message::Relay(_) | Message::Unknown => {}
                     }
                 }
@@ -350,7 +348,6 @@ impl End {
         while let Some(message) = cx.env.journal.release_next(&mut shared.unsent) {
             shared.send(message);
         }
-        self.ledger_sync.send_memos(cx.env, &mut cx.common.ledger, shared);
         LedgerSync::send_owners(cx.env.now, &mut cx.common.ledger, shared);
         LedgerSync::send_drops(&mut cx.common.ledger, shared);
         self.ledger_sync.report(cx.env.now, &mut cx.common.ledger, shared);

@@ -1,11 +1,11 @@
 //! What `enc_keys` asks of the stocks.
 
-use super::ledger::{Ledger, Replay, StoredKey, TagKey};
+use super::ledger::{Ledger, Replay};
 use super::{Order, Stocks};
 use crate::env::Env;
 use crate::facts::Ticket;
 use crate::wire::StockId;
-use crate::{IssueRequest, KeyId, NodeId, Refusal, WaitingFor};
+use crate::{IssueRequest, KeyId, NodeId, WaitingFor};
 
 pub(crate) enum Quota {
     HasRoom,
@@ -68,40 +68,11 @@ impl Stocks {
         if !awaited.is_empty() {
             return Replay::Wait(WaitingFor::Recovery);
         }
-        let issued = self.common.ledger.unfinished_of(call);
-        if issued.is_some_and(|(stock, ids)| self.awaits_word_of(env, request, stock, &ids)) {
-            return Replay::Wait(WaitingFor::Recovery);
-        }
-        let ledger = &mut self.common.ledger;
-        if ledger.review_issued(env, request) {
-            return Replay::Wait(WaitingFor::Recovery);
-        }
-        let replay = ledger.replay(env, call, request.count);
-        if !matches!(replay, Replay::New) {
-            return replay;
-        }
-        if ledger.review_unissued(env, request) {
-            return Replay::Wait(WaitingFor::Recovery);
-        }
-        let Some((stock, ids)) = ledger.recalled(env, request) else {
-            // The stock that new keys would come from serves nobody before its ledgers have been compared.
-            return if ledger.awaits_memos_of(env, request) {
-                Replay::Wait(WaitingFor::Recovery)
-            } else {
-                Replay::New
-            };
-        };
-        // These may be a refused attempt's, and the last attempt's still on their way.
-        ledger.on_servable(env, request);
-        if ledger.awaits_memos_of(env, request) {
-            Replay::Wait(WaitingFor::Recovery)
-        } else if ids.len() < request.count as usize {
-            Replay::Gone
-        } else if self.awaits_word_of(env, request, stock, &ids) {
-            Replay::Wait(WaitingFor::Recovery)
-        } else {
-            self.common.ledger.issue_again(env, request, call, (stock, ids));
-            Replay::Wait(WaitingFor::Answer)
+        self.common.ledger.untie_if_foreign(env, request, call);
+        match self.common.ledger.unfinished_of(call) {
+            Some((stock, ids)) if self.awaits_word_of(env, request, stock, &ids) => Replay::Wait(WaitingFor::Recovery),
+            Some((stock, ids)) if self.awaits_wraps(env, request, stock, &ids) => Replay::Wait(WaitingFor::Key),
+            _ => self.common.ledger.replay(env, call, request.count),
         }
     }
 
@@ -142,23 +113,10 @@ impl Stocks {
         }
         if !is_within_node {
             self.table.activate(env, stock).order(env, &mut self.common, order);
-        } else if Ledger::needs_shares(env) {
-            self.common.keepers.gather(env, order);
-        } else if let Some(ids) = self.common.number(env, &order) {
-            let tag_key = TagKey::random(env);
-            let mut make =
-                || StoredKey::new(env.random_secret(order.request.key_bytes as usize), &tag_key, false);
-            let keys = ids.iter().map(|id| (*id, make())).collect();
-            _ = self.common.ledger.bind(env, stock, keys, ());
-            match order.request.call().filter(|_| env.tenure.has_standby()) {
-                Some(call) => {
-                    let stored = self.common.ledger.store_own_memos(env, stock, &ids, call);
-                    self.common.queues.push_after(stored, order, ids.clone(), vec![(stock, ids)]);
-                }
-                None => self.common.fill(env, order, ids),
-            }
+        } else if Ledger::needs_wraps(env) {
+            self.common.keepers.gather(env, order, Vec::new());
         } else {
-            self.common.refuse(&order, Refusal::CatchingUp);
+            self.issue_within_node(env, order, Vec::new());
         }
     }
 }

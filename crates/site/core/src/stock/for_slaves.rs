@@ -38,6 +38,10 @@ impl Stocks {
         if let Some(place) = self.common.ledger.locate(env.me(), id.untagged()) {
             return self.examine(env, request, place, &claim);
         }
+        if self.common.ledger.awaits_pads((inbound, id.untagged())) {
+            self.ask_for(env, inbound, id.untagged(), !refuse_single_path);
+            return Finding::Unsure(WaitingFor::Recovery);
+        }
         let may_come = self.may_be_bound_unheard(env, inbound, id.untagged(), asked_at);
         match self.seek_at_former_homes(env, claim) {
             Denied::NotFound if may_come => Finding::Unsure(WaitingFor::Recovery),
@@ -101,12 +105,11 @@ impl Stocks {
         if is_unconfirmed { Finding::Unconfirmed } else { Finding::Ready }
     }
 
-    /// Opens a session with whichever node has the key or its shares, and asks for any that are lost.
+    /// Opens a session with whichever node has the key or its pads, and asks for any that are lost.
     pub(super) fn ask_for(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, takes_one_path: bool) {
-        self.common.ledger.rebuild_under_own_mask(env, untagged);
         let ledger = &self.common.ledger;
         let is_own = stock.source == stock.destination;
-        for (stock, id) in if is_own { ledger.shares_of(untagged) } else { vec![(stock, untagged)] } {
+        for (stock, id) in if is_own { ledger.pads_of((stock, untagged)) } else { vec![(stock, untagged)] } {
             let end = self.table.activate(env, stock);
             end.connect(env);
             if ledger.get(stock, id).is_some_and(|held| held.stored.key.is_none()) {
@@ -116,8 +119,7 @@ impl Stocks {
     }
 
     /// Only its source knows of a key that has not been entered here. It may be a later one, or be for a home that this
-    /// node has not heard of. If the source is this node, a copy of it may know, or any node that has kept a share for
-    /// another run.
+    /// node has not heard of. If the source is this node, a copy of it may know.
     fn may_be_bound_unheard(
         &mut self,
         env: &mut Env,
@@ -126,9 +128,7 @@ impl Stocks {
         since: Micros,
     ) -> bool {
         if inbound.source == env.me() {
-            let may_be_anothers = self.common.serials.may_be_anothers(untagged.serial());
-            let may_be_kept = may_be_anothers && self.may_be_kept(env, inbound.grade, since);
-            return !env.tenure.confirm_since(since) || may_be_kept;
+            return !env.tenure.confirm_since(since);
         }
         let stocks = [inbound].into_iter().chain(StockId::of_guest(untagged));
         let mut accounts = stocks.filter_map(|stock| self.common.ledger.find_account(stock));

@@ -13,12 +13,12 @@
 
 use std::collections::BTreeMap;
 
-use super::ledger::{Ending, Issued, Ledger, StoredKey};
+use super::ledger::{Ending, Ledger, StoredKey};
 use super::shared::Shared;
 use super::visits::{Visits, holders};
 use crate::env::{Env, MAX_WAITING};
 use crate::serials::Serials;
-use crate::wire::{ForwardingMessage, KeyClaim, Sighting, StockId};
+use crate::wire::{Issued, ForwardingMessage, KeyClaim, Sighting, StockId};
 use crate::{
     AppName, AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, Moves, NodeId, Progress, Refusal,
     SECOND,
@@ -381,7 +381,7 @@ fn copy_for(env: &Env, ledger: &Ledger, history: &History, id: KeyId) -> Option<
 }
 
 /// Holders send one another lost keys, so each could lack one in turn. Only the source shares every stock that the key
-/// could be in, and it says nothing until it knows what the other ends hold, and its keepers if the slave lived here.
+/// could be in, and it says nothing until it knows what the other ends hold, and its recorder if the slave lived here.
 fn absence(
     env: &mut Env,
     ledger: &mut Ledger,
@@ -390,8 +390,8 @@ fn absence(
     id: KeyId,
 ) -> Option<Sighting> {
     let is_own = |stock: &StockId| stock.source == env.me() && stock.destination == env.me();
-    let own = former_stocks(history, id).find(is_own).filter(|_| serials.may_be_anothers(id.serial()));
-    if own.is_some_and(|own| ledger.has_unheard_keepers(env, own.grade)) {
+    let own = former_stocks(history, id).find(is_own);
+    if own.is_some_and(|own| !serials.is_leased() || ledger.awaits_pads((own, id.untagged()))) {
         return None;
     }
     let is_sure = |stock: &StockId| stock.source == env.me() && ledger.would_hold(*stock, id.untagged());

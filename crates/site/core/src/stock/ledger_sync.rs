@@ -12,7 +12,7 @@ use super::ledger::{Ending, HeldKey, Ledger};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
-use crate::wire::{LedgerMessage, Listing, Memo, MemoMessage, Sum, TermsMessage};
+use crate::wire::{LedgerMessage, Listing, Sum, TermsMessage};
 use crate::{KeyId, MILLISECOND, Micros, SECOND};
 
 /// Collected keys are reported together this often. The source erases its copies within a further
@@ -21,10 +21,6 @@ const REPORT_DELAY: Micros = 1400 * MILLISECOND;
 /// This many are reported without delay.
 const REPORT_BATCH: usize = 256;
 const ASK_SPACING: Micros = 30 * MILLISECOND;
-/// A call waits for a new memo, so the answer is asked for again this often.
-const NUDGE: Micros = 40 * MILLISECOND;
-/// A call may wait behind them twice, on a slow line.
-const LATE_MEMOS_IN_FLIGHT: usize = 48;
 const IDS_PER_REPORT: usize = 512;
 /// A destination that has lost keys is told whose the newest so many are.
 const OWNERS_TOLD_AGAIN: usize = 2048;
@@ -52,11 +48,6 @@ pub(super) struct LedgerSync {
     /// Keys that both nodes have lost, if the other's answer to a recount shows that its ledger was the current one.
     lost_by_both: BTreeSet<KeyId>,
     has_recounted: bool,
-    /// Since when the destination has owed word of some memo.
-    memos_sent_at: Option<Micros>,
-    /// The memos of keys that are already issued can be a whole backlog, so they take turns, newest first.
-    late_memos: BTreeSet<KeyId>,
-    late_memos_sent: Vec<KeyId>,
 }
 
 impl LedgerSync {
@@ -81,7 +72,7 @@ impl LedgerSync {
 
     /// Whether it waits for a timer.
     pub fn is_waiting(&self) -> bool {
-        self.memos_sent_at.is_some() || self.comparison.as_ref().is_some_and(Comparison::has_steps)
+        self.comparison.as_ref().is_some_and(Comparison::has_steps)
     }
 
     fn is_level(&self) -> bool {
@@ -111,8 +102,7 @@ impl LedgerSync {
                 self.is_current(env, env.now, shared);
             }
         }
-        let may_bind = self.is_level() && ledger.knows_its_calls(env, shared.id);
-        if may_bind && !replace(&mut self.may_bind, true) && shared.channel.leads {
+        if self.is_level() && !replace(&mut self.may_bind, true) && shared.channel.leads {
             serials.raise(ledger.account(shared.id).end());
         }
         self.comparison.take_if(|_| self.is_in_step && self.is_peer_in_step);
@@ -173,53 +163,9 @@ impl LedgerSync {
         account.finished.extend(has_entered.then_some(id));
     }
 
-    pub fn on_memos(
-        &mut self,
-        env: &mut Env,
-        ledger: &mut Ledger,
-        shared: &mut Shared,
-        mut memos: Vec<(KeyId, Memo)>,
-    ) {
-        if !shared.channel.leads {
-            // The source takes this node for a slow keeper, and does without it.
-            memos.retain(|(_, memo)| memo.shares == 0 || !env.tenure.is_leaving(env.now));
-            memos.iter().for_each(|(id, memo)| ledger.store_memo(env, shared.id, *id, *memo));
-            let stored = MemoMessage::MemosStored(memos.into_iter().map(|(id, _)| id).collect());
-            shared.unsent.push_back(env.journal.once_durable(stored.into()));
-        }
-    }
-
-    pub fn send_memos(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
-        // The destination may have yet to enter their keys.
-        if shared.channel.is_open() && !self.is_level() {
-            return;
-        }
-        let mut unsent = take(&mut ledger.account(shared.id).unsent_memos);
-        let is_issued =
-            |id: &mut KeyId| ledger.get(shared.id, *id).is_some_and(|it| it.stored.issued.is_some());
-        self.late_memos.extend(unsent.extract_if(.., is_issued));
-        let account = ledger.account(shared.id);
-        self.late_memos_sent.retain(|id| account.new_memos.contains_key(id));
-        while self.late_memos_sent.len() < LATE_MEMOS_IN_FLIGHT
-            && let Some(id) = self.late_memos.pop_last()
-        {
-            self.late_memos_sent.extend(account.new_memos.contains_key(&id).then_some(id));
-            unsent.push(id);
-        }
-        let unsent = unsent.into_iter();
-        let memos = Vec::from_iter(unsent.filter_map(|id| Some((id, *account.new_memos.get(&id)?))));
-        memos.chunks(IDS_PER_REPORT).for_each(|part| shared.send(MemoMessage::Memos(part.to_vec())));
-        if account.new_memos.is_empty() {
-            self.memos_sent_at = None;
-        } else if env.reached(*self.memos_sent_at.get_or_insert(env.now) + NUDGE) {
-            let next = shared.channel.probe_every(env, NUDGE);
-            env.wake_at(next);
-        }
-    }
-
     pub fn send_owners(now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
         let owners = ledger.take_owners_due(now, shared.id);
-        owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(MemoMessage::Owners(part.to_vec())));
+        owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(LedgerMessage::Owners(part.to_vec())));
     }
 
     pub fn send_drops(ledger: &mut Ledger, shared: &mut Shared) {
@@ -246,11 +192,6 @@ impl LedgerSync {
                 self.restoring.owe(id, false);
             }
         }
-    }
-
-    pub fn on_memos_stored(&mut self, now: Micros, ledger: &mut Ledger, shared: &Shared, ids: Vec<KeyId>) {
-        ids.iter().for_each(|id| _ = ledger.account(shared.id).new_memos.remove(id));
-        self.memos_sent_at = Some(now);
     }
 
     /// Whether the other node has answered a question that was put no earlier than `since`. If not, it is asked.
@@ -327,7 +268,7 @@ impl LedgerSync {
         if is_going_anyway || account.finished.len() >= REPORT_BATCH || now >= due {
             let (mut collected, finished) = (take(&mut account.collected), take(&mut account.finished));
             let read = take(&mut account.read);
-            let is_news = |held: &HeldKey| !shared.channel.leads || held.stored.is_share();
+            let is_news = |held: &HeldKey| !shared.channel.leads || held.is_pad;
             collected.retain(|id| ledger.get(shared.id, *id).is_some_and(is_news));
             collected
                 .chunks(IDS_PER_REPORT)

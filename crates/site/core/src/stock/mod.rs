@@ -17,10 +17,7 @@ mod keepers;
 mod landing;
 mod ledger;
 mod ledger_sync;
-mod lone;
 mod lots;
-mod masks;
-mod memos;
 mod one_copy;
 mod order;
 mod payload;
@@ -32,18 +29,20 @@ mod shipping;
 mod source;
 mod table;
 mod visits;
+mod wrapping;
 
 pub(crate) use context::StockEvent;
 use context::{Common, Context};
 pub(crate) use for_masters::Quota;
 pub(crate) use for_slaves::Finding;
 use ledger::Ledger;
-pub(crate) use ledger::{Place, Replay};
+pub(crate) use ledger::Replay;
 pub(crate) use order::Order;
 use table::Table;
 
 use crate::carrier::{Carrier, CarrierEvent};
 use crate::env::Env;
+use crate::hybrid::Mixer;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::serials::{self, Serials};
@@ -58,15 +57,16 @@ pub(crate) struct Stocks {
     pub common: Common,
     one_copy_since: one_copy::OneCopySince,
     bad_paths: bad_paths::BadPaths,
+    passes: Option<wrapping::Passes>,
 }
 
 impl Stocks {
     pub fn new(now: Micros) -> Self {
         let (ledger, serials) = (Ledger::default(), Serials::new(now));
         let (table, seeker, events, one_copy_since) = Default::default();
-        let (keepers, queues, regulars) = Default::default();
-        let common = Common { ledger, serials, seeker, keepers, queues, regulars, events };
-        Self { table, common, bad_paths: Default::default(), one_copy_since }
+        let (keepers, regulars) = Default::default();
+        let common = Common { ledger, serials, seeker, keepers, regulars, events };
+        Self { table, common, bad_paths: Default::default(), one_copy_since, passes: None }
     }
 
     /// Returns `None` if the record is damaged.
@@ -80,10 +80,7 @@ impl Stocks {
                 self.table.activate(env, stock).connect(env)
             }
             Record::Visit(_) => self.common.seeker.visits.load(env, value)?,
-            Record::Mask(owner, name) if owner == env.me() => ledger.masks.load(env, name, value)?,
-            Record::Mask(owner, name) => ledger.held_masks.load(env, owner, name, value)?,
             Record::Deed(stock, id) => ledger.load_deed((stock, id), value)?,
-            Record::Compared(stock) => ledger.account(stock).was_compared = true,
             Record::Terms(stock) => ledger.load_terms(stock, value)?,
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
             Record::Key(stock, _) | Record::Page(stock, _) => {
@@ -143,6 +140,8 @@ impl Stocks {
         }
         self.common.seeker.follow_moves(env, &mut self.common.ledger);
         self.common.ledger.on_reconfigured(env, env.config.revocations != before.revocations);
+        let for_wraps = |it: &Config| (it.topology.retired.len(), it.own_mask.as_ref().map(Mixer::mask_name));
+        self.common.ledger.may_lack_wraps |= for_wraps(&env.config) != for_wraps(before);
         if env.config.limits.key_lifetime_s != before.limits.key_lifetime_s {
             self.table.each(|end| end.shared.tell_lifetime(env));
         }
@@ -261,7 +260,6 @@ impl Stocks {
     }
 
     pub fn on_connection(&mut self, env: &mut Env, peer: NodeId, is_open: bool) {
-        self.common.ledger.masks.on_connection(peer);
         self.table.each(|end| end.shared.channel.peer == peer && end.on_connection(env, is_open));
     }
 
@@ -279,7 +277,7 @@ impl Stocks {
     /// The next run could not tell unissued keys from issued ones, or handed-over keys from the rest, and
     /// would keep them until they expire. So the unissued ones are discarded, or returned for an heir.
     pub fn stop(&mut self, env: &mut Env, has_heir: bool) -> Unissued {
-        let taken = [self.common.keepers.stop(), self.common.queues.stop()].concat();
+        let taken = self.common.keepers.stop();
         self.common.discard(env, taken);
         let mut unissued = Unissued::new();
         self.table.each(|end| {
@@ -322,7 +320,6 @@ impl Stocks {
         if matches!(ruling, Ruling::RolledBack) {
             self.common.ledger.on_old_disk(env);
             self.common.ledger.keep_what_was_given_up(env);
-            env.tenure.note_lost_history(&mut env.journal, env.now);
         }
         self.table.each(|end| {
             end.apply(env, &mut self.common.ledger, ruling);
@@ -331,9 +328,6 @@ impl Stocks {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
-        if self.common.serials.is_leased() {
-            env.tenure.on_leased(&mut env.journal, self.common.serials.lowest_unused());
-        }
         self.common.ledger.expire_unseen(env);
         self.common.ledger.tick(env);
         let Common { seeker, ledger, .. } = &mut self.common;
@@ -353,7 +347,6 @@ impl Stocks {
 
     pub fn expire(&mut self, env: &mut Env) {
         self.common.ledger.expire(env);
-        self.common.ledger.held_masks.expire(env);
         self.common.seeker.visits.expire(env);
         self.common.regulars.expire(env);
         for (stock, claims) in self.common.ledger.take_strays(env) {
@@ -374,7 +367,7 @@ impl Stocks {
         }
         let mut cx = Context { env, carrier, common: &mut self.common };
         let has_run = self.table.run_active(|end| end.advance(&mut cx));
-        let has_moved_orders = self.advance_orders(env);
+        let has_moved_orders = self.advance_wrapping(env);
         self.common.ledger.store_owners(env);
         has_run || has_moved_orders
     }

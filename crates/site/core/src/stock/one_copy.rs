@@ -30,7 +30,7 @@ impl Stocks {
             in_step.iter_mut().for_each(|runs| runs.sort());
             Holding { in_step, ..counts }
         };
-        self.common.ledger.holdings(env).map(holding).chain(self.common.ledger.mask_holdings(env)).collect()
+        self.common.ledger.holdings(env).map(holding).collect()
     }
 
     fn owes(&self, End { shared, ledger_sync, .. }: &End) -> bool {
@@ -48,6 +48,7 @@ impl Stocks {
     pub(super) fn review_copies(&mut self, env: &mut Env) {
         let mut peers = self.owed_nodes(env);
         peers.extend(self.table.iter().filter(|end| self.waits(end)).map(|end| end.shared.channel.peer));
+        peers.extend(self.passes.as_ref().filter(|passes| passes.is_exposed).map(|_| env.me()));
         peers.iter().for_each(|peer| _ = self.one_copy_since.entry(*peer).or_insert(env.now));
         self.one_copy_since.retain(|peer, since| {
             let is_raised = peers.contains(peer) && env.now >= *since + ALARM_AFTER;

@@ -12,6 +12,6 @@ pub(crate) struct Order {
     pub wait: Wait,
     /// It has been counted against its master's rate.
     pub is_charged: bool,
-    /// Its keys are only shares, for the order that [`keepers`](super::keepers) has under this number.
-    pub share_of: Option<u64>,
+    /// Its keys are only pads, for the order that [`keepers`](super::keepers) has under this number.
+    pub pad_for: Option<u64>,
 }

@@ -90,7 +90,7 @@ impl Regulars {
 
     /// Call before the commit that the reply waits for.
     pub fn on_served(&mut self, env: &mut Env, order: &Order, last: KeyId) {
-        if order.share_of.is_none() {
+        if order.pad_for.is_none() {
             let regular = self.change(env, order, |regular| regular.last = regular.last.max(Some(last)));
             let name = name_of(env, order);
             env.journal.put(record_of(&name), &(name, regular));
@@ -171,8 +171,8 @@ impl Regular {
     }
 }
 
-fn name_of(env: &Env, Order { request, share_of, .. }: &Order) -> Name {
-    (request.master.clone(), request.slave.clone(), share_of.map(|_| request.stock_at(env.me())))
+fn name_of(env: &Env, Order { request, pad_for, .. }: &Order) -> Name {
+    (request.master.clone(), request.slave.clone(), pad_for.map(|_| request.stock_at(env.me())))
 }
 
 /// Two names that shared a record would only leave one of them unknown to the next run.

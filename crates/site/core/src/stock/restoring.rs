@@ -359,11 +359,8 @@ fn note_paths(env: &mut Env, ledger: &Ledger, shared: &Shared, contents: &Conten
         env.journal.audit(AuditEntry {
             unix_ms: env.unix_ms,
             event: AuditEvent::Resent,
-            // No application knows a share's own ID.
-            id: ledger
-                .get(shared.id, key.id)
-                .and_then(|held| held.stored.memo)
-                .map_or(key.id, |memo| memo.id),
+            // No application knows a pad's own ID.
+            id: ledger.wrapped_under((shared.id, key.id)).unwrap_or(key.id),
             master: "".into(),
             slave: "".into(),
             key_bits: head_bits + tail_bits,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Memo, StockId};
+use super::{KeyClaim, StockId};
 use crate::{KeyId, RetryToken};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub enum LedgerMessage {
     Answer(Option<Listing>, Vec<Sum>),
     /// The sender will ask no more.
     Compared,
+    /// Whose these waiting keys are, so that a revocation erases them although their source is gone.
+    Owners(Vec<KeyClaim>),
 }
 
 /// Of the digests of the sender's unfinished keys in a range.
@@ -62,7 +64,6 @@ pub struct Listed {
     pub read_under: Vec<RetryToken>,
     /// The sender knows whose it is.
     pub has_owner: bool,
-    pub memo: Option<Memo>,
 }
 
 impl Listing {

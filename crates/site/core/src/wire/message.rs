@@ -8,7 +8,6 @@ use super::check::CheckMessage;
 use super::forwarding::ForwardingMessage;
 use super::ledger::LedgerMessage;
 use super::link::LinkMessage;
-use super::memos::MemoMessage;
 use super::pool::PoolMessage;
 use super::relay::RelayMessage;
 use super::restoring::RestoringMessage;
@@ -31,5 +30,4 @@ pub enum Message {
     Forwarding(ForwardingMessage),
     Terms(TermsMessage),
     Check(CheckMessage),
-    Memo(MemoMessage),
 }

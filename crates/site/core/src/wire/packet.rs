@@ -5,16 +5,16 @@
 use serde::{Deserialize, Serialize};
 
 use super::channel::{Body, Envelope};
+use super::deeds::{Deed, Place};
 use super::editions::EditionsMessage;
 use super::hello::Hello;
 use super::hybrid::HybridMessage;
 use super::link::{Naming, Offer, Recorded};
 use super::machine::MachineMessage;
-use super::masks::MaskMessage;
 use super::message::Message;
+use super::recorder::{Change, RecorderMessage};
 use super::relay::Ticket;
 use super::spans::{BlockId, ChannelId};
-use super::witness::WitnessMessage;
 use crate::encoding::{self, Unreadable};
 
 pub const TAG_BYTES: usize = 16;
@@ -38,14 +38,12 @@ pub enum Packet {
         ticket: Ticket,
         levels: Vec<u32>,
     },
-    Witness(WitnessMessage),
+    Hybrid(HybridMessage),
     Machine(MachineMessage),
     Editions(EditionsMessage),
     /// Like [`LinkMessage::Name`](super::LinkMessage::Name) and its answer, for a seed.
     SeedNamed(Naming),
     SeedRecorded(Recorded),
-    Hybrid(HybridMessage),
-    Mask(MaskMessage),
 }
 
 impl Packet {
@@ -73,23 +71,33 @@ impl Packet {
         bytes.strip_prefix(&[EDITIONS]).map(encoding::decode)
     }
 
-    /// Whether it opens a session, or is to or from a witness. Others take the sender for current on the
-    /// strength of these. It reads no more than a sealed packet's head.
+    /// Whether it opens a session. Others take the sender for current on the strength of that.
+    /// It reads no more than a sealed packet's head.
     pub fn vouches(bytes: &[u8]) -> bool {
         const SEALED: u8 = 0;
-        const WITNESS: u8 = 5;
         const PROOF: u8 = 0;
         match bytes.split_first() {
             Some((&SEALED, rest)) => {
                 matches!(postcard::from_bytes::<(ChannelId, bool, [[u8; 8]; 3], u8)>(rest), Ok((.., PROOF)))
             }
-            other => matches!(other, Some((&WITNESS, _))),
+            _ => false,
         }
     }
 
     /// The packet's bytes, without any tag.
     pub fn encode(&self) -> Vec<u8> {
         encoding::encode(self)
+    }
+
+    /// The deeds that a recorder is being sent, if any.
+    pub fn deeds(&self) -> Vec<(Place, Deed)> {
+        let Self::Machine(MachineMessage::Recorder(message)) = self else { return Vec::new() };
+        let RecorderMessage::Record { entry: Some(entry), .. } = &**message else { return Vec::new() };
+        let read = |(name, value): &Change| {
+            let (_kind, place): (u8, Place) = encoding::decode(name).ok()?;
+            Some((place, Deed::decode(value.as_ref()?)?))
+        };
+        entry.changes.iter().filter_map(read).collect()
     }
 
     /// The stream messages inside, if any.

@@ -262,7 +262,6 @@ impl Engine {
             Event::Leave(leaves) => {
                 let lasts = if leaves { LEAVING_LASTS.as_micros() as Micros } else { 0 };
                 self.leaves_until = now.micros + lasts;
-                self.give(now, Input::Leaving(lasts));
             }
             Event::Holdings(caller) => {
                 let node = self.machine.node().filter(|_| self.machine.role() == Role::Active);

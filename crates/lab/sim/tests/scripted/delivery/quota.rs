@@ -46,7 +46,11 @@ fn a_key_stops_counting_the_moment_that_its_slave_has_it() {
 #[test]
 fn a_master_with_many_dead_slaves_hoards_little_more_and_keeps_its_live_ones() {
     let mut net = with_quota(1000);
-    let mut hoard = |number| std::iter::from_fn(|| net.ask(&to_slave(number, A, 100)).ok()).count();
+    let mut hoard = |number| {
+        // For link key: the pads of such short keys are five times as long.
+        net.wait(10 * SECOND);
+        std::iter::from_fn(|| net.ask(&to_slave(number, A, 100)).ok()).count()
+    };
     assert_eq!(Vec::from_iter((0..12).map(&mut hoard)), [10, 10, 10, 10, 10, 10, 10, 10, 10, 10, 2, 2]);
     for _ in 0..10 {
         net.rekey(&to_slave(12, A, 128));

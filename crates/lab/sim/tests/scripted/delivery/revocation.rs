@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keybraid_bugs::open_bug;
-use keybraid_core::{AuditEvent, Denied, MILLISECOND, NodeId, Refusal, Revocations, Revoked, SECOND, Served};
+use keybraid_core::wire::Shares;
+use keybraid_core::{KeyId, RetryToken, Secret, AuditEvent, Denied, MILLISECOND, NodeId, Refusal, Revocations, Revoked, SECOND, Served};
 use keybraid_sim::world::{Delivery, DiskFate};
 
 use crate::net::*;
@@ -91,6 +92,14 @@ fn a_node_that_knows_of_fewer_revocations_erases_nothing() {
 fn make_format_4(net: &mut Net, node: NodeId) {
     const TERMS_RECORD: u8 = 12;
     net.world().records_mut(node.into()).unwrap().retain(|name, _| name[0] != TERMS_RECORD);
+    // Nor had it wraps.
+    type Issued<'a> = Option<(KeyId, &'a str, &'a str, Option<RetryToken>)>;
+    type Key<'a> = (Option<&'a [u8]>, [u8; 16], bool, Issued<'a>, bool, Shares, Revoked, Vec<RetryToken>);
+    let own_keys = [5, node.0 as u8, node.0 as u8];
+    for (_, value) in net.world().records_mut(node.into()).unwrap().iter_mut().filter(|it| it.0.starts_with(&own_keys)) {
+        let (_, rest) = postcard::take_from_bytes::<Key>(value.expose()).unwrap();
+        *value = Secret::copy_of(&value.expose()[..value.len() - rest.len()]);
+    }
     forget_recordings(net, node);
 }
 
@@ -232,7 +241,7 @@ fn keys_are_erased_although_the_masters_node_has_lost_its_disk() {
         revoke(&mut net, &EVERY_NODE, [1, 0]);
         net.within(5 * SECOND, |net| is_erased(net, &keys));
         let entries = expired_at(&mut net, A) + expired_at(&mut net, B) - before;
-        assert_eq!(entries, usize::from(pair.request.slave_node == B));
+        assert_eq!(entries, 1);
     }
 }
 

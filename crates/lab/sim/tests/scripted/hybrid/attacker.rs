@@ -60,25 +60,21 @@ impl Attacker<'_> {
                 guesses.entry(*id).or_default().insert(spans.clone(), guess);
             }
         }
-        self.join_shares(net, &mut guesses);
+        self.unwrap_all(net, &mut guesses);
         guesses
     }
 
     /// Adds the keys within one node.
-    fn join_shares(&self, net: &Net, guesses: &mut BTreeMap<KeyId, BTreeMap<Vec<Span>, Secret>>) {
-        let known = Vec::from_iter(
-            net.sent.iter().filter(|sent| self.hears(sent)).flat_map(mixers).chain(&self.own_mask),
-        );
-        for (share, memo) in BTreeMap::from_iter(net.sent.iter().flat_map(memos).copied()) {
-            let share = guesses[&share].values().next().unwrap().clone();
-            let mask = || {
-                let mut key = Secret::zeroed(share.len());
-                if let Some(mixer) = known.iter().find(|it| it.mask_name() == memo.mask.unwrap().name) {
-                    mixer.key_streams().mix(memo.id, key.expose_mut());
-                }
-                key
-            };
-            guesses.entry(memo.id).or_default().entry(Vec::new()).or_insert_with(mask).xor(share.expose());
+    fn unwrap_all(&self, net: &Net, guesses: &mut BTreeMap<KeyId, BTreeMap<Vec<Span>, Secret>>) {
+        let deeds = net.sent.iter().flat_map(|sent| sent.packet.deeds());
+        for (id, wrap) in deeds.filter_map(|((_, id), deed)| Some((id, deed.facts.wrap?))) {
+            let mut text = Secret::copy_of(&wrap.text);
+            self.own_mask.iter().for_each(|mask| mask.key_streams().mix(id, text.expose_mut()));
+            // The tag key comes first.
+            let mut text = Secret::copy_of(&text.expose()[16..]);
+            wrap.pads.iter().for_each(|(_, pad)| text.xor(guesses[pad].values().next().unwrap().expose()));
+            let key = Secret::copy_of(&text.expose()[..text.len() - Wrap::CHECK_BYTES]);
+            guesses.entry(id).or_default().insert(Vec::new(), key);
         }
     }
 
@@ -118,19 +114,8 @@ fn bindings(sent: &Sent) -> impl Iterator<Item = &Binding> {
     })
 }
 
-pub fn memos(sent: &Sent) -> impl DoubleEndedIterator<Item = &(KeyId, Memo)> {
-    sent.packet.messages().iter().flat_map(|message| match message {
-        Message::Memo(MemoMessage::Memos(memos)) => &memos[..],
-        _ => &[],
-    })
-}
-
-pub fn mixers(sent: &Sent) -> impl Iterator<Item = &Mixer> {
+fn mixers(sent: &Sent) -> impl Iterator<Item = &Mixer> {
     let of_binds =
         bindings(sent).filter_map(|it| if let Mixing::With(mixer) = &it.mixing { Some(mixer) } else { None });
-    let mask = match &sent.packet {
-        Packet::Mask(MaskMessage::Hold(mixer) | MaskMessage::Answer(_, Some(mixer))) => Some(mixer),
-        _ => None,
-    };
-    of_binds.chain(waybill(sent).map(|it| &it.mixer)).chain(mask)
+    of_binds.chain(waybill(sent).map(|it| &it.mixer))
 }

@@ -1,6 +1,7 @@
-//! A refused attempt has left its memos with one keeper, and the attempt that was served has its own with others.
+//! A refused attempt has left its deeds with a recorder that was not heard, and a later attempt was served.
 
-use keybraid_core::wire::{MemoMessage, Message};
+use std::collections::BTreeSet;
+
 use keybraid_core::{MILLISECOND, Micros, SECOND};
 use keybraid_sim::world::{Cut, DiskFate, Fault};
 
@@ -11,24 +12,21 @@ use crate::net::*;
 fn retry_after_a_lost_disk(pause: Micros) {
     let (mut net, pair) = (Net::warm(), with_token(within_a()));
     net.rekey_for(SECOND, &within_a());
-    let others = [R2, R3].map(|node| net.begin(Fault::Pause(node)));
     let (id, until) = (net.begin_asking(&pair), net.now() + DEADLINE);
-    let is_memo = |message: &Message| matches!(message, Message::Memo(MemoMessage::Memos(_)));
     net.sent.clear();
-    while !net.sent.last().is_some_and(|sent| sent.packet.messages().iter().any(is_memo)) {
-        assert!(net.step(until), "no memo was sent");
+    while !net.sent.last().is_some_and(|it| it.packet.deeds().iter().any(|(_, deed)| deed.facts.wrap.is_some())) {
+        assert!(net.step(until), "no deed was sent");
     }
-    let unheard = net.begin(Fault::Cut(R1, Cut::Outbound));
-    net.wait(10 * MILLISECOND);
-    let first_keeper = net.begin(Fault::Cut(R1, Cut::Everyone));
+    let unheard = net.begin(Fault::Cut(A, Cut::Inbound));
     assert!(refusal(&net.finish_asking(&pair, id).unwrap()).is_some());
-    others.into_iter().for_each(|fault| net.end(fault));
+    net.end(unheard);
     let keys = retry(&mut net, &pair);
 
     let down = net.kill(A, DiskFate::Empty);
-    let others = [R2, R3].map(|node| net.begin(Fault::Pause(node)));
+    let keepers = BTreeSet::from_iter(net.pads_of(&keys).iter().map(|(stock, _)| stock.destination));
+    let others = Vec::from_iter(keepers.into_iter().map(|node| net.begin(Fault::Pause(node))));
     net.wait(SECOND);
-    [unheard, first_keeper, down].into_iter().for_each(|fault| net.end(fault));
+    net.end(down);
     let until = net.now() + pause;
     while net.now() < until {
         net.ask(&pair)
@@ -42,7 +40,7 @@ fn retry_after_a_lost_disk(pause: Micros) {
 }
 
 #[test]
-fn a_retry_gets_the_keys_that_were_served_although_a_refused_attempts_are_back_first() {
+fn a_retry_gets_the_keys_that_were_served_after_an_attempt_that_was_refused() {
     for pause in [0, 500 * MILLISECOND] {
         retry_after_a_lost_disk(pause);
     }

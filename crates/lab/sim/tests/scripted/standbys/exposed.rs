@@ -1,7 +1,6 @@
 //! Keys and tokens whose only other copy is, or was to be, on the standby.
 
-use keybraid_bugs::open_bug;
-use keybraid_core::{Denied, MILLISECOND, Micros, Refusal, SECOND, Served};
+use keybraid_core::{Denied, MILLISECOND, Micros, SECOND, Served};
 use keybraid_sim::world::{Cut, DiskFate, Fault, FaultId, Which};
 
 use super::{covered, kill};
@@ -90,7 +89,7 @@ fn cut_short(net: &mut Net, pair: &Pair, after: Micros) -> FaultId {
     down
 }
 
-/// The death falls in each of the call's commits, and after its reply.
+/// The death falls in the call's commit, and after its reply.
 #[test]
 fn a_local_key_that_only_the_standby_stored_outlives_its_disk_once_a_retry_has_had_it() {
     for (count, after) in [(1, 0), (3, 0), (1, 8), (3, 8), (1, 24)] {
@@ -103,9 +102,9 @@ fn a_local_key_that_only_the_standby_stored_outlives_its_disk_once_a_retry_has_h
     }
 }
 
-/// The disk is from between the call's two commits, so it cannot tell whether a reply has carried the keys.
+/// The disk is from between the call's commit and its reply. The keys are wrapped before a retry has them.
 #[test]
-fn a_lone_machine_with_an_old_disk_neither_replaces_nor_gives_keys_that_have_only_their_memo() {
+fn a_lone_machine_with_an_old_disk_gives_a_retry_its_first_keys_and_they_outlive_that_disk_too() {
     for (count, starts_again) in [(1, false), (3, false), (1, true), (3, true)] {
         let ((mut net, _), pair) = (covered(), with_token(Pair::new(1, A, A)).with(|it| it.count = count));
         net.rekey(&pair.clone().with(|request| request.retry = None));
@@ -131,11 +130,9 @@ fn a_lone_machine_with_an_old_disk_neither_replaces_nor_gives_keys_that_have_onl
             net.end(down);
             net.within(10 * SECOND, |net| net.try_rekey(&Pair::new(2, A, A)).is_ok());
         }
-        for _ in 0..5 {
-            assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
-            net.wait(SECOND);
-        }
-        net.end(partner_down);
+        assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
+        assert_eq!(net.pads_of(&keys).len(), 2);
+        lose_active_disk(&mut net, partner_down);
         assert_kept(&mut net, &pair, &keys);
     }
 }
@@ -198,5 +195,5 @@ fn a_local_key_that_a_dead_standby_had_gets_another_second_copy() {
     net.wait(60 * SECOND);
     net.restart(&[A], DiskFate::Empty);
     let reply = settled(&mut net, |net| net.collect(&pair, &keys));
-    open_bug("L66", "is gone", || assert!(reply.is_ok(), "the key is gone"));
+    assert!(reply.is_ok(), "the key is gone");
 }

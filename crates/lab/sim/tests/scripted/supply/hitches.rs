@@ -1,6 +1,5 @@
 //! A passing hitch is no shortage, and a passing need earns no stock.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::wire::{Message, RelayMessage};
 use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, Priority, Refusal, SECOND};
 use keybraid_sim::world::{Crash, Fault};
@@ -259,9 +258,7 @@ fn disks_within_the_limit_refuse_no_call() {
         (Pair::new(0, A, A), Pair::a_to_b().with(|request| request.retry = Some([0; 16])));
     assert_eq!(refusals_on_disks(85, &Pair::a_to_b()), 0);
     assert_eq!([&within_a, &with_token].map(|pair| refusals_on_disks(45, pair)), [0; 2]);
-    let [within_a, with_token] = [&within_a, &with_token].map(|pair| refusals_on_disks(85, pair));
-    open_bug("P34", "were refused", || assert_eq!(within_a, 0, "calls within the node were refused"));
-    assert_eq!(with_token, 0, "calls with a token were refused");
+    assert_eq!([&within_a, &with_token].map(|pair| refusals_on_disks(85, pair)), [0; 2]);
 }
 
 #[test]
@@ -273,8 +270,7 @@ fn disks_within_the_limit_refuse_no_call_within_a_node_that_has_a_standby() {
         refusals_in(net, sync_ms, &Pair::new(0, A, A).with(|request| request.retry = retry))
     };
     assert_eq!([refusals(85, None), refusals(60, Some([0; 16]))], [0; 2]);
-    let with_token = refusals(85, Some([0; 16]));
-    open_bug("P45", "were refused", || assert_eq!(with_token, 0, "calls with a token were refused"));
+    assert_eq!(refusals(85, Some([0; 16])), 0);
 }
 
 /// A call waits for the sync that is under way and then for its own, so only those that come near the end of one are served.

@@ -8,7 +8,7 @@ use super::{PART_BYTES, repeat_at, send};
 use crate::facts::{Fate, Ticket};
 use crate::journal::LAZY_DELAY;
 use crate::machine::port::Port;
-use crate::stock::Place;
+use crate::wire::Place;
 use crate::view::register::Member;
 use crate::wire::{self, Entry, Incarnation, Position, RecorderMessage};
 use crate::{MILLISECOND, Micros, Node, SECOND};

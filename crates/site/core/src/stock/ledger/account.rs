@@ -6,7 +6,7 @@ use super::HeldKey;
 use super::terms::Terms;
 use crate::env::Env;
 use crate::journal::Record;
-use crate::wire::{Memo, StockId};
+use crate::wire::StockId;
 use crate::{KeyId, Micros, RetryToken};
 
 /// An account remembers this many of its latest binds.
@@ -42,15 +42,10 @@ pub(crate) struct Account {
     pub whole: usize,
     /// Both nodes' ledgers have been compared since this one started.
     pub is_caught_up: bool,
-    /// By this run, or by one that it descends from through heirs alone.
-    pub was_compared: bool,
     /// Finished, handed over, and read under a token here. The other node has yet to be told of these.
     pub finished: Vec<KeyId>,
     pub collected: Vec<KeyId>,
     pub read: Vec<(KeyId, RetryToken)>,
-    /// Those that the destination is not yet known to have stored, and which of them this session has yet to send.
-    pub new_memos: BTreeMap<KeyId, Memo>,
-    pub unsent_memos: Vec<KeyId>,
     /// Issued keys, and when the destination is to hear whose they are.
     pub(super) untold_owners: VecDeque<(Micros, KeyId)>,
     /// Those that this session has yet to tell the source of.
@@ -126,7 +121,6 @@ impl Account {
     pub(super) fn remove(&mut self, untagged: KeyId, is_source: bool) -> Option<HeldKey> {
         let entry = self.entries.remove(&untagged)?;
         self.sending.remove(&untagged);
-        self.new_memos.remove(&untagged);
         self.issued -= usize::from(is_source && entry.may_be_issued());
         self.uncollected -= usize::from(is_source && entry.is_uncollected());
         self.missing -= usize::from(entry.stored.is_lost());

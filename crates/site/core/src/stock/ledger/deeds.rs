@@ -1,108 +1,83 @@
-//! A **deed** is what a source knows of a key that it has issued, apart from its secrets. So a recorder may keep it.
+//! Tells a recorder each issued key's [`Deed`], and takes them back after a lost disk.
 //!
-//! It is sealed under the key's tag key, and believed only once the key is whole. Until then it is **parked**.
+//! A deed is believed only once its key is whole, and so its seal can be checked. Until then it is **parked**.
 //! The deed of a key with a token outlives the key, on this disk too, until the token is free.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 use super::key::Call;
-use super::{Ending, Issued, Ledger, Promise, StoredKey, TagKey};
-use crate::encoding::encode;
+use super::wraps::Unwrapped;
+use super::{Ending, Ledger, Promise, StoredKey};
+use crate::KeyId;
 use crate::env::Env;
-use crate::journal::{self, Record};
-use crate::mac::mac;
-use crate::wire::StockId;
-use crate::{KeyId, RetryToken, Revoked};
+use crate::journal::Record;
+use crate::wire::{Deed, Facts, Issued, Place, StockId, Wrap};
 
-/// A stock, and an [untagged](KeyId::untagged) ID in it.
-pub(crate) type Place = (StockId, KeyId);
-
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Deed {
-    seal: [u8; 16],
-    facts: Facts,
+fn deed_of(untagged: KeyId, stored: &StoredKey) -> Deed {
+    let facts = Facts {
+        issued: stored.issued.clone(),
+        revoked: stored.revoked,
+        refuses_single_path: stored.refuses_single_path,
+        is_renewed: stored.promise == Promise::Renewed,
+        is_in_reply: stored.is_in_reply,
+        is_handed_over: stored.is_handed_over,
+        read_under: stored.read_under.clone(),
+        single_path: stored.single_path,
+        is_hybrid: stored.is_hybrid,
+        wrap: stored.wrap.clone(),
+    };
+    Deed::sealed(untagged, &stored.tag_key.0, facts)
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Facts {
-    issued: Option<Issued>,
-    revoked: Revoked,
-    refuses_single_path: bool,
-    is_renewed: bool,
-    is_in_reply: bool,
-    is_handed_over: bool,
-    read_under: Vec<RetryToken>,
+fn call_of(Deed { facts, .. }: &Deed) -> Option<Call> {
+    Some((facts.issued.as_ref()?.retry?, facts.revoked))
 }
 
-impl Facts {
-    fn seal(&self, untagged: KeyId, tag_key: &TagKey) -> [u8; 16] {
-        // No ID begins with this byte, so no seal is a tag.
-        let seal = mac(&tag_key.0, &[&[0xff], untagged.0.as_bytes(), &encode(self)]);
-        *seal.first_chunk().expect("it has 32 bytes")
-    }
-
-    fn call(&self) -> Option<Call> {
-        Some((self.issued.as_ref()?.retry?, self.revoked))
-    }
-}
-
-impl Deed {
-    fn of(untagged: KeyId, stored: &StoredKey) -> Self {
-        let facts = Facts {
-            issued: stored.issued.clone(),
-            revoked: stored.revoked,
-            refuses_single_path: stored.refuses_single_path,
-            is_renewed: stored.promise == Promise::Renewed,
-            is_in_reply: stored.is_in_reply,
-            is_handed_over: stored.is_handed_over,
-            read_under: stored.read_under.clone(),
-        };
-        Self { seal: facts.seal(untagged, &stored.tag_key), facts }
-    }
-
-    /// It holds nothing but the token.
-    pub(super) fn of_ended(stored: &StoredKey) -> Self {
-        let facts = Facts { issued: stored.issued.clone(), revoked: stored.revoked, ..Facts::default() };
-        Self { facts, ..Self::default() }
-    }
+fn pads_of(deed: &Deed) -> impl Iterator<Item = Place> {
+    deed.facts.wrap.iter().flat_map(|wrap| &wrap.pads).copied()
 }
 
 #[derive(Default)]
 pub(super) struct Parked {
     deeds: BTreeMap<Place, Deed>,
-    by_call: BTreeMap<Call, BTreeSet<Place>>,
+    by_call: BTreeSet<(Call, Place)>,
+    by_pad: BTreeMap<Place, Place>,
 }
 
 impl Parked {
     fn insert(&mut self, place: Place, deed: Deed) {
         self.remove(place);
-        deed.facts
-            .call()
-            .into_iter()
-            .for_each(|call| _ = self.by_call.entry(call).or_default().insert(place));
+        self.by_call.extend(call_of(&deed).map(|call| (call, place)));
+        self.by_pad.extend(pads_of(&deed).map(|pad| (pad, place)));
         self.deeds.insert(place, deed);
     }
 
     fn remove(&mut self, place: Place) -> Option<Deed> {
         let deed = self.deeds.remove(&place)?;
-        if let Some(call) = deed.facts.call()
-            && self.by_call.get_mut(&call).is_some_and(|it| it.remove(&place) && it.is_empty())
-        {
-            self.by_call.remove(&call);
-        }
+        call_of(&deed).into_iter().for_each(|call| _ = self.by_call.remove(&(call, place)));
+        pads_of(&deed).for_each(|pad| _ = self.by_pad.remove(&pad));
         Some(deed)
     }
 
     pub fn of_call(&self, call: Call) -> Vec<Place> {
-        self.by_call.get(&call).into_iter().flatten().copied().collect()
+        let Some((&first, _)) = self.deeds.first_key_value() else { return Vec::new() };
+        self.by_call.range((call, first)..).take_while(|(it, _)| *it == call).map(|(_, place)| *place).collect()
+    }
+
+    pub fn wrap_of(&self, place: Place) -> Option<&Wrap> {
+        self.deeds.get(&place)?.facts.wrap.as_deref()
+    }
+
+    /// The keys within this node that are yet to be unwrapped.
+    pub fn wrapped(&self) -> impl Iterator<Item = (&Place, &Deed)> {
+        self.deeds.iter().take_while(|_| !self.by_pad.is_empty()).filter(|(_, deed)| deed.facts.wrap.is_some())
     }
 }
 
 fn has_deed(env: &Env, stock: StockId, stored: &StoredKey) -> bool {
-    stock.source == env.me() && !stock.is_for_guests() && stored.issued.is_some()
+    stock.source == env.me() && !stock.is_for_guests() && (stored.issued.is_some() || stored.wrap.is_some())
 }
 
 impl Ledger {
@@ -112,7 +87,7 @@ impl Ledger {
             && held.stored.key.is_some()
             && has_deed(env, stock, &held.stored)
         {
-            env.journal.tell(Record::Deed(stock, untagged), || Deed::of(untagged, &held.stored));
+            env.journal.tell(Record::Deed(stock, untagged), || deed_of(untagged, &held.stored));
         }
     }
 
@@ -146,16 +121,17 @@ impl Ledger {
 
     /// From this node's own disk. Returns `None` if it is damaged.
     pub fn load_deed(&mut self, place: Place, value: &[u8]) -> Option<()> {
-        self.parked.insert(place, journal::decode(value)?);
+        self.parked.insert(place, Deed::decode(value)?);
         Some(())
     }
 
     /// From a recorder. It may be older than what this disk knows, or of a key that is finished.
     pub fn recall(&mut self, env: &mut Env, place @ (stock, untagged): Place, value: &[u8]) -> Option<()> {
-        let deed: Deed = journal::decode(value)?;
+        let deed = Deed::decode(value)?;
         let is_possible = stock.source == env.me()
             && !stock.is_for_guests()
             && untagged == KeyId::new(untagged.serial(), stock.source, stock.grade)
+            && (deed.facts.wrap.is_none() || stock.destination == env.me())
             && deed.facts.issued.as_ref().is_none_or(|it| it.id.untagged() == untagged);
         if is_possible && !self.retries.has_ended(untagged) {
             env.journal.put(Record::Deed(stock, untagged), &deed);
@@ -165,51 +141,77 @@ impl Ledger {
         Some(())
     }
 
-    /// Those of one stock, or of all.
+    /// Whether only a deed tells of this key within the node.
+    pub fn awaits_pads(&self, place: Place) -> bool {
+        self.parked.wrap_of(place).is_some()
+    }
+
+    /// Those that wait for keys of one stock, or all.
     pub(super) fn review_deeds(&mut self, env: &mut Env, of: Option<StockId>) {
-        let places = self.parked.deeds.keys().filter(|(stock, _)| of.is_none_or(|it| it == *stock));
-        Vec::from_iter(places.copied()).into_iter().for_each(|place| self.review_deed(env, place));
+        let Parked { deeds, by_pad, .. } = &self.parked;
+        let places = match of.map(|stock| (stock, KeyId::default())) {
+            None => Vec::from_iter(deeds.keys().copied()),
+            Some(first) => {
+                let own = deeds.range(first..).map(|(place, _)| place).take_while(|it| it.0 == first.0);
+                let wrapped = by_pad.range(first..).take_while(|(pad, _)| pad.0 == first.0);
+                own.chain(wrapped.map(|(_, place)| place)).copied().collect()
+            }
+        };
+        places.into_iter().for_each(|place| self.review_deed(env, place));
+    }
+
+    /// This key has come or gone, which its own deed may be waiting for, or that of a key under it.
+    pub(super) fn review_deeds_of(&mut self, env: &mut Env, place: Place) {
+        self.review_deed(env, place);
+        self.parked.by_pad.get(&place).copied().into_iter().for_each(|wrapped| self.review_deed(env, wrapped));
     }
 
     /// If a deed is parked there, believes it, gives it up or seeks its key.
-    pub(super) fn review_deed(&mut self, env: &mut Env, place @ (stock, untagged): Place) {
-        if !self.parked.deeds.contains_key(&place) {
-            return;
+    fn review_deed(&mut self, env: &mut Env, place @ (stock, untagged): Place) {
+        // So that it is counted among the holdings.
+        if self.parked.deeds.contains_key(&place) {
+            self.account(stock);
         }
-        let held = self.get(stock, untagged).map(|held| &held.stored);
-        let is_whole = held.is_some_and(|stored| stored.key.is_some());
-        let is_gone =
-            held.is_none() && (self.would_hold(stock, untagged) || env.is_retired(stock.destination));
-        if !is_whole && !is_gone {
-            self.to_compare.insert(stock);
-            return;
-        }
-        let Deed { seal, facts } = self.parked.remove(place).expect("it was just found");
+        let Some(deed @ Deed { seal, facts }) = self.parked.deeds.get(&place) else { return };
+        let is_sealed = |key: &StoredKey| bool::from(seal.ct_eq(&facts.seal(untagged, &key.tag_key.0)));
+        let held = self.get(stock, untagged).map(|held| &held.stored).filter(|stored| stored.key.is_some());
+        let (is_believed, unwrapped) = match (held, facts.wrap.as_deref()) {
+            (Some(stored), _) => (is_sealed(stored), None),
+            (None, Some(wrap)) => match self.unwrap(env, untagged, wrap) {
+                Unwrapped::Whole(key) => (is_sealed(&key), Some(*key)),
+                Unwrapped::Later => return self.to_compare.extend(pads_of(deed).map(|(stock, _)| stock)),
+                Unwrapped::Never => (false, None),
+            },
+            (None, None) if self.is_gone(env, place) => (false, None),
+            (None, None) => return self.to_compare.extend(stock.peer_of(env.me()).map(|_| stock)),
+        };
+        let (is_held, Deed { mut facts, .. }) = (held.is_some(), self.parked.remove(place).expect("it is parked"));
         env.journal.delete(Record::Deed(stock, untagged));
-        match self.get(stock, untagged) {
-            Some(held) if seal.ct_eq(&facts.seal(untagged, &held.stored.tag_key)).into() => {
-                self.believe(env, place, facts)
+        if is_believed {
+            if let Some(key) = unwrapped {
+                // A recorder that keeps the one pad could have made all of it up, and a token can be guessed.
+                if facts.wrap.as_ref().is_some_and(|wrap| wrap.mask.is_none() && wrap.pads.len() == 1) {
+                    facts.issued.iter_mut().for_each(|issued| issued.retry = None);
+                }
+                self.restore(env, stock, untagged, key);
             }
-            Some(_) => {}
-            None => {
-                let stored =
-                    StoredKey { issued: facts.issued, revoked: facts.revoked, ..StoredKey::default() };
-                self.retries.remember(stock, &stored);
-                self.retries.finish(env, place, stored, Ending::Expired);
-            }
+            self.believe(env, place, facts);
+        } else if !is_held {
+            let stored = StoredKey { issued: facts.issued, revoked: facts.revoked, ..StoredKey::default() };
+            self.retries.remember(stock, &stored);
+            self.retries.finish(env, place, stored, Ending::Expired);
         }
     }
 
     fn believe(&mut self, env: &mut Env, (stock, untagged): Place, facts: Facts) {
         let account = self.accounts.get_mut(&stock).expect("the key is whole");
         let stored = &mut account.entries.get_mut(&untagged).expect("the key is whole").stored;
-        if facts.issued.is_some() && stored.issued.as_ref().is_none_or(|it| it.retry.is_none()) {
-            stored.is_untrailed |= stored.issued.is_none();
-            facts
-                .issued
-                .iter()
-                .filter(|_| stored.issued.is_none())
-                .for_each(|it| self.pairs.load(env.now, it, false));
+        let detail = |issued: &Option<Issued>| issued.as_ref().map(|issued| issued.retry.is_some());
+        if detail(&facts.issued) > detail(&stored.issued) {
+            stored.is_untrailed = true;
+            if let Some(issued) = facts.issued.as_ref().filter(|_| stored.issued.is_none()) {
+                self.pairs.load(env.now, issued, false);
+            }
             (stored.issued, stored.revoked) = (facts.issued, facts.revoked);
             self.retries.remember(stock, stored);
         }
@@ -218,8 +220,18 @@ impl Ledger {
         }
         stored.refuses_single_path |= facts.refuses_single_path;
         stored.is_in_reply |= facts.is_in_reply;
+        stored.single_path |= facts.single_path;
+        let age = |wrap: &Option<Box<Wrap>>| wrap.as_ref().map(|wrap| wrap.former_pads.len());
+        if age(&facts.wrap) > age(&stored.wrap) {
+            stored.wrap = facts.wrap;
+            stored.is_hybrid &= facts.is_hybrid;
+        }
         if stored.is_revoked(env) {
             account.first_expiry = 0;
+        }
+        if stock.source == stock.destination {
+            self.claim_pads(stock, untagged);
+            self.may_lack_wraps = true;
         }
         if facts.is_handed_over {
             self.on_collected(stock, untagged);

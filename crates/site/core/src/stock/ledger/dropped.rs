@@ -41,6 +41,7 @@ impl Ledger {
     /// At the source, for a key that it holds. Returns whether that is to be sent again.
     pub fn on_dropped(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, after_s: u64) -> bool {
         let lasts = |held: &HeldKey| match held.stored.promise {
+            _ if held.is_pad => true,
             Promise::AsIssued => {
                 held.may_be_issued() && self.accounts[&stock].terms.longest_since(held.since) > after_s
             }

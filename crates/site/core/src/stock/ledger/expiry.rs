@@ -37,8 +37,6 @@ pub(super) struct Sweeps {
     /// Keys that their destinations have [dropped](super::dropped), after all of their lifetimes.
     expired: BTreeSet<(StockId, KeyId)>,
     withdrawn: VecDeque<Pending<(StockId, KeyId)>>,
-    /// Likewise the keys that were taken for a call with a token, and never issued.
-    unused: VecDeque<Pending<(StockId, KeyId)>>,
     rivals_ceiling: u64,
     /// Keys that were due when the latest sweep began end after a commit made since. A machine that has been replaced
     /// can finish none, and its successor may have delivered them.
@@ -55,23 +53,12 @@ impl Sweeps {
 
     fn has_steps(&self, env: &Env) -> bool {
         !self.expired.is_empty()
-            || self
-                .withdrawn
-                .front()
-                .into_iter()
-                .chain(self.unused.front())
-                .any(|first| env.journal.is_done(first))
+            || self.withdrawn.front().is_some_and(|first| env.journal.is_done(first))
             || !self.places.is_empty() && env.journal.is_done(&self.commit)
     }
 }
 
 impl Ledger {
-    /// Ends keys that were taken for a call with a token, once the witnesses have shown that no copy of this node has
-    /// given them to a retry.
-    pub fn discard_once_witnessed(&mut self, env: &mut Env, stock: StockId, ids: Vec<KeyId>) {
-        self.sweeps.unused.extend(ids.into_iter().map(|id| env.journal.once_witnessed((stock, id))));
-    }
-
     pub fn on_rivals_ceiling(&mut self, env: &mut Env, ceiling: u64) {
         if std::mem::replace(&mut self.sweeps.rivals_ceiling, ceiling) != ceiling {
             self.keep_what_was_given_up(env);
@@ -80,7 +67,6 @@ impl Ledger {
 
     /// Another run may have given these keys to a retry, so they stay until they expire.
     pub fn keep_what_was_given_up(&mut self, env: &mut Env) {
-        self.sweeps.unused.clear();
         for (stock, untagged) in std::mem::take(&mut self.sweeps.withdrawn).into_iter().map(Pending::cancel) {
             let Some(held) = self.get_mut(stock, untagged) else { continue };
             held.stored.promise = Promise::Renewed;
@@ -92,7 +78,6 @@ impl Ledger {
     pub fn expire(&mut self, env: &mut Env) {
         self.begin_sweeps(env);
         self.forget_upgrades(env);
-        Self::forget_lost_disk(env);
         self.read.forget_idle_pairs();
         self.strays.expire(env.now);
         self.pairs.expire(env);
@@ -162,19 +147,6 @@ impl Ledger {
             stocks.push(stock);
             ended += 1;
         }
-        while ended < ENDED_PER_STEP
-            && let Some((stock, untagged)) = env.journal.release_next(&mut self.sweeps.unused)
-        {
-            // Its memo may have come back meanwhile.
-            if self
-                .get(stock, untagged)
-                .is_some_and(|it| it.stored.issued.is_none() && it.stored.memo.is_none())
-            {
-                self.finish(env, stock, untagged, Ending::Unused);
-                stocks.push(stock);
-            }
-            ended += 1;
-        }
         while seen < SEEN_PER_STEP
             && ended < ENDED_PER_STEP
             && env.journal.is_done(&self.sweeps.commit)
@@ -192,6 +164,7 @@ impl Ledger {
                 (place.after, seen) = (Excluded(untagged), seen + 1);
                 let is_left_to_source = may_be_behind && held.stored.dropped.is_some();
                 let expiry = match held.stored.is_revoked(env) && !is_left_to_source {
+                    _ if held.is_pad => Micros::MAX,
                     true if is_waiting_here(env, stock, held) => sources_turn_ends,
                     true => 0,
                     false if held.stored.dropped.is_some() && env.is_retired(stock.source) => 0,
@@ -231,7 +204,7 @@ impl Ledger {
     pub(super) fn withdraw(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> bool {
         let Some(HeldKey { stored, .. }) = self.get_mut(stock, untagged) else { return false };
         let is_on_offer = stock.source == env.me()
-            && stored.may_be_retried()
+            && stored.call().is_some()
             && !stored.may_be_delivered()
             && !stored.is_revoked(env);
         if is_on_offer && std::mem::replace(&mut stored.promise, Promise::Withdrawn) != Promise::Withdrawn {
@@ -262,7 +235,6 @@ impl Ledger {
             if let Some(issued) = &stored.issued
                 && let key_bytes @ 1.. = stored.key.as_ref().map_or(dropped_bytes, Secret::len)
                 && is_waiting_here(env, stock, held)
-                && !stored.is_share()
                 && !may_be_behind
             {
                 env.counters.keys_expired += 1;

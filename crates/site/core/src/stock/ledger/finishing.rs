@@ -146,11 +146,6 @@ impl Ledger {
         if self.on_read_under(stock, untagged, token) {
             self.account(stock).read.extend(stock.peer_of(env.me()).map(|_| (untagged, token)));
             self.guests_read.extend(stock.is_for_guests().then_some((untagged, Some(token))));
-            if stock.source == stock.destination {
-                self.shares_of(untagged)
-                    .into_iter()
-                    .for_each(|(at, share)| self.keep_for(env, at, share, token));
-            }
         }
     }
 
@@ -162,13 +157,8 @@ impl Ledger {
             return false;
         }
         stored.read_under.push(token);
-        let whole = stored.memo.filter(|memo| memo.shares > 0).map(|memo| memo.id);
         stored.issued.clone().iter().for_each(|issued| _ = self.pairs.remove(issued, Ending::Collected));
         self.unstored.push((stock, untagged));
-        // An old disk hears it from a keeper.
-        if let Some(id) = whole.filter(|id| self.shares_of(*id).contains(&(stock, untagged))) {
-            self.on_read_under(StockId { destination: stock.source, ..stock }, id, token);
-        }
         true
     }
 
@@ -181,10 +171,7 @@ impl Ledger {
         let is_news = !std::mem::replace(&mut held.stored.is_handed_over, true);
         self.leave_quota(stock, untagged);
         if is_news && stock.source == stock.destination {
-            for (at, share) in self.shares_of(untagged) {
-                self.on_sent_elsewhere(at, share);
-                self.account(at).collected.push(share);
-            }
+            self.on_wrapped_key_sent((stock, untagged));
         }
     }
 

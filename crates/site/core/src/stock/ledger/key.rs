@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::TagKey;
 use crate::env::{Env, UNISSUED_LIFETIME};
-use crate::wire::{Memo, Shares};
+use crate::wire::{Issued, Shares, Wrap};
 use crate::{
     AppName, AuditEntry, AuditEvent, CollectRequest, KeyId, Micros, Path, RetryToken, Revoked, Secret,
 };
@@ -30,8 +30,7 @@ pub(crate) struct StoredKey {
     pub read_under: Vec<RetryToken>,
     /// Its master would not have taken it over one path.
     pub refuses_single_path: bool,
-    #[serde(serialize_with = "StoredMemo::write", deserialize_with = "StoredMemo::read")]
-    pub memo: Option<Memo>,
+    pub wrap: Option<Box<Wrap>>,
     /// It has been put in a reply to its slave. That is stored with the trail's entry, before the reply leaves.
     pub is_in_reply: bool,
     pub dropped: Option<Dropped>,
@@ -58,14 +57,9 @@ impl StoredKey {
         Self { key: Some(key), tag_key: tag_key.clone(), single_path, is_hybrid: true, ..Self::default() }
     }
 
-    pub fn is_share(&self) -> bool {
-        self.memo.is_some_and(|memo| memo.shares > 0)
-    }
-
-    /// At its source.
-    pub fn may_be_retried(&self) -> bool {
-        self.issued.as_ref().is_some_and(|issued| issued.retry.is_some())
-            || self.memo.is_some_and(|memo| memo.call.is_some() && memo.shares == 0)
+    /// At its source, the call that a retry could get it for.
+    pub fn call(&self) -> Option<Call> {
+        Some((self.issued.as_ref()?.retry?, self.revoked))
     }
 
     /// If so, it is not recorded as expired.
@@ -88,33 +82,6 @@ impl StoredKey {
     }
 }
 
-/// Other fields follow a key's memo, so its stored form grows by kinds.
-#[derive(Serialize, Deserialize)]
-enum StoredMemo {
-    None,
-    Unmasked(KeyId, Option<(RetryToken, Revoked)>, u8),
-    Masked(Memo),
-}
-
-impl StoredMemo {
-    fn write<S: serde::Serializer>(memo: &Option<Memo>, serializer: S) -> Result<S::Ok, S::Error> {
-        let stored = match *memo {
-            None => Self::None,
-            Some(Memo { id, call, shares, mask: None }) => Self::Unmasked(id, call, shares),
-            Some(memo) => Self::Masked(memo),
-        };
-        stored.serialize(serializer)
-    }
-
-    fn read<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Memo>, D::Error> {
-        Ok(match Self::deserialize(deserializer)? {
-            Self::None => None,
-            Self::Unmasked(id, call, shares) => Some(Memo { id, call, shares, mask: None }),
-            Self::Masked(memo) => Some(memo),
-        })
-    }
-}
-
 /// A destination has [erased its bytes](super::dropped).
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Dropped {
@@ -123,20 +90,12 @@ pub(crate) struct Dropped {
     pub(super) key_bytes: u32,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Issued {
-    pub id: KeyId,
-    pub master: AppName,
-    pub slave: AppName,
-    pub retry: Option<RetryToken>,
-}
-
 impl Issued {
-    pub fn pair(&self) -> (AppName, AppName) {
+    pub(crate) fn pair(&self) -> (AppName, AppName) {
         (self.master.clone(), self.slave.clone())
     }
 
-    pub fn audit(&self, env: &mut Env, event: AuditEvent, key_bytes: usize, stored: &StoredKey) {
+    pub(crate) fn audit(&self, env: &mut Env, event: AuditEvent, key_bytes: usize, stored: &StoredKey) {
         let paths = &stored.paths;
         if event == AuditEvent::Issued
             && (self.id.origin().is_some_and(|(_, grade)| grade.shielded)
@@ -227,20 +186,22 @@ pub(crate) struct HeldKey {
     pub(super) may_be_issued_later: bool,
     /// Otherwise it is stored in a [page](super::pages).
     pub(super) has_own_record: bool,
+    /// At its source: some key is [wrapped](super::wraps) under it.
+    pub is_pad: bool,
 }
 
 impl HeldKey {
     pub(super) fn new(now: Micros, stored: StoredKey, state: State, has_own_record: bool) -> Self {
         let may_be_issued_later = stored.issued.is_none();
-        Self { may_be_issued_later, stored, state, since: now, has_own_record }
+        Self { may_be_issued_later, stored, state, since: now, has_own_record, is_pad: false }
     }
 
     /// For the source. An earlier run may have issued any key that it stored.
     pub(super) fn may_be_issued(&self) -> bool {
-        self.state != State::Fresh || self.stored.issued.is_some() || self.stored.is_share()
+        self.state != State::Fresh || self.stored.issued.is_some() || self.is_pad
     }
 
     pub(super) fn is_uncollected(&self) -> bool {
-        self.may_be_issued() && !self.stored.is_handed_over && !self.stored.is_share()
+        self.may_be_issued() && !self.stored.is_handed_over && !self.is_pad
     }
 }

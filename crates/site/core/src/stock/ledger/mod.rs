@@ -11,7 +11,6 @@ mod expiry;
 mod finishing;
 mod holdings;
 mod key;
-mod memos;
 mod moved;
 mod owners;
 mod pages;
@@ -23,14 +22,13 @@ mod strays;
 mod sums;
 mod tag;
 mod terms;
+mod wraps;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use account::Account;
-pub(crate) use deeds::Place;
 use expiry::Sweeps;
-pub(crate) use key::{HeldKey, Issued, Promise, ReadyKey, State, StoredKey};
-use memos::Memos;
+pub(crate) use key::{HeldKey, Promise, ReadyKey, State, StoredKey};
 use pages::Pages;
 use pairs::Pairs;
 use read::ReadKeys;
@@ -39,11 +37,10 @@ use retries::Retries;
 pub(crate) use sums::{MAX_PARTS, Sums};
 pub(crate) use tag::TagKey;
 
-use super::masks::{HeldMasks, Masks};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
-use crate::wire::StockId;
+use crate::wire::{Issued, Place, StockId};
 use crate::{AuditEvent, IssueRequest, KeyId, RetryToken, Secret, Served};
 
 /// Every call looks up several names. The hasher is fixed so that a run can be repeated, and only an
@@ -69,10 +66,11 @@ pub(crate) struct Ledger {
     pages: Pages,
     pub pairs: Pairs,
     pub retries: Retries,
-    memos: Memos,
     parked: deeds::Parked,
-    pub(super) masks: Masks,
-    pub(super) held_masks: HeldMasks,
+    /// Each with the key that is [wrapped](wraps) under it.
+    pads: BTreeMap<Place, KeyId>,
+    /// Some key within this node may have come to need a new wrap.
+    pub may_lack_wraps: bool,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
     pub to_compare: BTreeSet<StockId>,
     read: ReadKeys,
@@ -113,7 +111,7 @@ impl Ledger {
     }
 
     pub fn uncollected(&self) -> u64 {
-        self.accounts.values().map(|account| account.uncollected as u64).sum()
+        self.accounts.values().map(|account| account.uncollected as u64).sum::<u64>() + self.parked.wrapped().count() as u64
     }
 
     /// Whether this node knows of every key of the stock that its source does.
@@ -131,9 +129,6 @@ impl Ledger {
         stored: StoredKey,
         has_own_record: bool,
     ) {
-        if stock.source == env.me() {
-            self.memos.add(stock, untagged, &stored);
-        }
         let held = HeldKey::new(env.now, stored, State::Loaded, has_own_record);
         self.account(stock).insert(untagged, held, stock.source == env.me());
     }
@@ -160,6 +155,10 @@ impl Ledger {
             }
         }
         self.read.sort_by_id();
+        let wrapped = self.own_keys(env, None).filter(|(_, held)| held.stored.wrap.is_some());
+        for (own, untagged) in Vec::from_iter(wrapped.map(|(place, _)| place)) {
+            self.claim_pads(own, untagged);
+        }
         self.review_deeds(env, None);
         self.follow_strays(env);
     }
@@ -211,18 +210,17 @@ impl Ledger {
         if let Some(lost) = self.remove(env, stock, untagged) {
             stored.is_handed_over |= lost.stored.is_handed_over;
             (stored.issued, stored.revoked) = (lost.stored.issued, lost.stored.revoked);
-            (stored.memo, stored.is_in_reply) = (lost.stored.memo, lost.stored.is_in_reply);
-            stored.promise = lost.stored.promise;
+            (stored.promise, stored.is_in_reply) = (lost.stored.promise, lost.stored.is_in_reply);
             let earlier =
                 lost.stored.read_under.into_iter().filter(|token| !stored.read_under.contains(token));
             stored.read_under.extend(Vec::from_iter(earlier));
         }
         self.restore_terms(env, stock);
-        let held = HeldKey::new(env.now, stored, State::InDoubt, true);
+        let is_pad = self.pads.contains_key(&(stock, untagged));
+        let held = HeldKey { is_pad, ..HeldKey::new(env.now, stored, State::InDoubt, true) };
         self.account(stock).insert(untagged, held, stock.source == env.me());
         self.store_alone(env, stock, untagged);
-        self.review_deed(env, (stock, untagged));
-        self.rebuild(env, stock, untagged);
+        self.review_deeds_of(env, (stock, untagged));
     }
 
     /// Gives keys that this run bound to a pair. The reply waits for its audit entries.
@@ -263,7 +261,7 @@ impl Ledger {
         self.retries.remember(stock, &entry.stored);
         account.uncollected += usize::from(entry.is_uncollected());
         account.first_expiry = account.first_expiry.min(account.terms.expiry(entry));
-        let needs_own_record = retry.is_some() || entry.has_own_record;
+        let needs_own_record = retry.is_some() || entry.has_own_record || entry.stored.wrap.is_some();
         self.store_owner(env, stock, untagged, needs_own_record);
         (id, key)
     }
@@ -299,9 +297,9 @@ impl Ledger {
             }
         }
         if stock.source == env.me() {
-            self.finish_memo(env, stock, untagged, stored.memo, ending);
+            self.finish_wrap(env, (stock, untagged), &stored, ending);
             self.retries.finish(env, (stock, untagged), stored, ending);
-            self.review_deed(env, (stock, untagged));
+            self.review_deeds_of(env, (stock, untagged));
         }
     }
 
@@ -309,11 +307,18 @@ impl Ledger {
     /// is retired, nothing will ever say, and it goes out as any loaded key does: marked as a possible repeat.
     pub fn may_be_stale(&self, env: &Env, stock: StockId, untagged: KeyId) -> bool {
         if stock.source == stock.destination {
-            return self.shares_of(untagged).into_iter().any(|(at, share)| self.may_be_stale(env, at, share));
+            return self.pads_of((stock, untagged)).into_iter().any(|(at, pad)| self.may_be_stale(env, at, pad));
         }
         self.may_be_behind(env, stock)
             && !stock.peer_of(env.me()).is_some_and(|peer| env.is_retired(peer))
             && self.get(stock, untagged).is_some_and(|held| held.state == State::Loaded)
+    }
+
+    /// Whether it is finished, or was on no disk that is left.
+    fn is_gone(&self, env: &Env, (stock, untagged): Place) -> bool {
+        let is_whole = self.get(stock, untagged).map(|held| held.stored.key.is_some());
+        is_whole.is_none() && self.would_hold(stock, untagged)
+            || is_whole != Some(true) && env.is_retired(stock.destination)
     }
 
     fn may_be_behind(&self, env: &Env, stock: StockId) -> bool {

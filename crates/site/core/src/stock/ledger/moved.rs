@@ -60,6 +60,9 @@ impl Ledger {
         let keys = keys.map(|held| &held.stored);
         let may_be_theirs =
             keys.filter(|key| key.issued.as_ref().is_none_or(|issued| *issued.slave == *slave));
-        may_be_theirs.filter(|key| !key.is_handed_over).count() as u64
+        let parked = self.parked.wrapped().map(|(_, deed)| &deed.facts).filter(|facts| {
+            !facts.is_handed_over && facts.issued.as_ref().is_none_or(|issued| *issued.slave == *slave)
+        });
+        (may_be_theirs.filter(|key| !key.is_handed_over).count() + parked.count()) as u64
     }
 }

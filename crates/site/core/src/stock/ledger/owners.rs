@@ -13,16 +13,15 @@ const MAX_NAME_BYTES: usize = 1024;
 impl Ledger {
     /// The key has just been issued.
     pub fn tell_owner(&mut self, now: Micros, stock: StockId, untagged: KeyId) {
-        let is_own = stock.source == stock.destination;
-        for (stock, id) in if is_own { self.shares_of(untagged) } else { vec![(stock, untagged)] } {
-            self.account(stock).untold_owners.push_back((now + TOLD_AFTER, id));
+        if stock.source != stock.destination {
+            self.account(stock).untold_owners.push_back((now + TOLD_AFTER, untagged));
         }
     }
 
     /// The destination does not know whose the key is. Returns whether it is to be told.
     pub fn tell_owner_again(&mut self, stock: StockId, untagged: KeyId) -> bool {
         let is_known = self.get(stock, untagged).is_some_and(|HeldKey { stored, .. }| {
-            !stored.is_handed_over && (stored.issued.is_some() || stored.is_share())
+            !stored.is_handed_over && stored.issued.is_some()
         });
         if is_known {
             self.account(stock).untold_owners.push_front((0, untagged));
@@ -39,16 +38,9 @@ impl Ledger {
         claims
     }
 
-    /// A share is its key's owner's.
     fn owner(&self, stock: StockId, untagged: KeyId) -> Option<KeyClaim> {
-        let own = &self.get(stock, untagged)?.stored;
-        let whole = own.memo.filter(|memo| memo.shares > 0).map(|memo| memo.id);
-        let key = match whole {
-            Some(id) => &self.get(StockId { destination: stock.source, ..stock }, id)?.stored,
-            None => own,
-        };
-        let Issued { id, master, slave, .. } = key.issued.clone()?;
-        let (id, revoked) = (if whole.is_some() { untagged } else { id }, key.revoked);
+        let key = &self.get(stock, untagged)?.stored;
+        let (Issued { id, master, slave, .. }, revoked) = (key.issued.clone()?, key.revoked);
         Some(KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false })
     }
 

@@ -12,7 +12,6 @@ use std::ops::Range;
 
 use super::{Account, Ending, HeldKey, Ledger, StoredKey};
 use crate::env::Env;
-use crate::journal::Record;
 use crate::wire::{Listed, Listing, Message, StockId};
 use crate::{KeyId, MILLISECOND, Micros, encoding};
 
@@ -70,32 +69,15 @@ impl Ledger {
     pub fn begin_comparing(&mut self, env: &Env, stock: StockId) -> Vec<Message> {
         let account = self.account(stock);
         account.finished = account.lapsed.iter().map(|(_, untagged)| *untagged).collect();
-        account.unsent_memos = account.new_memos.keys().copied().collect();
         (account.read, account.collected, account.untold_drops) = Default::default();
         self.upgrade_messages(env, stock)
-    }
-
-    /// Whether this node knows every call that the stock's keys went to, whatever the other one may list. A run that
-    /// starts from a disk does not, since witnesses miss a restore that goes back only a few seconds.
-    pub fn knows_its_calls(&self, env: &Env, stock: StockId) -> bool {
-        self.is_caught_up(stock)
-            || self.find_account(stock).is_some_and(|it| it.was_compared) && !self.may_be_old(env, stock)
-    }
-
-    /// An heir knows as much as the run before it, and no more.
-    pub fn inherit_comparisons(&mut self, env: &mut Env, is_heir: bool) {
-        for (stock, account) in &mut self.accounts {
-            if !is_heir && std::mem::take(&mut account.was_compared) {
-                env.journal.delete(Record::Compared(*stock));
-            }
-        }
     }
 
     /// From the start of the range, as far as one message goes.
     pub fn list(&mut self, env: &Env, stock: StockId, serials: Range<u64>) -> Listing {
         let (mut last, mut bytes) = (serials.start, 0);
         let mut listing = Listing { serials: serials.clone(), keys: Vec::new() };
-        for (id, HeldKey { stored, .. }) in self.account(stock).in_range(serials) {
+        for (id, HeldKey { stored, is_pad, .. }) in self.account(stock).in_range(serials) {
             if bytes >= LISTING_BYTES {
                 listing.serials.end = last + 1;
                 break;
@@ -103,11 +85,10 @@ impl Ledger {
             let listed = Listed {
                 step: id.serial() - std::mem::replace(&mut last, id.serial()).min(id.serial()),
                 is_whole: stored.key.is_some(),
-                is_delivered: stored.may_be_delivered() && (stock.source != env.me() || stored.is_share()),
+                is_delivered: stored.may_be_delivered() && (stock.source != env.me() || *is_pad),
                 has_owner: stored.issued.is_some(),
                 dropped_after_s: stored.dropped.map(|dropped| dropped.after_s),
                 read_under: stored.read_under.clone(),
-                memo: stored.memo,
             };
             bytes += encoding::size(&listed);
             listing.keys.push(listed);
@@ -132,7 +113,6 @@ impl Ledger {
     /// Takes what the other node knows of a key.
     pub fn on_listed(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, listed: &Listed) {
         listed.read_under.iter().for_each(|token| _ = self.on_read_under(stock, untagged, *token));
-        listed.memo.into_iter().for_each(|memo| self.on_listed_memo(env, stock, untagged, memo));
         if listed.is_delivered {
             self.on_sent_elsewhere(stock, untagged);
         }
@@ -153,9 +133,6 @@ impl Ledger {
         let may_be_behind = self.may_be_behind(env, stock);
         let account = self.account(stock);
         account.is_caught_up = true;
-        if !std::mem::replace(&mut account.was_compared, true) {
-            env.journal.put(Record::Compared(stock), &());
-        }
         account.terms.settle_counts(env, stock, may_be_behind);
         if std::mem::take(&mut account.terms.is_from_old_disk) {
             account.terms.store(env, stock);

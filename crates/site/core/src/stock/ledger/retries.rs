@@ -5,13 +5,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::deeds::{Deed, Place};
 use super::key::Call;
 use super::{Ending, Issued, Ledger, Promise, State, StoredKey};
 use crate::env::Env;
 use crate::journal::{Pending, Record};
-use crate::wire::{Memo, StockId};
-use crate::{AuditEvent, Grade, History, IssueRequest, KeyId, Micros, SECOND, Served, WaitingFor};
+use crate::wire::{Deed, Facts, Place, StockId};
+use crate::{AuditEvent, History, IssueRequest, KeyId, Micros, SECOND, Served, WaitingFor};
 
 /// A token outlives its keys by this long.
 const STRAYS_WITHIN: Micros = 3 * SECOND;
@@ -19,31 +18,11 @@ const STRAYS_WITHIN: Micros = 3 * SECOND;
 const TIME_TO_COLLECT: Micros = SECOND / 2;
 /// Keys that no reply has carried wait this long for a retry. They would otherwise fill their master's quota.
 const UNSEEN_KEPT_FOR: Micros = 10 * SECOND;
-/// A machine that has just started or become alone has more urgent work.
-const REVIEW_AFTER: Micros = SECOND;
-const REVIEW_SPACING: Micros = SECOND / 5;
-const REVIEWED_PER_STEP: usize = 2048;
 
 impl IssueRequest {
     pub(crate) fn call(&self) -> Option<Call> {
         Some((self.retry?, self.revoked))
     }
-}
-
-/// Where an earlier attempt may have got keys: with any home of the slave, the latest first, and in any grade.
-pub(super) fn call_stocks(env: &Env, request: &IssueRequest) -> Vec<StockId> {
-    let (source, history) = (env.me(), env.config.moves.of(&request.slave));
-    let mut homes = Vec::from_iter(history.into_iter().flat_map(History::former_homes));
-    homes.push(request.slave_node);
-    let stocks = homes.into_iter().rev();
-    let stocks =
-        stocks.flat_map(|destination| Grade::all().map(move |grade| StockId { source, destination, grade }));
-    // A token can be guessed, and no third node may choose a shielded pair's key. A former home has to be believed after a lost disk.
-    let is_believed = |stock: &StockId| match stock.destination {
-        home if home == source => stock.grade.shielded,
-        home => home == request.slave_node || stock.grade.shielded && env.tenure.may_have_lost_calls(),
-    };
-    stocks.filter(|stock| !request.grade.shielded || is_believed(stock)).collect()
 }
 
 struct Reply {
@@ -64,17 +43,6 @@ pub(crate) struct Retries {
     forget_at: VecDeque<(Micros, Place)>,
     /// The calls whose keys nobody has seen, and when each is given up.
     unseen: BTreeMap<Call, Micros>,
-    review: Review,
-}
-
-/// A lone machine's pass through the calls, for those that a partner used to cover.
-#[derive(Default)]
-struct Review {
-    next_step: Micros,
-    /// The first call that it has yet to look at.
-    from: Call,
-    has_skipped: bool,
-    is_done: bool,
 }
 
 pub(crate) enum Replay {
@@ -104,6 +72,13 @@ impl Retries {
     pub(super) fn remember(&mut self, stock: StockId, stored: &StoredKey) {
         if let Some(Issued { id, retry: Some(token), .. }) = stored.issued {
             let reply = self.reply(stock, (token, stored.revoked));
+            // Attempts in two stocks: the master has had the later one's, if any.
+            if reply.stock != stock {
+                if reply.ids.last() > Some(&id) {
+                    return;
+                }
+                (reply.stock, reply.ids, reply.left) = (stock, Vec::new(), 0);
+            }
             reply.ids.insert(reply.ids.partition_point(|earlier| *earlier < id), id);
             reply.left += 1;
         }
@@ -122,7 +97,12 @@ impl Retries {
         if ending == Ending::Expired {
             (stored.key, stored.promise) = (None, Promise::Withdrawn);
         }
-        env.journal.put(record, &Deed::of_ended(&stored));
+        let facts = Facts { issued: stored.issued.clone(), revoked: stored.revoked, ..Facts::default() };
+        let deed = Deed { facts, ..Deed::default() };
+        env.journal.put(record, &deed);
+        if stored.wrap.take().is_some() {
+            env.journal.tell(record, || &deed);
+        }
         self.finished.insert(place.1, stored);
         self.forget_at.push_back((env.now + STRAYS_WITHIN, place));
     }
@@ -147,8 +127,9 @@ impl Retries {
     }
 
     fn release(&mut self, stored: &StoredKey) {
-        if let Some(token) = stored.issued.as_ref().and_then(|issued| issued.retry)
+        if let Some(Issued { id, retry: Some(token), .. }) = stored.issued
             && let Some(reply) = self.replies.get_mut(&(token, stored.revoked))
+            && reply.ids.contains(&id)
         {
             reply.left -= 1;
             if reply.left == 0 {
@@ -174,13 +155,8 @@ impl Ledger {
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
             return Replay::Wait(WaitingFor::Answer);
         }
-        // Keys that their master may have had already gain nothing by waiting.
-        let is_unseen = env.tenure.is_alone() && self.retries.unseen.contains_key(&call);
-        if is_unseen && reply.ids.iter().any(|id| self.awaits_memos(reply.stock, &[id.untagged()])) {
-            return Replay::Wait(WaitingFor::Answer);
-        }
         let mut served = Served::default();
-        // A call that started again has its later keys.
+        // An old disk may have an earlier attempt's too.
         let ids = &reply.ids[reply.ids.len().saturating_sub(count as usize)..];
         for &id in ids {
             let held = self.get(reply.stock, id.untagged()).map(|entry| &entry.stored);
@@ -236,42 +212,6 @@ impl Ledger {
         request.call().into_iter().for_each(|call| _ = self.retries.unseen.remove(&call));
     }
 
-    /// Some of the waiting keys whose tokens no other node has, of the stocks that can now be told.
-    pub fn take_without_memos(
-        &mut self,
-        env: &Env,
-        can_tell: impl Fn(StockId) -> bool,
-    ) -> Vec<(StockId, Memo)> {
-        let (mut review, mut found) = (std::mem::take(&mut self.retries.review), Vec::new());
-        if !env.tenure.is_alone() || review.next_step == 0 {
-            review = Review { next_step: env.now + REVIEW_AFTER, ..Review::default() };
-        } else if !review.is_done && env.now >= review.next_step {
-            let (mut calls, mut seen) = (self.retries.replies.range(review.from..), 0);
-            while seen < REVIEWED_PER_STEP
-                && let Some((&call, Reply { stock, ids, .. })) = calls.next()
-            {
-                seen += ids.len().max(1);
-                let lacks_memo =
-                    |id: &KeyId| self.get(*stock, *id).is_some_and(|it| it.stored.memo.is_none());
-                let has_peer = stock.source == env.me()
-                    && stock.destination != env.me()
-                    && !env.is_retired(stock.destination);
-                for id in ids.iter().map(|id| id.untagged()).filter(|id| has_peer && lacks_memo(id)) {
-                    match can_tell(*stock) {
-                        true => found.push((*stock, Memo { id, call: Some(call), shares: 0, mask: None })),
-                        false => review.has_skipped = true,
-                    }
-                }
-            }
-            review.next_step = env.now + REVIEW_SPACING;
-            let next = calls.next().map(|(call, _)| *call);
-            review.from = next.unwrap_or_default();
-            review.is_done = next.is_none() && !std::mem::take(&mut review.has_skipped);
-        }
-        self.retries.review = review;
-        found
-    }
-
     /// The call that took these keys has been refused, before they were durable.
     pub fn on_refused_unseen(&mut self, env: &Env, ids: &[KeyId]) {
         let held = ids.first().and_then(|id| self.get(self.locate(env.me(), id.untagged())?, id.untagged()));
@@ -290,16 +230,19 @@ impl Ledger {
         }
     }
 
-    /// Frees the token of a call whose keys nobody has seen.
-    pub fn untie(&mut self, env: &mut Env, call: Call) {
-        let Some(Reply { stock, ids, .. }) = self.retries.replies.remove(&call) else { return };
-        self.retries.unseen.remove(&call);
-        let ids = Vec::from_iter(ids.iter().map(|id| id.untagged()));
-        for &id in &ids {
-            let Some(held) = self.get_mut(stock, id) else { continue };
-            held.stored.memo = None;
-            held.stored.issued.iter_mut().for_each(|issued| issued.retry = None);
-            self.store_alone(env, stock, id);
+    /// The destination of a key can seal a deed for it, and a token can be guessed. So a call is freed from keys that
+    /// only a deed gave it, unless they are bound with a home of its slave, on its terms.
+    pub fn untie_if_foreign(&mut self, env: &mut Env, request: &IssueRequest, call: Call) {
+        let Some((stock, ids)) = self.unfinished_of(call) else { return };
+        let has_lived_there = |history: &History| history.former_homes().any(|home| home == stock.destination);
+        let is_fit = stock.destination == request.slave_node
+            || env.config.moves.of(&request.slave).is_some_and(has_lived_there)
+                && (stock.grade.shielded || !request.grade.shielded);
+        for id in ids.into_iter().filter(|_| !is_fit) {
+            if self.get(stock, id).is_some_and(|held| held.stored.is_untrailed) {
+                self.on_outdated(stock, id);
+                self.store_alone(env, stock, id);
+            }
         }
     }
 
@@ -309,39 +252,5 @@ impl Ledger {
         let Some(stored) = held.map(|held| &mut held.stored) else { return };
         self.retries.release(stored);
         stored.issued.iter_mut().for_each(|issued| issued.retry = None);
-    }
-
-    /// The keys that another node's memos give for this call, if this node has no record of it. A refused attempt can
-    /// leave memos too, so these are the last.
-    pub fn recalled(&self, env: &Env, request: &IssueRequest) -> Option<(StockId, Vec<KeyId>)> {
-        let call = request.call()?;
-        let mut each = call_stocks(env, request).into_iter().map(|it| (it, self.memos.recalled(it, call)));
-        let (stock, mut ids) = each.find(|(_, ids)| !ids.is_empty())?;
-        Some((stock, ids.split_off(ids.len().saturating_sub(request.count as usize))))
-    }
-
-    /// Ties [recalled](Self::recalled) keys, which must be whole, to their call again. The trail has lost them too.
-    pub fn issue_again(
-        &mut self,
-        env: &mut Env,
-        request: &IssueRequest,
-        call: Call,
-        (stock, ids): (StockId, Vec<KeyId>),
-    ) {
-        let IssueRequest { master, slave, retry, revoked, .. } = request;
-        for untagged in ids {
-            self.memos.forget_call(stock, call, untagged);
-            let held = self.accounts.get_mut(&stock).and_then(|account| account.entries.get_mut(&untagged));
-            let stored = &mut held.expect("the key was just recalled").stored;
-            let id = stored.tag_key.id_for(untagged, master, slave, *revoked);
-            let issued = Issued { id, master: master.clone(), slave: slave.clone(), retry: *retry };
-            let key = stored.key.as_ref().expect("it is whole");
-            issued.audit(env, AuditEvent::Issued, key.len(), stored);
-            (stored.issued, stored.revoked) = (Some(issued), *revoked);
-            stored.refuses_single_path = request.refuse_single_path;
-            self.retries.remember(stock, stored);
-            self.store_alone(env, stock, untagged);
-        }
-        self.retries.await_write(stock, call, env.journal.once_durable(()));
     }
 }

@@ -8,7 +8,6 @@ use std::ops::Range;
 use sha2::{Digest, Sha256};
 
 use super::{Account, StoredKey};
-use crate::encoding::encode;
 use crate::wire::Sum;
 
 /// A range is split into this many at most, each with so many keys at least.
@@ -84,7 +83,7 @@ impl Sums {
 /// The same at both ends only if neither has anything to tell the other of this key.
 fn digest(serial: u64, stored: &StoredKey, is_source: bool) -> u128 {
     let is_delivered = if is_source { stored.is_handed_over } else { stored.may_be_delivered() };
-    let has_owner = is_delivered || stored.issued.is_some() || is_source && stored.is_share();
+    let has_owner = is_delivered || stored.issued.is_some();
     // A key that both ends lack is news to each.
     let lacking_end = if stored.key.is_some() { 0 } else { 1 + u8::from(is_source) };
     let mut hash = Sha256::new_with_prefix(serial.to_le_bytes());
@@ -94,6 +93,5 @@ fn digest(serial: u64, stored: &StoredKey, is_source: bool) -> u128 {
         stored.read_under.iter().fold(0, |all, token| all ^ u128::from_le_bytes(*token)).to_le_bytes(),
     );
     hash.update([stored.read_under.len() as u8]);
-    stored.memo.iter().for_each(|memo| hash.update(encode(memo)));
     u128::from_le_bytes(*hash.finalize().first_chunk().expect("SHA-256 gives 32 bytes"))
 }

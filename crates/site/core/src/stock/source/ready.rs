@@ -29,7 +29,7 @@ struct Bind {
     keys: Pending<Vec<ReadyKey>>,
 }
 
-/// Keys that were taken as a [share](crate::stock::keepers), which its call may not use.
+/// Keys that were taken as [pads](crate::stock::keepers), which its call may not use.
 pub(super) struct Offer {
     pub key_bytes: u32,
     pub keys: Vec<ReadyKey>,

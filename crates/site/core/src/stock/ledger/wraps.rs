@@ -1,0 +1,206 @@
+//! Gives a key between two applications of one node a life beyond its disk, as a [`Wrap`] in its [deed](super::deeds).
+//!
+//! Its pads are ordinary bound keys, so a lost disk gets them back as it does any. They stay in their stocks, and end
+//! with the key. Their [keepers](crate::stock::keepers) are not told what they are.
+
+use subtle::ConstantTimeEq;
+
+use super::{Ending, HeldKey, Ledger, State, StoredKey, TagKey};
+use crate::env::Env;
+use crate::hybrid::Mixer;
+use crate::mac::mac;
+use crate::wire::{Place, Shares, StockId, Wrap};
+use crate::{AuditEvent, KeyId, Secret};
+
+pub(super) enum Unwrapped {
+    /// It has nothing but its secrets and paths.
+    Whole(Box<StoredKey>),
+    /// A pad is yet to come back, or an operator to put the mask back.
+    Later,
+    /// A pad is gone, or something has been altered.
+    Never,
+}
+
+fn check_value(untagged: KeyId, tag_key: &[u8], key: &[u8]) -> [u8; Wrap::CHECK_BYTES] {
+    // Neither an ID nor a seal's text begins with this byte.
+    *mac(tag_key, &[&[0xfe], untagged.0.as_bytes(), key]).first_chunk().expect("it has 32 bytes")
+}
+
+/// Wraps `text`, or unwraps it. Returns `None` unless every pad is whole, and as long.
+fn apply(text: &mut Secret, untagged: KeyId, pads: &[&StoredKey], mask: Option<&Mixer>) -> Option<()> {
+    for pad in pads {
+        let pad = Secret::concat(&[&pad.tag_key.0, pad.key.as_ref()?.expose()]);
+        (pad.len() == text.len()).then(|| text.xor(pad.expose()))?;
+    }
+    mask.iter().for_each(|mask| mask.key_streams().mix(untagged, text.expose_mut()));
+    Some(())
+}
+
+fn paths_of(pads: &[&StoredKey]) -> Shares {
+    pads.iter().flat_map(|pad| pad.paths.iter().cloned()).collect()
+}
+
+impl Ledger {
+    /// Whether no other machine stores this node's keys, and some neighbour could keep a pad.
+    pub fn needs_wraps(env: &Env) -> bool {
+        env.tenure.relies_on_recorder() && !env.config.topology.neighbours(env.me()).is_empty()
+    }
+
+    /// Whether a key within this node has no wrap that would bring it back, or none as good as a new one.
+    pub fn lacks_wrap(&self, env: &Env, held: &HeldKey) -> bool {
+        let is_sound = |wrap: &Wrap| {
+            !wrap.text.is_empty()
+                && env.config.own_mask.as_ref().is_none_or(|mask| wrap.mask == Some(mask.mask_name()))
+                && wrap.pads.iter().all(|pad| !self.is_gone(env, *pad) && !env.is_retired(pad.0.destination))
+        };
+        held.stored.key.is_some() && held.may_be_issued() && !held.stored.wrap.as_deref().is_some_and(is_sound)
+    }
+
+    /// Wraps a key under these unissued ones, whose bytes are then spent. Returns `None` if it or any of them has gone.
+    pub fn wrap(&mut self, env: &mut Env, (own, untagged): Place, pads: Vec<Place>) -> Option<()> {
+        let (stored, parts, mask) = (&self.get(own, untagged)?.stored, self.held_pads(&pads)?, &env.config.own_mask);
+        let (tag_key, key) = (&stored.tag_key.0, stored.key.as_ref()?.expose());
+        let mut text = Secret::concat(&[tag_key, key, &check_value(untagged, tag_key, key)]);
+        apply(&mut text, untagged, &parts, mask.as_ref())?;
+        let (paths, is_marked) = (paths_of(&parts), parts.len() == 1 || parts.iter().any(|pad| pad.single_path));
+        let (mask, key_bytes) = (mask.as_ref().map(Mixer::mask_name), key.len());
+        let stored = &mut self.get_mut(own, untagged)?.stored;
+        let former_pads = stored.wrap.take().map(|it| [it.former_pads, it.pads].concat()).unwrap_or_default();
+        stored.wrap = Some(Wrap { pads, former_pads, mask, text: text.expose().to_vec() }.into());
+        stored.single_path |= is_marked;
+        stored.is_hybrid &= mask.is_some();
+        stored.paths = paths;
+        stored.issued.iter().for_each(|issued| issued.audit(env, AuditEvent::Resent, key_bytes, stored));
+        self.claim_pads(own, untagged);
+        Some(())
+    }
+
+    /// The same for a key that has been issued. A retry that gets it waits for the write.
+    pub fn wrap_issued(&mut self, env: &mut Env, place @ (own, untagged): Place, pads: Vec<Place>) -> Option<()> {
+        self.wrap(env, place, pads)?;
+        self.store_alone(env, own, untagged);
+        let stored = env.journal.once_durable(());
+        let call = self.get(own, untagged)?.stored.call();
+        call.into_iter().for_each(|call| self.retries.await_write(own, call, stored.hold(())));
+        Some(())
+    }
+
+    pub(super) fn unwrap(&self, env: &Env, untagged: KeyId, wrap: &Wrap) -> Unwrapped {
+        let is_shielded = |id: KeyId| id.origin().is_some_and(|(_, grade)| grade.shielded);
+        let is_possible = match wrap.pads[..] {
+            [_] => !is_shielded(untagged),
+            [first, second] => first.0.destination != second.0.destination,
+            _ => false,
+        };
+        let is_spent = |&pad @ (stock, id): &Place| {
+            stock.source != env.me()
+                || stock.peer_of(env.me()).is_none()
+                || is_shielded(untagged) && !stock.grade.shielded
+                || self.is_gone(env, pad)
+                || self.pads.get(&pad).is_some_and(|of| *of != untagged)
+                || self.get(stock, id).is_some_and(|it| it.state == State::Fresh || it.stored.issued.is_some())
+        };
+        if !is_possible || wrap.pads.iter().any(is_spent) {
+            return Unwrapped::Never;
+        }
+        let mask = env.config.own_mask.as_ref().filter(|own| wrap.mask == Some(own.mask_name()));
+        let pads = self.held_pads(&wrap.pads).filter(|pads| pads.iter().all(|pad| pad.key.is_some()));
+        let Some(pads) = pads.filter(|_| mask.is_some() || wrap.mask.is_none()) else {
+            return Unwrapped::Later;
+        };
+        let (mut text, check_bytes) = match wrap.text.is_empty() {
+            true => (Secret::zeroed(size_of::<TagKey>() + pads[0].key.as_ref().map_or(0, Secret::len)), 0),
+            false => (Secret::copy_of(&wrap.text), Wrap::CHECK_BYTES),
+        };
+        let mut open = || {
+            apply(&mut text, untagged, &pads, mask)?;
+            let (tag_key, rest) = text.expose().split_first_chunk()?;
+            let (key, check) = rest.split_at(rest.len().checked_sub(check_bytes)?);
+            let is_right = check.ct_eq(&check_value(untagged, tag_key, key)[..check_bytes]);
+            let stored = StoredKey::new(Secret::copy_of(key), &TagKey(*tag_key), pads.len() == 1);
+            bool::from(is_right).then(|| StoredKey { paths: paths_of(&pads), ..stored }.into())
+        };
+        open().map_or(Unwrapped::Never, Unwrapped::Whole)
+    }
+
+    fn held_pads(&self, pads: &[Place]) -> Option<Vec<&StoredKey>> {
+        pads.iter().map(|(stock, id)| Some(&self.get(*stock, *id)?.stored)).collect()
+    }
+
+    /// Those of a key that is held, or whose deed is parked.
+    pub fn pads_of(&self, (own, untagged): Place) -> Vec<Place> {
+        let held = self.get(own, untagged).and_then(|held| held.stored.wrap.as_deref());
+        held.or_else(|| self.parked.wrap_of((own, untagged))).map_or_else(Vec::new, |wrap| wrap.pads.clone())
+    }
+
+    /// The key that this one is a pad of.
+    pub fn wrapped_under(&self, pad: Place) -> Option<KeyId> {
+        self.pads.get(&pad).copied()
+    }
+
+    /// Whether some key's present wrap has it.
+    pub(super) fn is_needed_pad(&self, env: &Env, pad: Place) -> bool {
+        let key = self.wrapped_under(pad).and_then(|id| Some((StockId::holding(id, env.me())?, id)));
+        key.is_some_and(|key| self.pads_of(key).contains(&pad))
+    }
+
+    /// Marks the pads of a key that is held, and whose wrap is believed.
+    pub(super) fn claim_pads(&mut self, own: StockId, untagged: KeyId) {
+        let Some(HeldKey { stored, .. }) = self.get(own, untagged) else { return };
+        let is_handed_over = stored.is_handed_over;
+        for pad @ (stock, id) in Vec::from_iter(all_pads(stored)) {
+            self.pads.insert(pad, untagged);
+            let account = self.account(stock);
+            if let Some(held) = account.remove(id, true) {
+                account.insert(id, HeldKey { is_pad: true, ..held }, true);
+            }
+        }
+        if is_handed_over {
+            self.on_wrapped_key_sent((own, untagged));
+        }
+    }
+
+    /// Its keepers are to hear of that, so that its pads give way to others if they must be sent again.
+    pub(super) fn on_wrapped_key_sent(&mut self, place: Place) {
+        for (stock, pad) in self.pads_of(place) {
+            if self.get(stock, pad).is_some_and(|held| !held.stored.is_handed_over) {
+                self.on_sent_elsewhere(stock, pad);
+                self.account(stock).collected.push(pad);
+            }
+        }
+    }
+
+    /// A key of this source's has been finished. Pads end with their key. A keeper finishes one only on this node's
+    /// word, so then a disk that may be old has outlived its key.
+    pub(super) fn finish_wrap(&mut self, env: &mut Env, place @ (stock, _): Place, stored: &StoredKey, ending: Ending) {
+        for pad @ (stock, id) in all_pads(stored) {
+            self.pads.remove(&pad);
+            self.finish(env, stock, id, Ending::Unused);
+        }
+        let Some(id) = self.pads.remove(&place) else { return };
+        let own = StockId::holding(id, env.me()).expect("this node numbered it");
+        let is_inherited = self.get(own, id).is_some_and(|it| matches!(it.state, State::Loaded | State::InDoubt));
+        if ending == Ending::Reported && self.may_be_old(env, stock) && is_inherited {
+            self.on_outdated(own, id);
+            self.finish(env, own, id, Ending::Reported);
+        } else {
+            self.may_lack_wraps = true;
+        }
+    }
+
+    /// The keys within this node, by grade and then newest first, from just after `last`.
+    pub fn own_keys(&self, env: &Env, last: Option<Place>) -> impl Iterator<Item = (Place, &HeldKey)> {
+        let me = env.me();
+        let is_left = move |stock: &StockId| {
+            (stock.source, stock.destination) == (me, me) && last.is_none_or(|(last, _)| *stock >= last)
+        };
+        self.accounts.iter().filter(move |(stock, _)| is_left(stock)).flat_map(move |(&stock, account)| {
+            let end = last.filter(|(last, _)| *last == stock).map_or(u64::MAX, |(_, id)| id.serial());
+            account.in_range(0..end).rev().map(move |(id, held)| ((stock, id), held))
+        })
+    }
+}
+
+fn all_pads(stored: &StoredKey) -> impl Iterator<Item = Place> {
+    stored.wrap.iter().flat_map(|wrap| wrap.pads.iter().chain(&wrap.former_pads)).copied()
+}

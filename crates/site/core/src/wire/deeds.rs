@@ -1,0 +1,77 @@
+//! A **deed** is what a source knows of a key that it has issued, apart from its secrets. So a recorder may keep it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{decode, encode};
+use crate::mac::mac;
+use crate::{AppName, KeyId, RetryToken, Revoked, StockId};
+
+/// A stock, and an [untagged](KeyId::untagged) ID in it.
+pub type Place = (StockId, KeyId);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Deed {
+    /// Under the key's tag key, which no recorder is sent.
+    pub seal: [u8; 16],
+    pub facts: Facts,
+}
+
+/// Each is as the ledger has it.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Facts {
+    pub issued: Option<Issued>,
+    pub revoked: Revoked,
+    pub refuses_single_path: bool,
+    pub is_renewed: bool,
+    pub is_in_reply: bool,
+    pub is_handed_over: bool,
+    pub read_under: Vec<RetryToken>,
+    pub single_path: bool,
+    pub is_hybrid: bool,
+    pub wrap: Option<Box<Wrap>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Issued {
+    pub id: KeyId,
+    pub master: AppName,
+    pub slave: AppName,
+    pub retry: Option<RetryToken>,
+}
+
+/// A key between two applications of one node, in a form that says nothing of it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Wrap {
+    /// Keys that are bound with neighbours, and go to no application.
+    pub pads: Vec<Place>,
+    /// Those of the key's earlier wraps. They last as long as it does, since an old disk takes their end for the key's.
+    pub former_pads: Vec<Place>,
+    /// The [name](crate::hybrid::Mixer::mask_name) of the node's mask, if it had one.
+    pub mask: Option<[u8; 16]>,
+    /// The tag key, the key and its check value, XORed with each pad's tag key and bytes, and with the mask's stream.
+    /// It is empty if the pads alone make up the first two.
+    pub text: Vec<u8>,
+}
+
+impl Wrap {
+    /// So each pad is this much longer than its key.
+    pub const CHECK_BYTES: usize = 8;
+}
+
+impl Deed {
+    pub fn sealed(untagged: KeyId, tag_key: &[u8], facts: Facts) -> Self {
+        Self { seal: facts.seal(untagged, tag_key), facts }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        decode(bytes).ok()
+    }
+}
+
+impl Facts {
+    pub(crate) fn seal(&self, untagged: KeyId, tag_key: &[u8]) -> [u8; 16] {
+        // No ID begins with this byte, so no seal is a tag.
+        let seal = mac(tag_key, &[&[0xff], untagged.0.as_bytes(), &encode(self)]);
+        *seal.first_chunk().expect("it has 32 bytes")
+    }
+}
