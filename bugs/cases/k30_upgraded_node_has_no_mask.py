@@ -6,7 +6,7 @@ In a network of three, one machine has no `mask.key`, like each that was install
 from bugs.rig import Faults, bug, deploy, ring, wait_for
 
 
-@bug("K30", "open", "is not hybrid", seconds=15)
+@bug("K30", "fixed", seconds=15)
 def in_a_network_of_three(control: bool) -> Faults:
     with deploy(ring(a=["alice", "anna"], b=[], c=[])) as net:
         net.stop("a")

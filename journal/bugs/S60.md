@@ -18,4 +18,4 @@ Each waiting key must cross both of that node's two links, the slower of which m
 So that critical slave gets 503 for its last keys until 36 s after the last fault, and every pair is served by 46 s. Before [L73](L73.md)'s fix moved the seed's timing, they came just within the limit.
 Lower classes get `shortage` at once meanwhile. To serve them sooner would be to keep a critical slave from acknowledged keys, against the order of the classes. The search's limit was left as it is.
 
-**Tests.** `a_call_that_lacks_one_share_does_not_waste_the_other` in `scripted/keepers.rs`. `the_seeds_of_open_bugs_fail_for_those_alone` in `crates/lab/sim/tests/search.rs` has the open seed.
+**Tests.** `a_call_that_lacks_one_pad_does_not_waste_the_other` in `scripted/keepers.rs`. `the_seeds_of_open_bugs_fail_for_those_alone` in `crates/lab/sim/tests/search.rs` has the open seed.

@@ -17,9 +17,10 @@ use keybraid_tls::{Identity, Role};
 use tokio::time::timeout;
 
 use crate::delivery::{SharedTexts, UPDATE_LIMIT, deliver, deliver_deltas, has_status};
+use crate::deployment::save::derived_mask;
 use crate::inventory::{Inventory, MachineRecord};
 use crate::operator::RemoteSimulator;
-use crate::{Layout, Operator, Placement, Survey, files};
+use crate::{Deployment, Layout, Operator, Placement, Survey, files};
 
 /// Bounds the memory that copies of a large application directory take.
 const NODES_AT_ONCE: usize = 16;
@@ -196,7 +197,10 @@ impl Operator {
             anyhow::Ok(reply)
         };
         let report: StatusReport = send(Request::get(STATUS_PATH)).await?.json()?;
-        let own = self.own_files(&peer, shared.inventory.machine(machine))?;
+        let mut own = self.own_files(&peer, shared.inventory.machine(machine))?;
+        if report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::NoMask) {
+            own.mask = self.mask_of(machine)?;
+        }
         deliver(&mut send, (shared.edition.as_ref(), &shared.files), own, &report.revision).await?;
         // The change may have ended the connection, by revoking the certificate that made it.
         if report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::ConfigBehind)
@@ -211,6 +215,15 @@ impl Operator {
             );
         }
         Ok(())
+    }
+
+    /// A bundle gets its own at the directory's next change.
+    fn mask_of(&self, machine: MachineId) -> Result<Option<String>> {
+        let path = self.layout.node(&self.map.machine_name(machine)).mask_key();
+        match path.exists() {
+            true => files::read(&path).map(Some),
+            false => Ok(Deployment::load_authority(&self.layout)?.map(|ca| derived_mask(&ca, machine))),
+        }
     }
 
     /// A certificate or key that the bundle lacks is held by the node, or by another operator.

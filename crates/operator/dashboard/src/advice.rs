@@ -138,7 +138,7 @@ fn advice(kind: AlarmKind) -> &'static str {
         }
         AlarmKind::OneCopy => {
             "One of the two lost its disk, and is being sent its keys again. Until this clears, keep the other's \
-             disk. If it lasts, mend the links between them."
+             disk. If it lasts, mend the links between them. If both are one node, its own keys wait for link key."
         }
         AlarmKind::NoWitnesses => {
             "Too few witnesses answer, so reserves go unused. Bring them back. If they are gone for good, \
@@ -148,6 +148,7 @@ fn advice(kind: AlarmKind) -> &'static str {
             "Nodes cannot tell their disks from restored copies, so stored key goes unused. If any disk was \
              restored, or you are unsure, run `admin DIR thaw --discard`. If none was, run `admin DIR thaw`."
         }
+        AlarmKind::NoMask => "Run `admin DIR sync`, which sends it a `mask.key`.",
         AlarmKind::ConfigConflict => "Two changes raced. Run `admin DIR pull`.",
         AlarmKind::ConfigBehind => {
             "It lacks a signed change. If this lasts, run `admin DIR sync`, which names the cause."

@@ -16,7 +16,7 @@ use super::files::{Device, Files};
 use super::folder::{Folder, Replacement};
 use super::index::DirectoryIndex;
 use super::map::{MapLink, MapNode, NetworkMap, STANDBY_SUFFIX, check_numbers_are_kept};
-use super::mask::{MASK_FILE, own_mask};
+use super::mask::{MASK_FILE, own_mask, parse_mask};
 use super::piece::{Piece, PieceText};
 use super::revocations::Revocations;
 use super::settings::{DeviceSettings, NodeSettings};
@@ -171,6 +171,10 @@ impl Loaded {
             listed.withdrawn.applications.add(&delta.revocations().withdrawn.applications);
         }
         let listed = Arc::new(listed);
+        let own_mask = match (own_mask(folder)?, update.mask.as_deref()) {
+            (None, sent @ Some(_)) => Some(files.parse(Path::new(MASK_FILE), sent, |it| parse_mask(it.as_bytes()))?),
+            (own, _) => own,
+        };
         let loaded = Self {
             core: keybraid_core::Config {
                 id,
@@ -179,7 +183,7 @@ impl Loaded {
                 revocations: Arc::default(),
                 witnesses,
                 limits: settings.limits,
-                own_mask: own_mask(&folder.join(MASK_FILE))?,
+                own_mask,
             },
             revision: Revision {
                 map: files.digest(&settings.map),
@@ -347,7 +351,8 @@ impl Loaded {
 
     pub fn alarms(&self) -> impl Iterator<Item = AlarmKind> + use<> {
         let conflict = self.editions.rivals().next().map(|_| AlarmKind::ConfigConflict);
-        conflict.into_iter().chain(self.is_behind().then_some(AlarmKind::ConfigBehind))
+        let no_mask = self.core.own_mask.is_none().then_some(AlarmKind::NoMask);
+        conflict.into_iter().chain(self.is_behind().then_some(AlarmKind::ConfigBehind)).chain(no_mask)
     }
 
     /// The file's text, if what is on disk has this digest.

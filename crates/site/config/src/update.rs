@@ -54,6 +54,9 @@ pub struct Update {
     pub key: Option<String>,
     /// Devices' certificates and keys, by the path that `node.toml` gives: relative, without `..`.
     pub device_files: BTreeMap<String, String>,
+    /// `mask.key`. A machine that has one keeps it, since keys may be wrapped under that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mask: Option<String>,
 }
 
 impl Update {
@@ -96,6 +99,6 @@ impl Update {
     }
 
     pub(super) fn has_own_files(&self) -> bool {
-        self.settings.is_some() || self.cert.is_some() || self.key.is_some() || !self.device_files.is_empty()
+        [&self.settings, &self.cert, &self.key, &self.mask].iter().any(|it| it.is_some()) || !self.device_files.is_empty()
     }
 }

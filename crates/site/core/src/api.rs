@@ -345,6 +345,8 @@ pub enum AlarmKind {
     BadPath,
     /// This link does not give what is booked on it, or a master at this node has a guarantee that lacks room.
     GuaranteeAtRisk,
+    /// This machine has no `mask.key`, so keys within its node are not hybrid. The daemon raises it.
+    NoMask,
 }
 
 /// A record's name in the store. It holds no secret.

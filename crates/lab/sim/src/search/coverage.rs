@@ -167,6 +167,7 @@ impl Coverage {
                 | AlarmKind::OneCopy
                 | AlarmKind::BadPath
                 | AlarmKind::GuaranteeAtRisk
+                | AlarmKind::NoMask
                 | AlarmKind::ConfigConflict
                 | AlarmKind::ConfigBehind
                 | AlarmKind::CertificateExpiring => {

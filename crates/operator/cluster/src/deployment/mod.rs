@@ -24,7 +24,7 @@ mod records;
 mod rehearsal;
 mod requests;
 mod rewritten;
-mod save;
+pub(crate) mod save;
 mod simulators;
 mod size;
 mod spelling;
@@ -253,7 +253,7 @@ impl Deployment {
         deployment.merge_losers().map(|()| deployment)
     }
 
-    fn load_authority(layout: &Layout) -> Result<Option<Authority>> {
+    pub(crate) fn load_authority(layout: &Layout) -> Result<Option<Authority>> {
         let ca = layout.authority();
         Ok(ca.key.exists().then(|| Authority::load(&ca.cert, &ca.key)).transpose()?)
     }

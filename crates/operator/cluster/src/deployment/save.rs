@@ -270,13 +270,10 @@ impl Deployment {
         if change.will_exist(&own) {
             return;
         }
-        let label = format!("keybraid mask of node {}", machine.node.0);
-        let derived = self.authority.as_ref().map(|ca| Mixer::extract(&label, ca.pem().key.as_bytes()));
-        let drawn = || self.unsaved.new_disks.contains(&machine).then(|| Mixer(Box::new(rand::random())));
-        let made = derived.or_else(drawn).map(|mixer| hex::encode(mixer.0.as_slice()).into());
-        if let Some(text) = change.read(&partners).or(made) {
-            change.write(own, text);
-        }
+        let drawn = || hex::encode(rand::random::<[u8; 32]>());
+        let made = self.authority.as_ref().map_or_else(drawn, |ca| derived_mask(ca, machine));
+        let text = change.read(&partners).unwrap_or(made.into());
+        change.write(own, text);
     }
 
     /// Gives each bundle the files that they all share, and each new machine a storage key.
@@ -312,4 +309,9 @@ impl Deployment {
         change.update(self.layout.bundle_list(), &list);
         Ok(())
     }
+}
+
+pub(crate) fn derived_mask(ca: &keybraid_tls::Authority, machine: MachineId) -> String {
+    let label = format!("keybraid mask of node {}", machine.node.0);
+    hex::encode(Mixer::extract(&label, ca.pem().key.as_bytes()).0.as_slice())
 }
