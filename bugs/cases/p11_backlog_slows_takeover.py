@@ -12,7 +12,7 @@ from bugs.rig import Faults, bug, diamond, now, stage, up
 PAIRS = 100
 
 
-@bug("P11", "by-timing", "after the kill", seconds=35, cores=4)
+@bug("P11", "fixed", seconds=35, cores=4)
 def many_uncollected_keys(control: bool) -> Faults:
     masters, slaves = [f"m{n}" for n in range(PAIRS)], [f"s{n}" for n in range(PAIRS)]
     with up(diamond(20_000, ["alice", *masters], ["bob", *slaves], standbys=["west"])) as net:

@@ -1,21 +1,23 @@
-# P11: many uncollected keys slow a takeover
+# P11: many uncollected keys slowed a takeover
 
-**Known issue.** With many uncollected keys, a takeover takes up to 0.8 s.
+**Found by** a model testing the core. With 358,000 uncollected keys at a site, another pair's slowest rekey in a takeover took 0.5 to 1.1 s. With those keys collected it took 74 ms.
 
-**Found by** a model testing the core. **Open,** with two of its three causes mended.
-
-**How it shows.** With 358,000 uncollected keys at a site, another pair's slowest rekey in a takeover took 0.5 to 1.1 s, against the 200 ms that is promised. With those keys collected it took 74 ms.
-
-**Cause.** A profile of that takeover has 550 ms of CPU at the new active machine, and about 200 ms at the other node, which answers nobody meanwhile.
-
-| Part | Now |
+| Cause | Fix |
 |---|---|
-| Each end looked every listed ID up in one tree, entered it in a second and looked it up there | The two lists are walked once, side by side |
-| The new active machine decodes every page, enters each key in the ledger and in its pair's quota, and faults that memory in | Open |
-| If the other node had finished the whole backlog meanwhile, `reconcile` ended every key in the same turn | A source ends 2,048 every 2 ms. A destination still ends them at once, or it would deliver them. |
+| Both ends listed and compared every key before any was bound | They [compare sums](../decisions/comparing-ledgers.md) in steps, while new keys are served |
+| The new active machine decoded and indexed every key | A standby keeps the ledger built. It loads a page again once that has been left alone for a second or two. |
+| A machine that handed over first freed its ledger | It does so afterwards, 1,024 keys every 3 ms |
+| Up to 32,768 unissued keys were renumbered at once, which is 1.1 MB | One batch of 512 is in flight at a time |
 
-During those steps nothing expires, and no pair is refused for its quota, since both would count keys that were collected.
+**Not taken.** To load the ledger after the start would leave calls with a token waiting, since any stored key may be theirs.
 
-**Since then,** ledgers are [compared by sums](../decisions/comparing-ledgers.md) in steps, while new keys are served. The load is what is left, and [a patch](../unfinished/ledger-at-the-standby.md) has the standby keep the ledger built.
+**Result.** Two covered sites of real processes held 998,400 uncollected keys, and shared a proxy of 10 Mbit/s. Another pair rekeyed 20 times a second under tokens. These are its slowest rekeys, in one run each, on four cores of a very busy machine.
 
-**Test.** `bugs/cases/p11_backlog_slows_takeover.py`, which shows it by timing. The steps have `a_backlog_that_was_collected_during_a_partition_…` in `scripted/supply/recovery.rs`.
+| | Hand-over at the source | At the destination | Kill at the source | At the destination |
+|---|---|---|---|---|
+| The first three fixes | 200 ms, late | 119 ms | Refused | 189 ms |
+| The first four | 69 ms | 22 ms | 142 ms | 76 ms |
+
+**Cost.** A standby needs as much memory for keys as its active machine. After it has handed over, or been sent a whole copy, it takes at least 3 s for each million keys to build the ledger. A takeover within that time loads the rest first.
+
+**Tests.** `bugs/cases/p11_backlog_slows_takeover.py`, and `a_standby_loads_a_backlog_in_short_steps_…` in `crates/site/core/src/stock/ledger/pages.rs`.

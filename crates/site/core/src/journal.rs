@@ -14,6 +14,9 @@ use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, SE
 /// How long a write that nothing waits for may stay in memory. Erasures are among them.
 pub(crate) const LAZY_DELAY: Micros = 400 * MILLISECOND;
 
+/// A disk's. They are shared with the node that starts from them, so that a takeover need not copy the reserves.
+pub(crate) type Records = std::collections::BTreeMap<RecordKey, std::sync::Arc<crate::Secret>>;
+
 /// Every kind of stored record. The order of the variants is part of the stored format.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Record {

@@ -304,9 +304,10 @@ impl Active {
     pub fn start_node(&mut self, parts: &mut Parts) -> Result<(), DamagedRecord> {
         let is_shared = self.follower.as_ref().is_some_and(|follower| follower.synced >= FIRST_MARK);
         if self.node.is_none() && (is_shared || self.is_alone()) {
-            let Some(stored) = parts.disk.for_node(parts.port.has_partner()) else { return Ok(()) };
+            let start = parts.disk.for_node(parts.port.config.id, parts.port.has_partner())?;
+            let Some((ledger, stored)) = start else { return Ok(()) };
             let env = Env::new(parts.port.config.clone(), (parts.entropy)(), parts.port.now);
-            let mut node = Node::start(env, stored)?;
+            let mut node = Node::start(env, ledger, stored)?;
             node.inherit(std::mem::take(&mut parts.unissued), self.is_heir);
             self.term.iter_mut().for_each(|term| term.tell(parts, &mut node));
             self.node = Some(node);
@@ -392,7 +393,8 @@ impl Active {
         let Some(node) = self.node.take() else { return };
         let cleared = node.status().alarms.into_iter().map(|alarm| Action::Node(Output::Alarm(alarm, false)));
         parts.port.out.extend(cleared);
-        let (batch, unissued) = node.stop(self.is_in_step(parts));
+        let (batch, unissued, ledger) = node.stop(self.is_in_step(parts));
+        parts.disk.preload.discard(ledger);
         self.write(parts, batch);
         if let Some(follower) = &mut self.follower {
             for keys in unissued.chunks(KEYS_PER_ORDER) {

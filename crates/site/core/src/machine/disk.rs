@@ -7,7 +7,8 @@ use super::api::Action;
 use super::port::Port;
 use crate::encoding::encode_secret;
 use crate::env::REQUEST_DEADLINE;
-use crate::journal::{self, Record};
+use crate::journal::{self, Record, Records};
+use crate::stock::{Ledger, Preload};
 use crate::succession::Place;
 use crate::view::register::Note;
 use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey, Secret};
@@ -22,14 +23,12 @@ pub(super) const DISK_HANG: Micros = 1000 * MILLISECOND;
 /// Two disks that are alike end a commit within this long of each other.
 const NOTES_WAIT: Micros = 2 * MILLISECOND;
 
-/// Shared with the node that starts from them, so that a takeover need not copy the reserves.
-pub(super) type Records = BTreeMap<RecordKey, Arc<Secret>>;
-
 #[derive(Default)]
 pub(super) struct Disk {
     /// Every record but this machine's own, with the writes that are not yet durable. A node that is serving without a
     /// standby has no use for it.
     records: Option<Records>,
+    pub preload: Preload,
     pub place: Place,
     /// A node could not start from it, so this process takes no further role.
     pub is_unreadable: bool,
@@ -70,14 +69,37 @@ impl Disk {
         self.records.as_ref()
     }
 
-    /// The records for a node to start from, once all of them are durable.
-    pub fn for_node(&mut self, keep: bool) -> Option<impl Iterator<Item = (RecordKey, Arc<Secret>)>> {
-        if self.durable < self.records_written || self.records.is_none() {
-            return None;
-        }
-        let (taken, position) = (self.records.take_if(|_| !keep), Record::Position.key());
-        let kept = self.records.iter().flatten().map(|(key, value)| (key.clone(), value.clone()));
-        Some(kept.chain(taken.into_iter().flatten()).filter(move |(key, _)| *key != position))
+    /// What a node starts from, once all of it is durable.
+    pub fn for_node(&mut self, me: NodeId, keep: bool) -> Result<Option<(Ledger, Records)>, DamagedRecord> {
+        let Some(records) = self.records.as_ref().filter(|_| self.durable >= self.records_written) else {
+            return Ok(None);
+        };
+        let start = (self.preload.take(me, records)?, self.outside_ledger());
+        self.records.take_if(|_| !keep);
+        Ok(Some(start))
+    }
+
+    /// Loads the ledger at once, and returns the other records that a node would read.
+    pub fn load_ledger(&mut self, me: NodeId) -> Result<Records, DamagedRecord> {
+        self.records.iter().try_for_each(|records| self.preload.finish(me, records))?;
+        Ok(self.outside_ledger())
+    }
+
+    fn outside_ledger(&self) -> Records {
+        let ([keys, pages], position) = (Preload::names(), Record::Position.key());
+        let Some(all) = &self.records else { return Records::new() };
+        let others =
+            all.range(..keys.start).chain(all.range(keys.end..pages.start)).chain(all.range(pages.end..));
+        others
+            .filter(|(name, _)| **name != position)
+            .map(|(name, value)| (name.clone(), value.clone()))
+            .collect()
+    }
+
+    /// Call on every poll.
+    pub fn prepare(&mut self, port: &mut Port, is_running: bool) {
+        let records = self.records.as_ref().filter(|_| !is_running);
+        port.wake = port.wake.min(self.preload.step(port.time(), port.config.id, records));
     }
 
     /// Makes `batch` take the disk to this place, or with none say that it is past its last.
@@ -111,6 +133,7 @@ impl Disk {
             self.records_written = self.written + 1;
         }
         if let Some(records) = &mut self.records {
+            batch.writes.iter().for_each(|(name, _)| self.preload.on_write(name));
             apply(records, batch.writes.iter().cloned());
         }
         self.queued.writes.append(&mut batch.writes);
@@ -133,6 +156,7 @@ impl Disk {
         batch.writes.extend(copy.into_iter().map(|(key, value)| (key, Some(Arc::unwrap_or_clone(value)))));
         batch.writes.extend(position.map(|position| (key, Some(Arc::unwrap_or_clone(position)))));
         self.place = Place::default();
+        self.preload.start_afresh();
         self.write(batch)
     }
 

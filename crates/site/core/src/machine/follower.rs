@@ -3,11 +3,11 @@
 
 use std::ops::Bound;
 
-use super::disk::Records;
 use super::lateness::Transit;
 use super::messages::{Candidate, Follow, Lead, Order, ToPartner};
 use super::port::Port;
 use crate::encoding::encode_secret;
+use crate::journal::Records;
 use crate::wire::RunId;
 use crate::{Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey, SECOND, Secret};
 

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::disk::{Records, apply};
+use super::disk::apply;
 use super::follower::{IDLE_BEAT, OVERDUE};
 use super::lateness::Transit;
 use super::messages::{Call, Follow, Lead, Order, ToPartner};
@@ -11,7 +11,7 @@ use super::parts::Parts;
 use super::reach::ANSWER_WITHIN;
 use crate::encoding::encode_secret;
 use crate::env::STARVED_SLACK;
-use crate::journal::decode;
+use crate::journal::{Records, decode};
 use crate::quorum::list_hash;
 use crate::wire::RunId;
 use crate::{Batch, Denied, Grade, Micros, NodeId, Refusal, SECOND};

@@ -109,7 +109,7 @@ impl Machine {
             State::Active(active.into())
         } else {
             // A damaged record must show now, and not in a takeover.
-            let stored = parts.disk.for_node(true).into_iter().flatten();
+            let stored = parts.disk.load_ledger(parts.port.config.id)?;
             Node::new(parts.port.config.clone(), stored, (parts.entropy)(), now)?;
             State::Waiting(waiting.into())
         };
@@ -217,6 +217,7 @@ impl Machine {
             wants_records,
             matches!(&self.state, State::Active(active) if active.is_committing()),
         );
+        disk.prepare(port, is_running);
         // A waiting machine must notice that what it was told has lapsed.
         port.wake = port.wake.min(port.time() + PATIENCE).min(port.lateness.next_check(port.time()));
         out.append(&mut port.out);

@@ -25,8 +25,6 @@ impl Node {
             Record::Secrets(_)
             | Record::Reserve(..)
             | Record::Frozen(_)
-            | Record::Key(..)
-            | Record::Page(..)
             | Record::Deed(..)
             | Record::Regular(_)
             | Record::Pledge(_)
@@ -35,6 +33,8 @@ impl Node {
             | Record::Visit(_) => self.stocks.load(env, record, value)?,
             Record::Blind(number) => env.blind.load(number, value)?,
             Record::Debts => self.service.caps.load(env.now, value)?,
+            // The ledger has these already.
+            Record::Key(..) | Record::Page(..) => {}
             Record::Position | Record::Note(_) | Record::Recorded(_) => {}
             Record::Retired0 | Record::Retired7 | Record::Retired17 => return None,
         }

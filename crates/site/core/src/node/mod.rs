@@ -16,7 +16,7 @@ use crate::generations::Generations;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::service::Service;
-use crate::stock::{Stocks, Unissued};
+use crate::stock::{Ledger, Preload, Stocks, Unissued};
 use crate::succession::Place;
 use crate::view::register::View;
 use crate::wire::{RunId, StockId};
@@ -62,16 +62,19 @@ impl Node {
         rng: Box<dyn rand::CryptoRng + Send>,
         now: Now,
     ) -> Result<Self, DamagedRecord> {
-        Self::start(Env::new(config, rng, now), stored)
+        let records = stored.into_iter().map(|(name, value)| (name, value.into())).collect();
+        let ledger = Preload::default().take(config.id, &records)?;
+        Self::start(Env::new(config, rng, now), ledger, records)
     }
 
     pub(crate) fn start(
         mut env: Env,
+        ledger: Ledger,
         stored: impl IntoIterator<Item = (RecordKey, impl Into<Arc<Secret>>)>,
     ) -> Result<Self, DamagedRecord> {
         let mut node = Self {
             carrier: Carrier::new(&mut env),
-            stocks: Stocks::new(env.now),
+            stocks: Stocks::new(env.now, ledger),
             service: Service::new(),
             run: env.random(),
             standing: Standing::new(env.now),
@@ -185,10 +188,10 @@ impl Node {
 
     /// Ends the run. Commit the batch after any that is outstanding: it holds the writes that
     /// nothing was waiting for, such as erasures.
-    pub(crate) fn stop(mut self, has_heir: bool) -> (Batch, Unissued) {
+    pub(crate) fn stop(mut self, has_heir: bool) -> (Batch, Unissued, Ledger) {
         self.service.stop(&mut self.env, &mut self.stocks);
         let unissued = self.stocks.stop(&mut self.env, has_heir);
-        (self.env.journal.into_batch(), unissued)
+        (self.env.journal.into_batch(), unissued, self.stocks.common.ledger)
     }
 
     pub(crate) fn inherit(&mut self, unissued: Unissued, is_heir: bool) {

@@ -35,8 +35,8 @@ pub(crate) use context::StockEvent;
 use context::{Common, Context};
 pub(crate) use for_masters::Quota;
 pub(crate) use for_slaves::Finding;
-use ledger::Ledger;
 pub(crate) use ledger::Replay;
+pub(crate) use ledger::{Ledger, Preload};
 pub(crate) use order::Order;
 use table::Table;
 
@@ -61,8 +61,8 @@ pub(crate) struct Stocks {
 }
 
 impl Stocks {
-    pub fn new(now: Micros) -> Self {
-        let (ledger, serials) = (Ledger::default(), Serials::new(now));
+    pub fn new(now: Micros, ledger: Ledger) -> Self {
+        let serials = Serials::new(now);
         let (table, seeker, events, one_copy_since) = Default::default();
         let (keepers, regulars) = Default::default();
         let common = Common { ledger, serials, seeker, keepers, regulars, events };
@@ -73,8 +73,6 @@ impl Stocks {
     pub fn load(&mut self, env: &mut Env, record: Record, value: &[u8]) -> Option<()> {
         let ledger = &mut self.common.ledger;
         match record {
-            // Its holders still have it, if it is unfinished.
-            Record::Key(stock, _) if stock.is_for_guests() => env.journal.delete(record),
             Record::Regular(_) => {
                 let stock = self.common.regulars.load(env.now, value)?;
                 self.table.activate(env, stock).connect(env)
@@ -83,16 +81,6 @@ impl Stocks {
             Record::Deed(stock, id) => ledger.load_deed((stock, id), value)?,
             Record::Terms(stock) => ledger.load_terms(stock, value)?,
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
-            Record::Key(stock, _) | Record::Page(stock, _) => {
-                if stock.peer_of(env.me()).is_some() {
-                    self.table.activate(env, stock);
-                }
-                match record {
-                    Record::Key(_, id) => ledger.load(env, stock, id, journal::decode(value)?, true),
-                    Record::Page(_, page) => ledger.load_page(env, stock, page, value)?,
-                    _ => return None,
-                }
-            }
             Record::Secrets(ChannelId::Stock(stock))
             | Record::Reserve(ChannelId::Stock(stock), _)
             | Record::Pledge(stock)
@@ -158,6 +146,7 @@ impl Stocks {
     /// Every record has been loaded.
     pub fn on_loaded(&mut self, env: &mut Env) {
         self.common.ledger.on_loaded(env);
+        self.common.ledger.stocks_with_keys(env.me()).for_each(|stock| _ = self.table.activate(env, stock));
         self.follow_moves(env, &env.config.moves);
     }
 

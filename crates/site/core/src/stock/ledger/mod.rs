@@ -11,10 +11,12 @@ mod expiry;
 mod finishing;
 mod holdings;
 mod key;
+mod loading;
 mod moved;
 mod owners;
 mod pages;
 mod pairs;
+mod preload;
 mod read;
 mod reconcile;
 mod retries;
@@ -31,6 +33,7 @@ use expiry::Sweeps;
 pub(crate) use key::{HeldKey, Promise, ReadyKey, State, StoredKey};
 use pages::Pages;
 use pairs::Pairs;
+pub(crate) use preload::Preload;
 use read::ReadKeys;
 pub(crate) use retries::Replay;
 use retries::Retries;
@@ -80,6 +83,8 @@ pub(crate) struct Ledger {
     /// Changed since the last tick. Most are read so soon that they need no record of that.
     unstored: Vec<(StockId, KeyId)>,
     has_new_owners: bool,
+    /// Loaded keys that the run must see to as it starts.
+    unsettled: BTreeSet<(StockId, KeyId)>,
     sweeps: Sweeps,
     pub pace: reconcile::Pace,
 }
@@ -118,49 +123,6 @@ impl Ledger {
     pub fn is_caught_up(&self, stock: StockId) -> bool {
         stock.source == stock.destination
             || self.find_account(stock).is_some_and(|account| account.is_caught_up)
-    }
-
-    /// A loaded key gets a whole lifetime again, since no clock is trusted across a restart.
-    pub fn load(
-        &mut self,
-        env: &Env,
-        stock: StockId,
-        untagged: KeyId,
-        stored: StoredKey,
-        has_own_record: bool,
-    ) {
-        let held = HeldKey::new(env.now, stored, State::Loaded, has_own_record);
-        self.account(stock).insert(untagged, held, stock.source == env.me());
-    }
-
-    /// Every record has been loaded.
-    pub fn on_loaded(&mut self, env: &mut Env) {
-        self.settle_terms(env);
-        for (&stock, Account { entries, terms, .. }) in &mut self.accounts {
-            for (&untagged, stored) in entries.iter_mut().map(|(id, held)| (id, &mut held.stored)) {
-                if stored.promise == Promise::Withdrawn {
-                    self.sweeps.end_once_witnessed(env, stock, untagged);
-                }
-                let Some(issued) = &stored.issued else { continue };
-                let at_upgrade = terms.counts_at_upgrade(issued.id, &issued.master, &issued.slave);
-                stored.revoked = at_upgrade.unwrap_or(stored.revoked);
-                match stored.read_under.is_empty() {
-                    true if stock.source == env.me() => {
-                        self.pairs.load(env.now, issued, stored.is_handed_over)
-                    }
-                    false if stock.destination == env.me() => self.read.add(issued),
-                    _ => {}
-                }
-                self.retries.remember(stock, stored);
-            }
-        }
-        self.read.sort_by_id();
-        let wrapped = self.own_keys(env, None).filter(|(_, held)| held.stored.wrap.is_some());
-        for (own, untagged) in Vec::from_iter(wrapped.map(|(place, _)| place)) {
-            self.claim_pads(own, untagged);
-        }
-        self.review_deeds(env, None);
-        self.follow_strays(env);
     }
 
     /// Enters newly bound keys, and holds `value` until they are durable.

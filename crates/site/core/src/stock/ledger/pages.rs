@@ -4,6 +4,8 @@
 //! owners, which are in replies, which have been dropped and which are hybrid.
 //! A key of which more must be stored gets a record of its own, which counts in place of any copy in its page.
 
+use std::ops::Bound::{self, Excluded, Included};
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
@@ -12,7 +14,7 @@ use super::{HeldKey, Issued, Ledger, StoredKey, TagKey};
 use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::wire::{Shares, StockId};
-use crate::{AppName, KeyId, Revoked, Secret};
+use crate::{AppName, KeyId, NodeId, Revoked, Secret};
 
 const PAGE_KEYS: u64 = 64;
 /// A longer key costs more to rewrite with its page than a record of its own does.
@@ -54,7 +56,7 @@ pub(super) struct Pages {
 
 impl Pages {
     pub fn touch(&mut self, stock: StockId, untagged: KeyId) {
-        let page = (stock, untagged.serial() / PAGE_KEYS);
+        let page = (stock, page_of(untagged));
         if self.changed.last() != Some(&page) {
             self.changed.push(page);
         }
@@ -70,6 +72,15 @@ impl Pages {
         stored.key.as_ref().is_some_and(|key| key.len() <= MAX_PAGED_KEY_BYTES)
             && untagged == id_at(stock, untagged.serial())
     }
+}
+
+pub(super) fn page_of(untagged: KeyId) -> u64 {
+    untagged.serial() / PAGE_KEYS
+}
+
+pub(super) fn ids_of_page(page: u64) -> (Bound<KeyId>, Bound<KeyId>) {
+    let first = page.min(page_of(KeyId::before(u64::MAX))) * PAGE_KEYS;
+    (Excluded(KeyId::before(first)), Included(KeyId::before(first + PAGE_KEYS)))
 }
 
 fn id_at(stock: StockId, serial: u64) -> KeyId {
@@ -131,13 +142,14 @@ impl Ledger {
         }
     }
 
-    /// Returns `None` if it is damaged. Keys' own records come first.
-    pub fn load_page(&mut self, env: &Env, stock: StockId, page: u64, value: &[u8]) -> Option<()> {
+    /// Returns how many keys it holds, or `None` if it is damaged. Keys' own records come first.
+    pub(super) fn load_page(&mut self, me: NodeId, stock: StockId, page: u64, value: &[u8]) -> Option<usize> {
         let (lines, rest) = postcard::take_from_bytes::<Vec<Line>>(value).ok()?;
         let (owners, in_replies, drops, hybrid): (Vec<Owner>, u64, Vec<(u8, Dropped)>, u64) =
             journal::decode(rest)?;
         let (mut owners, mut drops) = (owners.into_iter().peekable(), drops.into_iter().peekable());
         let (mut origin, mut pair) = (None, None);
+        let count = lines.len();
         for line in lines {
             origin = line.origin.or(origin);
             let (tag_key, paths) = origin.clone()?;
@@ -155,28 +167,26 @@ impl Ledger {
                 stored = StoredKey { issued, revoked, refuses_single_path, ..stored };
             }
             if self.get(stock, untagged).is_none() {
-                self.load(env, stock, untagged, StoredKey { paths, ..stored }, false);
+                self.load(me, stock, untagged, StoredKey { paths, ..stored }, false);
             }
         }
-        Some(())
+        Some(count)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use proptest::prelude::*;
 
     use super::super::Ending;
     use super::*;
-    use crate::stock::Stocks;
-    use crate::{Grade, NodeId, Priority, RecordKey, journal};
+    use crate::stock::Preload;
+    use crate::{Grade, NodeId, Priority, journal};
 
     const GRADE: Grade = Grade { priority: Priority::Normal, shielded: false };
     const STOCK: StockId = StockId { source: NodeId(0), destination: NodeId(0), grade: GRADE };
 
-    type Disk = BTreeMap<RecordKey, Secret>;
+    type Disk = journal::Records;
 
     fn bind(ledger: &mut Ledger, env: &mut Env, serials: std::ops::Range<u64>) {
         let tag_key = TagKey::random(env);
@@ -189,9 +199,10 @@ mod tests {
         let _ = ledger.bind(env, STOCK, keys, ());
     }
 
-    fn commit(env: &mut Env, disk: &mut Disk) {
+    fn commit(env: &mut Env, disk: &mut Disk, standby: &mut Preload) {
         for (name, value) in std::mem::take(&mut env.journal).into_batch().writes {
-            _ = if let Some(value) = value { disk.insert(name, value) } else { disk.remove(&name) };
+            standby.on_write(&name);
+            _ = if let Some(value) = value { disk.insert(name, value.into()) } else { disk.remove(&name) };
         }
     }
 
@@ -201,20 +212,28 @@ mod tests {
     }
 
     fn reload(env: &mut Env, disk: &Disk) -> Ledger {
-        let mut stocks = Stocks::new(0);
-        for (name, value) in disk {
-            stocks.load(env, journal::decode(name).unwrap(), value.expose()).unwrap();
-        }
-        stocks.common.ledger
+        Preload::default().take(env.me(), disk).unwrap()
     }
 
     #[test]
     fn many_keys_share_a_record() {
         let (mut env, mut ledger, mut disk) = (Env::for_tests(), Ledger::default(), Disk::new());
         bind(&mut ledger, &mut env, 0..640);
-        commit(&mut env, &mut disk);
+        commit(&mut env, &mut disk, &mut Preload::default());
         assert_eq!(disk.len(), 11);
         assert_eq!(keys(&reload(&mut env, &disk)).len(), 640);
+    }
+
+    #[test]
+    fn a_standby_loads_a_backlog_in_short_steps_and_leaves_none_for_the_takeover() {
+        let (mut env, mut disk, mut standby) = (Env::for_tests(), Disk::new(), Preload::default());
+        bind(&mut Ledger::default(), &mut env, 0..10_240);
+        commit(&mut env, &mut disk, &mut standby);
+        let steps = std::iter::successors(Some(0), |now| {
+            Some(standby.step(*now, NodeId(0), Some(&disk))).filter(|next| *next < u64::MAX)
+        });
+        assert_eq!(steps.count(), 10);
+        assert_eq!(keys(&standby.take(NodeId(0), &Disk::new()).unwrap()).len(), 10_240);
     }
 
     proptest! {
@@ -223,7 +242,7 @@ mod tests {
         #[test]
         fn the_disk_holds_just_the_keys_that_the_ledger_does(steps in prop::collection::vec((0..8u8, 0..40u64), 1..60)) {
             let (mut env, mut ledger, mut disk) = (Env::for_tests(), Ledger::default(), Disk::new());
-            let (mut next, mut gone) = (50, Vec::new());
+            let (mut next, mut gone, mut standby) = (50, Vec::new(), Preload::default());
             for (step, number) in steps {
                 let id = id_at(STOCK, next - 1 - number);
                 let key = ledger.get(STOCK, id).and_then(|held| held.stored.key.clone());
@@ -247,7 +266,9 @@ mod tests {
                     }
                     _ => {
                         ledger.store_pages(&mut env);
-                        commit(&mut env, &mut disk);
+                        commit(&mut env, &mut disk, &mut standby);
+                        env.now += number * 100 * crate::MILLISECOND;
+                        standby.step(env.now, env.me(), Some(&disk));
                         let reloaded = reload(&mut env, &disk);
                         prop_assert_eq!(keys(&reloaded), keys(&std::mem::replace(&mut ledger, reload(&mut env, &disk))));
                         let stored = || disk.values().flat_map(|value| value.expose().windows(16));
@@ -255,6 +276,7 @@ mod tests {
                     }
                 }
             }
+            prop_assert_eq!(keys(&standby.take(env.me(), &disk).unwrap()), keys(&reload(&mut env, &disk)));
         }
     }
 }

@@ -134,6 +134,13 @@ impl Pairs {
         if is_handed_over { &mut pair.unread } else { &mut pair.passed }.insert(issued.id);
     }
 
+    pub(super) fn on_loaded(&mut self, now: Micros) {
+        self.0
+            .values_mut()
+            .flat_map(|master| master.by_slave.values_mut())
+            .for_each(|pair| pair.last_issued_at = now);
+    }
+
     pub(super) fn pass(&mut self, issued: &Issued) {
         if let Some(pair) = self.find(issued) {
             pair.passed.extend(pair.awaited.take(&issued.id));

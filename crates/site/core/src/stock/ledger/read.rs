@@ -84,7 +84,7 @@ impl ReadKeys {
 
     /// Keys are loaded stock by stock, and only their IDs still say which are the oldest.
     pub fn sort_by_id(&mut self) {
-        for pair in self.0.values_mut() {
+        for pair in self.0.values_mut().filter(|pair| !pair.turns.values().is_sorted()) {
             std::mem::take(pair).turns.into_keys().for_each(|untagged| pair.add(untagged));
         }
     }

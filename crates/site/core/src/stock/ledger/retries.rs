@@ -84,6 +84,20 @@ impl Retries {
         }
     }
 
+    /// Undoes [`remember`](Self::remember).
+    pub(super) fn unload(&mut self, stored: &StoredKey) {
+        self.release(stored);
+        if let Some(Issued { id, retry: Some(token), .. }) = stored.issued
+            && let Some(reply) = self.replies.get_mut(&(token, stored.revoked))
+        {
+            reply.ids.retain(|other| *other != id);
+        }
+    }
+
+    pub(super) fn into_scrap(self) -> impl Iterator<Item = ()> {
+        self.replies.into_iter().map(drop).chain(self.finished.into_iter().map(drop))
+    }
+
     pub(super) fn await_write(&mut self, stock: StockId, call: Call, stored: Pending) {
         let reply = self.reply(stock, call);
         reply.stored = stored.and(&reply.stored);

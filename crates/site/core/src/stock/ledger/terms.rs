@@ -44,6 +44,8 @@ struct Stored {
 #[derive(Default)]
 pub(super) struct Terms {
     lifetime_s: u64,
+    /// A loaded key gets a whole lifetime from then on, since no clock is trusted across a restart.
+    loaded_at: Micros,
     /// What the source last said that its setting is.
     sources_s: u64,
     /// The longest lifetime of the other node's keys, as far as this session has said.
@@ -63,16 +65,21 @@ pub(super) struct Terms {
 
 impl Terms {
     pub fn expiry(&self, held: &HeldKey) -> Micros {
+        let since = held.since.max(self.loaded_at);
         if held.stored.dropped.is_some() {
-            return held.since + DROPPED_KEPT;
+            return since + DROPPED_KEPT;
         }
         let unissued = if held.may_be_issued_later { UNISSUED_LIFETIME } else { 0 };
-        (held.since + unissued).saturating_add(self.longest_since(held.since).saturating_mul(SECOND))
+        (since + unissued).saturating_add(self.longest_since(since).saturating_mul(SECOND))
+    }
+
+    pub fn precedes_upgrade(&self, untagged: KeyId) -> bool {
+        self.upgrade.as_ref().is_some_and(|upgrade| untagged <= upgrade.last_key)
     }
 
     /// The pair's counts when the key was issued, if its tag cannot say.
     pub fn counts_at_upgrade(&self, id: KeyId, master: &str, slave: &str) -> Option<Revoked> {
-        let upgrade = self.upgrade.as_ref().filter(|upgrade| id.untagged() <= upgrade.last_key)?;
+        let upgrade = self.upgrade.as_ref().filter(|_| self.precedes_upgrade(id.untagged()))?;
         Some(upgrade.counts.of(master, slave))
     }
 
@@ -143,6 +150,7 @@ impl Ledger {
     /// Call once every record has been loaded.
     pub(super) fn settle_terms(&mut self, env: &mut Env) {
         for (stock, account) in self.accounts.iter_mut().filter(|(_, account)| account.holds_keys()) {
+            (account.terms.loaded_at, account.first_expiry) = (env.now, 0);
             if let Some(stored) = &account.terms.stored {
                 account.terms.lifetime_s = stored.longest_s;
             }

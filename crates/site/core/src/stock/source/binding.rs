@@ -175,11 +175,12 @@ impl Source {
     }
 
     pub(super) fn renumber_carried(&mut self, cx: &mut Context, shared: &mut Shared) {
+        // One batch is in flight at a time, so that no request waits behind them all on a slow line.
         // Half of a far stock's stay at hand meanwhile.
         let is_far = shared.is_far(cx.env.now);
         let most = |ready: u32| if is_far { BATCH.min(ready / 2) } else { BATCH };
         if self.bind_paused_until.is_none()
-            && !(is_far && self.ready.is_binding())
+            && !self.ready.is_binding()
             && self.ready.renumber_carried(cx, shared, most)
         {
             self.bind_paused_until = Some(cx.env.now + PAUSE);

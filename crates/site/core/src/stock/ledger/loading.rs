@@ -1,0 +1,108 @@
+//! Enters stored keys in a ledger that no run has yet, and hands it to one.
+//!
+//! A standby [loads](super::preload) a key again whenever its records change, so `unload` must undo all that `load` does.
+//! Anything that few keys need is left until the run starts.
+
+use std::ops::Bound;
+
+use super::{HeldKey, Ledger, Promise, State, StoredKey};
+use crate::env::Env;
+use crate::journal::Record;
+use crate::wire::StockId;
+use crate::{KeyId, NodeId};
+
+impl Ledger {
+    pub(super) fn load(
+        &mut self,
+        me: NodeId,
+        stock: StockId,
+        untagged: KeyId,
+        stored: StoredKey,
+        has_own_record: bool,
+    ) {
+        if stock.is_for_guests() || stored.wrap.is_some() || stored.promise == Promise::Withdrawn {
+            self.unsettled.insert((stock, untagged));
+        }
+        if stock.is_for_guests() {
+            return;
+        }
+        match &stored.issued {
+            Some(issued) if stored.read_under.is_empty() && stock.source == me => {
+                self.pairs.load(0, issued, stored.is_handed_over)
+            }
+            Some(issued) if !stored.read_under.is_empty() && stock.destination == me => self.read.add(issued),
+            _ => {}
+        }
+        self.retries.remember(stock, &stored);
+        let held = HeldKey::new(0, stored, State::Loaded, has_own_record);
+        self.account(stock).insert(untagged, held, stock.source == me);
+    }
+
+    /// Returns how many keys there were.
+    pub(super) fn unload(&mut self, me: NodeId, stock: StockId, ids: (Bound<KeyId>, Bound<KeyId>)) -> usize {
+        let [first, last] = [ids.0, ids.1].map(|bound| bound.map(|id| (stock, id)));
+        self.unsettled.extract_if((first, last), |_| true).for_each(drop);
+        let held = self.find_account(stock).into_iter().flat_map(|account| account.entries.range(ids));
+        let held = Vec::from_iter(held.map(|(untagged, _)| *untagged));
+        held.into_iter().filter_map(|untagged| self.unload_key(me, stock, untagged)).count()
+    }
+
+    fn unload_key(&mut self, me: NodeId, stock: StockId, untagged: KeyId) -> Option<HeldKey> {
+        let held = self.account(stock).remove(untagged, stock.source == me)?;
+        if let Some(issued) = &held.stored.issued {
+            self.pairs.remove(issued, super::Ending::Expired);
+            self.read.remove(issued);
+            self.retries.unload(&held.stored);
+        }
+        Some(held)
+    }
+
+    /// A run starts, and has loaded its other records.
+    pub fn on_loaded(&mut self, env: &mut Env) {
+        self.apply_counts_at_upgrade(env.me());
+        self.settle_terms(env);
+        self.pairs.on_loaded(env.now);
+        for (stock, untagged) in std::mem::take(&mut self.unsettled) {
+            let Some(held) = self.accounts.get(&stock).and_then(|account| account.entries.get(&untagged))
+            else {
+                // A guest's holders still have it, if it is unfinished.
+                env.journal.delete(Record::Key(stock, untagged));
+                continue;
+            };
+            if held.stored.promise == Promise::Withdrawn {
+                self.sweeps.end_once_witnessed(env, stock, untagged);
+            }
+            self.claim_pads(stock, untagged);
+        }
+        self.review_deeds(env, None);
+        self.follow_strays(env);
+    }
+
+    /// Those that this node shares with another.
+    pub fn stocks_with_keys(&self, me: NodeId) -> impl Iterator<Item = StockId> {
+        let holding = self.accounts.iter().filter(|(_, account)| account.holds_keys());
+        holding.map(|(stock, _)| *stock).filter(move |stock| stock.peer_of(me).is_some())
+    }
+
+    fn apply_counts_at_upgrade(&mut self, me: NodeId) {
+        let old = self.accounts.iter().flat_map(|(stock, account)| {
+            account
+                .entries
+                .iter()
+                .take_while(|(untagged, _)| account.terms.precedes_upgrade(**untagged))
+                .filter_map(|(untagged, held)| {
+                    let key = held.stored.issued.as_ref()?;
+                    Some((
+                        *stock,
+                        *untagged,
+                        account.terms.counts_at_upgrade(key.id, &key.master, &key.slave)?,
+                    ))
+                })
+        });
+        for (stock, untagged, revoked) in Vec::from_iter(old) {
+            if let Some(HeldKey { stored, has_own_record, .. }) = self.unload_key(me, stock, untagged) {
+                self.load(me, stock, untagged, StoredKey { revoked, ..stored }, has_own_record);
+            }
+        }
+    }
+}

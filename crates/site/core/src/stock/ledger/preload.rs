@@ -1,0 +1,164 @@
+//! Builds the ledger from a machine's records ahead of need, so that a takeover does not wait for a backlog of keys.
+//!
+//! After one pass through the records, each [page](super::pages) that is written is loaded again once it has been left
+//! alone for a second or two. Most keys are finished by then, and cost a standby nothing.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+use std::ops::Bound::{self, Excluded, Included};
+use std::ops::Range;
+
+use super::Ledger;
+use super::pages::{ids_of_page, page_of};
+use crate::journal::{self, Record, Records};
+use crate::wire::StockId;
+use crate::{DamagedRecord, Grade, KeyId, MILLISECOND, Micros, NodeId, RecordKey, SECOND, Secret};
+
+const KEYS_PER_STEP: usize = 1024;
+const STEP_SPACING: Micros = 3 * MILLISECOND;
+const LEFT_ALONE: Micros = SECOND;
+
+type Page = (StockId, u64);
+
+#[derive(Default)]
+pub(crate) struct Preload {
+    /// `None` while a node has it.
+    building: Option<Building>,
+    /// What is left of ledgers that have had their day. Each item frees a little.
+    scrap: Vec<Box<dyn Iterator<Item = ()> + Send>>,
+    next_step: Micros,
+}
+
+impl Preload {
+    /// The names of the records that it loads. Keys' own come first.
+    pub fn names() -> [Range<RecordKey>; 2] {
+        let stock = StockId { source: NodeId(0), destination: NodeId(0), grade: Grade::default() };
+        let kinds =
+            [Record::Key(stock, KeyId::default()), Record::Page(stock, 0)].map(|record| record.key()[0]);
+        kinds.map(|kind| vec![kind]..vec![kind + 1])
+    }
+
+    pub fn on_write(&mut self, name: &RecordKey) {
+        let Some(building) = &mut self.building else { return };
+        let page = match journal::decode(name) {
+            Some(Record::Key(stock, untagged)) => (stock, page_of(untagged)),
+            Some(Record::Page(stock, page)) => (stock, page),
+            _ => return,
+        };
+        if building.written[0].insert(page) {
+            building.written[1].remove(&page);
+        }
+    }
+
+    /// The records are about to be those of another history, and a ledger remembers the IDs that it has had.
+    pub fn start_afresh(&mut self) {
+        self.building.take().into_iter().for_each(|building| self.discard(building.ledger));
+    }
+
+    pub fn discard(&mut self, mut ledger: Ledger) {
+        let keys = take(&mut ledger.accounts).into_values().flat_map(|account| account.entries).map(drop);
+        let replies = take(&mut ledger.retries).into_scrap();
+        self.scrap.push(Box::new(keys.chain(replies).chain([ledger].into_iter().map(drop))));
+    }
+
+    /// Takes a step if one is due, and returns when the next is. There are no `records` to follow while a node runs.
+    pub fn step(&mut self, now: Micros, me: NodeId, records: Option<&Records>) -> Micros {
+        if now >= self.next_step {
+            self.next_step = now + STEP_SPACING;
+            self.scrap.pop_if(|scrap| scrap.nth(KEYS_PER_STEP).is_none());
+            if let Some(records) = records {
+                let building = self.building.get_or_insert_with(Building::new);
+                building.age(now);
+                building.advance(me, records, KEYS_PER_STEP);
+            }
+        }
+        let has_more = !self.scrap.is_empty() || self.building.as_ref().is_some_and(Building::has_more);
+        if has_more { self.next_step } else { Micros::MAX }
+    }
+
+    /// Loads all that is left.
+    pub fn finish(&mut self, me: NodeId, records: &Records) -> Result<(), DamagedRecord> {
+        let building = self.building.get_or_insert_with(Building::new);
+        building.due.extend(take(&mut building.written).into_iter().flatten());
+        building.advance(me, records, usize::MAX);
+        building.damaged.clone().map_or(Ok(()), |name| Err(DamagedRecord(name)))
+    }
+
+    pub fn take(&mut self, me: NodeId, records: &Records) -> Result<Ledger, DamagedRecord> {
+        self.finish(me, records)?;
+        Ok(self.building.take().expect("it has just been finished").ledger)
+    }
+}
+
+#[derive(Default)]
+struct Building {
+    ledger: Ledger,
+    /// What the first pass has yet to load, last first.
+    unseen: Vec<(Bound<RecordKey>, Bound<RecordKey>)>,
+    /// The pages that were last written in this second, and in the one before.
+    written: [BTreeSet<Page>; 2],
+    next_second: Micros,
+    due: BTreeSet<Page>,
+    damaged: Option<RecordKey>,
+}
+
+impl Building {
+    fn new() -> Self {
+        let unseen =
+            Preload::names().into_iter().rev().map(|names| (Included(names.start), Excluded(names.end)));
+        Self { unseen: unseen.collect(), ..Self::default() }
+    }
+
+    fn has_more(&self) -> bool {
+        !self.unseen.is_empty() || !self.due.is_empty()
+    }
+
+    fn age(&mut self, now: Micros) {
+        if now >= self.next_second {
+            self.next_second = now + LEFT_ALONE;
+            self.due.extend(take(&mut self.written[1]));
+            self.written.swap(0, 1);
+        }
+    }
+
+    fn advance(&mut self, me: NodeId, records: &Records, most_keys: usize) {
+        let mut keys = 0;
+        while let Some(names) = self.unseen.pop() {
+            for (name, value) in records.range(names.clone()) {
+                if keys >= most_keys {
+                    return self.unseen.push((Included(name.clone()), names.1));
+                }
+                keys += self.load(me, name, value);
+            }
+            if self.unseen.is_empty() {
+                self.ledger.read.sort_by_id();
+            }
+        }
+        while keys < most_keys
+            && let Some((stock, page)) = self.due.pop_first()
+        {
+            let (ids, name) = (ids_of_page(page), Record::Page(stock, page).key());
+            keys += 1 + self.ledger.unload(me, stock, ids);
+            let [first, last] = [ids.0, ids.1].map(|bound| bound.map(|id| Record::Key(stock, id).key()));
+            for (name, value) in records.range((first, last)).chain(records.get_key_value(&name)) {
+                keys += self.load(me, name, value);
+            }
+        }
+    }
+
+    /// Returns how many keys the record holds.
+    fn load(&mut self, me: NodeId, name: &RecordKey, value: &Secret) -> usize {
+        let keys = journal::decode(name).and_then(|record| match record {
+            Record::Key(stock, untagged) => {
+                self.ledger.load(me, stock, untagged, journal::decode(value.expose())?, true);
+                Some(1)
+            }
+            Record::Page(stock, page) => self.ledger.load_page(me, stock, page, value.expose()),
+            _ => None,
+        });
+        keys.unwrap_or_else(|| {
+            self.damaged.get_or_insert(name.clone());
+            1
+        })
+    }
+}
