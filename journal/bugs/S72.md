@@ -6,4 +6,4 @@
 
 **Fix.** Only a call whose keys nobody has seen waits for its memos.
 
-**Test.** `a_late_memo_to_a_silent_node_holds_up_no_retry` in `scripted/standbys/sent.rs`.
+**Test.** `a_silent_destination_holds_up_no_retry` in `scripted/standbys/sent.rs`.

@@ -420,7 +420,7 @@ async fn a_removal_that_is_suspended_after_its_last_check_loses_no_key() {
 }
 
 #[tokio::test]
-async fn a_site_with_no_voters_gives_its_keys_shares_while_its_standby_is_removed() {
+async fn a_site_with_no_voters_loses_no_key_that_it_issues_while_its_standby_is_removed() {
     let mut fleet = Fleet::start(&with_standby()).await;
     for machine in ["west", "west.standby"] {
         let path = fleet.dir.join("nodes").join(machine).join("node.toml");

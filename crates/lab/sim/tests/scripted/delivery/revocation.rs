@@ -154,7 +154,10 @@ fn collect_from_a_disk_of_format_4(pair: Pair, at_upgrade: Revoked, later: Revok
     // Nor did it say whose each key was.
     let down = net.kill(A, DiskFate::Empty);
     net.wait(SECOND);
-    forget_recordings(&mut net, A);
+    // A key within the node comes back only by its deed.
+    if home != A {
+        forget_recordings(&mut net, A);
+    }
     net.end(down);
     net.wait(10 * SECOND);
     let down = EVERY_NODE.map(|node| net.kill(node, DiskFate::Kept));

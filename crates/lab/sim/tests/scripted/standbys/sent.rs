@@ -1,4 +1,4 @@
-//! The memos of keys that were sent to their master while a standby covered them.
+//! The tokens of keys that were sent to their master while a standby covered them.
 
 use keybraid_core::{SECOND, Served};
 use keybraid_sim::world::{DiskFate, Fault, Which};
@@ -27,7 +27,7 @@ fn a_retry_gets_keys_that_were_sent_before_the_standby_was_removed() {
 }
 
 #[test]
-fn a_late_memo_to_a_silent_node_holds_up_no_retry() {
+fn a_silent_destination_holds_up_no_retry() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b().with(|request| request.retry = Some([7; 16])));
     net.world().add_standby(A);
     net.rekey_for(2 * SECOND, &Pair::new(1, A, B));
