@@ -2,9 +2,9 @@
 //!
 //! Links, stocks and calls learn that only here. The protocols that decide it report here.
 
+use crate::Micros;
 use crate::facts::{Fate, Ticket};
 use crate::journal::Journal;
-use crate::Micros;
 
 /// The second member of the node's view, which shows that no copy of this run serves too.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -60,7 +60,8 @@ impl Common {
 
     /// Whether the pair's other orders have used the room that this one had, or its slave has turned out to be blind.
     pub fn is_outdated(&self, env: &Env, Order { request, pad_for, .. }: &Order) -> bool {
-        pad_for.is_none() && (self.ledger.pairs.exceeds_quota(env, request) || env.blind.must_spare_slave(request))
+        pad_for.is_none()
+            && (self.ledger.pairs.exceeds_quota(env, request) || env.blind.must_spare_slave(request))
     }
 
     /// With bound keys of its own stock.

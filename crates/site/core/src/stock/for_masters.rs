@@ -70,8 +70,12 @@ impl Stocks {
         }
         self.common.ledger.untie_if_foreign(env, request, call);
         match self.common.ledger.unfinished_of(call) {
-            Some((stock, ids)) if self.awaits_word_of(env, request, stock, &ids) => Replay::Wait(WaitingFor::Recovery),
-            Some((stock, ids)) if self.awaits_wraps(env, request, stock, &ids) => Replay::Wait(WaitingFor::Key),
+            Some((stock, ids)) if self.awaits_word_of(env, request, stock, &ids) => {
+                Replay::Wait(WaitingFor::Recovery)
+            }
+            Some((stock, ids)) if self.awaits_wraps(env, request, stock, &ids) => {
+                Replay::Wait(WaitingFor::Key)
+            }
             _ => self.common.ledger.replay(env, call, request.count),
         }
     }

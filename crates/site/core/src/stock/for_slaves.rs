@@ -76,7 +76,7 @@ impl Stocks {
         if let Err(denied) = claimed {
             return Finding::Denied(denied);
         }
-        if held.stored.is_closed_to(request.retry) {
+        if held.stored.stage.is_closed_to(request.retry) {
             return Finding::Denied(Denied::NotFound);
         }
         if held.stored.single_path && request.is_blind {
@@ -87,7 +87,7 @@ impl Stocks {
             return Finding::Unsure(WaitingFor::Recovery);
         }
         let may_be_stale = ledger.may_be_stale(env, place, untagged);
-        let is_unconfirmed = held.state.awaits_evidence(request) && held.stored.read_under.is_empty();
+        let is_unconfirmed = held.state.awaits_evidence(request) && !held.stored.stage.is_read();
         self.common.ledger.on_asked(place, untagged);
         if !is_whole || may_be_stale {
             self.ask_for(env, place, untagged, !request.refuse_single_path);

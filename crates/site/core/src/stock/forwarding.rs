@@ -13,12 +13,12 @@
 
 use std::collections::BTreeMap;
 
-use super::ledger::{Ending, Ledger, StoredKey};
+use super::ledger::{Ending, Ledger, Stage, StoredKey};
 use super::shared::Shared;
 use super::visits::{Visits, holders};
 use crate::env::{Env, MAX_WAITING};
 use crate::serials::Serials;
-use crate::wire::{Issued, ForwardingMessage, KeyClaim, Sighting, StockId};
+use crate::wire::{ForwardingMessage, Issued, KeyClaim, Sighting, StockId};
 use crate::{
     AppName, AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, Moves, NodeId, Progress, Refusal,
     SECOND,
@@ -278,8 +278,7 @@ impl Seeker {
             *arrived = Some(history.earlier.len());
             self.searches.get_mut(&claim.slave).into_iter().for_each(|searches| _ = searches.remove(claim));
             key.single_path |= visit.single_path;
-            key.read_under.retain(|token| !visit.read_under.contains(token));
-            key.read_under.extend(visit.read_under);
+            key.stage.catch_up(&Stage::of(false, false, visit.read_under));
             self.visits.update(env, claim, |visit| visit.single_path = key.single_path);
             ledger.restore(env, guests, id, key);
         }
@@ -343,7 +342,7 @@ pub(super) fn sight(
     let claimed = ledger.check_claim(env, stock, claim);
     if claimed == Err(Denied::WrongPair) {
         Some(Sighting::WrongPair)
-    } else if claimed.is_err() || held.stored.is_closed_to(claim.retry) {
+    } else if claimed.is_err() || held.stored.stage.is_closed_to(claim.retry) {
         Some(Sighting::Finished)
     } else if ledger.may_be_stale(env, stock, untagged) {
         None

@@ -98,7 +98,8 @@ impl Keepers {
     pub fn gather(&mut self, env: &Env, order: Order, issued: Vec<Place>) {
         let unasked = self.ranked(env, order.request.grade);
         let (unanswered, asked_at, pads, last_came_at, refusal) = Default::default();
-        let gathering = Gathering { order, issued, unasked, unanswered, asked_at, pads, last_came_at, refusal };
+        let gathering =
+            Gathering { order, issued, unasked, unanswered, asked_at, pads, last_came_at, refusal };
         self.orders.insert(self.next_number, gathering);
         self.next_number += 1;
     }
@@ -127,7 +128,8 @@ impl Keepers {
 
     /// Whether this call has too few pads left to hope for, or another has just had.
     pub fn is_short(&self, now: Micros, number: u64) -> bool {
-        now < self.short_until || self.orders.get(&number).is_some_and(|it| it.issued.is_empty() && !it.can_succeed())
+        now < self.short_until
+            || self.orders.get(&number).is_some_and(|it| it.issued.is_empty() && !it.can_succeed())
     }
 
     pub fn advance(&mut self, env: &mut Env) -> Vec<Step> {
@@ -193,8 +195,12 @@ impl Gathering {
             && (self.unanswered < lacking || env.reached(self.asked_at + ASK_ANOTHER_AFTER))
         {
             let key_bytes = self.order.request.key_bytes + Wrap::CHECK_BYTES as u32;
-            let request =
-                IssueRequest { slave_node: keeper.destination, key_bytes, retry: None, ..self.order.request.clone() };
+            let request = IssueRequest {
+                slave_node: keeper.destination,
+                key_bytes,
+                retry: None,
+                ..self.order.request.clone()
+            };
             steps.push(Step::Ask(Order { request, pad_for: Some(number), ..self.order }));
             self.unasked.pop();
             (self.unanswered, self.asked_at) = (self.unanswered + 1, env.now);

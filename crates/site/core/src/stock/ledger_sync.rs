@@ -150,7 +150,7 @@ impl LedgerSync {
         match ledger.get(shared.id, id).map(|held| &held.stored) {
             Some(stored) if stored.key.is_none() => _ = self.lost_by_both.insert(id),
             Some(stored) if !ledger.expires_soon(shared.id, id) => {
-                self.restoring.owe(id, stored.is_handed_over)
+                self.restoring.owe(id, stored.stage.is_handed_over())
             }
             _ => {}
         }
@@ -216,7 +216,7 @@ impl LedgerSync {
     /// A source records a key as expired unless it hears that its slave has been sent it.
     pub fn on_finished(env: &mut Env, ledger: &mut Ledger, shared: &mut Shared, ids: Vec<KeyId>) {
         let was_sent =
-            |id: &KeyId| ledger.get(shared.id, *id).is_some_and(|held| held.stored.may_be_delivered());
+            |id: &KeyId| ledger.get(shared.id, *id).is_some_and(|held| held.stored.stage.may_be_delivered());
         let sent = Vec::from_iter(ids.iter().copied().filter(was_sent));
         if !shared.channel.leads && !sent.is_empty() {
             shared.send(LedgerMessage::Collected(sent));

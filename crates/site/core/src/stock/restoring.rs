@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::from_fn;
 
 use super::context::{Common, Context};
-use super::ledger::{Ledger, StoredKey, TagKey};
+use super::ledger::{Ledger, Stage, StoredKey, TagKey};
 use super::payload;
 use super::shared::Shared;
 use super::shipping::{Contents, Purpose, Resent, Shipment, is_settling};
@@ -179,7 +179,7 @@ impl Restoring {
                 let cut = KeySpans { id: key.id, spans, single_path, paths: Some(stored.paths.clone()) };
                 let mixing = if stored.is_hybrid { Mixing::Mixed } else { Mixing::Unmixed };
                 if let Some(binding) = shared.binding(vec![cut], tag_key, mixing) {
-                    shared.send(RestoringMessage::Restore(binding, stored.read_under.clone()));
+                    shared.send(RestoringMessage::Restore(binding, stored.stage.tokens().to_vec()));
                 }
             }
         }
@@ -201,7 +201,9 @@ impl Restoring {
         for (id, stored) in shared.take_keys(&binding) {
             let is_awaited = ledger.get(shared.id, id).is_some_and(|held| held.stored.key.is_none());
             let takes_one_path = self.asked.remove(&id).unwrap_or(false);
-            match stored.map(|stored| StoredKey { read_under: read_under.clone(), ..stored }) {
+            match stored
+                .map(|stored| StoredKey { stage: Stage::of(false, false, read_under.clone()), ..stored })
+            {
                 Some(stored) if !is_awaited => seeker.admit(env, ledger, shared.channel.peer, id, stored),
                 None if !is_awaited => {}
                 Some(stored) => {
@@ -225,9 +227,7 @@ impl Restoring {
         let mut keys = self.candidates(cx.env.now, &cx.common.ledger, shared, turn);
         if turn == Turn::HandedOver(Priority::Normal) {
             let ledger = &cx.common.ledger;
-            keys.retain(|key| {
-                ledger.get(key.stock, key.id).is_some_and(|it| it.stored.read_under.is_empty())
-            });
+            keys.retain(|key| ledger.get(key.stock, key.id).is_some_and(|it| !it.stored.stage.is_read()));
         }
         let route_for = |key: &Candidate| {
             // Each part needs a byte for each lane.
@@ -294,7 +294,7 @@ impl Restoring {
         for id in next {
             let wish = self.wanted.get(&id).copied();
             match copy(ledger, shared, id) {
-                Some((_, stored)) if is_urgent && stored.is_handed_over && wish.is_none() => {
+                Some((_, stored)) if is_urgent && stored.stage.is_handed_over() && wish.is_none() => {
                     self.handed_over.extend(self.uncollected.take(&id))
                 }
                 Some((stock, stored @ StoredKey { key: Some(key), .. })) => candidates.push(Candidate {

@@ -57,7 +57,8 @@ impl Stocks {
     /// Makes new keys for a pair at this node, under these pads if there are any.
     pub(super) fn issue_within_node(&mut self, env: &mut Env, order: Order, pads: Vec<Taken>) {
         let own = order.request.stock_at(env.me());
-        let is_held = |(stock, ids): &Taken| ids.iter().all(|id| self.common.ledger.get(*stock, *id).is_some());
+        let is_held =
+            |(stock, ids): &Taken| ids.iter().all(|id| self.common.ledger.get(*stock, *id).is_some());
         if self.common.is_outdated(env, &order) || !pads.iter().all(is_held) {
             pads.into_iter().for_each(|taken| self.give_back(env, taken));
             return self.common.put_back(order);
@@ -67,7 +68,8 @@ impl Stocks {
             return self.common.refuse(&order, Refusal::CatchingUp);
         };
         let tag_key = TagKey::random(env);
-        let mut make = || StoredKey::new(env.random_secret(order.request.key_bytes as usize), &tag_key, false);
+        let mut make =
+            || StoredKey::new(env.random_secret(order.request.key_bytes as usize), &tag_key, false);
         let keys = ids.iter().map(|id| (*id, make())).collect();
         _ = self.common.ledger.bind(env, own, keys, ());
         self.spend(env, &order, &pads);
@@ -79,13 +81,21 @@ impl Stocks {
 
     /// Those of these keys that were issued on the strength of a second machine, which no longer has them for certain.
     fn exposed(&self, env: &Env, stock: StockId, ids: &[KeyId]) -> Vec<Place> {
-        let is_bare = |held: &HeldKey| held.stored.wrap.is_none() && !held.stored.may_be_delivered();
+        let is_bare = |held: &HeldKey| held.stored.wrap.is_none() && !held.stored.stage.may_be_delivered();
         let ids = ids.iter().filter(|_| stock.destination == env.me() && Ledger::needs_wraps(env));
-        ids.filter(|id| self.common.ledger.get(stock, **id).is_some_and(is_bare)).map(|id| (stock, *id)).collect()
+        ids.filter(|id| self.common.ledger.get(stock, **id).is_some_and(is_bare))
+            .map(|id| (stock, *id))
+            .collect()
     }
 
     /// Whether a retry must wait for these keys to be wrapped. They are.
-    pub(super) fn awaits_wraps(&mut self, env: &Env, request: &IssueRequest, stock: StockId, ids: &[KeyId]) -> bool {
+    pub(super) fn awaits_wraps(
+        &mut self,
+        env: &Env,
+        request: &IssueRequest,
+        stock: StockId,
+        ids: &[KeyId],
+    ) -> bool {
         let keys = self.exposed(env, stock, ids);
         let Some(&(_, first)) = keys.first() else { return false };
         if !self.common.keepers.is_for_issued(|id| id == first) {
@@ -111,7 +121,8 @@ impl Stocks {
     fn order_pads(&mut self, env: &Env, request: IssueRequest, keys: Vec<Place>) {
         let request = IssueRequest { slave_node: env.me(), count: keys.len() as u32, retry: None, ..request };
         let (arrived, deadline, wait) = (env.now, env.now + REQUEST_DEADLINE, Default::default());
-        let order = Order { id: RequestId(0), request, arrived, deadline, wait, is_charged: true, pad_for: None };
+        let order =
+            Order { id: RequestId(0), request, arrived, deadline, wait, is_charged: true, pad_for: None };
         self.common.keepers.gather(env, order, keys);
     }
 
@@ -123,10 +134,14 @@ impl Stocks {
         for step in steps {
             match step {
                 Step::Ask(pads) => self.order(env, pads),
-                Step::Gathered(order, keys, pads) if keys.is_empty() => self.issue_within_node(env, order, pads),
+                Step::Gathered(order, keys, pads) if keys.is_empty() => {
+                    self.issue_within_node(env, order, pads)
+                }
                 Step::Gathered(order, keys, pads) => self.wrap_issued(env, &order, &keys, &pads),
                 Step::Refused(order, keys, refusal) if keys.is_empty() => self.common.refuse(&order, refusal),
-                Step::Refused(..) => self.passes.iter_mut().for_each(|it| it.next_step = env.now + AFTER_REFUSAL),
+                Step::Refused(..) => {
+                    self.passes.iter_mut().for_each(|it| it.next_step = env.now + AFTER_REFUSAL)
+                }
                 Step::GiveBack(taken) => self.give_back(env, taken),
             }
         }

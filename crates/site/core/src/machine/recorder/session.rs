@@ -8,8 +8,8 @@ use super::{PART_BYTES, repeat_at, send};
 use crate::facts::{Fate, Ticket};
 use crate::journal::LAZY_DELAY;
 use crate::machine::port::Port;
-use crate::wire::Place;
 use crate::view::register::Member;
+use crate::wire::Place;
 use crate::wire::{self, Entry, Incarnation, Position, RecorderMessage};
 use crate::{MILLISECOND, Micros, Node, SECOND};
 

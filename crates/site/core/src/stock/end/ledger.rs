@@ -43,7 +43,9 @@ impl End {
             }
             (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
             (Dropped(keys), Some(_)) => self.ledger_sync.on_dropped(env, &mut common.ledger, shared, keys),
-            (Owners(keys), None) => keys.into_iter().for_each(|key| common.ledger.on_owner(env, shared.id, key)),
+            (Owners(keys), None) => {
+                keys.into_iter().for_each(|key| common.ledger.on_owner(env, shared.id, key))
+            }
             // These are for the other end.
             (Dropped(_), None) | (Owners(_), Some(_)) => {}
         }

@@ -17,7 +17,7 @@ impl Ledger {
         let (KeyClaim { id, master, slave, revoked, .. }, tag_key) = (claim, &held.stored.tag_key);
         let down_from = |count: u32| (count.saturating_sub(EARLIER_HOLDERS)..=count).rev();
         let is_nameless = held.stored.issued.as_ref().is_some_and(|it| it.id == *id && it.slave.is_empty())
-            && !held.stored.read_under.is_empty();
+            && held.stored.stage.is_read();
         let issued_at = match self.accounts[&stock].terms.counts_at_upgrade(*id, master, slave) {
             // It has no pair or tag key, and is closed to all but one token. That names its caller, unless a peer sends it.
             Some(counts) if is_nameless && env.config.moves.of(slave).is_none() => Some(counts),

@@ -21,9 +21,9 @@ fn deed_of(untagged: KeyId, stored: &StoredKey) -> Deed {
         revoked: stored.revoked,
         refuses_single_path: stored.refuses_single_path,
         is_renewed: stored.promise == Promise::Renewed,
-        is_in_reply: stored.is_in_reply,
-        is_handed_over: stored.is_handed_over,
-        read_under: stored.read_under.clone(),
+        is_in_reply: stored.stage.may_be_delivered(),
+        is_handed_over: stored.stage.is_handed_over(),
+        read_under: stored.stage.tokens().to_vec(),
         single_path: stored.single_path,
         is_hybrid: stored.is_hybrid,
         wrap: stored.wrap.clone(),
@@ -63,7 +63,11 @@ impl Parked {
 
     pub fn of_call(&self, call: Call) -> Vec<Place> {
         let Some((&first, _)) = self.deeds.first_key_value() else { return Vec::new() };
-        self.by_call.range((call, first)..).take_while(|(it, _)| *it == call).map(|(_, place)| *place).collect()
+        self.by_call
+            .range((call, first)..)
+            .take_while(|(it, _)| *it == call)
+            .map(|(_, place)| *place)
+            .collect()
     }
 
     pub fn wrap_of(&self, place: Place) -> Option<&Wrap> {
@@ -72,7 +76,10 @@ impl Parked {
 
     /// The keys within this node that are yet to be unwrapped.
     pub fn wrapped(&self) -> impl Iterator<Item = (&Place, &Deed)> {
-        self.deeds.iter().take_while(|_| !self.by_pad.is_empty()).filter(|(_, deed)| deed.facts.wrap.is_some())
+        self.deeds
+            .iter()
+            .take_while(|_| !self.by_pad.is_empty())
+            .filter(|(_, deed)| deed.facts.wrap.is_some())
     }
 }
 
@@ -163,7 +170,12 @@ impl Ledger {
     /// This key has come or gone, which its own deed may be waiting for, or that of a key under it.
     pub(super) fn review_deeds_of(&mut self, env: &mut Env, place: Place) {
         self.review_deed(env, place);
-        self.parked.by_pad.get(&place).copied().into_iter().for_each(|wrapped| self.review_deed(env, wrapped));
+        self.parked
+            .by_pad
+            .get(&place)
+            .copied()
+            .into_iter()
+            .for_each(|wrapped| self.review_deed(env, wrapped));
     }
 
     /// If a deed is parked there, believes it, gives it up or seeks its key.
@@ -185,7 +197,8 @@ impl Ledger {
             (None, None) if self.is_gone(env, place) => (false, None),
             (None, None) => return self.to_compare.extend(stock.peer_of(env.me()).map(|_| stock)),
         };
-        let (is_held, Deed { mut facts, .. }) = (held.is_some(), self.parked.remove(place).expect("it is parked"));
+        let (is_held, Deed { mut facts, .. }) =
+            (held.is_some(), self.parked.remove(place).expect("it is parked"));
         env.journal.delete(Record::Deed(stock, untagged));
         if is_believed {
             if let Some(key) = unwrapped {
@@ -219,7 +232,9 @@ impl Ledger {
             stored.promise = Promise::Renewed;
         }
         stored.refuses_single_path |= facts.refuses_single_path;
-        stored.is_in_reply |= facts.is_in_reply;
+        if facts.is_in_reply {
+            stored.stage.put_in_reply();
+        }
         stored.single_path |= facts.single_path;
         let age = |wrap: &Option<Box<Wrap>>| wrap.as_ref().map(|wrap| wrap.former_pads.len());
         if age(&facts.wrap) > age(&stored.wrap) {

@@ -28,7 +28,7 @@ impl Ledger {
         let untold = std::mem::take(&mut self.account(stock).untold_drops);
         let word = |untagged| {
             let stored = &self.get(stock, untagged)?.stored;
-            Some((untagged, stored.dropped?.after_s, stored.may_be_delivered()))
+            Some((untagged, stored.dropped?.after_s, stored.stage.may_be_delivered()))
         };
         untold.into_iter().filter_map(word).collect()
     }

@@ -205,7 +205,7 @@ impl Ledger {
         let Some(HeldKey { stored, .. }) = self.get_mut(stock, untagged) else { return false };
         let is_on_offer = stock.source == env.me()
             && stored.call().is_some()
-            && !stored.may_be_delivered()
+            && !stored.stage.may_be_delivered()
             && !stored.is_revoked(env);
         if is_on_offer && std::mem::replace(&mut stored.promise, Promise::Withdrawn) != Promise::Withdrawn {
             self.store_alone(env, stock, untagged);
@@ -257,5 +257,5 @@ impl Ledger {
 
 /// Whether this node is its destination, and knows of no reply with it.
 fn is_waiting_here(env: &Env, stock: StockId, held: &HeldKey) -> bool {
-    stock.peer_of(env.me()) == Some(stock.source) && !held.stored.may_be_delivered()
+    stock.peer_of(env.me()) == Some(stock.source) && !held.stored.stage.may_be_delivered()
 }

@@ -16,9 +16,6 @@ use crate::planted::{self, Bug};
 use crate::wire::StockId;
 use crate::{AuditEvent, CollectRequest, KeyId, Progress, RetryToken, Served};
 
-/// Several replies with one key can be on their way at once, but hardly this many.
-const MAX_TOKENS: usize = 16;
-
 impl Ledger {
     /// Every key must be here, whole and this pair's. [`on_replied`](Self::on_replied) follows.
     pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> Served {
@@ -34,7 +31,7 @@ impl Ledger {
             let is_one_of_several = matches!(state, State::Sent(_) | State::Dropped(_));
             let reply = state.retried_by(request).unwrap_or_else(|| {
                 taker.audit(env, AuditEvent::Delivered, key.len(), stored);
-                let is_repeat = has_travelled || *state != State::Fresh || stored.is_handed_over;
+                let is_repeat = has_travelled || *state != State::Fresh || stored.stage.is_handed_over();
                 Reply { token: request.retry, is_repeat, is_one_of_several }
             });
             *state = State::Sent(Reply { is_one_of_several, ..reply });
@@ -44,9 +41,8 @@ impl Ledger {
             served.single_path |= stored.single_path;
             served.possible_repeat |= reply.is_repeat;
             served.keys.push((id, key));
-            let (is_first, has_own_record) = (!stored.may_be_delivered(), *has_own_record);
-            stored.is_in_reply = true;
-            if !stored.is_handed_over {
+            let (is_first, has_own_record) = (stored.stage.put_in_reply(), *has_own_record);
+            if !stored.stage.is_handed_over() {
                 self.account(stock).sending.insert(id.untagged());
             }
             if is_first {
@@ -78,8 +74,12 @@ impl Ledger {
                 (Progress::Unsent | Progress::Unknown, State::Fresh) => {
                     stored.issued.clone().iter().for_each(|issued| self.pairs.pass(issued))
                 }
-                (Progress::Unsent | Progress::Unknown, State::Sent(reply)) if !stored.is_handed_over => {
-                    stored.is_in_reply = reply.is_repeat || progress == Progress::Unknown;
+                (Progress::Unsent | Progress::Unknown, State::Sent(reply))
+                    if !stored.stage.is_handed_over() =>
+                {
+                    if !reply.is_repeat && progress == Progress::Unsent {
+                        stored.stage.take_back();
+                    }
                     // The report can also be of a second reply to its master, which has a token and is at this node.
                     let may_be_masters = stock.source == env.me()
                         && stored.issued.as_ref().is_some_and(|key| key.retry.is_some());
@@ -102,7 +102,7 @@ impl Ledger {
         if matches!(held.state, State::InDoubt | State::Dropped(_)) {
             held.state = State::Sent(Reply { token: None, is_repeat: true, is_one_of_several: true });
         }
-        if !held.stored.is_handed_over {
+        if !held.stored.stage.is_handed_over() {
             env.counters.keys_delivered += 1;
             self.on_collected(stock, untagged);
             if stock.source != stock.destination {
@@ -120,10 +120,10 @@ impl Ledger {
     fn on_read(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, token: Option<RetryToken>) {
         self.on_written(env, stock, untagged);
         let Some(HeldKey { stored, state, .. }) = self.get(stock, untagged) else { return };
-        let newly_read = stored.issued.clone().filter(|_| stored.read_under.is_empty());
+        let newly_read = stored.issued.clone().filter(|_| !stored.stage.is_read());
         // The slave may have dropped the reply that was read, and be waiting for a later one.
         let last = if let State::Sent(reply) = state { reply.token } else { None };
-        let has_token = token.or(last).is_some() || !stored.read_under.is_empty();
+        let has_token = token.or(last).is_some() || stored.stage.is_read();
         match has_token {
             true => {
                 token.into_iter().chain(last).for_each(|token| self.keep_for(env, stock, untagged, token))
@@ -153,10 +153,9 @@ impl Ledger {
     pub fn on_read_under(&mut self, stock: StockId, untagged: KeyId, token: RetryToken) -> bool {
         self.on_collected(stock, untagged);
         let Some(HeldKey { stored, .. }) = self.get_mut(stock, untagged) else { return false };
-        if stored.read_under.contains(&token) || stored.read_under.len() >= MAX_TOKENS {
+        if !stored.stage.read_under(token) {
             return false;
         }
-        stored.read_under.push(token);
         stored.issued.clone().iter().for_each(|issued| _ = self.pairs.remove(issued, Ending::Collected));
         self.unstored.push((stock, untagged));
         true
@@ -168,7 +167,7 @@ impl Ledger {
         let Some(held) = account.entries.get_mut(&untagged) else { return };
         // Only a source counts keys as issued.
         account.uncollected -= usize::from(account.issued > 0 && held.is_uncollected());
-        let is_news = !std::mem::replace(&mut held.stored.is_handed_over, true);
+        let is_news = held.stored.stage.hand_over();
         self.leave_quota(stock, untagged);
         if is_news && stock.source == stock.destination {
             self.on_wrapped_key_sent((stock, untagged));
@@ -177,7 +176,7 @@ impl Ledger {
 
     /// The same, by another node, which may be out of reach when the key ends.
     pub fn on_sent_elsewhere(&mut self, stock: StockId, untagged: KeyId) {
-        if self.get(stock, untagged).is_some_and(|held| !held.stored.is_handed_over) {
+        if self.get(stock, untagged).is_some_and(|held| !held.stored.stage.is_handed_over()) {
             self.unstored.push((stock, untagged));
         }
         self.on_collected(stock, untagged);

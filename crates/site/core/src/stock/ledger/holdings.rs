@@ -8,7 +8,8 @@ use crate::wire::StockId;
 impl Ledger {
     /// None says whether its stock is in step.
     pub fn holdings(&self, env: &Env) -> impl Iterator<Item = (StockId, Holding)> {
-        let can_wrap = !env.config.topology.neighbours(env.me()).is_empty() && !env.config.witnesses.is_empty();
+        let can_wrap =
+            !env.config.topology.neighbours(env.me()).is_empty() && !env.config.witnesses.is_empty();
         self.accounts.iter().filter(|(stock, _)| !stock.is_for_guests()).map(move |(&stock, account)| {
             let StockId { source, destination, grade } = stock;
             let (mut issued, mut unclaimed, mut pads, mut unwrapped) = (0, 0, 0, 0);
@@ -16,7 +17,7 @@ impl Ledger {
                 let key = &held.stored;
                 match source == env.me() {
                     true => issued += u64::from(held.may_be_issued()),
-                    false if key.issued.is_some() || key.is_handed_over => issued += 1,
+                    false if key.issued.is_some() || key.stage.is_handed_over() => issued += 1,
                     false => unclaimed += 1,
                 }
                 pads += u64::from(self.is_needed_pad(env, (stock, untagged)));

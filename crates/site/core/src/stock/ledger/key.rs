@@ -1,8 +1,8 @@
 //! One bound key, as it is stored and as it is kept in memory.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::TagKey;
+use super::{Stage, TagKey};
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::wire::{Issued, Shares, Wrap};
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
 /// A token belongs to the holders that the pair's names had when it was first used.
 pub(crate) type Call = (RetryToken, Revoked);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct StoredKey {
     /// `None` if it was lost with a disk or dropped, until the other node has sent it again.
     pub key: Option<Secret>,
@@ -20,19 +20,14 @@ pub(crate) struct StoredKey {
     pub single_path: bool,
     /// Whose it is. The slave's node learns that when it hands the key over, or [is told](super::owners).
     pub issued: Option<Issued>,
-    /// A reply with it has been written to its slave.
-    pub is_handed_over: bool,
+    pub stage: Stage,
     /// Kept at both nodes, so that either's trail can name the relays.
     pub paths: Shares,
     /// The counts that go with `issued`.
     pub revoked: Revoked,
-    /// If there are any, it has been read, and only calls with these tokens can have it.
-    pub read_under: Vec<RetryToken>,
     /// Its master would not have taken it over one path.
     pub refuses_single_path: bool,
     pub wrap: Option<Box<Wrap>>,
-    /// It has been put in a reply to its slave. That is stored with the trail's entry, before the reply leaves.
-    pub is_in_reply: bool,
     pub dropped: Option<Dropped>,
     pub promise: Promise,
     /// No relay or keeper has had its bytes [unmixed](crate::hybrid).
@@ -62,11 +57,6 @@ impl StoredKey {
         Some((self.issued.as_ref()?.retry?, self.revoked))
     }
 
-    /// If so, it is not recorded as expired.
-    pub fn may_be_delivered(&self) -> bool {
-        self.is_in_reply || self.is_handed_over
-    }
-
     pub fn is_lost(&self) -> bool {
         self.key.is_none() && self.dropped.is_none()
     }
@@ -75,10 +65,29 @@ impl StoredKey {
         let revocations = &env.config.revocations;
         self.issued.as_ref().is_some_and(|key| revocations.since(&key.master, &key.slave, self.revoked))
     }
+}
 
-    /// Whether it has been read, by another call than one with this token.
-    pub fn is_closed_to(&self, retry: Option<RetryToken>) -> bool {
-        !self.read_under.is_empty() && retry.is_none_or(|token| !self.read_under.contains(&token))
+/// Its record has the stage in three places, since that has grown field by field.
+impl Serialize for StoredKey {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { key, tag_key, single_path, issued, stage, paths, revoked, refuses_single_path, .. } = self;
+        let Self { wrap, dropped, promise, is_hybrid, is_untrailed, .. } = self;
+        let head =
+            (key, tag_key, single_path, issued, stage.is_handed_over(), paths, revoked, stage.tokens());
+        let tail =
+            (refuses_single_path, wrap, stage.may_be_delivered(), dropped, promise, is_hybrid, is_untrailed);
+        (head, tail).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for StoredKey {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (head, tail) = Deserialize::deserialize(deserializer)?;
+        let (key, tag_key, single_path, issued, is_handed_over, paths, revoked, read_under) = head;
+        let (refuses_single_path, wrap, may_be_delivered, dropped, promise, is_hybrid, is_untrailed) = tail;
+        let stage = Stage::of(may_be_delivered, is_handed_over, read_under);
+        let head = Self { key, tag_key, single_path, issued, stage, paths, revoked, ..Self::default() };
+        Ok(Self { refuses_single_path, wrap, dropped, promise, is_hybrid, is_untrailed, ..head })
     }
 }
 
@@ -202,6 +211,6 @@ impl HeldKey {
     }
 
     pub(super) fn is_uncollected(&self) -> bool {
-        self.may_be_issued() && !self.stored.is_handed_over && !self.is_pad
+        self.may_be_issued() && !self.stored.stage.is_handed_over() && !self.is_pad
     }
 }

@@ -27,10 +27,10 @@ impl Ledger {
             return;
         }
         match &stored.issued {
-            Some(issued) if stored.read_under.is_empty() && stock.source == me => {
-                self.pairs.load(0, issued, stored.is_handed_over)
+            Some(issued) if !stored.stage.is_read() && stock.source == me => {
+                self.pairs.load(0, issued, stored.stage.is_handed_over())
             }
-            Some(issued) if !stored.read_under.is_empty() && stock.destination == me => self.read.add(issued),
+            Some(issued) if stored.stage.is_read() && stock.destination == me => self.read.add(issued),
             _ => {}
         }
         self.retries.remember(stock, &stored);

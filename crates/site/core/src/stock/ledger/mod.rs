@@ -20,6 +20,7 @@ mod preload;
 mod read;
 mod reconcile;
 mod retries;
+mod stage;
 mod strays;
 mod sums;
 mod tag;
@@ -37,6 +38,7 @@ pub(crate) use preload::Preload;
 use read::ReadKeys;
 pub(crate) use retries::Replay;
 use retries::Retries;
+pub(crate) use stage::Stage;
 pub(crate) use sums::{MAX_PARTS, Sums};
 pub(crate) use tag::TagKey;
 
@@ -116,7 +118,8 @@ impl Ledger {
     }
 
     pub fn uncollected(&self) -> u64 {
-        self.accounts.values().map(|account| account.uncollected as u64).sum::<u64>() + self.parked.wrapped().count() as u64
+        self.accounts.values().map(|account| account.uncollected as u64).sum::<u64>()
+            + self.parked.wrapped().count() as u64
     }
 
     /// Whether this node knows of every key of the stock that its source does.
@@ -168,14 +171,10 @@ impl Ledger {
 
     /// Enters a key, or just its ID, that this node had lost.
     pub fn restore(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, mut stored: StoredKey) {
-        stored.is_handed_over = !stored.read_under.is_empty();
         if let Some(lost) = self.remove(env, stock, untagged) {
-            stored.is_handed_over |= lost.stored.is_handed_over;
+            stored.stage.catch_up(&lost.stored.stage);
             (stored.issued, stored.revoked) = (lost.stored.issued, lost.stored.revoked);
-            (stored.promise, stored.is_in_reply) = (lost.stored.promise, lost.stored.is_in_reply);
-            let earlier =
-                lost.stored.read_under.into_iter().filter(|token| !stored.read_under.contains(token));
-            stored.read_under.extend(Vec::from_iter(earlier));
+            stored.promise = lost.stored.promise;
         }
         self.restore_terms(env, stock);
         let is_pad = self.pads.contains_key(&(stock, untagged));
@@ -252,7 +251,7 @@ impl Ledger {
         }
         if let Some(issued) = &stored.issued {
             self.read.remove(issued);
-            let was_uncollected = self.pairs.remove(issued, ending) && !stored.may_be_delivered();
+            let was_uncollected = self.pairs.remove(issued, ending) && !stored.stage.may_be_delivered();
             if let Some(key) = stored.key.as_ref().filter(|_| was_uncollected && ending == Ending::Expired) {
                 env.counters.keys_expired += 1;
                 issued.audit(env, AuditEvent::Expired, key.len(), &stored);
@@ -269,7 +268,10 @@ impl Ledger {
     /// is retired, nothing will ever say, and it goes out as any loaded key does: marked as a possible repeat.
     pub fn may_be_stale(&self, env: &Env, stock: StockId, untagged: KeyId) -> bool {
         if stock.source == stock.destination {
-            return self.pads_of((stock, untagged)).into_iter().any(|(at, pad)| self.may_be_stale(env, at, pad));
+            return self
+                .pads_of((stock, untagged))
+                .into_iter()
+                .any(|(at, pad)| self.may_be_stale(env, at, pad));
         }
         self.may_be_behind(env, stock)
             && !stock.peer_of(env.me()).is_some_and(|peer| env.is_retired(peer))

@@ -63,6 +63,6 @@ impl Ledger {
         let parked = self.parked.wrapped().map(|(_, deed)| &deed.facts).filter(|facts| {
             !facts.is_handed_over && facts.issued.as_ref().is_none_or(|issued| *issued.slave == *slave)
         });
-        (may_be_theirs.filter(|key| !key.is_handed_over).count() + parked.count()) as u64
+        (may_be_theirs.filter(|key| !key.stage.is_handed_over()).count() + parked.count()) as u64
     }
 }

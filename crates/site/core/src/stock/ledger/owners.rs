@@ -20,9 +20,9 @@ impl Ledger {
 
     /// The destination does not know whose the key is. Returns whether it is to be told.
     pub fn tell_owner_again(&mut self, stock: StockId, untagged: KeyId) -> bool {
-        let is_known = self.get(stock, untagged).is_some_and(|HeldKey { stored, .. }| {
-            !stored.is_handed_over && stored.issued.is_some()
-        });
+        let is_known = self
+            .get(stock, untagged)
+            .is_some_and(|HeldKey { stored, .. }| !stored.stage.is_handed_over() && stored.issued.is_some());
         if is_known {
             self.account(stock).untold_owners.push_front((0, untagged));
         }

@@ -117,7 +117,7 @@ impl Ledger {
                 }
                 let is_new = origin.replace((&stored.tag_key.0, &stored.paths)) != origin;
                 let place = (id.serial() % PAGE_KEYS) as u8;
-                in_replies |= u64::from(stored.is_in_reply) << place;
+                in_replies |= u64::from(stored.stage.may_be_delivered()) << place;
                 hybrid |= u64::from(stored.is_hybrid) << place;
                 drops.extend(stored.dropped.map(|dropped| (place, dropped)));
                 if let Some(Issued { id, master, slave, .. }) = stored.issued.clone() {
@@ -155,7 +155,9 @@ impl Ledger {
             let (tag_key, paths) = origin.clone()?;
             let untagged = id_at(stock, page.checked_mul(PAGE_KEYS)? + u64::from(line.place) % PAGE_KEYS);
             let mut stored = StoredKey::new(Secret::copy_of(line.key), &tag_key, line.single_path);
-            stored.is_in_reply = in_replies >> (untagged.serial() % PAGE_KEYS) & 1 == 1;
+            if in_replies >> (untagged.serial() % PAGE_KEYS) & 1 == 1 {
+                stored.stage.put_in_reply();
+            }
             stored.is_hybrid = hybrid >> (untagged.serial() % PAGE_KEYS) & 1 == 1;
             if let Some((_, dropped)) = drops.next_if(|(place, _)| *place == line.place) {
                 (stored.key, stored.dropped) = (None, Some(dropped));

@@ -85,10 +85,10 @@ impl Ledger {
             let listed = Listed {
                 step: id.serial() - std::mem::replace(&mut last, id.serial()).min(id.serial()),
                 is_whole: stored.key.is_some(),
-                is_delivered: stored.may_be_delivered() && (stock.source != env.me() || *is_pad),
+                is_delivered: stored.stage.may_be_delivered() && (stock.source != env.me() || *is_pad),
                 has_owner: stored.issued.is_some(),
                 dropped_after_s: stored.dropped.map(|dropped| dropped.after_s),
-                read_under: stored.read_under.clone(),
+                read_under: stored.stage.tokens().to_vec(),
             };
             bytes += encoding::size(&listed);
             listing.keys.push(listed);

@@ -186,7 +186,7 @@ impl Ledger {
             return Replay::Gone;
         }
         let (stock, mut waiting) = (reply.stock, Vec::from_iter(ids.iter().map(|id| id.untagged())));
-        waiting.retain(|id| self.get(stock, *id).is_some_and(|held| !held.stored.is_handed_over));
+        waiting.retain(|id| self.get(stock, *id).is_some_and(|held| !held.stored.stage.is_handed_over()));
         let ends_soon = |held| self.accounts[&stock].terms.expiry(held) < env.now + TIME_TO_COLLECT;
         if waiting
             .iter()
@@ -212,7 +212,8 @@ impl Ledger {
         if let (true, Some(issued), Some(key)) = (is_untrailed, &stored.issued, &stored.key) {
             issued.audit(env, AuditEvent::Issued, key.len(), stored);
         }
-        !stored.is_handed_over && std::mem::replace(&mut stored.promise, Promise::Renewed) != Promise::Renewed
+        !stored.stage.is_handed_over()
+            && std::mem::replace(&mut stored.promise, Promise::Renewed) != Promise::Renewed
             || is_untrailed
     }
 
@@ -248,7 +249,8 @@ impl Ledger {
     /// only a deed gave it, unless they are bound with a home of its slave, on its terms.
     pub fn untie_if_foreign(&mut self, env: &mut Env, request: &IssueRequest, call: Call) {
         let Some((stock, ids)) = self.unfinished_of(call) else { return };
-        let has_lived_there = |history: &History| history.former_homes().any(|home| home == stock.destination);
+        let has_lived_there =
+            |history: &History| history.former_homes().any(|home| home == stock.destination);
         let is_fit = stock.destination == request.slave_node
             || env.config.moves.of(&request.slave).is_some_and(has_lived_there)
                 && (stock.grade.shielded || !request.grade.shielded);

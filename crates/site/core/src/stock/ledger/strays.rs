@@ -70,7 +70,7 @@ impl Ledger {
                 let home = env.config.moves.of(slave).map(|history| history.home);
                 let Some(home) = home.filter(|home| *home != stock.destination) else { continue };
                 self.strays.next_look = Some(env.now + NAMED_EVERY);
-                if !key.read_under.is_empty() && !env.is_retired(home) {
+                if key.stage.is_read() && !env.is_retired(home) {
                     let (id, master, slave, revoked) = (*id, master.clone(), slave.clone(), key.revoked);
                     let claim =
                         KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false };
@@ -109,7 +109,7 @@ impl Ledger {
         for untagged in finished.iter().map(|claim| claim.id.untagged()) {
             let copies = [StockId::of_guest(untagged), self.locate_own(env.me(), untagged)];
             for stock in copies.into_iter().flatten() {
-                if self.get(stock, untagged).is_some_and(|held| !held.stored.read_under.is_empty()) {
+                if self.get(stock, untagged).is_some_and(|held| held.stored.stage.is_read()) {
                     self.finish(env, stock, untagged, Ending::Collected);
                 }
             }

@@ -82,7 +82,8 @@ impl Sums {
 
 /// The same at both ends only if neither has anything to tell the other of this key.
 fn digest(serial: u64, stored: &StoredKey, is_source: bool) -> u128 {
-    let is_delivered = if is_source { stored.is_handed_over } else { stored.may_be_delivered() };
+    let is_delivered =
+        if is_source { stored.stage.is_handed_over() } else { stored.stage.may_be_delivered() };
     let has_owner = is_delivered || stored.issued.is_some();
     // A key that both ends lack is news to each.
     let lacking_end = if stored.key.is_some() { 0 } else { 1 + u8::from(is_source) };
@@ -90,8 +91,8 @@ fn digest(serial: u64, stored: &StoredKey, is_source: bool) -> u128 {
     hash.update([is_delivered.into(), has_owner.into(), lacking_end]);
     // The two ends may have heard of the tokens in different orders.
     hash.update(
-        stored.read_under.iter().fold(0, |all, token| all ^ u128::from_le_bytes(*token)).to_le_bytes(),
+        stored.stage.tokens().iter().fold(0, |all, token| all ^ u128::from_le_bytes(*token)).to_le_bytes(),
     );
-    hash.update([stored.read_under.len() as u8]);
+    hash.update([stored.stage.tokens().len() as u8]);
     u128::from_le_bytes(*hash.finalize().first_chunk().expect("SHA-256 gives 32 bytes"))
 }

@@ -53,16 +53,20 @@ impl Ledger {
                 && env.config.own_mask.as_ref().is_none_or(|mask| wrap.mask == Some(mask.mask_name()))
                 && wrap.pads.iter().all(|pad| !self.is_gone(env, *pad) && !env.is_retired(pad.0.destination))
         };
-        held.stored.key.is_some() && held.may_be_issued() && !held.stored.wrap.as_deref().is_some_and(is_sound)
+        held.stored.key.is_some()
+            && held.may_be_issued()
+            && !held.stored.wrap.as_deref().is_some_and(is_sound)
     }
 
     /// Wraps a key under these unissued ones, whose bytes are then spent. Returns `None` if it or any of them has gone.
     pub fn wrap(&mut self, env: &mut Env, (own, untagged): Place, pads: Vec<Place>) -> Option<()> {
-        let (stored, parts, mask) = (&self.get(own, untagged)?.stored, self.held_pads(&pads)?, &env.config.own_mask);
+        let (stored, parts, mask) =
+            (&self.get(own, untagged)?.stored, self.held_pads(&pads)?, &env.config.own_mask);
         let (tag_key, key) = (&stored.tag_key.0, stored.key.as_ref()?.expose());
         let mut text = Secret::concat(&[tag_key, key, &check_value(untagged, tag_key, key)]);
         apply(&mut text, untagged, &parts, mask.as_ref())?;
-        let (paths, is_marked) = (paths_of(&parts), parts.len() == 1 || parts.iter().any(|pad| pad.single_path));
+        let (paths, is_marked) =
+            (paths_of(&parts), parts.len() == 1 || parts.iter().any(|pad| pad.single_path));
         let (mask, key_bytes) = (mask.as_ref().map(Mixer::mask_name), key.len());
         let stored = &mut self.get_mut(own, untagged)?.stored;
         let former_pads = stored.wrap.take().map(|it| [it.former_pads, it.pads].concat()).unwrap_or_default();
@@ -76,7 +80,12 @@ impl Ledger {
     }
 
     /// The same for a key that has been issued. A retry that gets it waits for the write.
-    pub fn wrap_issued(&mut self, env: &mut Env, place @ (own, untagged): Place, pads: Vec<Place>) -> Option<()> {
+    pub fn wrap_issued(
+        &mut self,
+        env: &mut Env,
+        place @ (own, untagged): Place,
+        pads: Vec<Place>,
+    ) -> Option<()> {
         self.wrap(env, place, pads)?;
         self.store_alone(env, own, untagged);
         let stored = env.journal.once_durable(());
@@ -98,7 +107,9 @@ impl Ledger {
                 || is_shielded(untagged) && !stock.grade.shielded
                 || self.is_gone(env, pad)
                 || self.pads.get(&pad).is_some_and(|of| *of != untagged)
-                || self.get(stock, id).is_some_and(|it| it.state == State::Fresh || it.stored.issued.is_some())
+                || self
+                    .get(stock, id)
+                    .is_some_and(|it| it.state == State::Fresh || it.stored.issued.is_some())
         };
         if !is_possible || wrap.pads.iter().any(is_spent) {
             return Unwrapped::Never;
@@ -147,7 +158,7 @@ impl Ledger {
     /// Marks the pads of a key that is held, and whose wrap is believed.
     pub(super) fn claim_pads(&mut self, own: StockId, untagged: KeyId) {
         let Some(HeldKey { stored, .. }) = self.get(own, untagged) else { return };
-        let is_handed_over = stored.is_handed_over;
+        let is_handed_over = stored.stage.is_handed_over();
         for pad @ (stock, id) in Vec::from_iter(all_pads(stored)) {
             self.pads.insert(pad, untagged);
             let account = self.account(stock);
@@ -163,7 +174,7 @@ impl Ledger {
     /// Its keepers are to hear of that, so that its pads give way to others if they must be sent again.
     pub(super) fn on_wrapped_key_sent(&mut self, place: Place) {
         for (stock, pad) in self.pads_of(place) {
-            if self.get(stock, pad).is_some_and(|held| !held.stored.is_handed_over) {
+            if self.get(stock, pad).is_some_and(|held| !held.stored.stage.is_handed_over()) {
                 self.on_sent_elsewhere(stock, pad);
                 self.account(stock).collected.push(pad);
             }
@@ -172,14 +183,21 @@ impl Ledger {
 
     /// A key of this source's has been finished. Pads end with their key. A keeper finishes one only on this node's
     /// word, so then a disk that may be old has outlived its key.
-    pub(super) fn finish_wrap(&mut self, env: &mut Env, place @ (stock, _): Place, stored: &StoredKey, ending: Ending) {
+    pub(super) fn finish_wrap(
+        &mut self,
+        env: &mut Env,
+        place @ (stock, _): Place,
+        stored: &StoredKey,
+        ending: Ending,
+    ) {
         for pad @ (stock, id) in all_pads(stored) {
             self.pads.remove(&pad);
             self.finish(env, stock, id, Ending::Unused);
         }
         let Some(id) = self.pads.remove(&place) else { return };
         let own = StockId::holding(id, env.me()).expect("this node numbered it");
-        let is_inherited = self.get(own, id).is_some_and(|it| matches!(it.state, State::Loaded | State::InDoubt));
+        let is_inherited =
+            self.get(own, id).is_some_and(|it| matches!(it.state, State::Loaded | State::InDoubt));
         if ending == Ending::Reported && self.may_be_old(env, stock) && is_inherited {
             self.on_outdated(own, id);
             self.finish(env, own, id, Ending::Reported);
