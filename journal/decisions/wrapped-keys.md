@@ -50,4 +50,4 @@ The test of hybrid keys had to leave the holder out of its attacker. It now leav
 ## What the search found
 
 With memos gone, 6 of 4,600 seeds failed, none of them among the 500 within the fault budget. In four the judge did not yet know that a recorder holds tokens, or that a returning standby takes its place.
-In the other two an empty disk never learnt its last view, so it asked no recorder: its sole witness had been emptied too (2199023256825), or it started under a wholly new list (2199023257465, as in [S70](../bugs/S70.md)). Keepers needed no view.
+In the other two an empty disk never learnt its last view, so it asked no recorder: its sole witness had been emptied too (2199023256825), or it started under a wholly new list (2199023257465, as in [S70](../bugs/S70.md)). Keepers needed no view. Settings now keep their former lists, which mends the second. The first is a limit, past the budget.
