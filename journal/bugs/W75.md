@@ -8,6 +8,6 @@
 
 **Fix.** An earlier run's keys within the node that have no shares count for no more than an unknown token: the keepers are asked, and later keys that they name win. The first ones are untied from the token, and expire.
 
-**Cost.** While its disk may be old, a node makes such a retry [wait for its neighbours](../../docs/keepers.md#finding-them-again) as it does a new call.
+**Cost.** While its disk may be old, a node makes such a retry [wait for its neighbours](../../docs/keepers.md#deeds) as it does a new call.
 
 **Test.** `a_retry_gets_the_keys_that_its_call_started_again_for` in `scripted/standbys/exposed.rs`.
