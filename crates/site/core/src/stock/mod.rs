@@ -129,7 +129,10 @@ impl Stocks {
         self.common.seeker.follow_moves(env, &mut self.common.ledger);
         self.common.ledger.on_reconfigured(env, env.config.revocations != before.revocations);
         let for_wraps = |it: &Config| (it.topology.retired.len(), it.own_mask.as_ref().map(Mixer::mask_name));
-        self.common.ledger.may_lack_wraps |= for_wraps(&env.config) != for_wraps(before);
+        if for_wraps(&env.config) != for_wraps(before) {
+            self.common.ledger.may_lack_wraps = true;
+            self.common.ledger.review_deeds(env, None);
+        }
         if env.config.limits.key_lifetime_s != before.limits.key_lifetime_s {
             self.table.each(|end| end.shared.tell_lifetime(env));
         }

@@ -23,7 +23,8 @@ impl End {
         // Neither end then has a key that the other must hear of before a later one is bound.
         let is_blank = hello.secrets.is_empty()
             && !cx.common.ledger.holds_keys(shared.id)
-            && !cx.env.tenure.may_have_lost_calls();
+            && !cx.common.ledger.parked.has_any_of(shared.id)
+            && !cx.env.tenure.disk_may_be_old();
         if is_blank
             && shared.is_far(cx.env.now)
             && !shared.channel.is_open()

@@ -40,7 +40,7 @@ fn pads_of(deed: &Deed) -> impl Iterator<Item = Place> {
 }
 
 #[derive(Default)]
-pub(super) struct Parked {
+pub(crate) struct Parked {
     deeds: BTreeMap<Place, Deed>,
     by_call: BTreeSet<(Call, Place)>,
     by_pad: BTreeMap<Place, Place>,
@@ -68,6 +68,13 @@ impl Parked {
             .take_while(|(it, _)| *it == call)
             .map(|(_, place)| *place)
             .collect()
+    }
+
+    /// Whether any deed waits for a key of this stock.
+    pub fn has_any_of(&self, stock: StockId) -> bool {
+        let first = (stock, KeyId::default());
+        let next = [self.deeds.range(first..).next().map(|it| it.0), self.by_pad.range(first..).next().map(|it| it.0)];
+        next.into_iter().flatten().any(|place| place.0 == stock)
     }
 
     pub fn wrap_of(&self, place: Place) -> Option<&Wrap> {
@@ -154,7 +161,7 @@ impl Ledger {
     }
 
     /// Those that wait for keys of one stock, or all.
-    pub(super) fn review_deeds(&mut self, env: &mut Env, of: Option<StockId>) {
+    pub fn review_deeds(&mut self, env: &mut Env, of: Option<StockId>) {
         let Parked { deeds, by_pad, .. } = &self.parked;
         let places = match of.map(|stock| (stock, KeyId::default())) {
             None => Vec::from_iter(deeds.keys().copied()),

@@ -93,7 +93,6 @@ impl Ledger {
                 account.first_expiry = 0;
             }
         }
-        self.review_deeds(env, None);
         self.begin_sweeps(env);
     }
 

@@ -71,7 +71,7 @@ pub(crate) struct Ledger {
     pages: Pages,
     pub pairs: Pairs,
     pub retries: Retries,
-    parked: deeds::Parked,
+    pub parked: deeds::Parked,
     /// Each with the key that is [wrapped](wraps) under it.
     pads: BTreeMap<Place, KeyId>,
     /// Some key within this node may have come to need a new wrap.
