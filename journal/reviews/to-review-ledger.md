@@ -31,3 +31,4 @@ None has had an independent check. Paths are under `crates/lab` or `crates/keybr
 | Two `a_node_that_has_lost_its_disk_does_not_retire_…` | The refusal comes from the node's own count, and has other words |
 | C17, L21, L15 | Their tests assert the limit that the threat model states. C17's is deleted, since `a_key_goes_only_to_its_slave_and_only_once` sends the same bytes. |
 | L78 | [Its proof](../bugs/L78.md#what-is-proved) is new, with a test of just that history |
+| `the_seeds_of_open_bugs_…` | S60's seed shows its first symptom again, a moved slave that waits |
