@@ -233,6 +233,8 @@ impl Loaded {
             self.directory.revoke(&self.revoked.applications);
         }
         self.drop_retired_links();
+        // Further revocations are no mere amendment, and `only_amends` goes by whether the map is shared.
+        Arc::make_mut(&mut self.core.topology);
         let (certs, grants) = (&self.revoked.certs, &self.revoked.withdrawn.grants);
         if (certs.len(), grants) != (before.0, &before.1) {
             let trust = self.trust.without(certs)?;
