@@ -95,4 +95,4 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 
 ## Unfinished
 
-[unfinished/](unfinished) has changes that have not landed, each as a patch with a page on where it stands.
+`unfinished/` has changes that have not landed, each as a patch with a page on where it stands.

@@ -24,4 +24,3 @@ async fn a_key_is_hidden_from_a_sole_neighbour_and_outlives_its_machine_and_bund
     run_in(&up.dir, "admin replace n0").succeeds();
     pair.collect(&waiting).await;
 }
-

@@ -8,10 +8,10 @@ use std::process::Command;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use keybraid_config::admin_api::{HOLDINGS_PATH, Holdings};
-use keybraid_core::{Node, Now};
 use keybraid_cluster::{IdentityFiles, Layout, Operator};
 use keybraid_config::admin_api::TAKE_OVER_PATH;
+use keybraid_config::admin_api::{HOLDINGS_PATH, Holdings};
+use keybraid_core::{Node, Now};
 use keybraid_core::{NodeId, Role};
 use keybraid_etsi::Request;
 use keybraid_model::{Link, Network};
@@ -185,18 +185,23 @@ async fn a_key_within_one_node_is_wrapped_under_its_shares_of_format_5() {
     let machine = released.path("machines/west");
     let config = keybraid_config::Loaded::read(&machine.join("node.toml")).unwrap().core;
     let key = std::fs::read(machine.join("storage.key")).unwrap();
-    let (_, records) = Store::open_for(Some(&config), &machine.join("data"), &key, Retention::default()).unwrap();
+    let (_, records) =
+        Store::open_for(Some(&config), &machine.join("data"), &key, Retention::default()).unwrap();
     // The keys, and then the pads, of a node that starts from the records that `keep` accepts.
     let counts = |keep: fn(&[u8]) -> bool| {
         let rng = Box::new(<rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0));
-        let (records, now) = (records.iter().filter(|it| keep(&it.0)).cloned(), Now { micros: 0, unix_ms: 0 });
+        let (records, now) =
+            (records.iter().filter(|it| keep(&it.0)).cloned(), Now { micros: 0, unix_ms: 0 });
         let held = Node::new(config.clone(), records, rng, now).unwrap().holdings();
         let within = held.iter().filter(|it| it.source == it.destination);
         (within.map(|it| it.issued).sum::<u64>(), held.iter().map(|it| it.pads).sum::<u64>())
     };
     assert_eq!(counts(|_| true), (1, 2));
     // Without its own record or page, the shares make it up, or its deed's seal would be wrong.
-    assert_eq!(counts(|name| !matches!(name, [5 | 11, source, destination, ..] if source == destination)), (1, 2));
+    assert_eq!(
+        counts(|name| !matches!(name, [5 | 11, source, destination, ..] if source == destination)),
+        (1, 2)
+    );
 }
 
 #[tokio::test]

@@ -172,7 +172,9 @@ impl Loaded {
         }
         let listed = Arc::new(listed);
         let own_mask = match (own_mask(folder)?, update.mask.as_deref()) {
-            (None, sent @ Some(_)) => Some(files.parse(Path::new(MASK_FILE), sent, |it| parse_mask(it.as_bytes()))?),
+            (None, sent @ Some(_)) => {
+                Some(files.parse(Path::new(MASK_FILE), sent, |it| parse_mask(it.as_bytes()))?)
+            }
             (own, _) => own,
         };
         let loaded = Self {

@@ -99,6 +99,7 @@ impl Update {
     }
 
     pub(super) fn has_own_files(&self) -> bool {
-        [&self.settings, &self.cert, &self.key, &self.mask].iter().any(|it| it.is_some()) || !self.device_files.is_empty()
+        [&self.settings, &self.cert, &self.key, &self.mask].iter().any(|it| it.is_some())
+            || !self.device_files.is_empty()
     }
 }

@@ -7,7 +7,8 @@ mod shipment;
 mod stock;
 
 use keybraid_core::wire::{
-    BindingMessage, Body, ChannelId, Confirmation, HybridMessage, LedgerMessage, LinkMessage, Message, Packet, PoolMessage, RelayMessage, RestoringMessage, RunId, ShippingMessage,
+    BindingMessage, Body, ChannelId, Confirmation, HybridMessage, LedgerMessage, LinkMessage, Message,
+    Packet, PoolMessage, RelayMessage, RestoringMessage, RunId, ShippingMessage,
 };
 use keybraid_core::{LinkEnds, NodeId};
 use rustc_hash::FxHashMap;

@@ -248,7 +248,10 @@ impl Stocks {
                 it.stock == *stock && stock.source == own.source && it.bytes.len() == known.without_pads.len()
             };
             let Some(bound) = self.bound.remove(pad).filter(is_fit) else {
-                return Err((Kind::KeyBytesReused, format!("wrapped {id} under a pad that is used, short or unbound")));
+                return Err((
+                    Kind::KeyBytesReused,
+                    format!("wrapped {id} under a pad that is used, short or unbound"),
+                ));
             };
             known.has_two_paths &= bound.has_two_paths;
             known.is_shielded &= stock.grade.shielded;

@@ -43,7 +43,11 @@ impl Watch {
         let (is_deed, held, went_with_disks, was_erased) = Default::default();
         let key = Sighting { ends, id, is_deed, held, went_with_disks, was_erased };
         let pad = |&(stock, id): &Place| Sighting { ends: (ends.0, stock.destination), id, ..key };
-        let deed = recorder.filter(|_| !pads.is_empty()).map(|recorder| Sighting { ends: (ends.0, recorder), is_deed: true, ..key });
+        let deed = recorder.filter(|_| !pads.is_empty()).map(|recorder| Sighting {
+            ends: (ends.0, recorder),
+            is_deed: true,
+            ..key
+        });
         Self { key, parts: pads.iter().map(pad).chain(deed).collect() }
     }
 
@@ -76,7 +80,9 @@ impl Sighting {
             let own = (ends.0, ends.0);
             let name = (DEED_RECORD, stock_of(own, id), id.untagged());
             own_record(disk, own, id).is_some()
-                || [encode(name), encode((RECORDED_RECORD, ends.0, name))].iter().any(|it| disk.contains_key(it))
+                || [encode(name), encode((RECORDED_RECORD, ends.0, name))]
+                    .iter()
+                    .any(|it| disk.contains_key(it))
         };
         let mut is_anywhere = false;
         for (node, held) in [ends.0, ends.1].into_iter().zip(&mut self.held) {

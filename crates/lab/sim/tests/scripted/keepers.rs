@@ -423,7 +423,8 @@ fn shortage_is_raised_for_a_refused_call_and_not_for_a_refused_pad() {
 fn alter(net: &mut Net, node: NodeId, bytes: &[u8]) {
     let down = net.kill(node, DiskFate::Kept);
     let find = |value: &Secret| value.expose().windows(bytes.len()).position(|run| run == bytes);
-    let (name, at) = net.world().disk(node).iter().find_map(|(name, value)| Some((name.clone(), find(value)?))).unwrap();
+    let (name, at) =
+        net.world().disk(node).iter().find_map(|(name, value)| Some((name.clone(), find(value)?))).unwrap();
     net.world().record_mut(node.into(), &name).unwrap().expose_mut()[at] ^= 1;
     net.end(down);
 }

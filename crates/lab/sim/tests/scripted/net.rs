@@ -9,7 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keybraid_core::view::register;
-use keybraid_core::wire::{Place, Wrap, Frame, MachineMessage, Message, Packet, Question, RelayMessage, ViewMessage};
+use keybraid_core::wire::{
+    Frame, MachineMessage, Message, Packet, Place, Question, RelayMessage, ViewMessage, Wrap,
+};
 use keybraid_core::{
     Alarm, AlarmKind, AlarmSubject, CollectRequest, Denied, Grade, IssueRequest, Limits, LinkEnds,
     LinkStatus, MILLISECOND, MachineId, Micros, NodeId, NodeStatus, Refusal, RequestId, SECOND, Secret,
@@ -389,8 +391,11 @@ impl Net {
 
     /// The latest wrap of the first of these keys, and the recorder that it was sent to.
     pub fn wrap_of(&self, keys: &Served) -> Option<(NodeId, Wrap)> {
-        let mut deeds = self.sent.iter().rev().flat_map(|it| it.packet.deeds().into_iter().map(|deed| (it.to, deed)));
-        deeds.find_map(|(to, ((_, id), deed))| Some((to, *deed.facts.wrap.filter(|_| id == keys.keys[0].0.untagged())?)))
+        let mut deeds =
+            self.sent.iter().rev().flat_map(|it| it.packet.deeds().into_iter().map(|deed| (it.to, deed)));
+        deeds.find_map(|(to, ((_, id), deed))| {
+            Some((to, *deed.facts.wrap.filter(|_| id == keys.keys[0].0.untagged())?))
+        })
     }
 
     pub fn pads_of(&self, keys: &Served) -> Vec<Place> {

@@ -76,7 +76,8 @@ impl Departure {
         let mut deadline = started;
         loop {
             let stocks = self.former.holdings(survivor).await?.stocks;
-            let count = stocks.context("its partner is active no longer")?.iter().map(|it| it.unwrapped).sum();
+            let count =
+                stocks.context("its partner is active no longer")?.iter().map(|it| it.unwrapped).sum();
             self.awaits_keys.set(count > 0);
             if count == 0 {
                 return Ok(());
@@ -158,8 +159,10 @@ impl Departure {
         };
         // Only its neighbour knows which keys are pads.
         let neighbours = BTreeSet::from_iter(ever_linked_to(&self.former.map, node));
-        let may_be_pads = |it: &Holding| neighbours.contains(&it.source) && !is_retired(deployment, it.source);
-        let at_stake = stocks.iter().filter(|it| it.issued > 0 || it.unclaimed > 0 && (has_slaves || may_be_pads(it)));
+        let may_be_pads =
+            |it: &Holding| neighbours.contains(&it.source) && !is_retired(deployment, it.source);
+        let at_stake =
+            stocks.iter().filter(|it| it.issued > 0 || it.unclaimed > 0 && (has_slaves || may_be_pads(it)));
         try_join_all(at_stake.map(check)).await.map(drop)
     }
 }
@@ -197,8 +200,7 @@ impl Operator {
         let (Some((own, _)), Ok(report)) = (self.holdings_of(node).await, self.status(node).await) else {
             return false;
         };
-        let is_known =
-            |it: &Holding| it.source != node || it.unclaimed == 0 || twin(it, &own).is_some();
+        let is_known = |it: &Holding| it.source != node || it.unclaimed == 0 || twin(it, &own).is_some();
         report.status.uncollected_keys == 0
             && !report.has_applications
             && held.iter().all(|it| it.as_ref().is_some_and(|(stocks, _)| stocks.iter().all(is_known)))

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use keybraid_bugs::open_bug;
 use keybraid_core::wire::Shares;
-use keybraid_core::{KeyId, RetryToken, Secret, AuditEvent, Denied, MILLISECOND, NodeId, Refusal, Revocations, Revoked, SECOND, Served};
+use keybraid_core::{
+    AuditEvent, Denied, KeyId, MILLISECOND, NodeId, Refusal, RetryToken, Revocations, Revoked, SECOND,
+    Secret, Served,
+};
 use keybraid_sim::world::{Delivery, DiskFate};
 
 use crate::net::*;
@@ -96,7 +99,9 @@ fn make_format_4(net: &mut Net, node: NodeId) {
     type Issued<'a> = Option<(KeyId, &'a str, &'a str, Option<RetryToken>)>;
     type Key<'a> = (Option<&'a [u8]>, [u8; 16], bool, Issued<'a>, bool, Shares, Revoked, Vec<RetryToken>);
     let own_keys = [5, node.0 as u8, node.0 as u8];
-    for (_, value) in net.world().records_mut(node.into()).unwrap().iter_mut().filter(|it| it.0.starts_with(&own_keys)) {
+    for (_, value) in
+        net.world().records_mut(node.into()).unwrap().iter_mut().filter(|it| it.0.starts_with(&own_keys))
+    {
         let (_, rest) = postcard::take_from_bytes::<Key>(value.expose()).unwrap();
         *value = Secret::copy_of(&value.expose()[..value.len() - rest.len()]);
     }

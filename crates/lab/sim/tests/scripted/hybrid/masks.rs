@@ -44,7 +44,6 @@ fn a_key_waits_for_its_nodes_own_mask_to_be_put_back() {
     net.collect_within(5 * SECOND, &within_a(), &keys);
 }
 
-
 /// The node that dies is idle, and leaves its connections open.
 #[test]
 fn no_key_rests_on_a_node_that_has_died_unnoticed() {

@@ -14,7 +14,11 @@ fn retry_after_a_lost_disk(pause: Micros) {
     net.rekey_for(SECOND, &within_a());
     let (id, until) = (net.begin_asking(&pair), net.now() + DEADLINE);
     net.sent.clear();
-    while !net.sent.last().is_some_and(|it| it.packet.deeds().iter().any(|(_, deed)| deed.facts.wrap.is_some())) {
+    while !net
+        .sent
+        .last()
+        .is_some_and(|it| it.packet.deeds().iter().any(|(_, deed)| deed.facts.wrap.is_some()))
+    {
         assert!(net.step(until), "no deed was sent");
     }
     let unheard = net.begin(Fault::Cut(A, Cut::Inbound));

@@ -73,7 +73,10 @@ impl Parked {
     /// Whether any deed waits for a key of this stock.
     pub fn has_any_of(&self, stock: StockId) -> bool {
         let first = (stock, KeyId::default());
-        let next = [self.deeds.range(first..).next().map(|it| it.0), self.by_pad.range(first..).next().map(|it| it.0)];
+        let next = [
+            self.deeds.range(first..).next().map(|it| it.0),
+            self.by_pad.range(first..).next().map(|it| it.0),
+        ];
         next.into_iter().flatten().any(|place| place.0 == stock)
     }
 
