@@ -33,7 +33,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K25](K25.md): a restart forgot which of a device's keys might be repeats from 0.1.0
 - [K26](K26.md): one relay could see all of a key that was not marked
 - [K27](K27.md): a sole neighbour could read a key within one node
-- [K30](K30.md) (**open**): an upgraded node with no holder issues keys that are not hybrid
+- [K30](K30.md): 
 - [K180](K180.md): IPsec traffic left in clear while strongSwan was down
 - [K181](K181.md): an IPsec session outlived its key once both agents were stopped
 - [K182](K182.md) (**open**): a WireGuard tunnel outlives its key once both agents are stopped
@@ -55,13 +55,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L12](L12.md): One `apply` moved applications and retired their node
 - [L13](L13.md): `status` was clean while keys had one copy
 - [L14](L14.md): a journal that was cut to no bytes went unnoticed
-- [L15](L15.md) (**open**): two copies of one machine put IDs out of order
+- [L15](L15.md): two copies of one machine put IDs out of order
 - [L16](L16.md): a key that a copy had loaded expired early
 - [L17](L17.md): `admin` signed edits that nodes refuse
 - [L18](L18.md): `remove-standby` after `replace` dropped audit entries
 - [L19](L19.md): a jump of the clock emptied a quiet audit trail
 - [L20](L20.md): A power cut left empty certificate and key files
-- [L21](L21.md) (**open**): a SKIP slave was refused its master's single-path key
+- [L21](L21.md): a SKIP slave was refused its master's single-path key
 - [L22](L22.md): a raised lifetime was ignored
 - [L23](L23.md): a stale disk outranked the current one by a clock
 - [L24](L24.md): the key that a slave asked for waited behind a backlog
@@ -73,7 +73,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L30](L30.md): a moved slave's deliveries left no trace in a crash
 - [L31](L31.md): a crash of all a node's machines lost half a second of audit entries
 - [L32](L32.md): `up --dir` overwrote a user's own CA and keys
-- [L33](L33.md) (**open**): one empty disk lost a key between two applications of one node
+- [L33](L33.md): 
 - [L34](L34.md): `add-ca` deleted the only copy of the CA's key
 - [L35](L35.md): a slave that pipelines loses its keys when replies are dropped
 - [L36](L36.md): one large key blocked the restoring of all others
@@ -105,7 +105,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L63](L63.md): One `apply` retired a dead node and the running one that had the only copy of its keys
 - [L64](L64.md): `replace` took away every copy of a key that was read under an `Idempotency-Key`
 - [L65](L65.md): The `--force` that `install-cert` asks for also carried out a held-back removal
-- [L66](L66.md) (**open**): removing a keeper or a standby left waiting keys with one copy
+- [L66](L66.md): 
 - [L67](L67.md): a fall of `key_lifetime_s` and one empty disk shortened a waiting key's life
 - [L68](L68.md): a slave is told that an acknowledged key is gone
 - [L69](L69.md): a node that had lost its disk retired before its keepers' shares were back
@@ -114,7 +114,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L72](L72.md): after the clocks were put back, a standby never got the audit entries that it had missed
 - [L73](L73.md): a key that was asked for as the standby failed had one copy
 - [L74](L74.md): a rise of the lifetime was lost while the slave's node was silent
-- [L76](L76.md) (**open**): a removal did not count keys again after its order had lapsed
+- [L76](L76.md): 
 - [L77](L77.md): a crash took back a rise of `key_lifetime_s`
 - [L78](L78.md) (**open**): after a restore of every node, a key that only a stray copy of a standby had was not found
 - [L79](L79.md): an old disk gave a retry keys that had been erased
@@ -131,7 +131,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L90](L90.md): `replace` took a serving machine for dead if its partner could not tell
 - [L95](L95.md): an heir to a restored disk gave a retry new keys
 - [L100](L100.md): a mask's holder could retire with the only copy of a mask
-- [L101](L101.md) (**open**): new keys took a mask whose holder was long dead
+- [L101](L101.md): 
 - [L110](L110.md): a leader took its partner's answers to one session for the next
 - [L180](L180.md): a cancelled collection in Python lost its key
 
@@ -302,7 +302,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 ## Limits of the design
 
 - [C13](C13.md): a part of W11: both of a node's machines won the vote
-- [C17](C17.md) (**open**): a slave that takes a whole reply and drops it loses the key
+- [C17](C17.md): a slave that takes a whole reply and drops it loses the key
 
 ## Something stops or hangs
 
@@ -393,7 +393,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S89](S89.md): a node never starts serving on lines that break within each piece
 - [S90](S90.md) (**open**): restarting only the standby stops a site in a minority until the split ends
 - [S95](S95.md): a machine that had given way would not relieve its partner for a minute
-- [S100](S100.md) (**open**): a drained holder cannot retire for an hour after a busy node restarts
+- [S100](S100.md): 
 - [S110](S110.md): two copies of a machine took turns for ever if their witnesses were far off
 - [S180](S180.md): the first good key after failures still waited out their pause
 - [S181](S181.md) (**open**): a WireGuard slave that dies in a rekey leaves the devices on different keys
@@ -412,7 +412,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P8](P8.md) (**open**): rekeys were missed in takeovers although a path had key
 - [P9](P9.md) (**open**): an overload refuses flows that need no scarce link
 - [P10](P10.md): one relay's hung disk had calls refused while another path was full
-- [P11](P11.md) (**open**): many uncollected keys slow a takeover
+- [P11](P11.md): many uncollected keys slowed a takeover
 - [P12](P12.md): devices with allowed habits starved their link
 - [P13](P13.md): a machine that had handed over went on emptying a small device
 - [P14](P14.md): A hung link simulator held up every change
@@ -434,7 +434,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P31](P31.md): one neighbour's slow disk stopped every pair within a lone node
 - [P32](P32.md): a spur on a node's fastest link marked all its local keys as single-path
 - [P33](P33.md): `hand-over` gave up when a stall sent the role back
-- [P34](P34.md) (**open**): disks within the limit refuse a third of the calls within a lone node
+- [P34](P34.md): 
 - [P35](P35.md): a count that stayed at 0 gave one key a request
 - [P36](P36.md): keys that reached the far end late were fetched one at a time
 - [P37](P37.md): one device's small far store throttled the link's other devices
@@ -445,7 +445,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P42](P42.md): a dropped key was sent again over and over
 - [P43](P43.md): stopping every machine for an upgrade discarded reserves
 - [P44](P44.md): late keys and a small far store throttle their link
-- [P45](P45.md) (**open**): disks within the limit refuse local calls with an `Idempotency-Key` at a node with a standby
+- [P45](P45.md): 
 - [P46](P46.md) (**open**): a split between first and second machines can leave sites on both sides
 - [P47](P47.md): one normal application empties its site's reserves
 - [P49](P49.md): a call's deadline started again after the queue

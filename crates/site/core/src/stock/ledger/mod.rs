@@ -154,8 +154,7 @@ impl Ledger {
 
     /// The run before this one had the key ready, and has stored an owner for it if it issued it. No other run knows that.
     pub fn inherit(&mut self, stock: StockId, untagged: KeyId) -> Option<&StoredKey> {
-        self.get(stock, untagged)
-            .filter(|held| held.stored.issued.is_none() && !held.is_pad)?;
+        self.get(stock, untagged).filter(|held| held.stored.issued.is_none() && !held.is_pad)?;
         let account = self.accounts.get_mut(&stock)?;
         let held = account.remove(untagged, true)?;
         account.insert(untagged, HeldKey { state: State::Fresh, ..held }, true);
