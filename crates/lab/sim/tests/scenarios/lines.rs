@@ -4,7 +4,7 @@ use std::thread::available_parallelism;
 
 use keybraid_bugs::{open_bug, timing_bug};
 use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND};
-use keybraid_model::{Network, Scenario};
+use keybraid_model::{Conditions, Network, Place, Scenario};
 use keybraid_sim::scenario::{Settings, simulate};
 use keybraid_sim::search::{LINE_SEEDS, Reached, Trial, search};
 use keybraid_sim::world::{Notice, World};
@@ -74,4 +74,15 @@ fn a_hundred_seeds_with_poor_lines_break_no_promise() {
     timing_bug("P140", "starved by a backlog", || assert!(behind_backlog.is_empty(), "starved by a backlog"));
     assert!(summary.failures.is_empty(), "{summary}");
     open_bug("S88", "far pairs starve", || assert!(starved.is_empty(), "far pairs starve: {starved:?}"));
+}
+
+/// Its stocks all begin in one second, which is more than such lines carry.
+#[test]
+fn tidewater_on_slow_lines_refuses_nobody_once_it_has_started() {
+    let mut scenario = Scenario::load("steady").unwrap();
+    let line = Conditions { round_trip_ms: 2.0, mbit_s: Some(10.0), ..Conditions::default() };
+    (scenario.seed, scenario.head_start_s, scenario.duration_s) = (41, 30.0, 5.0);
+    scenario.lines.push(line.at(Place::Everywhere));
+    let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
+    assert!(report.violations.is_empty() && report.refused.iter().all(|it| it.last_s < 3.0), "{report}");
 }

@@ -28,6 +28,8 @@ impl End {
         if is_blank
             && shared.is_far(cx.env.now)
             && !shared.channel.is_open()
+            // Later shipments may have pushed it off the ring.
+            && shared.channel.holds_secret(ticket.block)
             && let Some(shipment) = shared.shipping.take_launched(cx.carrier, ticket.block)
         {
             shared.channel.open_ahead(cx.env, hello, ticket.block);
