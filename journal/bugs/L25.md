@@ -8,4 +8,4 @@
 
 **Cost.** A lying peer can make a node wait for half as many keys again.
 
-**Tests.** `a_full_stock_is_awaited_whole` and `a_full_stock_refuses_even_a_pair_that_has_no_keys` in `ledger/reconcile.rs`, at the real limit.
+**Tests.** `a_full_stock_is_awaited_whole` in `ledger/reconcile.rs` and `a_full_stock_refuses_even_a_pair_that_has_no_keys` in `machine/tests.rs`, at the real limit.

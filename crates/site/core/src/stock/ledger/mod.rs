@@ -36,6 +36,8 @@ use pages::Pages;
 use pairs::Pairs;
 pub(crate) use preload::Preload;
 use read::ReadKeys;
+#[cfg(test)]
+pub(crate) use reconcile::MAX_STOCK_KEYS;
 pub(crate) use retries::Replay;
 use retries::Retries;
 pub(crate) use stage::Stage;

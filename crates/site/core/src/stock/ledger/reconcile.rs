@@ -16,7 +16,7 @@ use crate::wire::{Listed, Listing, Message, StockId};
 use crate::{KeyId, MILLISECOND, Micros, encoding};
 
 /// A source issues no more keys from a stock that holds this many, so that a lost disk can have them all back.
-const MAX_STOCK_KEYS: usize = 5 << 20;
+pub(crate) const MAX_STOCK_KEYS: usize = 5 << 20;
 /// The most keys of one stock that a node waits to be sent again, with room for those that are bound ahead.
 /// It bounds what a lying peer can cost.
 const MAX_AWAITED: usize = MAX_STOCK_KEYS + (1 << 20);
@@ -144,64 +144,8 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use rand::SeedableRng;
-
     use super::*;
-    use crate::{Config, Denied, Input, IssueRequest, Limits, Node, NodeId, Now, Output, Refusal, RequestId};
-
-    #[test]
-    #[ignore = "needs 2 GB of memory"]
-    fn a_full_stock_refuses_even_a_pair_that_has_no_keys() {
-        let (id, mut now) = (NodeId(0), Now { micros: 0, unix_ms: 0 });
-        let (topology, moves, revocations) = Default::default();
-        let config = Config {
-            id,
-            topology,
-            moves,
-            revocations,
-            witnesses: vec![],
-            limits: Limits::default(),
-            own_mask: None,
-        };
-        let rng = Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0));
-        let mut node = Node::new(config, Vec::<(crate::RecordKey, crate::Secret)>::new(), rng, now).unwrap();
-        let mut ask = |number: usize| {
-            let request = IssueRequest {
-                master: format!("master {number}").into(),
-                slave: "bob".into(),
-                slave_node: id,
-                grade: Default::default(),
-                count: 128,
-                key_bytes: 32,
-                refuse_single_path: false,
-                retry: None,
-                max_bits_per_s: None,
-                waited: 0,
-                queued: 0,
-                revoked: [0; 2],
-                slave_accepts_single_path: false,
-            };
-            node.handle(now, Input::Issue(RequestId(number as u64), request));
-            loop {
-                let mut outputs = Vec::new();
-                node.poll(now, &mut outputs);
-                if outputs.is_empty() {
-                    now.micros = node.wake_at();
-                }
-                if outputs.iter().any(|output| matches!(output, Output::Commit(_))) {
-                    node.handle(now, Input::Synced);
-                }
-                if let Some(Output::Reply(_, reply)) =
-                    outputs.iter().find(|it| matches!(it, Output::Reply(..)))
-                {
-                    return reply.as_ref().map(drop).map_err(|denied| *denied);
-                }
-            }
-        };
-        let batches = MAX_STOCK_KEYS / 128;
-        assert_eq!((0..batches).try_for_each(&mut ask), Ok(()));
-        assert_eq!(ask(batches), Err(Denied::Refused(Refusal::Quota)));
-    }
+    use crate::NodeId;
 
     #[test]
     fn a_full_stock_is_awaited_whole_and_a_list_without_end_is_not() {
