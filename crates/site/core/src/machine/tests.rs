@@ -53,58 +53,58 @@ fn a_hand_over_works_although_the_session_began_on_an_older_connection() {
     assert_eq!(machines.each_ref().map(Machine::role), [Role::Standby, Role::Active]);
 }
 
-    #[test]
-    #[ignore = "needs 2 GB of memory"]
-    fn a_full_stock_refuses_even_a_pair_that_has_no_keys() {
-        let (id, mut now) = (NodeId(0), Now { micros: 0, unix_ms: 0 });
-        let (topology, moves, revocations) = Default::default();
-        let config = Config {
-            id,
-            topology,
-            moves,
-            revocations,
-            witnesses: vec![],
-            limits: Limits::default(),
-            own_mask: None,
+#[test]
+#[ignore = "needs 2 GB of memory"]
+fn a_full_stock_refuses_even_a_pair_that_has_no_keys() {
+    let (id, mut now) = (NodeId(0), Now { micros: 0, unix_ms: 0 });
+    let (topology, moves, revocations) = Default::default();
+    let config = Config {
+        id,
+        topology,
+        moves,
+        revocations,
+        witnesses: vec![],
+        limits: Limits::default(),
+        own_mask: None,
+    };
+    let entropy = || Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0)) as _;
+    let mut machine = Machine::new(config, Machines::default(), Vec::new(), entropy, now).unwrap();
+    let mut ask = |number: usize| {
+        let request = IssueRequest {
+            master: format!("master {number}").into(),
+            slave: "bob".into(),
+            slave_node: id,
+            grade: Default::default(),
+            count: 128,
+            key_bytes: 32,
+            refuse_single_path: false,
+            retry: None,
+            max_bits_per_s: None,
+            waited: 0,
+            queued: 0,
+            revoked: [0; 2],
+            slave_accepts_single_path: false,
         };
-        let entropy = || Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0)) as _;
-        let mut machine = Machine::new(config, Machines::default(), Vec::new(), entropy, now).unwrap();
-        let mut ask = |number: usize| {
-            let request = IssueRequest {
-                master: format!("master {number}").into(),
-                slave: "bob".into(),
-                slave_node: id,
-                grade: Default::default(),
-                count: 128,
-                key_bytes: 32,
-                refuse_single_path: false,
-                retry: None,
-                max_bits_per_s: None,
-                waited: 0,
-                queued: 0,
-                revoked: [0; 2],
-                slave_accepts_single_path: false,
-            };
-            machine.handle(now, Event::Node(Input::Issue(RequestId(number as u64), request)));
-            let (mut actions, mut reply) = (Vec::new(), None);
-            loop {
-                machine.poll(now, &mut actions);
-                if actions.is_empty() {
-                    now.micros = machine.wake_at();
-                }
-                for action in actions.drain(..) {
-                    match action {
-                        Action::Node(Output::Commit(_)) => machine.handle(now, Event::Node(Input::Synced)),
-                        Action::Node(Output::Reply(_, answer)) => reply = Some(answer.map(drop)),
-                        _ => {}
-                    }
-                }
-                if let Some(reply) = reply {
-                    return reply;
+        machine.handle(now, Event::Node(Input::Issue(RequestId(number as u64), request)));
+        let (mut actions, mut reply) = (Vec::new(), None);
+        loop {
+            machine.poll(now, &mut actions);
+            if actions.is_empty() {
+                now.micros = machine.wake_at();
+            }
+            for action in actions.drain(..) {
+                match action {
+                    Action::Node(Output::Commit(_)) => machine.handle(now, Event::Node(Input::Synced)),
+                    Action::Node(Output::Reply(_, answer)) => reply = Some(answer.map(drop)),
+                    _ => {}
                 }
             }
-        };
-        let batches = MAX_STOCK_KEYS / 128;
-        assert_eq!((0..batches).try_for_each(&mut ask), Ok(()));
-        assert_eq!(ask(batches), Err(Denied::Refused(Refusal::Quota)));
-    }
+            if let Some(reply) = reply {
+                return reply;
+            }
+        }
+    };
+    let batches = MAX_STOCK_KEYS / 128;
+    assert_eq!((0..batches).try_for_each(&mut ask), Ok(()));
+    assert_eq!(ask(batches), Err(Denied::Refused(Refusal::Quota)));
+}

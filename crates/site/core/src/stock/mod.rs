@@ -35,10 +35,10 @@ pub(crate) use context::StockEvent;
 use context::{Common, Context};
 pub(crate) use for_masters::Quota;
 pub(crate) use for_slaves::Finding;
-pub(crate) use ledger::Replay;
-pub(crate) use ledger::{Ledger, Preload};
 #[cfg(test)]
 pub(crate) use ledger::MAX_STOCK_KEYS;
+pub(crate) use ledger::Replay;
+pub(crate) use ledger::{Ledger, Preload};
 pub(crate) use order::Order;
 use table::Table;
 
