@@ -1,9 +1,17 @@
-# S88: some far pairs never get a key
+# S88: a few far pairs never get a key
 
-**Known issue.** At a round trip of 150 ms, and rarely of 60 ms, a pair can go without keys for as long as the distance lasts.
+**Known issue.** A pair can go without keys for as long as its site's witnesses are 150 ms away, or every link of its path is that long.
 
-**Found by** the fault search with [lines](../decisions/lines-in-the-laboratory.md), in 98 of its first 1,000 seeds. In seed 8796093022216 the master's node still answers `overloaded` 30 s after the last fault.
+**Found by** the fault search with [lines](../decisions/lines-in-the-laboratory.md), in 98 of its first 1,000 seeds. It now shows in 14 of the first 700, of which the six that were looked at all have such lines.
 
-**Cause.** Not traced. Probably such a call needs more round trips than fit in its 190 ms.
+**What was fixed.** Key was shipped and bound only while a call waited, and a far call ran out of time first. See [the decision](../decisions/distance.md).
+
+**What is left.**
+
+| Seed | Answer | Cause |
+|---|---|---|
+| 8796093022226, 8796093022267 | `overloaded`, which is not the true reason | The recorder is 150 ms away. Probably a reply's commit queues behind another, so it needs two round trips. |
+| 8796093022211 | `warming_up` | Every hop takes 75 ms. Probably a booking is given up after 1 s. |
+| 8796093022283 | `shortage`, for a large bulk request | Not traced |
 
 **Test.** `a_hundred_seeds_with_poor_lines_…` in `scenarios/lines.rs`.
