@@ -389,12 +389,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S85](S85.md): a host with a final dot matched no certificate
 - [S86](S86.md): the reserve file held no space where zeros are free
 - [S87](S87.md): a device with old cipher suites gave no key, and nothing said why
-- [S88](S88.md) (**open**): some far pairs never get a key
+- [S88](S88.md) (**open**): a few far pairs never get a key
 - [S89](S89.md): a node never starts serving on lines that break within each piece
 - [S90](S90.md) (**open**): restarting only the standby stops a site in a minority until the split ends
 - [S95](S95.md): a machine that had given way would not relieve its partner for a minute
 - [S100](S100.md): 
 - [S110](S110.md): two copies of a machine took turns for ever if their witnesses were far off
+- [S140](S140.md): a first session was opened under a secret that was gone
 - [S180](S180.md): the first good key after failures still waited out their pause
 - [S181](S181.md) (**open**): a WireGuard slave that dies in a rekey leaves the devices on different keys
 - [S182](S182.md): an IPsec connection that named its certificates never loaded
