@@ -33,4 +33,4 @@ A far stock sends a probe every 2 s, and stores one small record with each reply
 
 - **A rush of cold stocks on a slow line.** Tidewater's first second on 10 Mbit/s lines misses 402 rekeys with standbys, and 2,030 without. The queues then look like distance, so some are told `warming_up` or `shortage`.
   In that second the nodes sent 27,000 packets with bookings, 14,000 `Hello`s, and about 15,000 with the answers that come back over the links. Sending those answers only for lanes of 30 ms or more has not been tried.
-- **A first call on real processes.** At 55 ms through the proxy, on a machine whose near rekeys took 19 ms, 3 of the 4 first calls were refused.
+- **A first call on real processes.** At 55 ms through the proxy, on a machine whose near rekeys took 19 ms, 3 of 48 cold rekeys were refused.
