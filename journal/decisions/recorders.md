@@ -28,6 +28,6 @@ At a round trip of 150 ms every rekey was late or marked. Two syncs in turn refu
 |---|---|---|
 | A confirmation since the call came | It could be of an entry that was sent before the key was issued, so an empty disk lost the owner | Since the issue |
 | Facts dated by the leader's disk | The model found that a new leader on an old disk dates them below another disk, which then does not fetch them | By its term, if that is later |
-| The first witness that answers | It was often a keeper or the pair's other end, so one failure held up both | It prefers neither |
+| The first witness that answers | It was often a keeper or the pair's other end, so one failure held up both | It prefers no neighbour, and then no peer ([S200](../bugs/S200.md)) |
 | Asking a recorder only for a call | One that had died silently added 40 ms to a rekey that was nearly late | It is asked every 25 ms while there are calls |
 | A machine that gives way tries again after 80 ms | On disks of 85 and 110 ms it outbid its heir, and 48 of 570 calls were refused | It also allows two syncs |

@@ -220,6 +220,16 @@ mod planted {
     }
 
     #[test]
+    fn replying_without_the_recorders_confirmation() {
+        is_caught_as(0..2000, Bug::ReplyUnconfirmed, |found| found.detail.contains("second member's word"));
+    }
+
+    #[test]
+    fn leading_without_sealing_the_recorder() {
+        is_caught_in(BUDGET_SEEDS..BUDGET_SEEDS + 2000, Bug::SkipSeal, &[IdOrder, KeyMismatch]);
+    }
+
+    #[test]
     fn committing_to_one_disk() {
         is_caught(Bug::CommitToOneDisk, &[NotDurable]);
     }

@@ -33,8 +33,6 @@ pub enum Bug {
     SkipCheck,
     /// Lead without sealing the last view's recorder, or fetching its facts.
     SkipSeal,
-    /// As a recorder, go on confirming a leader after a successor's seal.
-    ConfirmWhenSealed,
     /// As a recorder, call facts stored before they are written.
     RecordInMemory,
     /// Count a commit as durable before the standby has it.

@@ -51,7 +51,7 @@ impl Tenure {
         self.second == Second::Lacking
     }
 
-    /// It has had a call or a stock, so it is more than a relay.
+    /// It has had a call, or is a stock's source, so it is more than a relay.
     pub fn needs_second(&self) -> bool {
         self.needs_second
     }
@@ -109,8 +109,11 @@ impl Tenure {
         before != (second, has_standby)
     }
 
+    /// The first call counts on the recorder that its machine will now name.
     pub fn want_second(&mut self) {
-        self.needs_second = true;
+        if !std::mem::replace(&mut self.needs_second, true) && self.lacks_second() {
+            self.second = Second::Recorder;
+        }
     }
 
     /// Whether [`confirm_since`](Self::confirm_since) has failed since this was last called.

@@ -59,6 +59,8 @@ struct Attempt {
     collects: bool,
     /// It cannot be answered with keys that were issued before.
     needs_new_keys: bool,
+    /// No other node could say what became of its keys.
+    rests_on_facts: bool,
     /// What is reported if its reply is read.
     read: Progress,
     /// Only if it has a choice of machines.
@@ -145,6 +147,10 @@ impl World {
         if reply.is_ok() && !self.hosts[attempt.host].is_confirmed_since(attempt.made_at) {
             self.misbehaved(process.node, "it gave keys with neither its partner's word nor the vote".into());
         }
+        let needs_second = |served: &Served| attempt.rests_on_facts || attempt.collects && !served.possible_repeat;
+        if reply.as_ref().is_ok_and(needs_second) && !self.hosts[attempt.host].is_seconded_since(attempt.made_at) {
+            self.misbehaved(process.node, "it gave keys without a second member's word".into());
+        }
         let has_old_map = self.hosts[attempt.host].goes_by_old_map() && self.has_standby(process.node);
         if reply.is_ok() && attempt.needs_new_keys && has_old_map {
             self.misbehaved(process.node, "it issued keys under a map from before its standby".into());
@@ -220,6 +226,7 @@ impl World {
                 made_at: self.now,
                 collects,
                 needs_new_keys: matches!(request, Request::Issue(IssueRequest { retry: None, .. })),
+                rests_on_facts: matches!(&request, Request::Issue(it) if it.rests_on_facts(self.hosts[host].machine.node)),
                 read,
                 caller: has_choice.then(|| caller.clone()),
             },

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use foldhash::HashMap;
-use keybraid_core::wire::{Incarnation, Packet};
+use keybraid_core::wire::{Incarnation, MachineMessage, Packet, RecorderMessage};
 use keybraid_core::{
     Action, AuditEntry, Batch, Config, Event as MachineEvent, Input, MILLISECOND, Machine, MachineId, Micros,
     NodeId, Now, Output, RecordKey, Role, Secret,
@@ -63,6 +63,7 @@ struct Running {
     has_old_map: bool,
     /// When it last heard its partner, or needed no word from it.
     confirmed_at: Micros,
+    seconded_at: Micros,
     started: Micros,
     /// The earliest wake-up on the agenda.
     wake_at: Micros,
@@ -81,6 +82,11 @@ struct Running {
 impl Host {
     pub fn is_confirmed_since(&self, time: Micros) -> bool {
         self.running.as_ref().is_some_and(|running| running.confirmed_at >= time)
+    }
+
+    /// Whether its partner or a recorder has answered it since then, or its node has no witnesses.
+    pub fn is_seconded_since(&self, time: Micros) -> bool {
+        self.running.as_ref().is_some_and(|it| it.seconded_at >= time || it.machine.witnesses().is_empty())
     }
 
     pub fn goes_by_old_map(&self) -> bool {
@@ -221,6 +227,7 @@ impl World {
                     is_alone: false,
                     has_old_map: host.has_old_map,
                     confirmed_at: 0,
+                    seconded_at: 0,
                     started,
                     wake_at,
                     unsynced: None,
@@ -464,7 +471,10 @@ impl World {
             trace.event(self.now, host.machine, &event);
         }
         if matches!(&event, MachineEvent::Message { from, .. } if from.machine == host.machine.partner()) {
-            running.confirmed_at = self.now;
+            (running.confirmed_at, running.seconded_at) = (self.now, self.now);
+        }
+        if matches!(&event, MachineEvent::Message { bytes, .. } if is_from_recorder(bytes)) {
+            running.seconded_at = self.now;
         }
         if matches!(event, MachineEvent::Rearrange(_)) {
             running.has_old_map = host.has_old_map;
@@ -502,6 +512,8 @@ impl World {
             running.confirmed_at = self.now;
         }
         if !std::mem::replace(&mut running.is_alone, is_alone) && is_alone {
+            // The view that drops its partner answers for the replies that were held.
+            running.seconded_at = self.now;
             self.note_alone(id);
         }
         self.note_incarnation(id);
@@ -547,4 +559,9 @@ impl World {
             self.misbehaved(process.node, "it committed before its last commit was synced".into());
         }
     }
+}
+
+fn is_from_recorder(bytes: &[u8]) -> bool {
+    let Some(Ok(MachineMessage::Recorder(message))) = Packet::machine_message(bytes) else { return false };
+    matches!(*message, RecorderMessage::Recorded { .. })
 }

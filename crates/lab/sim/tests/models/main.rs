@@ -6,4 +6,5 @@
 mod commits;
 mod explore;
 mod grants;
+mod recorders;
 mod register;

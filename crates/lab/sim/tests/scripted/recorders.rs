@@ -89,20 +89,34 @@ fn a_token_costs_one_sync_at_each_member_side_by_side() {
     assert!(waits[10] < 22 * MILLISECOND && waits[19] < 42 * MILLISECOND, "{waits:?}");
 }
 
-/// The recorder loses power as the reply leaves, so only what it had synced is left.
+/// The recorder loses power as the reply leaves, so only what it had synced is left. Returns whether a retry gets the same
+/// keys. The checker is not told of that call.
+fn token_outlives(is_empty: bool) -> bool {
+    let (mut net, recorder) = recorded();
+    let old = net.back_up();
+    net.begin(Fault::SlowDisk { node: recorder, sync_time: 30 * MILLISECOND });
+    let keys = net.ask(&with_token(1)).unwrap();
+    let down = [net.kill(A, if is_empty { DiskFate::Empty } else { old }), net.kill(recorder, DiskFate::Kept)];
+    net.wait(SECOND);
+    down.into_iter().for_each(|down| net.end(down));
+    net.wait(5 * SECOND);
+    let again = net.call(A, Request::Issue(with_token(1).request), Delivery::Whole);
+    net.collect(&with_token(1), &keys).unwrap();
+    again.unwrap().unwrap().keys == keys.keys
+}
+
 #[test]
 fn a_token_outlives_the_leaders_disk_and_the_recorders_memory() {
-    for is_empty in [false, true] {
-        let (mut net, recorder) = recorded();
-        let old = net.back_up();
-        net.begin(Fault::SlowDisk { node: recorder, sync_time: 30 * MILLISECOND });
-        let keys = net.ask(&with_token(1)).unwrap();
-        let down =
-            [net.kill(A, if is_empty { DiskFate::Empty } else { old }), net.kill(recorder, DiskFate::Kept)];
-        net.wait(SECOND);
-        down.into_iter().for_each(|down| net.end(down));
-        assert_eq!(retry(&mut net, &with_token(1)).keys, keys.keys);
-        net.collect(&with_token(1), &keys).unwrap();
+    assert_eq!([false, true].map(token_outlives), [true; 2]);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn it_would_not_without_the_recorders_sync_or_the_seal() {
+    use keybraid_core::planted::{Bug, plant};
+    for bug in [Bug::RecordInMemory, Bug::SkipSeal] {
+        plant(Some(bug));
+        assert_eq!([false, true].map(token_outlives), [false; 2], "{bug:?}");
     }
 }
 
@@ -258,4 +272,24 @@ fn a_site_has_a_recorder_only_while_its_standby_is_away() {
     let recorder = net.recorder(A).unwrap();
     net.end(down);
     net.within(10 * SECOND, |net| net.recorder(A).is_none() && facts_at(net, recorder) == 0);
+}
+
+/// Each end has first had to do without the other for a while.
+#[test]
+fn two_sites_come_back_from_a_blackout_without_either_relay() {
+    const EAST: NodeId = R3;
+    for missing in [R1, R2] {
+        let mut net = Net::warm_with(&[(A, R1), (A, R2), (R1, EAST), (R2, EAST)], Default::default());
+        let pair = Pair::new(0, A, EAST);
+        net.rekey(&Pair::new(1, A, A));
+        for end in [A, EAST] {
+            net.rekey(&pair);
+            net.restart(&[end], DiskFate::Kept);
+            net.wait(10 * SECOND);
+        }
+        assert_eq!([A, R1, R2, EAST].map(|node| net.recorder(node)), [Some(EAST), None, None, Some(A)]);
+        let down = [A, R1, R2, EAST].map(|node| (node, net.kill(node, DiskFate::Kept)));
+        down.into_iter().filter(|(node, _)| *node != missing).for_each(|(_, down)| net.end(down));
+        net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
+    }
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use super::api::Line;
 use super::disk::TOO_SLOW;
-use super::parts::Parts;
+use super::parts::{LATELY, Parts};
+use super::port::Port;
 use super::recorder::Session;
 use crate::succession::Keeping;
 use crate::view::register::Member;
@@ -17,7 +18,9 @@ const SILENCE: Micros = 40 * MILLISECOND;
 const IDLE_SILENCE: Micros = SECOND;
 /// Calls wait this long for the next. Then they go on without one, if they can.
 const NEXT_WITHIN: Micros = 40 * MILLISECOND;
-/// One that has been replaced is the last choice for this long.
+/// A witness whose round trip is longer is a later choice than a neighbour.
+const NEAR: Micros = 10 * MILLISECOND;
+/// A run that has been replaced is the last choice for this long.
 const SHUNNED_FOR: Micros = 60 * SECOND;
 /// Changes pile up for a silent recorder for no longer. It then gets a new copy.
 const START_AGAIN_AFTER: Micros = 2 * SECOND;
@@ -38,7 +41,7 @@ pub(super) struct Recorder {
     lack: Option<Lack>,
     /// The session's connection has closed, and it has not answered since.
     is_disconnected: bool,
-    shunned_until: BTreeMap<MachineId, Micros>,
+    shunned_until: BTreeMap<Member, Micros>,
     confirm_since: Option<Micros>,
 }
 
@@ -63,7 +66,7 @@ impl Recorder {
     /// Call before each poll of the node.
     pub fn tell(&mut self, parts: &mut Parts, node: &mut Node) {
         let (now, view) = (parts.port.time(), parts.election.view());
-        self.is_needed = node.needs_second_member() && !view.witnesses.is_empty();
+        self.is_needed = node.needs_second_member(view.recorders.member.is_some()) && !view.witnesses.is_empty();
         let is_wanted = self.is_needed && view.followers.is_empty();
         let (named, last) = (view.recorders.member, self.session.as_ref());
         let is_stale = last.and_then(|it| it.silent_since).is_some_and(|at| now >= at + START_AGAIN_AFTER);
@@ -77,7 +80,8 @@ impl Recorder {
         let has_failed = is_wanted && (is_stale || self.has_failed(parts));
         if has_failed && self.lack.is_none() {
             self.lack = Some(Lack { since: now, view: parts.election.view().name });
-            self.shunned_until.extend(named.map(|it| (it.machine, now + SHUNNED_FOR)));
+            self.shunned_until.retain(|_, until| now < *until);
+            self.shunned_until.extend(named.map(|it| (it, now + SHUNNED_FOR)));
             parts.election.ask_now(&parts.port);
         }
         self.lack.take_if(|_| !has_failed);
@@ -141,31 +145,40 @@ impl Recorder {
                 let next = self.choose(parts, node).or(named);
                 (next, next != named || view == election.view().name)
             }
-            None => (named, false),
+            None => match self.better(parts, node) {
+                Some(better) => (Some(better), true),
+                None => (named, false),
+            },
         };
         let is_whole =
             !self.is_needed || recorder == named && self.session.as_ref().is_some_and(Session::is_whole);
         (Keeping { recorder, position, is_whole }, is_due && (recorder.or(named)).is_some())
     }
 
-    /// The best of the witnesses that answer.
+    /// A neighbour gives way to a near witness that is none, at a moment when the next view is sure to be chosen.
+    fn better(&self, parts: &Parts, node: Option<&Node>) -> Option<Member> {
+        let Parts { port, election, .. } = parts;
+        let may_change = self.session.as_ref().is_some_and(|it| it.is_whole() && is_neighbour(port, it.recorder))
+            && election.is_heard_since(port.time().saturating_sub(LATELY));
+        let is_better = |it: &Member| !is_neighbour(port, *it) && election.round_trip(it.machine) <= NEAR;
+        may_change.then(|| self.choose(parts, node))?.filter(is_better)
+    }
+
+    /// The best of the witnesses that answer. A neighbour may keep a part of the same keys, and if it fails the node's pairs
+    /// should only take another path. A peer's applications may want their keys while that is down.
     fn choose(&self, Parts { port, election, .. }: &Parts, node: Option<&Node>) -> Option<Member> {
         let named = election.view().recorders.member.map(|it| it.machine);
-        let rank = |(it, silence): &(Member, Micros)| {
-            let is_shunned = self.shunned_until.get(&it.machine).is_some_and(|until| port.time() < *until);
-            let distance = election.round_trip(it.machine) / (5 * MILLISECOND);
-            // A neighbour may keep a part of the same keys, and a peer's applications need this node while that one is down.
-            let is_neighbour = port.config.topology.link_index(port.config.id, it.machine.node).is_some();
+        let rank = |&(it, silence): &(Member, Micros)| {
+            let is_silent = silence > 0 && !election.is_seeking() || silence >= SILENCE;
+            let is_shunned = self.shunned_until.get(&it).is_some_and(|until| port.time() < *until);
+            let (distance, is_new) = (election.round_trip(it.machine) / NEAR, Some(it.machine) != named);
             let is_peer = node.is_some_and(|node| node.has_stock_with(it.machine.node));
-            (
-                *silence > 0 && !election.is_seeking() || *silence >= SILENCE,
-                is_shunned,
-                Some(it.machine) != named,
-                distance,
-                is_peer,
-                is_neighbour,
-            )
+            (is_silent, is_shunned, distance, is_neighbour(port, it), is_new, is_peer)
         };
         election.candidates(port.time()).min_by_key(rank).map(|(it, _)| it)
     }
+}
+
+fn is_neighbour(port: &Port, witness: Member) -> bool {
+    port.config.topology.link_index(port.config.id, witness.machine.node).is_some()
 }

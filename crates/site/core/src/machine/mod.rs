@@ -262,6 +262,11 @@ impl Machine {
         }
     }
 
+    /// Those of the last view that it knows.
+    pub fn witnesses(&self) -> &[NodeId] {
+        self.parts.election.witnesses()
+    }
+
     /// That of [`node`](Self::node).
     pub fn incarnation(&self) -> Option<Incarnation> {
         match &self.state {

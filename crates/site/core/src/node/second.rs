@@ -8,8 +8,9 @@ use crate::wire::Place;
 use crate::{Micros, NodeId, Now};
 
 impl Node {
-    pub(crate) fn needs_second_member(&self) -> bool {
-        self.env.tenure.needs_second()
+    /// A destination may be only a keeper, so it takes none before its first call. It keeps one that it has.
+    pub(crate) fn needs_second_member(&self, has_one: bool) -> bool {
+        self.env.tenure.needs_second() || has_one && self.stocks.has_any()
     }
 
     pub(crate) fn has_stock_with(&self, peer: NodeId) -> bool {

@@ -18,7 +18,7 @@ pub(crate) enum Quota {
 
 impl IssueRequest {
     /// Whether its reply needs a second member to have stored its facts, since no other node has them.
-    pub(crate) fn rests_on_facts(&self, source: NodeId) -> bool {
+    pub fn rests_on_facts(&self, source: NodeId) -> bool {
         self.retry.is_some() || self.slave_node == source
     }
 }

@@ -104,6 +104,10 @@ impl Stocks {
         self.table.get(stock).map_or(0, |end| end.bytes())
     }
 
+    pub fn has_any(&self) -> bool {
+        self.table.iter().next().is_some()
+    }
+
     pub fn has_any_with(&self, me: NodeId, peer: NodeId) -> bool {
         let stocks =
             |(source, destination)| Grade::all().map(move |grade| StockId { source, destination, grade });

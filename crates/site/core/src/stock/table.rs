@@ -28,7 +28,9 @@ impl Table {
 
     /// This node's end of the stock, made if need be. It will run at the next poll.
     pub fn activate(&mut self, env: &mut Env, id: StockId) -> &mut End {
-        env.tenure.want_second();
+        if id.source == env.me() {
+            env.tenure.want_second();
+        }
         self.active.insert(id);
         self.ends.entry(id).or_insert_with(|| End::new(env, id))
     }

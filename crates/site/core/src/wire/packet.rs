@@ -60,7 +60,7 @@ impl Packet {
     }
 
     /// Reads no other kind of packet, so it costs them nothing.
-    pub(crate) fn machine_message(bytes: &[u8]) -> Option<Result<MachineMessage, Unreadable>> {
+    pub fn machine_message(bytes: &[u8]) -> Option<Result<MachineMessage, Unreadable>> {
         const MACHINE: u8 = 6;
         bytes.strip_prefix(&[MACHINE]).map(encoding::decode)
     }

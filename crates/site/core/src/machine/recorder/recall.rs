@@ -45,6 +45,9 @@ impl Recall {
                 asked.map(|it| (it, Open { from: ByteBuf::new(), since: now, asked_at: None })).collect();
             self.facts.clear();
         }
+        if planted::has(Bug::SkipSeal) {
+            self.open.clear();
+        }
         let (gone, retired) = (port.machines.gone.clone(), &port.config.topology.retired);
         self.open.retain(|it, _| !gone.contains(&it.node) && !retired.contains(&it.node));
         for (machine, Open { from, since, asked_at }) in &mut self.open {
@@ -59,7 +62,7 @@ impl Recall {
                 port.reached(repeat_at(*since, *asked_at.insert(now)));
             }
         }
-        self.open.is_empty() || planted::has(Bug::SkipSeal)
+        self.open.is_empty()
     }
 
     pub fn on_sealed(&mut self, port: &Port, from: MachineId, answer: RecorderMessage) {
