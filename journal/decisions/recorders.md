@@ -22,6 +22,23 @@ At a round trip of 150 ms every rekey was late or marked. Two syncs in turn refu
 | How does a disk catch up? | Its facts are replaced by the recorder's. That needs a whole recorder, and costs the backlog at each restart. | It merges those that were sent since its position. Peers still say which keys are finished. |
 | What does a leader do with no recorder and no quorum? | Stop, or keep the far node's memos as a second way to store tokens | `Check` for calls with no token, and a mark on every delivery |
 
+## Cost
+
+`drill steady --head-start 15 --duration 15` on Tidewater with no standbys, in three alternating runs of each release build on a quiet 32-core EPYC. A sync took 0.45 to 0.5 ms, and no run missed a rekey.
+
+| | Nodes' cores | Wait in ms: median | p99.9 |
+|---|---|---|---|
+| No recorders, `9bd82a8d` | 4.12, 4.31, 4.00 | 3.27, 3.36, 3.10 | 10.4, 10.3, 8.3 |
+| One at every node that has calls, `47c8f219` | 4.16, 4.36, 4.48 | 2.95, 3.09, 3.15 | 9.1, 8.2, 12.3 |
+
+That is about 5% more CPU, since the confirmation takes the place of a `Check`. So every such node has one, and not only those with far pairs, local pairs or tokens. Traffic with tokens was not measured.
+
+| Service given up | Until |
+|---|---|
+| A lone machine that restarts while its recorder is down only relays. The two must fail together, since a running node replaces a dead recorder within about 5 s. After a blackout each missing node stops those that it records for: on average one. | It is back or retired, or an operator's `take-over` |
+| A leader that has lost its recorder and its quorum refuses calls with a token, and marks every key that it delivers | It has either again |
+| A lone source issues keys for up to 3 s after its destination falls silent, as one with a standby does | |
+
 ## What failed
 
 | First try | What went wrong | Now |

@@ -20,6 +20,8 @@ const IDLE_SILENCE: Micros = SECOND;
 const NEXT_WITHIN: Micros = 40 * MILLISECOND;
 /// A witness whose round trip is longer is a later choice than a neighbour.
 const NEAR: Micros = 10 * MILLISECOND;
+/// A recorder that works is kept for this long, since a new one is often named at a busy moment.
+const KEPT_FOR: Micros = 2 * SECOND;
 /// A run that has been replaced is the last choice for this long.
 const SHUNNED_FOR: Micros = 60 * SECOND;
 /// Changes pile up for a silent recorder for no longer. It then gets a new copy.
@@ -136,6 +138,7 @@ impl Recorder {
     pub fn plan(&self, parts: &Parts, node: Option<&Node>, position: Position) -> (Keeping, bool) {
         let (election, named) = (&parts.election, parts.election.view().recorders.member);
         let (recorder, is_due) = match self.lack {
+            _ if node.is_none() => return (Keeping { position, ..Self::for_newcomer(parts, false) }, false),
             _ if !self.is_needed => (None, named.is_some()),
             _ if named.is_none() => (self.choose(parts, node), election.view().followers.is_empty()),
             // It would lose the use of this one, if that came back first.
@@ -158,7 +161,7 @@ impl Recorder {
     /// A neighbour gives way to a near witness that is none, at a moment when the next view is sure to be chosen.
     fn better(&self, parts: &Parts, node: Option<&Node>) -> Option<Member> {
         let Parts { port, election, .. } = parts;
-        let may_change = self.session.as_ref().is_some_and(|it| it.is_whole() && is_neighbour(port, it.recorder))
+        let may_change = self.session.as_ref().is_some_and(|it| it.is_whole() && port.time() >= it.began + KEPT_FOR && is_neighbour(port, it.recorder))
             && election.is_heard_since(port.time().saturating_sub(LATELY));
         let is_better = |it: &Member| !is_neighbour(port, *it) && election.round_trip(it.machine) <= NEAR;
         may_change.then(|| self.choose(parts, node))?.filter(is_better)

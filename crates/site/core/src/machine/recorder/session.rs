@@ -33,7 +33,7 @@ enum Copy {
 
 pub(in crate::machine) struct Session {
     pub recorder: Member,
-    number: u64,
+    pub began: Micros,
     nonce: u64,
     /// Where it last answered.
     line: Option<u64>,
@@ -62,7 +62,7 @@ impl Session {
         let now = port.time();
         Self {
             recorder,
-            number: now,
+            began: now,
             nonce: port.random(),
             line: None,
             sent: 0,
@@ -180,7 +180,7 @@ impl Session {
 
     fn put(&self, port: &mut Port, view: Incarnation, number: u64, entry: Option<Entry>) {
         let session =
-            wire::Session { view, recorder: self.recorder.run, number: self.number, nonce: self.nonce };
+            wire::Session { view, recorder: self.recorder.run, number: self.began, nonce: self.nonce };
         send(port, self.recorder.machine, self.line, RecorderMessage::Record { session, number, entry });
     }
 }
