@@ -58,6 +58,8 @@ pub(crate) enum Record {
     /// By a digest of the pair's names.
     Regular(u64),
     Pledge(StockId),
+    /// The revocation counts when a disk of this node first left format 4.
+    Upgraded,
 }
 
 impl Record {

@@ -30,6 +30,7 @@ impl Node {
             | Record::Pledge(_)
             | Record::Watermark(_)
             | Record::Terms(_)
+            | Record::Upgraded
             | Record::Visit(_) => self.stocks.load(env, record, value)?,
             Record::Blind(number) => env.blind.load(number, value)?,
             Record::Debts => self.service.caps.load(env.now, value)?,

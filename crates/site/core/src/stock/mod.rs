@@ -81,6 +81,7 @@ impl Stocks {
             }
             Record::Visit(_) => self.common.seeker.visits.load(env, value)?,
             Record::Deed(stock, id) => ledger.load_deed((stock, id), value)?,
+            Record::Upgraded => ledger.load_upgrade(value)?,
             Record::Terms(stock) => ledger.load_terms(stock, value)?,
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
             Record::Secrets(ChannelId::Stock(stock))
@@ -96,8 +97,11 @@ impl Stocks {
 
     /// Takes what a recorder was told. Returns `None` if it is damaged.
     pub fn recall(&mut self, env: &mut Env, record: Record, value: &[u8]) -> Option<()> {
-        let Record::Deed(stock, id) = record else { return None };
-        self.common.ledger.recall(env, (stock, id), value)
+        match record {
+            Record::Deed(stock, id) => self.common.ledger.recall(env, (stock, id), value),
+            Record::Upgraded => self.common.ledger.recall_upgrade(env, value),
+            _ => None,
+        }
     }
 
     pub fn bytes(&self, stock: StockId) -> u64 {
@@ -326,7 +330,9 @@ impl Stocks {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
-        self.common.ledger.expire_unseen(env);
+        if self.common.serials.is_leased() {
+            self.common.ledger.expire_unseen(env);
+        }
         self.common.ledger.tick(env);
         let Common { seeker, ledger, .. } = &mut self.common;
         std::mem::take(&mut ledger.to_compare)

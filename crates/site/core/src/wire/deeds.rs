@@ -29,6 +29,7 @@ pub struct Facts {
     pub single_path: bool,
     pub is_hybrid: bool,
     pub wrap: Option<Box<Wrap>>,
+    pub is_unseen: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

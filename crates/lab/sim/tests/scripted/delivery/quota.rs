@@ -1,7 +1,6 @@
 //! Whom uncollected keys hold up.
 
-use keybraid_bugs::open_bug;
-use keybraid_core::{AlarmKind, Limits, MILLISECOND, MachineId, Refusal, SECOND, Side};
+use keybraid_core::{Micros, Secret, Served, AlarmKind, Limits, MILLISECOND, MachineId, Refusal, SECOND, Side};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request, Which};
 
 use crate::net::*;
@@ -222,19 +221,37 @@ fn an_order_that_waits_for_a_recount_is_charged_once_against_its_cap() {
     }
 }
 
-#[test]
-fn keys_that_a_slow_disk_kept_from_their_master_are_erased_after_a_restart_too() {
+/// A call is refused for its node's slow disk, and that restarts after `wait`.
+fn refused_and_restarted(wait: Micros, is_retried: bool) -> (Net, Pair, Option<Served>) {
     let (mut net, pair) = (Net::warm(), to_slave(0, B, 8));
     net.rekey_for(2 * SECOND, &pair);
+    let old = net.back_up();
     let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 220 * MILLISECOND });
-    let call = pair.clone().with(|request| request.retry = Some([1; 16]));
+    let call = pair.with(|request| request.retry = Some([1; 16]));
     assert_eq!(refusal(&net.ask(&call)), Some(Refusal::Overloaded));
     net.end(slow);
-    net.wait(3 * SECOND);
-    net.restart(&[A], DiskFate::Kept);
+    net.wait(wait);
+    let keys = is_retried.then(|| net.ask(&call).unwrap());
+    net.restart(&[A], if is_retried { old } else { DiskFate::Kept });
     net.wait(30 * SECOND);
-    let left = net.status(A).uncollected_keys;
-    open_bug("S54", "still count", || assert_eq!(left, 0, "keys that nobody has seen still count"));
+    (net, call, keys)
+}
+
+/// After the shorter wait only its recorder knows.
+#[test]
+fn keys_that_a_slow_disk_kept_from_their_master_are_erased_after_a_restart_too() {
+    for wait in [3 * SECOND, 40 * MILLISECOND] {
+        let (mut net, call, _) = refused_and_restarted(wait, false);
+        let is_tied = |record: &Secret| record.expose().windows(16).any(|run| Some(run) == call.request.retry.as_ref().map(|it| &it[..]));
+        assert!(!net.world().disk(A).values().any(is_tied), "keys that nobody has seen still count");
+        assert_eq!(net.status(A).counters.keys_expired, 8);
+    }
+}
+
+#[test]
+fn but_not_once_a_retry_has_had_them() {
+    let (mut net, call, keys) = refused_and_restarted(3 * SECOND, true);
+    net.collect(&call, &keys.unwrap()).unwrap();
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keybraid_bugs::open_bug;
 use keybraid_core::wire::Shares;
 use keybraid_core::{
     AuditEvent, Denied, KeyId, MILLISECOND, NodeId, Refusal, RetryToken, Revocations, Revoked, SECOND,
@@ -196,8 +195,7 @@ fn a_disk_from_before_the_upgrade_revives_no_key_and_loses_none() {
     }
     let within_a = |later| collect_from_a_disk_of_format_4(Pair::new(0, A, A), [2, 1], later);
     assert_eq!(within_a([2, 1]), Ok(()));
-    let answer = within_a([2, 2]);
-    open_bug("A48", "a revoked holder's key", || assert!(answer.is_err(), "it got a revoked holder's key"));
+    assert_eq!(within_a([2, 2]), Err(Denied::NotFound));
 }
 
 /// The whole machine goes back, so it is upgraded under counts from before the key's holders.

@@ -31,7 +31,9 @@ pub(in crate::machine) struct Recall {
     /// The view to be succeeded, and the disk that is to lead.
     aim: Option<(Incarnation, Position)>,
     open: BTreeMap<MachineId, Open>,
-    facts: Vec<(ByteBuf, ByteBuf)>,
+    /// The latest position at which each former recorder may have been sent any.
+    until: BTreeMap<MachineId, Position>,
+    facts: BTreeMap<MachineId, Vec<(ByteBuf, ByteBuf)>>,
 }
 
 impl Recall {
@@ -43,7 +45,7 @@ impl Recall {
             let asked = former.chain(view.recorders.member.map(|it| it.machine));
             self.open =
                 asked.map(|it| (it, Open { from: ByteBuf::new(), since: now, asked_at: None })).collect();
-            self.facts.clear();
+            (self.until, self.facts) = (view.recorders.former.iter().copied().collect(), BTreeMap::new());
         }
         if planted::has(Bug::SkipSeal) {
             self.open.clear();
@@ -69,7 +71,7 @@ impl Recall {
         let RecorderMessage::Sealed { question, facts, rest } = answer else { return };
         let is_current = question.run == port.run && self.aim.is_some_and(|(view, _)| view == question.view);
         if is_current && self.open.get(&from).is_some_and(|open| open.from == question.from) {
-            self.facts.extend(facts);
+            self.facts.entry(from).or_default().extend(facts);
             self.open.remove(&from);
             let rest = rest.filter(|rest| *rest > question.from);
             self.open
@@ -86,8 +88,11 @@ impl Recall {
         self.open.iter().find(|(_, open)| now >= open.since + SILENT_AFTER).map(|(it, _)| it.node)
     }
 
-    /// This run has taken a role. Returns what it had fetched.
+    /// This run has taken a role. Returns what it had fetched, with the latest recorder's last.
     pub fn end(&mut self) -> Vec<(ByteBuf, ByteBuf)> {
-        std::mem::take(self).facts
+        let Self { until, facts, .. } = std::mem::take(self);
+        let mut facts = Vec::from_iter(facts);
+        facts.sort_by_key(|(from, _)| (!until.contains_key(from), until.get(from).copied()));
+        facts.into_iter().flat_map(|(_, facts)| facts).collect()
     }
 }

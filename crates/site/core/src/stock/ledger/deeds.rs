@@ -9,7 +9,7 @@ use subtle::ConstantTimeEq;
 
 use super::key::Call;
 use super::wraps::Unwrapped;
-use super::{Ending, Ledger, Promise, StoredKey};
+use super::{Ending, HeldKey, Ledger, Promise, State, StoredKey};
 use crate::KeyId;
 use crate::env::Env;
 use crate::journal::Record;
@@ -27,6 +27,7 @@ fn deed_of(untagged: KeyId, stored: &StoredKey) -> Deed {
         single_path: stored.single_path,
         is_hybrid: stored.is_hybrid,
         wrap: stored.wrap.clone(),
+        is_unseen: stored.promise == Promise::Unseen,
     };
     Deed::sealed(untagged, &stored.tag_key.0, facts)
 }
@@ -119,6 +120,9 @@ impl Ledger {
 
     /// For a new recorder. Looks at up to `most` keys from that place on, and returns where to go on.
     pub fn tell_deeds(&self, env: &mut Env, from: Option<Place>, most: usize) -> Option<Place> {
+        if from.is_none() {
+            self.tell_upgrade(env);
+        }
         let me = env.me();
         let led =
             self.accounts.iter().filter(|(it, _)| it.source == me && from.is_none_or(|from| **it >= from.0));
@@ -228,7 +232,7 @@ impl Ledger {
 
     fn believe(&mut self, env: &mut Env, (stock, untagged): Place, facts: Facts) {
         let account = self.accounts.get_mut(&stock).expect("the key is whole");
-        let stored = &mut account.entries.get_mut(&untagged).expect("the key is whole").stored;
+        let HeldKey { stored, state, .. } = &mut **account.entries.get_mut(&untagged).expect("the key is whole");
         let detail = |issued: &Option<Issued>| issued.as_ref().map(|issued| issued.retry.is_some());
         if detail(&facts.issued) > detail(&stored.issued) {
             stored.is_untrailed = true;
@@ -238,9 +242,13 @@ impl Ledger {
             (stored.issued, stored.revoked) = (facts.issued, facts.revoked);
             self.retries.remember(stock, stored);
         }
-        if facts.is_renewed {
-            stored.promise = Promise::Renewed;
+        match stored.promise {
+            Promise::AsIssued | Promise::Unseen if facts.is_renewed => stored.promise = Promise::Renewed,
+            // Only the last deed of a key that was lost is kept, and another may have said that a retry had it.
+            Promise::AsIssued if facts.is_unseen && *state == State::Loaded => stored.promise = Promise::Unseen,
+            _ => {}
         }
+        self.retries.note_unseen(stored);
         stored.refuses_single_path |= facts.refuses_single_path;
         if facts.is_in_reply {
             stored.stage.put_in_reply();

@@ -42,7 +42,7 @@ impl Ledger {
     pub fn on_dropped(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, after_s: u64) -> bool {
         let lasts = |held: &HeldKey| match held.stored.promise {
             _ if held.is_pad => true,
-            Promise::AsIssued => {
+            Promise::AsIssued | Promise::Unseen => {
                 held.may_be_issued() && self.accounts[&stock].terms.longest_since(held.since) > after_s
             }
             Promise::Renewed => true,

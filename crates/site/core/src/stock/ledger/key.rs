@@ -45,6 +45,8 @@ pub(crate) enum Promise {
     Renewed,
     /// No retry gets it. It ends once the witnesses have noted that, so any disk that offers it is known to be old.
     Withdrawn,
+    /// Its call was refused, and no retry has had it. So any run may give it up.
+    Unseen,
 }
 
 impl StoredKey {

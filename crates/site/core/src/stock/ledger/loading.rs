@@ -34,6 +34,7 @@ impl Ledger {
             _ => {}
         }
         self.retries.remember(stock, &stored);
+        self.retries.note_unseen(&stored);
         let held = HeldKey::new(0, stored, State::Loaded, has_own_record);
         self.account(stock).insert(untagged, held, stock.source == me);
     }
@@ -84,7 +85,7 @@ impl Ledger {
         holding.map(|(stock, _)| *stock).filter(move |stock| stock.peer_of(me).is_some())
     }
 
-    fn apply_counts_at_upgrade(&mut self, me: NodeId) {
+    pub(super) fn apply_counts_at_upgrade(&mut self, me: NodeId) {
         let old = self.accounts.iter().flat_map(|(stock, account)| {
             account
                 .entries

@@ -48,7 +48,7 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::wire::{Issued, Place, StockId};
-use crate::{AuditEvent, IssueRequest, KeyId, RetryToken, Secret, Served};
+use crate::{AuditEvent, IssueRequest, KeyId, RetryToken, Revocations, Secret, Served};
 
 /// Every call looks up several names. The hasher is fixed so that a run can be repeated, and only an
 /// operator chooses names.
@@ -89,6 +89,8 @@ pub(crate) struct Ledger {
     has_new_owners: bool,
     /// Loaded keys that the run must see to as it starts.
     unsettled: BTreeSet<(StockId, KeyId)>,
+    /// The revocation counts when a disk of this node first left format 4.
+    first_upgrade: Option<Revocations>,
     sweeps: Sweeps,
     pub pace: reconcile::Pace,
 }

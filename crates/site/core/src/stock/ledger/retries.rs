@@ -43,6 +43,8 @@ pub(crate) struct Retries {
     forget_at: VecDeque<(Micros, Place)>,
     /// The calls whose keys nobody has seen, and when each is given up.
     unseen: BTreeMap<Call, Micros>,
+    /// Those of earlier runs. Their wait begins once this one has every fact.
+    once_unseen: Vec<Call>,
 }
 
 pub(crate) enum Replay {
@@ -96,6 +98,10 @@ impl Retries {
 
     pub(super) fn into_scrap(self) -> impl Iterator<Item = ()> {
         self.replies.into_iter().map(drop).chain(self.finished.into_iter().map(drop))
+    }
+
+    pub(super) fn note_unseen(&mut self, stored: &StoredKey) {
+        self.once_unseen.extend(stored.call().filter(|_| stored.promise == Promise::Unseen));
     }
 
     pub(super) fn await_write(&mut self, stock: StockId, call: Call, stored: Pending) {
@@ -228,17 +234,33 @@ impl Ledger {
     }
 
     /// The call that took these keys has been refused, before they were durable.
-    pub fn on_refused_unseen(&mut self, env: &Env, ids: &[KeyId]) {
+    pub fn on_refused_unseen(&mut self, env: &mut Env, ids: &[KeyId]) {
         let held = ids.first().and_then(|id| self.get(self.locate(env.me(), id.untagged())?, id.untagged()));
         if let Some(held) = held.filter(|held| held.state == State::Fresh)
             && let Some(token) = held.stored.issued.as_ref().and_then(|issued| issued.retry)
         {
             self.retries.unseen.insert((token, held.stored.revoked), env.now + UNSEEN_KEPT_FOR);
+            ids.iter().for_each(|id| self.store_unseen(env, id.untagged()));
         }
     }
 
-    /// Gives such keys up.
+    fn store_unseen(&mut self, env: &mut Env, untagged: KeyId) {
+        if let Some(stock) = self.locate(env.me(), untagged)
+            && let Some(held) = self.get_mut(stock, untagged).filter(|it| it.stored.promise == Promise::AsIssued)
+        {
+            held.stored.promise = Promise::Unseen;
+            self.store_alone(env, stock, untagged);
+        }
+    }
+
+    /// Gives such keys up. Call it only once the run has been admitted.
     pub fn expire_unseen(&mut self, env: &mut Env) {
+        for call in std::mem::take(&mut self.retries.once_unseen) {
+            let is_unseen = |stock, id| self.get(stock, id).is_some_and(|it| it.stored.promise == Promise::Unseen);
+            if self.unfinished_of(call).is_some_and(|(stock, ids)| ids.into_iter().all(|id| is_unseen(stock, id))) {
+                self.retries.unseen.insert(call, env.now + UNSEEN_KEPT_FOR);
+            }
+        }
         for (call, _) in Vec::from_iter(self.retries.unseen.extract_if(.., |_, at| env.now >= *at)) {
             let Some((stock, ids)) = self.unfinished_of(call) else { continue };
             ids.into_iter().for_each(|id| _ = self.withdraw(env, stock, id));

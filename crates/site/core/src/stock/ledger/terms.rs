@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{HeldKey, Ledger};
+use super::{Account, HeldKey, Ledger};
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{self, Record};
 use crate::wire::{Message, StockId, TermsMessage};
@@ -156,6 +156,40 @@ impl Ledger {
             }
             account.review_terms(env, *stock);
         }
+        let upgrade = self.accounts.values().find_map(|account| account.terms.upgrade.as_ref());
+        if let Some(upgrade) = upgrade.filter(|_| self.first_upgrade.is_none()) {
+            env.journal.put(Record::Upgraded, self.first_upgrade.insert(Revocations::clone(&upgrade.counts)));
+        }
+    }
+
+    pub fn load_upgrade(&mut self, value: &[u8]) -> Option<()> {
+        self.first_upgrade = Some(journal::decode(value)?);
+        Some(())
+    }
+
+    /// It is a fact for good, since a copy of a disk from before it can turn up at any time.
+    pub(super) fn tell_upgrade(&self, env: &mut Env) {
+        if let Some(first) = self.first_upgrade.as_ref().filter(|it| it.counts.size() <= NAMES_PER_MESSAGE) {
+            env.journal.tell(Record::Upgraded, || first);
+        }
+    }
+
+    /// From a recorder. This disk may have been upgraded again since, under later counts.
+    pub fn recall_upgrade(&mut self, env: &mut Env, value: &[u8]) -> Option<()> {
+        let first: Revocations = journal::decode(value)?;
+        let lowered = |later: &Revocations| {
+            let lower = |(name, count): (&AppName, &u32)| (name.clone(), first.of(name, name)[0].min(*count));
+            Revocations::from(BTreeMap::from_iter(later.counts.iter().map(lower)))
+        };
+        for (stock, Account { terms, first_expiry, .. }) in &mut self.accounts {
+            let Some(upgrade) = &mut terms.upgrade else { continue };
+            (upgrade.counts, *first_expiry) = (lowered(&upgrade.counts).into(), 0);
+            terms.store(env, *stock);
+        }
+        self.apply_counts_at_upgrade(env.me());
+        let counts = self.first_upgrade.as_ref().map_or(first.clone(), lowered);
+        env.journal.put(Record::Upgraded, self.first_upgrade.insert(counts));
+        Some(())
     }
 
     /// The witnesses will vouch for this disk from now on, so it must say itself which keys may be long finished.
