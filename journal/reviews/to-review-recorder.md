@@ -14,3 +14,4 @@ Paths are under `crates/lab/sim/tests/scripted`.
 | `Net::are_disks_alike` | Leaves out what a machine keeps as a recorder | Like notes, that is its own |
 | `search::planted::moving_a_master_…` | Tries the seeds below 20,000 that move a master, for all those below 2,000 | One of those caught it, and drifted |
 | `delivery::quota::keys_that_a_slow_disk_kept_…` | Expects the 8 keys to have expired and their token to be gone, where it expected no uncollected key | A crash leaves all 145 keys that were bound ahead counted as uncollected, so no fix could pass |
+| Two process tests in `last_copies.rs` | A new disk that cannot reach its peer gets a `take-over` | That peer is its recorder |

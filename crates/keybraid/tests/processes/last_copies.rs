@@ -66,6 +66,13 @@ async fn a_slaves_node_waits_for_a_dead_masters_node_and_for_no_other() {
     collect(&fleet, "bob", &key).await;
 }
 
+/// `west`'s is `east`, which it cannot reach.
+async fn serve_without_recorder(fleet: &Fleet) {
+    until("it waits", async || fleet.report("west").await.status.machine.awaited_recorder.is_some()).await;
+    fleet.admin("take-over west").succeeds();
+    until("it serves", async || fleet.report("west").await.status.ready).await;
+}
+
 #[tokio::test]
 async fn a_node_waits_for_a_new_disk_that_serves_but_has_not_met_it() {
     let mut fleet = Fleet::start(&sites()).await;
@@ -85,7 +92,7 @@ async fn a_node_waits_for_a_new_disk_that_serves_but_has_not_met_it() {
     [("west", "east"), ("east", "west")].into_iter().for_each(|(from, to)| dial(&fleet, from, to, true));
     fleet.admin("sync").fails(1, "node \"west\"");
     fleet.install(&fleet.dir.clone(), "west");
-    until("it serves", async || fleet.report("west").await.status.ready).await;
+    serve_without_recorder(&fleet).await;
     fleet.admin("replace east").fails(2, "that \"west\" has lost");
 
     [("west", "east"), ("east", "west")].into_iter().for_each(|(from, to)| dial(&fleet, from, to, false));
@@ -272,7 +279,7 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_as_having_left_no_keys() 
     }
     fleet.kill(&["east"]);
     fleet.install(&fleet.dir.clone(), "west");
-    until("it serves", async || fleet.report("west").await.status.ready).await;
+    serve_without_recorder(&fleet).await;
     // A restart ends the alarm about its disk, as a minute would.
     fleet.kill(&["west"]);
     fleet.revive(&["west"]);
