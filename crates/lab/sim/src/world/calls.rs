@@ -147,8 +147,11 @@ impl World {
         if reply.is_ok() && !self.hosts[attempt.host].is_confirmed_since(attempt.made_at) {
             self.misbehaved(process.node, "it gave keys with neither its partner's word nor the vote".into());
         }
-        let needs_second = |served: &Served| attempt.rests_on_facts || attempt.collects && !served.possible_repeat;
-        if reply.as_ref().is_ok_and(needs_second) && !self.hosts[attempt.host].is_seconded_since(attempt.made_at) {
+        let needs_second =
+            |served: &Served| attempt.rests_on_facts || attempt.collects && !served.possible_repeat;
+        if reply.as_ref().is_ok_and(needs_second)
+            && !self.hosts[attempt.host].is_seconded_since(attempt.made_at)
+        {
             self.misbehaved(process.node, "it gave keys without a second member's word".into());
         }
         let has_old_map = self.hosts[attempt.host].goes_by_old_map() && self.has_standby(process.node);

@@ -131,7 +131,8 @@ impl State {
         if let Some(call) = self.runs[run].call.take_if(|call| call.is_stored && call.is_recorded) {
             self.has_fallen |= !call.is_retry && Some(call.key) <= call.follows;
             self.highest = self.highest.max(Some(call.key));
-            self.has_second_key |= call.has_token && *self.given_for_token.get_or_insert(call.key) != call.key;
+            self.has_second_key |=
+                call.has_token && *self.given_for_token.get_or_insert(call.key) != call.key;
         }
     }
 }
@@ -165,7 +166,8 @@ impl Site {
                 let key = known.unwrap_or((first, self.allowance.calls - state.left.calls));
                 own.for_token = if has_token { Some(key) } else { it.for_token };
                 let (is_retry, follows) = (known.is_some(), state.highest);
-                own.call = Some(Call { key, has_token, is_retry, follows, is_stored: false, is_recorded: false });
+                own.call =
+                    Some(Call { key, has_token, is_retry, follows, is_stored: false, is_recorded: false });
             }
             Step::Store => {
                 own.call.as_mut()?.is_stored = true;
@@ -184,7 +186,12 @@ impl Site {
                 it.leads.filter(|(_, view)| *view == last)?;
                 let is_same = recorder == state.views[last].recorder;
                 own.has_proposed = !is_same;
-                state.append(run, recorder, it.position(), is_same && it.is_whole || self.has(Flaw::ForgetFormer));
+                state.append(
+                    run,
+                    recorder,
+                    it.position(),
+                    is_same && it.is_whole || self.has(Flaw::ForgetFormer),
+                );
             }
             Step::Learn => {
                 let (first, view) = it.leads?;
@@ -204,12 +211,14 @@ impl Site {
                     (own.sealed, own.for_token) = ((last, [false; 3]), None);
                 }
                 own.sealed.1[machine] = true;
-                own.for_token = own.for_token.max(disk.for_token.filter(|_| disk.position >= it.disk.position));
+                own.for_token =
+                    own.for_token.max(disk.for_token.filter(|_| disk.position >= it.disk.position));
             }
             Step::Lead(recorder) => {
                 let (View { recorder: named, former, .. }, (of, sealed)) = (state.views[last], it.sealed);
                 let has_formers = (0..3).all(|at| sealed[at] || former[at] < Some(it.disk.position));
-                (it.leads.is_none() && of == last && sealed[state.runs[named].machine] && has_formers).then_some(())?;
+                (it.leads.is_none() && of == last && sealed[state.runs[named].machine] && has_formers)
+                    .then_some(())?;
                 let (leads, for_token) = (Some((last + 1, last + 1)), it.for_token.max(it.disk.for_token));
                 state.runs[run] = Run { leads, for_token, sealed: Default::default(), ..it };
                 state.append(run, recorder, (last + 1, 0), self.has(Flaw::ForgetFormer));
@@ -235,7 +244,12 @@ impl Model for Site {
     fn init_states(&self) -> Vec<State> {
         let mut runs = Vec::from_iter((0..3).map(|machine| Run { machine, ..Run::default() }));
         runs[0].leads = Some((0, 0));
-        vec![State { runs, views: vec![View { recorder: 1, ..View::default() }], left: self.allowance, ..State::default() }]
+        vec![State {
+            runs,
+            views: vec![View { recorder: 1, ..View::default() }],
+            left: self.allowance,
+            ..State::default()
+        }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<(usize, Step)>) {

@@ -96,7 +96,8 @@ fn token_outlives(is_empty: bool) -> bool {
     let old = net.back_up();
     net.begin(Fault::SlowDisk { node: recorder, sync_time: 30 * MILLISECOND });
     let keys = net.ask(&with_token(1)).unwrap();
-    let down = [net.kill(A, if is_empty { DiskFate::Empty } else { old }), net.kill(recorder, DiskFate::Kept)];
+    let down =
+        [net.kill(A, if is_empty { DiskFate::Empty } else { old }), net.kill(recorder, DiskFate::Kept)];
     net.wait(SECOND);
     down.into_iter().for_each(|down| net.end(down));
     net.wait(5 * SECOND);

@@ -68,7 +68,8 @@ impl Recorder {
     /// Call before each poll of the node.
     pub fn tell(&mut self, parts: &mut Parts, node: &mut Node) {
         let (now, view) = (parts.port.time(), parts.election.view());
-        self.is_needed = node.needs_second_member(view.recorders.member.is_some()) && !view.witnesses.is_empty();
+        self.is_needed =
+            node.needs_second_member(view.recorders.member.is_some()) && !view.witnesses.is_empty();
         let is_wanted = self.is_needed && view.followers.is_empty();
         let (named, last) = (view.recorders.member, self.session.as_ref());
         let is_stale = last.and_then(|it| it.silent_since).is_some_and(|at| now >= at + START_AGAIN_AFTER);
@@ -161,8 +162,9 @@ impl Recorder {
     /// A neighbour gives way to a near witness that is none, at a moment when the next view is sure to be chosen.
     fn better(&self, parts: &Parts, node: Option<&Node>) -> Option<Member> {
         let Parts { port, election, .. } = parts;
-        let may_change = self.session.as_ref().is_some_and(|it| it.is_whole() && port.time() >= it.began + KEPT_FOR && is_neighbour(port, it.recorder))
-            && election.is_heard_since(port.time().saturating_sub(LATELY));
+        let may_change = self.session.as_ref().is_some_and(|it| {
+            it.is_whole() && port.time() >= it.began + KEPT_FOR && is_neighbour(port, it.recorder)
+        }) && election.is_heard_since(port.time().saturating_sub(LATELY));
         let is_better = |it: &Member| !is_neighbour(port, *it) && election.round_trip(it.machine) <= NEAR;
         may_change.then(|| self.choose(parts, node))?.filter(is_better)
     }

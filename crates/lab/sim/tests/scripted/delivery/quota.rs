@@ -1,6 +1,8 @@
 //! Whom uncollected keys hold up.
 
-use keybraid_core::{Micros, Secret, Served, AlarmKind, Limits, MILLISECOND, MachineId, Refusal, SECOND, Side};
+use keybraid_core::{
+    AlarmKind, Limits, MILLISECOND, MachineId, Micros, Refusal, SECOND, Secret, Served, Side,
+};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request, Which};
 
 use crate::net::*;
@@ -242,7 +244,9 @@ fn refused_and_restarted(wait: Micros, is_retried: bool) -> (Net, Pair, Option<S
 fn keys_that_a_slow_disk_kept_from_their_master_are_erased_after_a_restart_too() {
     for wait in [3 * SECOND, 40 * MILLISECOND] {
         let (mut net, call, _) = refused_and_restarted(wait, false);
-        let is_tied = |record: &Secret| record.expose().windows(16).any(|run| Some(run) == call.request.retry.as_ref().map(|it| &it[..]));
+        let is_tied = |record: &Secret| {
+            record.expose().windows(16).any(|run| Some(run) == call.request.retry.as_ref().map(|it| &it[..]))
+        };
         assert!(!net.world().disk(A).values().any(is_tied), "keys that nobody has seen still count");
         assert_eq!(net.status(A).counters.keys_expired, 8);
     }

@@ -91,9 +91,7 @@ impl Recordings {
             return;
         }
         let recording = self.by_node.entry(from.machine.node).or_default();
-        if recording.sealed >= Some(session.view)
-            || recording.bytes > MAX_BYTES
-        {
+        if recording.sealed >= Some(session.view) || recording.bytes > MAX_BYTES {
             return;
         }
         let Session { view, number: order, nonce, .. } = session;

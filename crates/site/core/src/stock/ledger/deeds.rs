@@ -232,7 +232,8 @@ impl Ledger {
 
     fn believe(&mut self, env: &mut Env, (stock, untagged): Place, facts: Facts) {
         let account = self.accounts.get_mut(&stock).expect("the key is whole");
-        let HeldKey { stored, state, .. } = &mut **account.entries.get_mut(&untagged).expect("the key is whole");
+        let HeldKey { stored, state, .. } =
+            &mut **account.entries.get_mut(&untagged).expect("the key is whole");
         let detail = |issued: &Option<Issued>| issued.as_ref().map(|issued| issued.retry.is_some());
         if detail(&facts.issued) > detail(&stored.issued) {
             stored.is_untrailed = true;
@@ -245,7 +246,9 @@ impl Ledger {
         match stored.promise {
             Promise::AsIssued | Promise::Unseen if facts.is_renewed => stored.promise = Promise::Renewed,
             // Only the last deed of a key that was lost is kept, and another may have said that a retry had it.
-            Promise::AsIssued if facts.is_unseen && *state == State::Loaded => stored.promise = Promise::Unseen,
+            Promise::AsIssued if facts.is_unseen && *state == State::Loaded => {
+                stored.promise = Promise::Unseen
+            }
             _ => {}
         }
         self.retries.note_unseen(stored);

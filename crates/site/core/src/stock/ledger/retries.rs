@@ -246,7 +246,8 @@ impl Ledger {
 
     fn store_unseen(&mut self, env: &mut Env, untagged: KeyId) {
         if let Some(stock) = self.locate(env.me(), untagged)
-            && let Some(held) = self.get_mut(stock, untagged).filter(|it| it.stored.promise == Promise::AsIssued)
+            && let Some(held) =
+                self.get_mut(stock, untagged).filter(|it| it.stored.promise == Promise::AsIssued)
         {
             held.stored.promise = Promise::Unseen;
             self.store_alone(env, stock, untagged);
@@ -256,8 +257,12 @@ impl Ledger {
     /// Gives such keys up. Call it only once the run has been admitted.
     pub fn expire_unseen(&mut self, env: &mut Env) {
         for call in std::mem::take(&mut self.retries.once_unseen) {
-            let is_unseen = |stock, id| self.get(stock, id).is_some_and(|it| it.stored.promise == Promise::Unseen);
-            if self.unfinished_of(call).is_some_and(|(stock, ids)| ids.into_iter().all(|id| is_unseen(stock, id))) {
+            let is_unseen =
+                |stock, id| self.get(stock, id).is_some_and(|it| it.stored.promise == Promise::Unseen);
+            if self
+                .unfinished_of(call)
+                .is_some_and(|(stock, ids)| ids.into_iter().all(|id| is_unseen(stock, id)))
+            {
                 self.retries.unseen.insert(call, env.now + UNSEEN_KEPT_FOR);
             }
         }

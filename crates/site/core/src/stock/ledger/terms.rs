@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Account, HeldKey, Ledger};
+use super::{HeldKey, Ledger};
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{self, Record};
 use crate::wire::{Message, StockId, TermsMessage};
@@ -181,10 +181,10 @@ impl Ledger {
             let lower = |(name, count): (&AppName, &u32)| (name.clone(), first.of(name, name)[0].min(*count));
             Revocations::from(BTreeMap::from_iter(later.counts.iter().map(lower)))
         };
-        for (stock, Account { terms, first_expiry, .. }) in &mut self.accounts {
-            let Some(upgrade) = &mut terms.upgrade else { continue };
-            (upgrade.counts, *first_expiry) = (lowered(&upgrade.counts).into(), 0);
-            terms.store(env, *stock);
+        for (stock, account) in &mut self.accounts {
+            let Some(upgrade) = &mut account.terms.upgrade else { continue };
+            (upgrade.counts, account.first_expiry) = (lowered(&upgrade.counts).into(), 0);
+            account.terms.store(env, *stock);
         }
         self.apply_counts_at_upgrade(env.me());
         let counts = self.first_upgrade.as_ref().map_or(first.clone(), lowered);
