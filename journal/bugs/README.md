@@ -182,7 +182,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A45](A45.md): a node that was down serves a revoked application while a later edition is arriving
 - [A46](A46.md): a thief's key comes alive at the next revocation of its name
 - [A47](A47.md): a starting node serves a revoked application if its neighbours are starting too
-- [A48](A48.md) (**open**): a disk from before the upgrade gives a revoked holder's keys to the name's next holder
+- [A48](A48.md): a disk from before the upgrade gives a revoked holder's keys to the name's next holder
 - [A49](A49.md): a starting node serves under its old files while its neighbours fetch the new ones
 - [A50](A50.md): a starting node forgets an awaited edition while it fetches an earlier one
 - [A51](A51.md): every contact sends a starting node the whole edition, twice, so A45 needs no very slow line
@@ -358,7 +358,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S51](S51.md): While a removal was held back, `apply` made only the retiring half of a rewiring
 - [S52](S52.md): a revoked application's signing request failed a whole batch
 - [S53](S53.md): under a disk quota, a lower `[audit] megabytes` did not let a node start
-- [S54](S54.md) (**open**): calls that a slow disk refused filled the master's quota for an hour
+- [S54](S54.md): calls that a slow disk refused filled the master's quota for an hour
 - [S56](S56.md): after an empty disk, a spur blocked every local call with a token
 - [S57](S57.md): a busy site was never covered again by a machine with a slowish disk
 - [S58](S58.md): with a slowish standby, SIGTERM stopped the site
@@ -400,6 +400,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S181](S181.md) (**open**): a WireGuard slave that dies in a rekey leaves the devices on different keys
 - [S182](S182.md): an IPsec connection that named its certificates never loaded
 - [S191](S191.md): a revocation that loses a race of deltas leaves every node waiting
+- [S200](S200.md): the small example did not come back from a blackout with one relay missing
 
 ## Not served in 200 ms, or not refused at once
 
