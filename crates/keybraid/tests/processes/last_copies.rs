@@ -310,6 +310,19 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_before_its_keepers_have_a
 }
 
 #[tokio::test]
+async fn a_node_that_waits_for_its_recorder_does_not_retire() {
+    let mut fleet = Fleet::start(&sites()).await;
+    issue(&fleet, "alice", "carol").await;
+    for name in ["alice", "carol"] {
+        fleet.admin(&format!("move {name} --node north")).succeeds();
+    }
+    fleet.kill(&["west", "east"]);
+    fleet.install(&fleet.dir.clone(), "west");
+    until("it waits", async || fleet.report("west").await.status.machine.awaited_recorder.is_some()).await;
+    fleet.admin("retire-node west").fails(2, "cannot tell which keys it alone has");
+}
+
+#[tokio::test]
 async fn a_node_that_has_lost_its_disk_does_not_retire_while_a_former_neighbour_keeps_a_pad() {
     let mut fleet = Fleet::start(&sites()).await;
     let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });

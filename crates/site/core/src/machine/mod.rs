@@ -324,6 +324,7 @@ impl Machine {
             covered: self.is_covered(),
             is_alone: self.is_alone(),
             recorder: election.view().recorders.member.map(|it| it.machine.node),
+            awaits_admission: matches!(&self.state, State::Active(it) if !it.is_admitted()),
             awaited_recorder: recall.silent(port.time()),
             takeovers: self.takeovers,
             is_serving,
