@@ -108,7 +108,10 @@ impl Departure {
         let node = self.machine.node;
         ensure!(
             !self.former.machine_status(self.machine).await?.status.machine.awaits_admission,
-            Unsettled("it waits for its witnesses or its recorder, so it cannot tell which keys it alone has".into())
+            Unsettled(
+                "it waits for its witnesses or its recorder, so it cannot tell which keys it alone has"
+                    .into()
+            )
         );
         let Holdings { stocks: Some(stocks), is_leaving, has_calls } =
             self.former.holdings(self.machine).await?
