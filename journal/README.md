@@ -26,6 +26,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [rationing](decisions/rationing.md): prices with a memory, and floors that widen.
 - [classes-and-rations](decisions/classes-and-rations.md): key kept for critical pairs, bulk and the reserves, and why bystanders are refused.
 - [explicit-ration](decisions/explicit-ration.md): a ration in place of a steep floor, and critical pairs between bursts.
+- [lots-and-bulk](decisions/lots-and-bulk.md): lots that follow what links hold, a ration for bulk, and pairs that ask for little.
 - [long-runs](decisions/long-runs.md): why bursts and shielded keys collapsed, and how large a reserve is.
 - [hard-paths](decisions/hard-paths.md): refusals on paths that are hard to find or to cross.
 - [sharing-a-stock](decisions/sharing-a-stock.md): fairness between pairs of applications at the same two nodes.

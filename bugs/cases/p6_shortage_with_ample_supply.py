@@ -5,7 +5,7 @@ import json
 from bugs.rig import Faults, bug, keybraid, scratch
 
 
-@bug("P6", "open", "rekeys were missed", seconds=20, cores=1)
+@bug("P6", "fixed", "rekeys were missed", seconds=20, cores=1)
 def after_every_node_restarts() -> Faults:
     """In the simulator, where CPU is free. Tidewater's supply is 1.28 times its demand throughout."""
     names = [f"s{n:02}" for n in range(1, 49)] + [f"r{n:02}" for n in range(1, 13)]

@@ -19,17 +19,17 @@ def refusals(name: str, ample_from_s: int = 0) -> Faults:
             yield f"{row['priority']} was refused {row['refused']} times at {row['sites']}, until {row['last_s']:.0f} s"
 
 
-@bug("P7", "open", "bulk was refused", seconds=5, cores=1)
+@bug("P7", "fixed", "bulk was refused", seconds=5, cores=1)
 def bulk_after_a_rush() -> Faults:
     yield from refusals("bulk-after-rush", ample_from_s=110)
 
 
-@bug("P7", "open", "bulk was refused", seconds=5, cores=1)
+@bug("P7", "fixed", "bulk was refused", seconds=5, cores=1)
 def bulk_after_a_rush_on_halves() -> Faults:
     yield from refusals("bulk-after-rush-on-halves", ample_from_s=130)
 
 
-@bug("P7", "open", "refused too early", seconds=5, cores=1)
+@bug("P7", "fixed", "refused too early", seconds=5, cores=1)
 def early_refusal() -> Faults:
     """This shortage is true, but refusals must not begin sooner than the checker allows."""
     for load in (0.98, 0.99, 1):

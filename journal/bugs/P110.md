@@ -1,7 +1,5 @@
 # P110: bulk is refused on young links that have key to spare
 
-**Known issue.** In a network's first half minute, bulk pairs can get `shortage` for a moment although supply is 1.7 times demand.
-
 **Found by** the scenario test below, once views had changed its timing.
 
 **How it shows.** Three nodes have links of 20 kbit/s, and 40 of 100 pairs are bulk. Up to 40 of 6,000 rekeys are refused.
@@ -13,4 +11,6 @@
 
 **Cause.** In seed 0 a link's burst came late, 20 s after the start. Both paths were then at bulk's floor, with 21 and 29 kB in hand.
 
-**Test.** `bulk_is_served_on_young_links` in `crates/lab/sim/tests/scenarios/classes.rs`, by timing. Its limit is as it was.
+**Fix.** Bulk no longer leaves a band of 15 s. See [lots-and-bulk](../decisions/lots-and-bulk.md).
+
+**Test.** `bulk_is_served_on_young_links` in `crates/lab/sim/tests/scenarios/classes.rs`, on all eight seeds.

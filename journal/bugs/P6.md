@@ -1,8 +1,6 @@
 # P6: `shortage` with ample supply, just after a fault
 
-**Known issue.** Rekeys are refused as `shortage` with ample supply for some seconds after every node restarts at once.
-
-**Found by** models testing applications' calls and heavy load. It is fixed but for a quick restart of every node.
+**Found by** models testing applications' calls and heavy load.
 
 | It showed after | Cause | Fix | Refusals, before and after |
 |---|---|---|---|
@@ -13,11 +11,12 @@
 
 The restarts are of Tidewater in the simulator, at 4 s of 16 after a head start of 10. What is left after an empty disk is the last 1.4 s of keys, which may not have been collected and must go first.
 
-**Still open.** After 0.2 s, every stock needs a first key and a secret from links that hold nothing. Detours then keep the pools thin for ten seconds.
+**The last of it.** After 0.2 s, every stock needs a first key and a secret from links that hold nothing. Prices added 2 s to each link's spare key, so all looked alike, traffic crowded the short paths, and detours kept the pools thin for ten seconds.
+A node that has just started now adds 0.15 s. With [lots that follow the links' levels](../decisions/lots-and-bulk.md), Tidewater's 631 misses became none.
 
 **What each part gains** in that case: young stocks alone left 194 missed of 1,145 refused, and credit alone 819 of 1,457. No floors at all left 247 of 1,150, and free detours 968.
 The best setting missed 43, with credit around rationed links too, but that costs overloads dearly ([P16](P16.md)).
 
 **Cost.** A link that comes back into a true overload rations a second later. For 10 s on thin paths, a stock ships key by key, which takes more CPU and 3% more key.
 
-**Test.** `scripted/supply/recovery.rs`, and `links_that_hold_two_seconds_of_key_refuse_next_to_nothing` in `scenarios/thin_supply.rs`. `bugs/cases/p6_shortage_with_ample_supply.py` is expected to fail for the rest.
+**Test.** `scripted/supply/recovery.rs`, `links_that_hold_two_seconds_of_key_refuse_next_to_nothing` in `scenarios/thin_supply.rs`, and `bugs/cases/p6_shortage_with_ample_supply.py`.

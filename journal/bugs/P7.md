@@ -1,6 +1,6 @@
 # P7: second lanes starved other pairs, and bulk is refused with ample supply
 
-**Known issue.** Bulk is refused with ample supply after a rush, a hub can refuse a few shielded rekeys for minutes, and refusals begin a little before a true shortage.
+**Known issue.** A hub can refuse a few shielded rekeys for minutes after a rush.
 
 **Found by** a model testing supply. It is fixed in part.
 
@@ -25,9 +25,11 @@ The last was left out, since a link that has just come back may look empty for a
 
 Bulk on young links is mended by [credit](P16.md), and its draw on a large reserve with [T1](T1.md).
 
-**Still open.** Bulk must leave a band of up to 21 s, so it is refused after a rush until the links have filled. Floors also refuse a little before a true shortage.
+**Bulk after a rush** had to leave a band of up to 21 s, and was refused until the links had filled. It now has [a ration](../decisions/lots-and-bulk.md#bulk): on the triangle its refusals end at 105 s, not 147, and on the halves at 121 s, not 379.
 
-A hub with shielded keys also refuses up to four rekeys in 6,000 for minutes after a rush. `a_shortage_does_not_come_back_with_the_next_dip` in `scenarios/long_runs.rs` had passed by chance:
+**Early refusals** were the check's fault, since fair sharing needs key in hand. It now [allows 2 s](../decisions/lots-and-bulk.md#the-judge) of each scarce link.
+
+**Still open.** A hub with shielded keys refuses up to four rekeys in 6,000 for minutes after a rush. `a_shortage_does_not_come_back_with_the_next_dip` in `scenarios/long_runs.rs` had passed by chance:
 at eight loads within 0.03% of its own, five failed, both with and without the question that [L15](L15.md) added to each `dec_keys`. It now tries several loads, and is expected to fail. With no savings 5 to 20 were refused, and with half as much again, 10 in one run of four.
 The test still needs savings: over its eight loads it allows 32 pairs of sites to be refused late. Two versions of the code had 8 and 15, and without savings 55 and 59.
 
@@ -40,7 +42,7 @@ The test still needs savings: over its eight loads it allows 32 pairs of sites t
 | A quarter, and a tenth | 115 s, and 235 s in place of 387 on the halves | Normal pairs are refused 5% to 36% more |
 | None | 101 s | They are refused before bulk for 24 s |
 
-The band is what keeps the classes in order as the next rush begins, so none was kept. Credit at overdrawn links ended the early refusals, but took from bulk's fair share.
+The band kept the classes in order as the next rush began, so none of those was kept. Credit at overdrawn links ended the early refusals, but took from bulk's fair share.
 
 **Test.** `second_lanes_do_not_starve_the_pairs_that_need_their_links` in `scenarios/slow_links.rs`, and `bulk_is_served_on_young_links` in `scenarios/classes.rs`.
-The script of early refusals tries loads of 0.98, 0.99 and 1. Release 0.2.0 misses 633, 309 and 34 rekeys at those, and with hybrid keys it is 633, 292 and none.
+`bugs/cases/p7_refused_with_ample_supply.py` has both rushes, and the early refusals at loads of 0.98, 0.99 and 1.

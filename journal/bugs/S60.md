@@ -1,6 +1,6 @@
 # S60: a pair gets no keys long after the last fault
 
-**Known issue.** A critical slave can wait over 30 s for large keys that follow it after a move, and lower classes get `shortage` meanwhile.
+**Known issue.** Large keys that follow a critical slave after a move can fill a thin link for over 30 s, and lower classes get `shortage` meanwhile.
 
 **Found by** the fault search, in 26,000 fresh seeds. It is fixed for nine of the ten, and **open** for 770010878.
 
@@ -17,5 +17,7 @@ or if the stock has meanwhile changed its session, compared ledgers or discarded
 Each waiting key must cross both of that node's two links, the slower of which makes 1.6 kB a second. In the 29 s after the last fault it makes 46 kB, and carries 34 such keys, or 35 kB.
 So that critical slave gets 503 for its last keys until 36 s after the last fault, and every pair is served by 46 s. Before [L73](L73.md)'s fix moved the seed's timing, they came just within the limit.
 Lower classes get `shortage` at once meanwhile. To serve them sooner would be to keep a critical slave from acknowledged keys, against the order of the classes. The search's limit was left as it is.
+
+Keys that go again now take parts of up to 512 bytes where a link has that, and not 32. The slave then gets its keys within the limit, but lower classes still wait beyond it.
 
 **Tests.** `a_call_that_lacks_one_pad_does_not_waste_the_other` in `scripted/keepers.rs`. `the_seeds_of_open_bugs_fail_for_those_alone` in `crates/lab/sim/tests/search.rs` has the open seed.

@@ -1,8 +1,8 @@
 # S76: after a lost disk, second copies of keys keep live calls from a thin link for over 30 s
 
-**Known issue.** After a site on a thin link loses a disk, sending its keys again can leave normal pairs with `shortage` for over 30 s.
+**Known issue.** After a site on a thin link loses a disk, sending its keys again can leave normal pairs with `shortage` for about 30 s.
 
-**Found by** a model running fresh seeds of the fault search, in seed 940000104. It is open, and has not been shown on real processes.
+**Found by** a model running fresh seeds of the fault search, in seed 940000104. It has not been shown on real processes.
 
 **How it showed.** A site with one link, of 3.2 kB a second, had two critical pairs within itself that took 20 kB a second. Faults left it without its standby's cover, so their keys went to a keeper, which drained the link. It then lost a disk.
 Its two normal pairs got `shortage` for all but one call in the 30 s after the last fault. The network had recovered after 40 s. No key was lost.
@@ -19,6 +19,11 @@ The second kind goes as normal traffic, up to [16 kB for each stock](../decision
 **What was tried.** With a bound of 1 kB the seed recovers after 23 s, which confirms the cause. It was not kept: a key whose reply was lost would have one copy for longer, and could go with a second disk. That is worse than a refusal.
 The search's limit was left as it is.
 
-**Test.** `a_site_on_a_thin_link_…` in `scripted/restoring.rs` stages it, and is expected to fail. The seed passed for a time with nothing mended, and is expected to fail in `search.rs`.
+**Fix.** Those keys go as normal traffic for the first 15 s only, newest first, and as bulk after that. Bulk copies leave the headroom of any shipment ahead of need, so a large request still finds key.
+Keys that go again also take larger parts, which spend less on check values. Letting them claim their true rate did not help, since they still kept the link too low for a request of 1.5 kB.
 
-Seed 1391 showed the same while keys were being made hybrid, with 1,171 keys to send again. A later change of timing hid it, and mended nothing.
+**Cost.** Where a link needs over 15 s for them, the oldest of those keys have one copy until bulk can go. A slave that asks for one still gets it at any price.
+
+**Still open.** The staged case passes. The seed recovers after 27.7 to 29.7 s or not within its 30, by timing, so something else holds that link too. It was not traced.
+
+**Test.** `a_site_on_a_thin_link_…` in `scripted/restoring.rs`, and the seed in `crates/lab/sim/tests/search.rs`.

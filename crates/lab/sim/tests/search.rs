@@ -53,10 +53,13 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
     ] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
-    let drill = failures.remove(&20_031_318);
-    keybraid_bugs::timing_bug("P8", "missed a rekey", || assert!(drill.is_none(), "{drill:?}"));
-    open_bug_seed("S76", "pair 0 gets no keys", 940_000_104, &mut failures);
-    open_bug_seed("S60", "pair 2 cannot collect", 770_010_878, &mut failures);
+    for (seed, bug, reason) in
+        [(20_031_318, "P8", "missed a rekey"), (940_000_104, "S76", "gets no keys")]
+    {
+        let found = failures.remove(&seed);
+        keybraid_bugs::timing_bug(bug, reason, || assert!(found.is_none(), "{found:?}"));
+    }
+    open_bug_seed("S60", "gets no keys", 770_010_878, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }
 

@@ -116,8 +116,11 @@ fn bulk_is_served_on_young_links() {
     const TRAFFIC: &str = "head_start_s = 5\nduration_s = 60
         traffic = [{ from = 'a', to = 'b', pairs = 60 }, { from = 'a', to = 'b', pairs = 40, priority = 'bulk' }]";
     let network = Network::parse(TRIANGLE, "network.toml").unwrap();
-    let report = run(&Scenario::parse_on(network, TRAFFIC).unwrap());
-    keybraid_bugs::timing_bug("P110", "in class bulk", || assert_eq!(report.rekeys.refused, 0, "{report}"));
+    let scenario = Scenario::parse_on(network, TRAFFIC).unwrap();
+    for seed in 0..8 {
+        let report = run(&Scenario { seed, ..scenario.clone() });
+        assert_eq!(report.rekeys.refused, 0, "{report}");
+    }
 }
 
 /// P47. The links store 300 kB in a minute. A rush then takes all that it may, and `a` loses both its links.

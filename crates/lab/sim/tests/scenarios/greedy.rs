@@ -40,6 +40,25 @@ fn modest_pairs_lose_nothing_and_greedy_ones_get_equal_shares() {
     }
 }
 
+/// Each of 15 pairs is due about 2.5 keys a second, and asks for 5. Others ask for little, of that stock or their own.
+#[test]
+fn a_pair_that_asks_for_under_half_of_its_share_is_served() {
+    let modest = |from: &str, to: &str| {
+        [1.0, 0.1, 1.0 / 120.0].map(|hz| format!("{{ from = '{from}', to = '{to}', pairs = 1, rekey_hz = {hz} }}"))
+    };
+    let greedy = "{ from = 'a', to = 'c', pairs = 15, rekey_hz = 5 }";
+    let quiet = "{ from = 'b', to = 'd', pairs = 1, rekey_hz = 0.01 }, { from = 'c', to = 'a', pairs = 1, rekey_hz = 0.02 }";
+    let traffic = format!("{greedy}, {}, {quiet}", modest("a", "c").join(","));
+    let network = Network::parse(&NETWORK.replace("30", "5").replace("20", "5"), "network.toml").unwrap();
+    let text = format!("head_start_s = 5\nduration_s = 600\ntraffic = [{traffic}]");
+    let scenario = Scenario::parse_on(network, &text).unwrap();
+    let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
+    assert!(report.violations.is_empty() && report.rekeys.shed > 20_000, "{report}");
+    for share in report.shortages.iter().flat_map(|shortage| &shortage.application_shares) {
+        assert!(share.pair < Some(15) || share.fraction >= 0.99, "{share:?}");
+    }
+}
+
 #[test]
 fn pairs_that_seldom_ask_take_turns() {
     let traffic =

@@ -1,6 +1,5 @@
 //! What routing makes of thin supply, a real shortage and a surplus.
 
-use keybraid_bugs::open_bug;
 use keybraid_check::Report;
 use keybraid_core::{Limits, Priority};
 use keybraid_model::Scenario;
@@ -35,14 +34,11 @@ fn nearly_all_of_the_bound_is_served() {
 #[test]
 fn a_thin_margin_serves_bulk_as_well_as_normal_traffic() {
     let mut scenario = recipe(Shape::Mesh, 0.972, 10.0, 120.0).generate().unwrap();
-    let refused = [Priority::Normal, Priority::Bulk].map(|priority| {
+    for priority in [Priority::Normal, Priority::Bulk] {
         scenario.traffic.iter_mut().for_each(|flow| flow.priority = priority);
         let report = run(&scenario).report;
-        assert!(report.margin.as_ref().unwrap().supply < 1.04, "{report}");
-        assert!(report.rekeys.refused < report.rekeys.asked / 200, "{report}");
-        report.rekeys.refused
-    });
-    open_bug("P53", "too many refused", || assert_eq!(refused, [0; 2], "too many refused"));
+        assert!(report.margin.as_ref().unwrap().supply < 1.04 && report.rekeys.refused == 0, "{report}");
+    }
 }
 
 #[test]
@@ -51,11 +47,7 @@ fn a_local_shortage_is_shared_fairly_and_ends_with_its_repair() {
         Scenario { head_start_s: 10.0, duration_s: 175.0, ..Scenario::load("shortage").unwrap() };
     scenario.faults.iter_mut().for_each(|fault| (fault.at_s, fault.for_s) = (5.0, Some(160.0)));
     let report = run(&scenario).report;
-    assert!(report.violations.is_empty() && report.rekeys.missed < report.rekeys.asked / 100, "{report}");
-    let least = least_share(&report);
-    assert!(least >= 0.7, "{report}");
-    open_bug("P53", "too many refused", || assert!(least >= 0.8, "too many refused\n{report}"));
-    open_bug("P53", "too many refused", || assert!(report.passed(), "too many refused\n{report}"));
+    assert!(report.passed() && least_share(&report) >= 0.8, "{report}");
     assert!(report.shortages[0].recovery_s.unwrap() < 5.0, "{report}");
 }
 

@@ -1,6 +1,5 @@
 //! Networks with little key to spare, where a poor choice of paths feeds on itself.
 
-use keybraid_bugs::open_bug;
 use keybraid_model::Scenario;
 use keybraid_sim::generate::{Recipe, Shape};
 use keybraid_sim::scenario::{Settings, simulate};
@@ -12,10 +11,7 @@ fn bursty_links_that_start_with_one_burst_do_not_collapse() {
     scenario.traffic.iter_mut().for_each(|flow| flow.rekey_hz *= 1.2);
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
     assert!(report.violations.is_empty(), "{report}");
-    assert!(report.rekeys.asked - report.rekeys.served < report.rekeys.asked / 10, "{report}");
-    open_bug("P53", "too many refused", || {
-        assert!(report.rekeys.missed < report.rekeys.asked / 20, "too many refused\n{report}")
-    });
+    assert!(report.rekeys.missed < report.rekeys.asked / 20, "{report}");
 }
 
 /// As just after every node has restarted. With no credit 25 are refused, and 101 if young stocks hoard.
@@ -23,11 +19,7 @@ fn bursty_links_that_start_with_one_burst_do_not_collapse() {
 fn links_that_hold_two_seconds_of_key_refuse_next_to_nothing() {
     let scenario = Scenario { head_start_s: 2.0, duration_s: 6.0, ..Scenario::load("steady").unwrap() };
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
-    assert!(report.violations.is_empty(), "{report}");
-    assert!(report.rekeys.asked - report.rekeys.served < 50, "{report}");
-    open_bug("P53", "too many refused", || {
-        assert!(report.rekeys.served + 10 > report.rekeys.asked, "too many refused\n{report}")
-    });
+    assert!(report.violations.is_empty() && report.rekeys.served + 10 > report.rekeys.asked, "{report}");
 }
 
 /// With no credit, 3% are refused.
@@ -37,9 +29,5 @@ fn a_link_that_waits_for_its_next_burst_is_gone_around() {
         Recipe { seed: 77, supply: 1.07, head_start_s: 20.0, duration_s: 12.0, ..Recipe::new(Shape::Grid) };
     let scenario = Scenario { burst_s: 20.0, ..recipe.generate().unwrap() };
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
-    assert!(report.violations.is_empty(), "{report}");
-    assert!(report.rekeys.asked - report.rekeys.served < report.rekeys.asked / 100, "{report}");
-    keybraid_bugs::timing_bug("P53", "too many refused", || {
-        assert!(report.rekeys.refused < report.rekeys.asked / 200, "too many refused\n{report}")
-    });
+    assert!(report.violations.is_empty() && report.rekeys.refused < report.rekeys.asked / 200, "{report}");
 }

@@ -1,6 +1,5 @@
 //! Keys that one node has lost are sent again by the other, whatever gets in the way.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::wire::*;
 use keybraid_core::{MILLISECOND, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, DiskFate, Fault};
@@ -122,5 +121,5 @@ fn a_site_on_a_thin_link_serves_again_within_30_s_of_losing_its_disk() {
         }
     };
     run(&[]);
-    open_bug("S76", "still has a shortage", || run(&[R1, R2, R3]));
+    run(&[R1, R2, R3]);
 }

@@ -44,7 +44,7 @@ pub(crate) struct Carrier {
 
 impl Carrier {
     pub fn new(env: &mut Env) -> Self {
-        let levels = Levels::new(env.config.topology.clone());
+        let levels = Levels::new(env.config.topology.clone(), env.now);
         let (links, spent, far_news, events) = Default::default();
         let mut carrier = Self { links, spent, levels, far_news, events };
         carrier.reconfigure(env);

@@ -35,6 +35,8 @@ pub(crate) struct Quote<'a> {
     pub age: Micros,
     /// The median rate of all links.
     pub typical_bytes_per_s: u32,
+    /// For how long this node has been running.
+    pub uptime: Micros,
 }
 
 /// A level that this node has seen for itself.
@@ -69,13 +71,14 @@ pub(crate) struct Levels {
     typical_bytes_per_s: u32,
     /// The latest of any link's.
     reopening_until: Micros,
+    started_at: Micros,
 }
 
 impl Levels {
-    pub fn new(topology: Arc<Topology>) -> Self {
-        let (links, periods) = Default::default();
+    pub fn new(topology: Arc<Topology>, started_at: Micros) -> Self {
+        let (links, periods, reopening_until) = Default::default();
         let mut levels =
-            Self { topology: topology.clone(), links, periods, typical_bytes_per_s: 1, reopening_until: 0 };
+            Self { topology: topology.clone(), links, periods, typical_bytes_per_s: 1, reopening_until, started_at };
         levels.reconfigure(topology);
         levels
     }
@@ -118,15 +121,8 @@ impl Levels {
         let Sighting { level, as_of, .. } =
             sighting.filter(|seen| now < seen.at + SIGHTING_LASTS).unwrap_or(reported);
         let (spec, typical_bytes_per_s) = (&self.topology.links()[link], self.typical_bytes_per_s);
-        Quote {
-            spec,
-            level,
-            hidden: 0,
-            burst: gossip.burst,
-            terms: gossip.terms,
-            age: now - as_of,
-            typical_bytes_per_s,
-        }
+        let (age, uptime) = (now - as_of, now - self.started_at);
+        Quote { spec, level, hidden: 0, burst: gossip.burst, terms: gossip.terms, age, typical_bytes_per_s, uptime }
     }
 
     /// The longest time between bursts of any link that expects one.

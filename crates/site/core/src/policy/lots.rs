@@ -2,15 +2,29 @@
 
 use super::Demand;
 use super::demand::{MAX_HINTED_BYTES, MAX_LOT};
-use crate::{Micros, Tuning};
+use crate::levels::Quote;
+use crate::wire::Claim;
+use crate::{Micros, SECOND, Tuning};
 
-/// A shipment of this size spends under 1% on its check value, or 3% on that and its receipt if it is shielded.
-const WORTHWHILE_LOT: f64 = 512.0;
-/// Even a slow stock that is not shielded takes this much.
-const LEAST_PLAIN_LOT: f64 = 160.0;
-/// A slow stock would hoard a worthwhile lot for minutes. Over this many seconds, its check values should cost as much
-/// key as lies idle in it, which makes their sum least.
-const HOARDING_S: f64 = 200.0;
+/// What a shipment spends on its check value. One that was altered passes once in 2³².
+pub(crate) const CHECK_BYTES: u8 = 4;
+/// A full check value and a receipt, since a shielded key's relays are not trusted.
+pub(crate) const SHIELDED_CHECK_BYTES: u8 = 16;
+/// A shielded shipment of this size spends 3% on its check value and receipt.
+const WORTHWHILE_LOT: f32 = 512.0;
+/// Even a slow stock that is not shielded takes this much if it can.
+const LEAST_PLAIN_LOT: f32 = 160.0;
+/// A stock that has lately been refused waits until its path can carry this much.
+const AWAITED_LOT: u32 = 128;
+/// The horizon of a shielded lot, and the longest of a plain one. See [`best_lot`].
+const SHIELDED_HORIZON_S: f32 = 200.0;
+const LONGEST_HORIZON_S: f32 = 600.0;
+/// Stocks that all start at once would hoard the little that young links hold. So a new stock's horizon is this
+/// fraction of the usual one, and grows by the same again in so many seconds.
+const FIRST_HORIZON: f32 = 1.0 / 15.0;
+const HORIZON_GROWS_S: f32 = 4.0;
+/// This many seconds of what must last until a link's next burst count as spare all the same.
+const LENT_S: f32 = 2.0;
 /// A large request is met by several shipments, so that it can use several paths.
 const LARGEST_MINIMUM: u32 = 1024;
 /// Every expected pair gets one key before any gets more. Then each gets a number in this range,
@@ -24,6 +38,8 @@ pub(crate) struct Size {
     pub most: u32,
     /// The stock's bytes a second, if `most` is only a guess at what will be needed.
     pub guessed_from: Option<f32>,
+    /// For how long the stock has been asked for key without a pause.
+    pub age_s: f32,
     /// It is worth shipping only if every link on its path holds this many seconds of its rate.
     pub rich_s: u32,
     /// It is for requests of a stock that has lately been refused. They are not kept waiting on the chance
@@ -35,19 +51,53 @@ pub(crate) struct Size {
     pub has_credit: bool,
 }
 
+/// The size at which the check values of so many bytes cost as much key as lies idle in a lot, which makes their sum
+/// least. The bytes are a stock's until its **horizon**, which is when the idle key may be missed.
+fn best_lot(check_bytes: u8, bytes: f32) -> f32 {
+    (2.0 * f32::from(check_bytes) * bytes).sqrt()
+}
+
+impl Size {
+    /// The best lot over these links. It shrinks as they drain, so that stocks have given back their hoard by the time
+    /// that links run dry. Once one rations, no hoard could end the shortage, and lots grow again.
+    pub(super) fn worthwhile<'a>(
+        &self,
+        tuning: &Tuning,
+        claim: Claim,
+        path: impl Iterator<Item = Quote<'a>>,
+    ) -> u32 {
+        let (Some(asked), Claim::Share { bytes_per_s: got, .. }) = (self.guessed_from, claim) else { return WORTHWHILE_LOT as u32 };
+        let grown = (FIRST_HORIZON * (1.0 + self.age_s / HORIZON_GROWS_S)).min(1.0);
+        let until_horizon = |link: Quote| {
+            let [level, bridge] = [link.level, link.burst.bridge].map(|bytes| bytes as f32 / link.second());
+            match link.is_rationing() {
+                true => tuning.rationed_horizon_s * asked.min(got as f32),
+                false => grown * tuning.horizon_s * (level - bridge).max(level.min(LENT_S)).powi(2) * asked,
+            }
+        };
+        let best = best_lot(CHECK_BYTES, path.map(until_horizon).fold(LONGEST_HORIZON_S * asked, f32::min));
+        best.max(grown * LEAST_PLAIN_LOT) as u32
+    }
+}
+
 impl Demand {
-    /// For requests that lack `short` bytes: a lot of a worthwhile size, and then any smaller one to try.
-    pub fn for_requests(&self, tuning: &Tuning, now: Micros, short: u32, keys: u32) -> (Size, Option<Size>) {
+    /// For requests that lack `short` bytes.
+    pub fn for_requests(&self, tuning: &Tuning, now: Micros, short: u32, keys: u32) -> Size {
         let lot = self.lot(tuning, now);
         // With enough bytes in hand, what is missing is a second lane: a byte or two a key.
         let least = if short > 0 { short } else { 2 * keys }.min(LARGEST_MINIMUM.max(lot.most));
-        let size = |least, most| Size {
-            trusts_old_news: now < self.short_until,
-            has_credit: self.has_credit(tuning, now),
-            ..self.size(tuning, now, least, most)
+        let is_short = now < self.short_until;
+        let worthwhile = match self.is_shielded {
+            // Shielded keys shipped one by one would waste a third of what is scarce, and keep it so.
+            true => lot.least,
+            false if is_short => lot.least.min(AWAITED_LOT),
+            false => 0,
         };
-        let worthwhile = size(least.max(lot.least), short.clamp(lot.most, MAX_LOT).max(least));
-        (worthwhile, (least < lot.least).then(|| size(least, least)))
+        Size {
+            trusts_old_news: is_short,
+            has_credit: self.has_credit(tuning, now),
+            ..self.size(tuning, now, least.max(worthwhile), short.clamp(lot.most, MAX_LOT).max(least))
+        }
     }
 
     /// For a stock that has run low.
@@ -90,14 +140,17 @@ impl Demand {
     /// The smallest shipment worth making ahead of need, and the largest.
     fn lot(&self, tuning: &Tuning, now: Micros) -> Size {
         let rate = self.per_second(now);
-        let (check_bytes, floor) = if self.is_shielded { (16.0, 0.0) } else { (4.0, LEAST_PLAIN_LOT) };
-        let worthwhile = (2.0 * check_bytes * HOARDING_S * rate).sqrt().clamp(floor, WORTHWHILE_LOT);
+        let worthwhile = f64::from(match self.is_shielded {
+            true => best_lot(SHIELDED_CHECK_BYTES, SHIELDED_HORIZON_S * rate as f32).min(WORTHWHILE_LOT),
+            false => LEAST_PLAIN_LOT,
+        });
         let habitual = (self.bytes_ever.total(now) / 2.0).min(worthwhile);
         let usual = (f64::from(tuning.lot_s) * rate).min(tuning.usual_lot_bytes.into());
         let most = usual.max(rate / 4.0).max(habitual).min(MAX_LOT.into());
         let least = (rate / 16.0).max(worthwhile).min(most) as u32;
+        let age_s = self.spell_length() as f32 / SECOND as f32;
         let needs_two_paths = now < self.needs_two_paths_until;
-        Size { least, most: most as u32, guessed_from: Some(rate as f32), needs_two_paths, ..Size::default() }
+        Size { least, most: most as u32, guessed_from: Some(rate as f32), needs_two_paths, age_s, ..Size::default() }
     }
 
     /// Anything more than the usual lot is not a guess from demand.

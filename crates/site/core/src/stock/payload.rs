@@ -11,14 +11,11 @@ use subtle::ConstantTimeEq;
 use crate::Secret;
 use crate::env::Env;
 use crate::planted::{self, Bug};
+use crate::policy::{CHECK_BYTES, SHIELDED_CHECK_BYTES};
 use crate::wire::{BlockId, HMAC_SECRET_BYTES, Manifest, Receipt, Span, StockId, Waybill};
 
-/// An altered shipment passes once in 2³².
-const CHECK_BYTES: u8 = 4;
 /// A wrong secret costs far more than a wrong key.
 const FULL_CHECK_BYTES: u8 = 8;
-/// A full check value and a receipt, since a shielded key's relays are not trusted.
-const SHIELDED_CHECK_BYTES: u8 = 16;
 
 pub(super) struct Payload {
     id: BlockId,

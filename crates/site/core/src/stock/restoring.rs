@@ -31,6 +31,8 @@ const SHIPMENT_BYTES: u32 = 2048;
 const SHIPMENTS_AT_ONCE: usize = 4;
 /// Bulk can wait for long, with one copy of each key. This many bytes of them cannot starve a link for long.
 const NEWEST_BYTES: u32 = 16 << 10;
+/// A thin link is slow to carry even those, so they go as normal traffic only for this long.
+const NEWEST_FOR: Micros = 15 * SECOND;
 /// A shipment is chosen from this many of the next keys, however many are owed.
 const LOOK_AHEAD: usize = 1024;
 /// Busy links never hold much at once, so a shipment asks them for no more of a key than this.
@@ -73,6 +75,7 @@ pub(super) struct Restoring {
     /// When more of [`NEWEST_BYTES`] may go, and how much has.
     next_turn: Micros,
     newest_bytes: u32,
+    owed_since: Option<Micros>,
     /// When the guests that have gone at any price are made up for.
     guests_paid_at: Micros,
 }
@@ -124,6 +127,7 @@ impl Restoring {
             shared.channel.send(Message::Pool(PoolMessage::Discard(spans)));
         }
         let now = cx.env.now;
+        self.owed_since = self.owes_any().then(|| self.owed_since.unwrap_or(now));
         let has_room = |Shared { shipping, .. }: &Shared| {
             shipping.recently_stalled(now).count().max(shipping.live().count()) < SHIPMENTS_AT_ONCE
         };
@@ -140,7 +144,8 @@ impl Restoring {
         };
         // Urgent keys go first. But most of a long backlog were never issued, so the newest of the rest take turns with it.
         let mut urgent_bytes = if self.next_try == 0 { ship(self, cx, shared, Turn::Urgent) } else { 0 };
-        if urgent_bytes == 0 && now >= self.next_turn && self.newest_bytes < NEWEST_BYTES {
+        let is_early = self.owed_since.is_some_and(|since| now < since + NEWEST_FOR);
+        if urgent_bytes == 0 && is_early && now >= self.next_turn && self.newest_bytes < NEWEST_BYTES {
             let bytes = ship(self, cx, shared, Turn::HandedOver(Priority::Normal));
             self.newest_bytes += bytes;
             self.next_turn = if bytes > 0 { now + RETRY_AFTER } else { now };
@@ -331,7 +336,8 @@ fn find_route(env: &Env, carrier: &Carrier, shared: &Shared, claim: Claim, least
         size: Size { least, most: SHIPMENT_BYTES, ..Size::default() },
         overhead: 0,
         key_bytes: 1,
-        awaited: Some(0),
+        // Copies that nobody waits for leave room for any request.
+        awaited: (!matches!(claim, Claim::Share { priority: Priority::Bulk, bytes_per_s: 0, .. })).then_some(0),
         avoid: &shared.shipping.suspects(env.now),
     };
     policy::route(env, carrier.levels(), &query).ok()

@@ -105,6 +105,10 @@ pub struct Terms {
     pub usual_ms: u32,
     /// How much a shortage has raised its floors.
     pub widening_percent: u16,
+    /// The most bytes a second that it gives a bulk stock.
+    pub bulk_ration: Option<u32>,
+    /// The tenths of a second of its key that bulk must leave, below any reserve.
+    pub bulk_gap: u8,
     /// The shares of its rate that the critical and the normal class take, out of 255.
     pub taken: [u8; 2],
     /// The bytes that it holds for guarantees, and beyond those for the critical class.

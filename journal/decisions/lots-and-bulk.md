@@ -1,0 +1,68 @@
+# Lots, bulk and modest pairs
+
+Four faults were mended together, since each moves the others' figures: [P53](../bugs/P53.md), [P6](../bugs/P6.md), [P7](../bugs/P7.md) and [P48](../bugs/P48.md).
+All figures are single runs of `simulate`. Thin supply is chaotic, so a change of timing alone can turn no refusals into a hundred. Values were chosen on the scenario tests, the bugs' own cases,
+and `keybraid generate SHAPE --nodes 30 --pairs 900 --seed 61`.
+
+## Lots
+
+A shipment spends 4 bytes on its check value, and its unused part lies idle. For a stock that takes r bytes a second for T seconds, their sum is least at a lot of √(8rT).
+No fixed T suits both a thin margin and a cold start. And a stock that was refused a whole lot fell straight to one key, where the check value is 12%: in a shortage nearly every shipment was such a one.
+
+So routing now asks only for what requests lack, and sizes the lot afterwards, from the path. T grows with the square of what the path has to spare, so all stocks together hoard a fixed part of what
+links hold, and give it back as those drain.
+
+| Refused | Mesh with a margin of 3.4% | Tidewater with one burst in hand | With 2 s in hand | After every node restarts | Worst pair in a local shortage |
+|---|---|---|---|---|---|
+| Release 0.2.0, with 1 byte | 0 | 3,296 | 1 | 631 | 89% |
+| Fixed lots of up to 512, and then one key | 332 | 15,481 | 22 | 3,112 | 77% |
+| Sharp young prices from here on. T = 20 × seconds held, and twice the stock's age at most | 489 | 7,851 | 0 | 245 | |
+| T = 30 × their square, and hardly limited by age | 0 to 58 | 13,619 | | 772 | |
+| That, and T at most four times the age | 510 | 9,767 | | 663 | 79% |
+| **The factor of 30 grows with age, a bridge is not spare, and a rationed lot follows what its stock gets** | 0 | 9,006 | 0 | 0 | 84% |
+
+| Also tried | Result |
+|---|---|
+| No part of a bridge counts as spare | 18,932 with one burst in hand, as lots fell to one key |
+| A lot may not take a link near dry | The mesh went from 11 to 479. Small lots at low levels feed on themselves. |
+| A refused stock waits for 128 bytes (kept) | 2% fewer refusals in a wide overload, and little else |
+| An old stock takes at least 160 bytes (kept) | Check values in a wide overload fell from 2.9% to 2.3%. Release 0.2.0 spent 1.2%. |
+| A rationed lot is sized for 100 s, not 50 | 1% fewer refusals in a wide overload, but a local shortage outlasted its repair by 6 s, not 3.4 |
+| Rationing starts at 0.22 s in hand, not 0.35 | The mesh gained about 0.2% of load, but a wide overload's worst pair fell from 71% to 59% to 66%. With 0.25 s, and an aim that grows more steeply (kept), it is about 72%. |
+
+## Young prices
+
+Each price added 2 s to a link's spare key, so after a restart all links looked alike. The first mend added 0.3 s on a young *link*, whose age was gossiped. A repaired link then looked dearer than the rationed ones beside it,
+and a local shortage lasted 9 s past its repair. Going by the *node's* age treats all links alike, and needs no field. It does nothing for links that all run dry while their nodes keep running.
+
+## Bulk
+
+Bulk was shared by a band of up to 21 s, which a rush emptied and which took minutes to fill. A ration shares it with no band, but the band had also kept stored key from bulk.
+These are a mesh, grid, hub and halves at 180% of the bound for 80 s and then 90%, with 30% bulk.
+
+| | Normal refusals, against release 0.2.0 | Bulk is refused for so long after the rush |
+|---|---|---|
+| Release 0.2.0 | | 75 to 119 s |
+| A ration, and no band | +21% to +55% | 17 to 35 s |
+| And a gap that trails the level by 3 s | −4% to +1% | 17 to 102 s: a dip in the inflow met the gap |
+| By 9 s, and a smaller margin | +2% to +12% | 10 to 37 s |
+
+So the gap trails by 4 s, and by 10 s after a shortage. It is at least 3 s while the link rations a higher class, or a bulk stock that had had nothing was served before a rationed normal one.
+A link with no higher class sets bulk no ration: one that did refused 771 on the thin mesh. A margin that bulk's ration had to build at once delayed recovery, and none at all cost normal pairs
+up to 400 rekeys in a flood. So it is 0.7 s, and grows over 80 s: at 2 s the halves were refused until 171 s.
+One very large normal stock is held back by its band before any link rations, and bulk took 9% more from it. So the gap is also twice that band.
+
+## Modest pairs
+
+The exact rule would claim what the stock would get if no pair had more than this one. But when modest pairs make up most of a stock, that is nearly the stock's own claim, and noise in the ration refuses them.
+So a modest pair claims the stock's rate times its part of what the greediest has had. That lets a stock exceed its ration only while it has a greedier pair to cut. The stock's own claim is tried first, since it brings a whole lot.
+Alice of [P48](../bugs/P48.md) lost at most one rekey in 600.
+
+## The judge
+
+Exact fair sharing failed two checks, so both were replaced.
+
+- **Bystanders** ([P9](../bugs/P9.md)). A pair of sites may be shed if its exact share, with 3% of each link gone in overheads, is less than it asks. Such pairs must still get nine tenths of their shares between them, and each must get half.
+- **Early refusals** ([P7](../bugs/P7.md)). In a shortage that is proved, scarce links count as dry once they hold 2 s. Taking 2 s off the supply itself would have excused refusals after a restart.
+
+## Results
