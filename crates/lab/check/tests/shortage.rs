@@ -119,12 +119,12 @@ fn only_a_prompt_refusal_of_a_pair_that_needs_the_scarce_link_is_shed() {
 }
 
 #[test]
-fn early_refusals_may_save_only_what_the_shortage_will_lack() {
-    let lacking_12 = |second| if (10..24).contains(&second) { 5 } else { 11 };
-    assert_eq!(
-        shed_and_missed(run_with(ONE_CLASS, "", lacking_12, refusing(&[2, 3, 4], 10.0..20.0))),
-        (12, 18)
-    );
+fn early_refusals_may_save_only_what_the_shortage_will_lack_and_two_seconds_of_the_link() {
+    // The link is dry at 85 s, and 15 keys are lacking by 90 s. It makes 10 in two seconds.
+    let lacking_15 = |second| [260, 5, 11][usize::from(second > 0) + usize::from(second >= 90)];
+    let run = |time_s| shed_and_missed(run_with(ONE_CLASS, "", lacking_15, refusing(&[2, 3, 4], time_s)));
+    assert_eq!(run(10.0..18.0), (24, 0));
+    assert_eq!(run(10.0..30.0), (25, 35));
 }
 
 #[test]
@@ -173,7 +173,25 @@ fn exactly_fair_shares_are_no_miss_where_they_fill_a_second_link() {
         let links = |_| [(0, 1, keys_of_a - 1), (1, 2, 400), (0, 2, 1), (1, 3, 6)];
         shed_and_missed(run_on(traffic, "", links, refusing(&[2, 3, 4, 5, 6, 7, 12], 0.0..100.0)))
     };
-    assert_eq!([run(5), run(6)], [(700, 0), (600, 100)]);
+    assert_eq!([run(5), run(7)], [(700, 0), (600, 100)]);
+}
+
+#[test]
+fn a_bystander_is_shed_only_if_overheads_leave_it_less_than_it_asks_and_it_gets_its_share() {
+    // As above. With 6 keys at `a`, its traffic to `b` fills the links exactly, so it is due 3.82 of its 4.
+    let traffic = r#"{ from = "a", to = "far", pairs = 2 }, { from = "b", to = "far", pairs = 10 },
+        { from = "a", to = "b", pairs = 4 }"#;
+    let missed = |keys_of_a: u64, bystanders: &[u32], one_in: u32| {
+        let links = |_| [(0, 1, keys_of_a - 1), (1, 2, 400), (0, 2, 1), (1, 3, 6)];
+        let rekey = |pair, due_s| match due_s as u32 % one_in == one_in - 1 && bystanders.contains(&pair) {
+            true => refused(pair, due_s),
+            false => refusing(&[2, 3, 4, 5, 6, 7], 0.0..100.0)(pair, due_s),
+        };
+        run_on(traffic, "", links, rekey).rekeys.missed
+    };
+    assert_eq!(missed(6, &[12], 10), 0);
+    assert_eq!(missed(7, &[12], 10), 10, "a needless refusal passes");
+    assert!(missed(6, &[12, 13], 1) >= 80, "half of a share passes");
 }
 
 #[test]

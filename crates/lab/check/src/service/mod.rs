@@ -2,6 +2,7 @@
 
 mod books;
 mod kinds;
+mod bystanders;
 mod measures;
 mod promptness;
 mod shortage;
@@ -209,7 +210,10 @@ impl Service {
             let mut judge = Judge::new(&books, &mut solver, scenario.burst_s, &self.pairs, &mut self.keyless);
             let (margin, shortages) = (judge.margin(), judge.shed(&self.sites));
             let reports = measures::reports(self, &scenario.network, &books, &mut solver, &shortages);
-            reports.iter().for_each(|report| starving::unshed(self, scenario, &books, &mut solver, report));
+            for report in &reports {
+                bystanders::shed(self, scenario, &books, &mut solver, report);
+                starving::unshed(self, scenario, &books, &mut solver, report);
+            }
             promptness::unshed(&mut self.keyless);
             (margin, reports)
         });

@@ -17,7 +17,9 @@ use crate::site_pairs::SitePairs;
 /// Refusals are still justified this long after a shortage.
 const AFTERMATH_S: f64 = 5.0;
 /// The share of the scarce key that a router may fail to deliver, for tags, second lanes and lack of foresight.
-const SLACK: f64 = 0.1;
+pub(super) const SLACK: f64 = 0.1;
+/// Fair sharing needs key in hand. So in a true shortage, scarce links count as dry once they hold this long of their inflow.
+const IN_HAND_S: f64 = 2.0;
 /// Bulk must leave higher classes this share of the most that links have held. The rest is its supply.
 const KEPT_FROM_BULK: f64 = 0.9;
 /// How closely the tightest moment is looked for.
@@ -35,6 +37,9 @@ pub(super) struct Shortage {
     pub from: usize,
     /// The start of the first step at whose end demand was ahead.
     pub dry: usize,
+    /// The same if links keep what they need in hand, and what that is worth.
+    low: usize,
+    in_hand: f64,
     /// When demand was furthest ahead, and by what cost.
     pub to: usize,
     deficit: f64,
@@ -296,14 +301,17 @@ impl<'a> Judge<'a> {
         }
         to = if self.books.time_s(steps.end - to) < self.burst_s { steps.end } else { to };
         let servable = prices.cost(&takeover.wanted(to)) - prices.cost(&takeover.wanted(from.0)) - worst;
-        Some(Shortage { prices: prices.clone(), from: from.0, dry, to, deficit: worst, servable })
+        let inflow = prices.worth(&self.books.released(&(from.0..to))) / self.books.time_s(to - from.0);
+        let in_hand = IN_HAND_S * inflow;
+        let low = (from.0..dry).find(|step| deficit(step + 1) + in_hand > 0.0).unwrap_or(dry);
+        Some(Shortage { prices: prices.clone(), from: from.0, dry, low, in_hand, to, deficit: worst, servable })
     }
 
     /// Sheds this class's refusals of pairs that need the scarce links, latest first, as far as the shortage
     /// explains them. Returns whether it shed any.
     fn justify(&mut self, shortage: &Shortage, takeover: &Takeover, shed: Finding) -> bool {
         let (books, pairs, class) = (self.books, self.pairs, self.class);
-        let &Shortage { ref prices, from, dry, to, deficit, servable } = shortage;
+        let &Shortage { ref prices, from, dry, low, in_hand, to, deficit, servable } = shortage;
         let deficit = match class {
             Priority::Bulk => deficit - books.stored_beyond(KEPT_FROM_BULK, prices, takeover.at),
             _ => deficit,
@@ -314,7 +322,7 @@ impl<'a> Judge<'a> {
         // Afterwards refusals may linger, but no faster than the shortage allowed them.
         let mut lingering = lacking * (AFTERMATH_S / books.time_s(to - dry)).min(1.0);
         // A node may refuse before the key has run out, but gains nothing by saving more than will be lacking.
-        let mut worth_saving = deficit;
+        let mut worth_saving = deficit + in_hand;
         // Key that went to a lower class in this step, and could have served those refused in it.
         let (mut step, mut misgiven) = (usize::MAX, 0.0);
         // This search has already cut the traffic that it shed. An earlier one may have found this
@@ -332,7 +340,7 @@ impl<'a> Judge<'a> {
                 misgiven = prices.cost(&takeover.taken_by_outranked(step));
             }
             let is_open = rekey.finding == Finding::Open && pair.grade.priority == class;
-            let is_explained = (step >= dry || draw(&mut worth_saving, cost))
+            let is_explained = (step >= low || draw(&mut worth_saving, cost))
                 && (step < from || draw(if step < to { &mut lacking } else { &mut lingering }, cost));
             if is_open && !draw(&mut misgiven, cost) && is_explained {
                 (rekey.finding, is_needed) = (shed, true);

@@ -54,7 +54,7 @@ pub(super) fn unshed(
 
 /// The parts of a time in which no fault or traffic starts or stops. Shares are worked out from totals, and
 /// across such a change they could promise a pair key that came too late for it.
-fn steady_times(scenario: &Scenario, time_s: Range<f64>) -> Vec<Range<f64>> {
+pub(super) fn steady_times(scenario: &Scenario, time_s: Range<f64>) -> Vec<Range<f64>> {
     let faults = scenario.faults.iter().flat_map(|fault| [fault.at_s, fault.end_s()]);
     let traffic =
         scenario.traffic.iter().flat_map(|traffic| [Some(traffic.start_s), traffic.stop_s]).flatten();
