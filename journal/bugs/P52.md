@@ -6,6 +6,6 @@
 
 **How it shows.** The active machine called the roll 18, 97 and 197 ms after the call, and claimed only at the third. The rekey took 244 ms.
 
-**Cause.** It has not been found. The standby still reached some voters each time.
+**Cause.** The standby still reached some voters each time. One spell at 20% loss was traced: each word from the standby ended a roll call, and the next came up to 90 ms later, though a commit was still unconfirmed.
 
 **Test.** `a_lossy_standby_never_takes_the_node` in `crates/lab/sim/tests/scripted/bad_lines.rs`.

@@ -64,5 +64,3 @@ Exact fair sharing failed two checks, so both were replaced.
 
 - **Bystanders** ([P9](../bugs/P9.md)). A pair of sites may be shed if its exact share, with 3% of each link gone in overheads, is less than it asks. Such pairs must still get nine tenths of their shares between them, and each must get half.
 - **Early refusals** ([P7](../bugs/P7.md)). In a shortage that is proved, scarce links count as dry once they hold 2 s. Taking 2 s off the supply itself would have excused refusals after a restart.
-
-## Results
