@@ -53,9 +53,11 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
     ] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
-    for (seed, bug, reason) in
-        [(20_031_318, "P8", "missed a rekey"), (450_191_820, "P8", "missed a rekey"), (940_000_104, "S76", "gets no keys")]
-    {
+    for (seed, bug, reason) in [
+        (20_031_318, "P8", "missed a rekey"),
+        (450_191_820, "P8", "missed a rekey"),
+        (940_000_104, "S76", "gets no keys"),
+    ] {
         let found = failures.remove(&seed);
         keybraid_bugs::timing_bug(bug, reason, || assert!(found.is_none(), "{found:?}"));
     }

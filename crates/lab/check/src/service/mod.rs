@@ -1,8 +1,8 @@
 //! How well applications were served: which rekeys were missed, and how long the rest waited.
 
 mod books;
-mod kinds;
 mod bystanders;
+mod kinds;
 mod measures;
 mod promptness;
 mod shortage;

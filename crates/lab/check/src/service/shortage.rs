@@ -304,7 +304,16 @@ impl<'a> Judge<'a> {
         let inflow = prices.worth(&self.books.released(&(from.0..to))) / self.books.time_s(to - from.0);
         let in_hand = IN_HAND_S * inflow;
         let low = (from.0..dry).find(|step| deficit(step + 1) + in_hand > 0.0).unwrap_or(dry);
-        Some(Shortage { prices: prices.clone(), from: from.0, dry, low, in_hand, to, deficit: worst, servable })
+        Some(Shortage {
+            prices: prices.clone(),
+            from: from.0,
+            dry,
+            low,
+            in_hand,
+            to,
+            deficit: worst,
+            servable,
+        })
     }
 
     /// Sheds this class's refusals of pairs that need the scarce links, latest first, as far as the shortage

@@ -44,7 +44,8 @@ fn modest_pairs_lose_nothing_and_greedy_ones_get_equal_shares() {
 #[test]
 fn a_pair_that_asks_for_under_half_of_its_share_is_served() {
     let modest = |from: &str, to: &str| {
-        [1.0, 0.1, 1.0 / 120.0].map(|hz| format!("{{ from = '{from}', to = '{to}', pairs = 1, rekey_hz = {hz} }}"))
+        [1.0, 0.1, 1.0 / 120.0]
+            .map(|hz| format!("{{ from = '{from}', to = '{to}', pairs = 1, rekey_hz = {hz} }}"))
     };
     let greedy = "{ from = 'a', to = 'c', pairs = 15, rekey_hz = 5 }";
     let quiet = "{ from = 'b', to = 'd', pairs = 1, rekey_hz = 0.01 }, { from = 'c', to = 'a', pairs = 1, rekey_hz = 0.02 }";

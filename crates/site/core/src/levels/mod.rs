@@ -77,8 +77,14 @@ pub(crate) struct Levels {
 impl Levels {
     pub fn new(topology: Arc<Topology>, started_at: Micros) -> Self {
         let (links, periods, reopening_until) = Default::default();
-        let mut levels =
-            Self { topology: topology.clone(), links, periods, typical_bytes_per_s: 1, reopening_until, started_at };
+        let mut levels = Self {
+            topology: topology.clone(),
+            links,
+            periods,
+            typical_bytes_per_s: 1,
+            reopening_until,
+            started_at,
+        };
         levels.reconfigure(topology);
         levels
     }
@@ -122,7 +128,16 @@ impl Levels {
             sighting.filter(|seen| now < seen.at + SIGHTING_LASTS).unwrap_or(reported);
         let (spec, typical_bytes_per_s) = (&self.topology.links()[link], self.typical_bytes_per_s);
         let (age, uptime) = (now - as_of, now - self.started_at);
-        Quote { spec, level, hidden: 0, burst: gossip.burst, terms: gossip.terms, age, typical_bytes_per_s, uptime }
+        Quote {
+            spec,
+            level,
+            hidden: 0,
+            burst: gossip.burst,
+            terms: gossip.terms,
+            age,
+            typical_bytes_per_s,
+            uptime,
+        }
     }
 
     /// The longest time between bursts of any link that expects one.

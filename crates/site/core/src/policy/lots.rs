@@ -66,7 +66,9 @@ impl Size {
         claim: Claim,
         path: impl Iterator<Item = Quote<'a>>,
     ) -> u32 {
-        let (Some(asked), Claim::Share { bytes_per_s: got, .. }) = (self.guessed_from, claim) else { return WORTHWHILE_LOT as u32 };
+        let (Some(asked), Claim::Share { bytes_per_s: got, .. }) = (self.guessed_from, claim) else {
+            return WORTHWHILE_LOT as u32;
+        };
         let grown = (FIRST_HORIZON * (1.0 + self.age_s / HORIZON_GROWS_S)).min(1.0);
         let until_horizon = |link: Quote| {
             let [level, bridge] = [link.level, link.burst.bridge].map(|bytes| bytes as f32 / link.second());
@@ -150,7 +152,14 @@ impl Demand {
         let least = (rate / 16.0).max(worthwhile).min(most) as u32;
         let age_s = self.spell_length() as f32 / SECOND as f32;
         let needs_two_paths = now < self.needs_two_paths_until;
-        Size { least, most: most as u32, guessed_from: Some(rate as f32), needs_two_paths, age_s, ..Size::default() }
+        Size {
+            least,
+            most: most as u32,
+            guessed_from: Some(rate as f32),
+            needs_two_paths,
+            age_s,
+            ..Size::default()
+        }
     }
 
     /// Anything more than the usual lot is not a guess from demand.

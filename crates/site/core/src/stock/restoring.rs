@@ -337,7 +337,8 @@ fn find_route(env: &Env, carrier: &Carrier, shared: &Shared, claim: Claim, least
         overhead: 0,
         key_bytes: 1,
         // Copies that nobody waits for leave room for any request.
-        awaited: (!matches!(claim, Claim::Share { priority: Priority::Bulk, bytes_per_s: 0, .. })).then_some(0),
+        awaited: (!matches!(claim, Claim::Share { priority: Priority::Bulk, bytes_per_s: 0, .. }))
+            .then_some(0),
         avoid: &shared.shipping.suspects(env.now),
     };
     policy::route(env, carrier.levels(), &query).ok()
