@@ -410,7 +410,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3](P3.md) (**open**): `dec_keys` was refused as `overloaded`
 - [P4](P4.md) (**open**): large bulk calls made critical ones miss
 - [P5](P5.md): a refused critical batch starved other pairs for 14 s
-- [P6](P6.md) (**open**): `shortage` with ample supply, just after a fault
+- [P6](P6.md): `shortage` with ample supply, just after a fault
 - [P7](P7.md) (**open**): second lanes starved other pairs, and bulk is refused with ample supply
 - [P8](P8.md) (**open**): rekeys were missed in takeovers although a path had key
 - [P9](P9.md) (**open**): an overload refuses flows that need no scarce link
@@ -451,12 +451,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P45](P45.md): 
 - [P46](P46.md) (**open**): a split between first and second machines can leave sites on both sides
 - [P47](P47.md): one normal application empties its site's reserves
+- [P48](P48.md): a pair that asked for far less than its share was refused
 - [P49](P49.md): a call's deadline started again after the queue
 - [P50](P50.md): `demo` had no slack
 - [P51](P51.md) (**open**): an active machine that loses some packets can keep the node
 - [P52](P52.md) (**open**): a lossy standby can cost its healthy partner a rekey
-- [P53](P53.md) (**open**): longer check values cost capacity where key is thin
-- [P110](P110.md) (**open**): bulk is refused on young links that have key to spare
+- [P53](P53.md): longer check values cost capacity where key is thin
+- [P110](P110.md): bulk is refused on young links that have key to spare
 - [P111](P111.md): a survivor lost a tie to its dead heir's ballot
 - [P140](P140.md) (**open**): a backlog of shielded keys is sent again one by one
 - [P193](P193.md): retiring one link suspends guarantees that would have survived its cut

@@ -53,14 +53,12 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
     ] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
-    for (seed, bug, reason) in [
-        (20_031_318, "P8", "missed a rekey"),
-        (450_191_820, "P8", "missed a rekey"),
-        (940_000_104, "S76", "gets no keys"),
-    ] {
-        let found = failures.remove(&seed);
-        keybraid_bugs::timing_bug(bug, reason, || assert!(found.is_none(), "{found:?}"));
+    for seed in [20_031_318, 450_191_820] {
+        let drill = failures.remove(&seed);
+        keybraid_bugs::timing_bug("P8", "missed a rekey", || assert!(drill.is_none(), "{drill:?}"));
     }
+    let thin = failures.remove(&940_000_104);
+    keybraid_bugs::timing_bug("S76", "gets no keys", || assert!(thin.is_none(), "{thin:?}"));
     open_bug_seed("S60", "gets no keys", 770_010_878, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }
