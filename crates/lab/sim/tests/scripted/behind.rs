@@ -1,7 +1,10 @@
 //! Machines that become active with a disk that may be behind, where no witness knows better.
 
-use keybraid_core::{MachineId, SECOND, Side};
+use std::collections::BTreeMap;
+
+use keybraid_core::{MachineId, SECOND, Secret, Side, encode_secret};
 use keybraid_sim::world::{Crash, DiskFate, Fault, FaultId, Which};
+use keybraid_store::convert::Conversion;
 
 use crate::net::*;
 
@@ -93,6 +96,41 @@ fn nor_does_a_machine_whose_standby_left_the_map_while_it_did_not_serve() {
         start(&mut net, if is_running { &[] } else { &down });
         assert_nothing_thaws(&mut net);
     }
+}
+
+/// The bytes that thaw once the standbys have left, if each disk has an earlier format's position that ends thus.
+fn thawed_after_conversion(position_ends_in: &[u8]) -> u64 {
+    const OWN_NOTE: u8 = 0;
+    const NOTE: u8 = 1;
+    const POSITION: u8 = 9;
+    let mut net = on_reserves();
+    let down = kill_all(&mut net, Side::First, DiskFate::Kept);
+    kill_all(&mut net, Side::Second, DiskFate::Empty);
+    for node in EVERY_NODE {
+        let (stamp, serial_ceiling, lineage, incarnation) = ((1u64, 1u64), 1u64 << 31, 1u64, 1u64);
+        let note = encode_secret(&(stamp, serial_ceiling, lineage, incarnation));
+        let position = encode_secret(&((incarnation, 1u64), 1u64, None::<()>));
+        let position = Secret::from([position.expose(), position_ends_in].concat());
+        let old = BTreeMap::from([(vec![OWN_NOTE], note), (vec![POSITION], position)]);
+        let changes = Conversion { node, last_holders: Default::default() }.changes(&old).unwrap();
+        let records = net.world().records_mut(MachineId::first(node)).unwrap();
+        records.retain(|name, _| name[0] != NOTE);
+        records.extend(changes.into_iter().filter_map(|(name, value)| Some((name, value?))));
+        net.world().remove_standby(node);
+    }
+    start(&mut net, &down);
+    net.wait(3 * SECOND);
+    net.begin(Fault::Thaw { discard: false });
+    net.wait(SECOND);
+    pools(&net)
+}
+
+/// Its position shows that it once had a partner. Only format 5 says whether it had one to the end.
+#[test]
+fn nor_does_one_whose_disk_is_of_store_format_4() {
+    let [format_4, paired, unpaired]: [&[u8]; 3] = [&[], &[1, 1], &[1, 0]];
+    assert_eq!([format_4, paired].map(thawed_after_conversion), [0, 0], "spent key is back");
+    assert!(thawed_after_conversion(unpaired) > 0);
 }
 
 #[test]

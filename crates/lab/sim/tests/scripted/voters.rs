@@ -134,6 +134,7 @@ fn a_standby_that_slept_through_a_restore_does_not_take_its_records_for_current(
     net.wait(3 * SECOND);
     assert_eq!(role(&mut net, A, Side::Second), Role::Active);
     assert!(net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
+    assert!(net.link(A, R1).discarded_bytes > 0, "it has kept a reserve that may be spent");
 }
 
 #[test]
