@@ -363,6 +363,18 @@ async fn lose_a_disk_after_the_upgrade(released: Released) {
     released.assert_is_collected(&key).await;
 }
 
+/// Its keepers still have the shares that the release gave them.
+#[tokio::test]
+async fn and_a_disk_that_is_lost_before_its_first_start() {
+    let released = Released::signed("format-5", "127.0.45.1").await;
+    std::fs::remove_dir_all(released.path("machines/west/data")).unwrap();
+    let _links = released.start("links", "links");
+    let _nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
+
+    let key = released.json("waiting.jsonl").into_iter().find(|key| key["slave"] == "carol").unwrap();
+    keybraid_bugs::open_bug_async("L200", "not found", released.assert_is_collected(&key)).await;
+}
+
 /// Format 4 does not say how often a key's names had been revoked, which is not to say never.
 #[tokio::test]
 async fn a_name_that_was_revoked_and_enrolled_again_keeps_its_keys_through_two_starts() {
