@@ -9,6 +9,6 @@ Release 0.2.0 served a pair of two nodes again after three calls, on a loan. It 
 
 **Cause.** The last view names the standby's old run, which may have taken over. Every reply waits for that run, or for a view without it, which needs a quorum.
 
-**Part has no fix.** The active machine cannot tell a restarted standby from one that took over, issued higher IDs and was restored. It could still issue under a `Check`, and deliver with a mark. [The argument](../reviews/service-under-views.md#1c-a-standby-restarts) has had no independent check.
+**Part has no fix.** The active machine cannot tell a restarted standby from one that took over, issued higher IDs and was restored. It could still issue under a `Check`, and deliver with a mark. [The argument](../reviews/service-under-views.md#1c-a-standby-restarts) has been checked by a second model.
 
 **Test.** `crates/lab/sim/tests/scripted/minority.rs` is expected to fail.

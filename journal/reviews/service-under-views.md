@@ -1,6 +1,6 @@
 # What views refuse that release 0.2.0 served
 
-Each argument gives two histories with the same inputs at the machine that is asked, and one bad machine at most. **None has had an independent check.**
+Each argument gives two histories with the same inputs at the machine that is asked, and one bad machine at most. A second model's [verdicts](#the-independent-check) are at the end.
 
 | Case | State |
 |---|---|
@@ -40,3 +40,16 @@ The replaced machine hears the same, and would deny those keys. No machine is ba
 Suppose that they chose a standby from memory. It issues a key within the node. Every machine then loses power, and the standby's disk comes back old.
 No disk now differs from a history in which the takeover never happened, so only the clock keeps the next ID above that one, and the slave is denied its key.
 Keys for other nodes could be issued under a `Check`, and delivered with a mark, as in 1c.
+
+## The independent check
+
+Only 1a was agreed beforehand. Every other case is service that release 0.2.0 gave.
+
+| Case | Verdict |
+|---|---|
+| 1b, 2 | It holds for keys within the node, tokens and final denials. It is no proof for a destination that answers, since that has seen the second history's binds, or for marked delivery. Those are the price of [deleting loans](../decisions/loans.md). |
+| 1c | It holds as far as it claims. Issuing under a `Check` and marked delivery are possible, so S90 is rightly open. |
+| 3 | It holds only while that machine's recorder is silent or has restarted, since the recorder now has those keys' deeds. It takes a false word to get there, and one command to leave. |
+| 4 | It holds for keys within the node and tokens. The rest is not built, and the threat model states the limit. |
+| 5 | A choice, which arbiters undo |
+| 7 | Some wait is needed: one copy is within the budget, and the original cannot tell by itself. But its recorder's or follower's confirmation would do too, as it does for a reply. `--stopped` and retiring the witnesses are the ways out. |
