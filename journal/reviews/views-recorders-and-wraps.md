@@ -38,7 +38,7 @@ With any one or two other nodes down, in networks of three and four, `west` serv
 
 - [L200](../bugs/L200.md): a disk that is lost during the upgrade loses keys and tokens.
 - [S200](../bugs/S200.md): after a blackout, `examples/small.toml` stayed down if the missing node was a recorder.
-- As the threat model says, a sole node loses keys with its disk, and its two copies both serve. Five keys went with a second disk while `one-copy` was raised.
+- As the threat model says, a sole node loses keys with its disk, and its two copies both serve. Five keys went with a second disk while `one-copy` was raised. A moved master's retries get new keys, as the manual says, so that check was not judged in the runs with moves.
 
 **Not tried:** real power cuts, clock jumps, full disks, expiry, a false `take-over`, and more than six nodes. Reused pad does not show at a client.
 
@@ -59,6 +59,7 @@ With any one or two other nodes down, in networks of three and four, `west` serv
 | `the_trail_names_the_key_whose_pads_…` | Weaker, as keepers are no longer told what a pad is for |
 | `a_keeper_that_alters_…` | Stricter, although two of its four cases run without the checker |
 | A lone source issues through 3 s of its destination's silence | It widens a stated limit to every node. The threat model now says so. |
+| Two tests in `last_copies.rs` add a `take-over` | Their recorder is out of reach, which is one of the agreed refusals |
 | The deleted models, plants and tests of holders | Their code has gone |
 | The rest, S54's among them | As strict or stricter |
 
