@@ -135,6 +135,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L110](L110.md): a leader took its partner's answers to one session for the next
 - [L120](L120.md): a node with a new disk could be retired before it had its facts back
 - [L180](L180.md): a cancelled collection in Python lost its key
+- [L200](L200.md) (**open**): a disk that is lost during the upgrade takes keys and tokens with it
 
 ## A revocation does not hold, or one caller stops a node
 
