@@ -18,7 +18,7 @@ A fifth of the keys waited up to 25 s, so some were held across every fault. Mas
 
 ## What held
 
-About 230,000 keys went through 600 random spells of faults and the staged cases below. Most runs were on builds from just before wrapped keys were merged, and 41,000 keys on the merged code.
+About 245,000 keys went through 600 random spells of faults and the staged cases below. Most runs were on builds from just before wrapped keys were merged, and 55,000 keys on the merged code.
 Within the fault budget, only L200 lost a key or gave a wrong answer. Two runs stalled because the test's delay of writes made a start take 25 s, and none did once it held back only the first write after each sync.
 
 | Tried | On |
@@ -32,12 +32,12 @@ Within the fault budget, only L200 lost a key or gave a wrong answer. Two runs s
 | An upgrade from release 0.2.0 with over 100 unfinished keys, by SIGTERM and by SIGKILL | 1, 2 and 4 nodes |
 
 One fault of a relay or of a site's machine cost no refusal at the other machines, and the slowest call took 125 ms. The exception was 10% loss at one machine of a site: 6 of 453 calls were refused.
-With any one or two other nodes down, in networks of three and four, `west` served every master that it did under 0.2.0, also after a restart.
+With any one or two other nodes down, in networks of three and four, `west` served every master that it did under 0.2.0, also after a restart, as long as its recorder had been replaced first.
 
 ## What did not
 
 - [L200](../bugs/L200.md): a disk that is lost during the upgrade loses keys and tokens.
-- [S200](../bugs/S200.md): after a blackout, `examples/small.toml` stayed down if the missing node was a recorder.
+- [S200](../bugs/S200.md): after a blackout, `examples/small.toml` stayed down if the missing node was a recorder. With the fix it serves in 1.5 s without either relay. Without `east`, pairs within `west` wait, where 0.2.0 served them.
 - As the threat model says, a sole node loses keys with its disk, and its two copies both serve. Five keys went with a second disk while `one-copy` was raised. A moved master's retries get new keys, as the manual says, so that check was not judged in the runs with moves.
 
 **Not tried:** real power cuts, clock jumps, full disks, expiry, a false `take-over`, and more than six nodes. Reused pad does not show at a client.
