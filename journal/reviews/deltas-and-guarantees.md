@@ -22,7 +22,7 @@ A stream ends if the node that an application is to move to does not answer, as 
 
 | Promise | Tried | Result |
 |---|---|---|
-| No covered key is refused through the loss of one link | Six pairs on three paths, beside a critical overload: bulk, shielded, slow and 4,096-bit ones, with mock devices | Held through a first cut. **P196** in one that followed its repair. |
+| No covered key is refused through the loss of one link | Six pairs on three paths, beside a critical overload: bulk, shielded, slow and 4,096-bit ones, with mock devices | Held through a first cut. **[P196](../bugs/P196.md)** in one that followed its repair. |
 | A pair above its rate takes from no other | Three times its rate | It got its rate. |
 | A takeover keeps them | During a cut | Held, but for P196 |
 | A removed link | `retire-link` in the overload | **[P193](../bugs/P193.md)** |

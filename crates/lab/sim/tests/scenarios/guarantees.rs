@@ -1,7 +1,7 @@
 //! Guaranteed pairs beside an overload of the highest class.
 
 use keybraid_core::{Guarantee, Priority};
-use keybraid_model::{Fault, FaultKind, LinkFault, Scenario, Traffic};
+use keybraid_model::{Fault, FaultKind, LinkFault, Network, Scenario, Traffic};
 use keybraid_sim::generate::{Recipe, Shape};
 use keybraid_sim::scenario::{Settings, simulate};
 
@@ -56,4 +56,32 @@ fn no_guaranteed_key_is_refused_through_cuts_in_an_overload() {
         |class| report.refused.iter().filter(|it| it.priority == class).map(|it| it.refused).sum::<u64>();
     assert!(refused(Priority::Critical) > 5000 && refused(Priority::Guaranteed) == 0, "{report}");
     assert!(report.violations.is_empty() && report.rekeys.late + report.rekeys.failed == 0, "{report}");
+}
+
+/// The link beyond the first has filled during its cut, which makes their path cheap.
+#[test]
+fn nor_through_a_cut_that_follows_a_repair() {
+    let link = |relay| format!("{{ ends = ['w', '{relay}'], kbps = 20 }}, {{ ends = ['{relay}', 'e'], kbps = 20 }}");
+    let nodes = ["w", "e", "n", "s", "m"].map(|name| format!("{{ name = '{name}' }}")).join(", ");
+    let network = format!("node = [{nodes}]\nlink = [{}]", ["n", "s", "m"].map(link).join(", "));
+    let rest = "duration_s = 125
+        devices = {}
+        traffic = [
+          { from = 'w', to = 'e', pairs = 60, guaranteed = true, start_s = 5 },
+          { from = 'w', to = 'e', pairs = 1, key_bits = 4096, guaranteed = true, start_s = 5 },
+          { from = 'w', to = 'e', pairs = 10, guaranteed = true, shielded = true, start_s = 5 },
+          { from = 'w', to = 'e', pairs = 25, key_bits = 4096, priority = 'critical' },
+          { from = 'e', to = 'w', pairs = 25, key_bits = 4096, priority = 'critical' },
+        ]
+        fault = [
+          { at_s = 25, kind = 'link-cut', link = ['w', 'n'], for_s = 25 },
+          { at_s = 62, kind = 'link-cut', link = ['m', 'e'], for_s = 60 },
+        ]";
+    for seed in 1..=3 {
+        let network = Network::parse(&network, "network.toml").unwrap();
+        let scenario = Scenario::parse_on(network, &format!("seed = {seed}\n{rest}")).unwrap();
+        let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
+        assert!(report.refused.iter().all(|it| it.priority == Priority::Critical), "{report}");
+        assert!(report.violations.is_empty() && report.rekeys.refused > 3000, "{report}");
+    }
 }

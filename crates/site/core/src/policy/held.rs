@@ -14,6 +14,8 @@ const GUARANTEED_S: f32 = 3.0;
 const SHORT_BURST: f32 = 0.25;
 /// And the largest key, with all that goes with it in a first shipment.
 const ONE_KEY_BYTES: f32 = 1200.0;
+/// Prices are gentle in the level, so each byte that a link lacks of half of all that counts as a debt of this many.
+const LACK_WEIGHT: u32 = 16;
 
 /// `bytes_per_s` is what is booked on the link.
 pub(super) fn for_guarantees(link: Quote, bytes_per_s: u32) -> u32 {
@@ -79,7 +81,16 @@ impl Quote<'_> {
     pub(super) fn as_priced_for(self, claim: Claim) -> Self {
         let may_spend_it = !matches!(claim, Claim::Share { priority, .. } if priority > Priority::Critical);
         let for_a_cut = if may_spend_it && self.burst.bridge > 0 { self.terms.held[1] } else { 0 };
-        self.hiding(self.hidden.saturating_add(for_a_cut))
+        let mut priced = self.hiding(self.hidden.saturating_add(for_a_cut));
+        // If guaranteed stocks spent all the inflow of a link that lacks what it should hold, it would be empty at the next cut.
+        // Under half counts, since in an overload every link is about at the mark.
+        let lacking = (self.terms.held[0] / 2).saturating_sub(self.whole_level());
+        if matches!(claim, Claim::Share { priority: Priority::Guaranteed, .. }) && self.burst.bridge > 0 && lacking > 0 {
+            priced.burst.bridge = self.burst.bridge.saturating_add(lacking.saturating_mul(LACK_WEIGHT));
+            // A repaired link has yet to ration, which would make it far cheaper than those that do.
+            priced.terms.usual_ms = 0;
+        }
+        priced
     }
 
     pub(super) fn hiding(self, bytes: u32) -> Self {
