@@ -61,7 +61,8 @@ fn no_guaranteed_key_is_refused_through_cuts_in_an_overload() {
 /// The link beyond the first has filled during its cut, which makes their path cheap.
 #[test]
 fn nor_through_a_cut_that_follows_a_repair() {
-    let link = |relay| format!("{{ ends = ['w', '{relay}'], kbps = 20 }}, {{ ends = ['{relay}', 'e'], kbps = 20 }}");
+    let link =
+        |relay| format!("{{ ends = ['w', '{relay}'], kbps = 20 }}, {{ ends = ['{relay}', 'e'], kbps = 20 }}");
     let nodes = ["w", "e", "n", "s", "m"].map(|name| format!("{{ name = '{name}' }}")).join(", ");
     let network = format!("node = [{nodes}]\nlink = [{}]", ["n", "s", "m"].map(link).join(", "));
     let rest = "duration_s = 125

@@ -85,7 +85,10 @@ impl Quote<'_> {
         // If guaranteed stocks spent all the inflow of a link that lacks what it should hold, it would be empty at the next cut.
         // Under half counts, since in an overload every link is about at the mark.
         let lacking = (self.terms.held[0] / 2).saturating_sub(self.whole_level());
-        if matches!(claim, Claim::Share { priority: Priority::Guaranteed, .. }) && self.burst.bridge > 0 && lacking > 0 {
+        if matches!(claim, Claim::Share { priority: Priority::Guaranteed, .. })
+            && self.burst.bridge > 0
+            && lacking > 0
+        {
             priced.burst.bridge = self.burst.bridge.saturating_add(lacking.saturating_mul(LACK_WEIGHT));
             // A repaired link has yet to ration, which would make it far cheaper than those that do.
             priced.terms.usual_ms = 0;
