@@ -464,6 +464,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P193](P193.md): retiring one link suspends guarantees that would have survived its cut
 - [P194](P194.md) (**open**): a node takes about 1 GB during a whole edition of a million applications
 - [P195](P195.md) (**open**): some revocations wait for a whole edition
+- [P196](P196.md): guaranteed keys are refused in a cut that follows another link's repair
 
 ## Checks that judge wrongly
 
