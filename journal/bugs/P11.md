@@ -16,7 +16,10 @@
 | | Hand-over at the source | At the destination | Kill at the source | At the destination |
 |---|---|---|---|---|
 | The first three fixes | 200 ms, late | 119 ms | Refused | 189 ms |
-| The first four | 69 ms | 22 ms | 142 ms | 76 ms |
+| All four | 69 ms | 22 ms | 142 ms | 76 ms |
+| With views and recorders, and no tokens | 168 ms | 64 ms | 162 ms | 73 ms |
+
+In the last run each line between two machines of different sites had its own 10 Mbit/s, and no call was refused.
 
 **Cost.** A standby needs as much memory for keys as its active machine. After it has handed over, or been sent a whole copy, it takes at least 3 s for each million keys to build the ledger. A takeover within that time loads the rest first.
 

@@ -84,8 +84,14 @@ impl Sighting {
                     .iter()
                     .any(|it| disk.contains_key(it))
         };
+        // A recorder erases the deed once its successor has it.
+        let has_it = |node: &NodeId| world.machines_of(*node).any(|machine| is_on(world.machine_disk(machine)));
+        let others = (0..world.topology().node_slots() as u16).map(NodeId).filter(|node| *node != ends.0);
+        if is_deed && let Some(recorder) = [ends.1].into_iter().chain(others).find(has_it) {
+            self.ends.1 = recorder;
+        }
         let mut is_anywhere = false;
-        for (node, held) in [ends.0, ends.1].into_iter().zip(&mut self.held) {
+        for (node, held) in [ends.0, self.ends.1].into_iter().zip(&mut self.held) {
             let copy_holds = world.second_copys_disk(node).map(is_on);
             let (active, is_running) = (world.resolve(node, Which::Active), is_running(world, node));
             let mut disks = world.machines_of(node).filter(|machine| *machine == active || !is_running);
