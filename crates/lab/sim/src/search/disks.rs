@@ -85,7 +85,8 @@ impl Sighting {
                     .any(|it| disk.contains_key(it))
         };
         // A recorder erases the deed once its successor has it.
-        let has_it = |node: &NodeId| world.machines_of(*node).any(|machine| is_on(world.machine_disk(machine)));
+        let has_it =
+            |node: &NodeId| world.machines_of(*node).any(|machine| is_on(world.machine_disk(machine)));
         let others = (0..world.topology().node_slots() as u16).map(NodeId).filter(|node| *node != ends.0);
         if is_deed && let Some(recorder) = [ends.1].into_iter().chain(others).find(has_it) {
             self.ends.1 = recorder;
