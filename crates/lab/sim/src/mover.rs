@@ -52,9 +52,8 @@ impl Mover {
         has_stopped: bool,
         answers: impl Fn(MachineId) -> bool,
     ) -> Result<(), Unsettled> {
-        let nodes = (0..world.topology().node_slots() as u16).map(NodeId);
         let asked: Vec<_> =
-            nodes.flat_map(|node| world.machines_of(node)).filter(|id| answers(*id)).collect();
+            world.node_ids().flat_map(|node| world.machines_of(node)).filter(|id| answers(*id)).collect();
         let Some(history) = self.histories.get_mut(application) else { return Ok(()) };
         let homes = Vec::from_iter(history.earlier.iter().map(|stay| stay.node).chain([history.home]));
         for (place, stay) in history.earlier.iter_mut().enumerate().filter(|(_, stay)| stay.ceiling.is_none())

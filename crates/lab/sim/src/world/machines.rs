@@ -132,6 +132,11 @@ impl World {
         self.hosts_of(node).find(|host| self.hosts[*host].is_spare).expect("each node has a spare host")
     }
 
+    /// With the arbiters, which the topology may lack.
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.last_active.len() as u16).map(NodeId)
+    }
+
     pub fn machines_of(&self, node: NodeId) -> impl Iterator<Item = MachineId> + use<> {
         let first = MachineId::first(node);
         [first, first.partner()].into_iter().take(1 + usize::from(self.has_standby(node)))
