@@ -10,6 +10,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [witnesses](decisions/witnesses.md): telling an old disk from a current one.
 - [loans](decisions/loans.md): why no serial number is issued without a quorum.
 - [views](decisions/views.md): one register in place of votes, stamps and rosters.
+- [recorders](decisions/recorders.md): a second member for a machine that has no standby.
 - [frozen-key](decisions/frozen-key.md): what to do with stored key when every disk may be a copy.
 - [takeover](decisions/takeover.md): one process at a time, and the vote between two machines.
 - [voters](decisions/voters.md): who votes, changing the list, and losing a machine at every site.
@@ -28,6 +29,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [explicit-ration](decisions/explicit-ration.md): a ration in place of a steep floor, and critical pairs between bursts.
 - [lots-and-bulk](decisions/lots-and-bulk.md): lots that follow what links hold, a ration for bulk, and pairs that ask for little.
 - [long-runs](decisions/long-runs.md): why bursts and shielded keys collapsed, and how large a reserve is.
+- [guarantees](decisions/guarantees.md): key held for critical pairs, and rates that are reserved.
+- [distance](decisions/distance.md): far pairs that wait for nothing far.
 - [hard-paths](decisions/hard-paths.md): refusals on paths that are hard to find or to cross.
 - [sharing-a-stock](decisions/sharing-a-stock.md): fairness between pairs of applications at the same two nodes.
 - [solving-the-bound](decisions/solving-the-bound.md): computing the most that any routing could carry.
@@ -54,6 +57,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [heads-and-pieces](decisions/heads-and-pieces.md): a signed head, on which a starting node waits with no limit.
 - [standby-machines](decisions/standby-machines.md): a standby's identity, clients and costs on real machines.
 - [telling-the-operator](decisions/telling-the-operator.md): one answer for `status`, the page and the alerts, and one page for one cause.
+- [tunnel-agent](decisions/tunnel-agent.md): keying WireGuard and IPsec.
 - [dashboard](decisions/dashboard.md): showing who is going without.
 
 ## Testing and review
@@ -78,6 +82,10 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [after-the-last-fixes](reviews/after-the-last-fixes.md): a model's fault check of hybrid keys, heads and retries together.
 - [quicker-ci](decisions/quicker-ci.md): running the checks side by side.
 - [ledgers-and-roles](reviews/ledgers-and-roles.md): a model's test of the comparison of ledgers, and of changes of role.
+- [views-recorders-and-wraps](reviews/views-recorders-and-wraps.md): a model's fault check of those three, and of the checks that they changed.
+- [service-under-views](reviews/service-under-views.md): what views refuse that was served before.
+- [deltas-and-guarantees](reviews/deltas-and-guarantees.md): a model's test of both.
+- [tunnels-and-python](reviews/tunnels-and-python.md): a model's trials of the agent and the client.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
 
 ## Measurements
