@@ -1,5 +1,7 @@
 # A34: `revoke` did not erase keys whose owner the master's node had forgotten
 
+**Known issue.** If a node issues a key while it has no recorder or standby, and loses its disk within 2 s, a later `revoke` leaves that key on both nodes' disks until it expires. It is still refused to every caller.
+
 **Found by** a model testing clients, which put the data folders beside their earlier configuration after a `revoke`, and collected the keys.
 
 **How it showed.** The master's node lost its disk, or was killed within 2 s of the issue. A later `revoke` left the waiting keys on both disks for their lifetime.
@@ -11,6 +13,7 @@ Either node then erases a revoked key, and tells the other. The destination give
 
 Nobody knew the owner if the source lost its disk within those 2 s, or if both nodes lost theirs in turn. The source's [recorder](../decisions/recorders.md) now has it before the reply leaves, and gives it back.
 `keys_are_erased_although_no_node_remembers_whose_they_are` shows both.
+A source that has lost its recorder and its quorum issues on a `Check`, which carries no owner. So the first case is left there.
 
 **Why the destination cannot decide alone.** Without the owner, it holds the same bytes whether the key is the revoked pair's or another's. The tag that would tell is in the ID, which only the slave brings. Erasing such keys on a revocation would lose other pairs' keys.
 
@@ -20,3 +23,4 @@ The message can still be lost with the disk, unless every reply waits for the de
 **Cost.** A page rewritten at the destination for keys that wait over 2 s.
 
 **Test.** `keys_are_erased_although_the_masters_node_has_lost_its_disk` in `scripted/delivery/revocation.rs`.
+`and_although_the_source_had_no_recorder` is expected to fail, and holds with the recorder in reach.

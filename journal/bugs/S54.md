@@ -1,5 +1,7 @@
 # S54: calls that a slow disk refused filled the master's quota for an hour
 
+**Known issue.** If a slow disk has a call and its retry both refused, and the master's node restarts within 10 s, keys that nobody has seen are kept for their whole lifetime. They count towards the master's bound on uncollected keys.
+
 **Found by** a model testing the fix of [L31](L31.md).
 
 **How it showed.** Syncs at a master's node took 220 ms for 25 s, and each call had a new `Idempotency-Key`. Long after the disk had recovered, the pair was still refused as `quota`.
@@ -13,3 +15,4 @@ A restart forgot which keys were unseen, so those of the last 10 s lived out the
 A retry stores that it has had the keys before it is answered. So if a retry was under way and refused too, the next run cannot tell and keeps them.
 
 **Tests.** `calls_that_a_slow_disk_refused_do_not_fill_the_quota` in `scripted/keepers.rs`. `keys_that_a_slow_disk_kept_from_their_master_are_erased_after_a_restart_too` in `scripted/delivery/quota.rs`.
+Beside it, `and_if_the_slow_disk_refused_a_retry_too` is expected to fail. It holds without the restart.

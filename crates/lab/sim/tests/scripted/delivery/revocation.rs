@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::Shares;
 use keybraid_core::{
     AuditEvent, Denied, KeyId, MILLISECOND, NodeId, Refusal, RetryToken, Revocations, Revoked, SECOND,
     Secret, Served,
 };
-use keybraid_sim::world::{Delivery, DiskFate};
+use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition};
 
 use crate::net::*;
 
@@ -120,9 +121,15 @@ fn forget_recordings(net: &mut Net, node: NodeId) {
 }
 
 /// As the store does at the next start, where the first pair has these counts.
-fn convert(net: &mut Net, node: NodeId, [master, slave]: Revoked) {
-    let counts = [("master-0".into(), master), ("slave-0".into(), slave)];
-    let last_holders = BTreeMap::from_iter(counts.into_iter().filter(|(_, count)| *count > 0)).into();
+fn convert(net: &mut Net, node: NodeId, counts: Revoked) {
+    convert_among(net, node, counts, 0);
+}
+
+/// That many other names have been revoked too.
+fn convert_among(net: &mut Net, node: NodeId, [master, slave]: Revoked, others: usize) {
+    let others = (0..others).map(|number| (format!("other-{number}").into(), 1));
+    let counts = [("master-0".into(), master), ("slave-0".into(), slave)].into_iter().chain(others);
+    let last_holders = BTreeMap::from_iter(counts.filter(|(_, count)| *count > 0)).into();
     super::released::convert(net.world().records_mut(node.into()).unwrap(), node, last_holders);
 }
 
@@ -152,7 +159,7 @@ fn keys_that_wait_at_an_upgrade_live_until_the_next_revocation() {
 }
 
 /// The slave's node goes back to its disk from before the upgrade. Returns what the pair's latest holders then get.
-fn collect_from_a_disk_of_format_4(pair: Pair, at_upgrade: Revoked, later: Revoked) -> Result<(), Denied> {
+fn collect_from_a_disk_of_format_4(pair: Pair, at_upgrade: Revoked, later: Revoked, others: usize) -> Result<(), Denied> {
     let (mut net, home) = (Net::warm(), pair.request.slave_node);
     let keys = net.ask(&pair).unwrap();
     // Nor did it say whose each key was.
@@ -168,13 +175,13 @@ fn collect_from_a_disk_of_format_4(pair: Pair, at_upgrade: Revoked, later: Revok
     EVERY_NODE.into_iter().for_each(|node| make_format_4(&mut net, node));
     let copy = net.back_up();
     revoke(&mut net, &EVERY_NODE, at_upgrade);
-    EVERY_NODE.into_iter().for_each(|node| convert(&mut net, node, at_upgrade));
+    EVERY_NODE.into_iter().for_each(|node| convert_among(&mut net, node, at_upgrade, others));
     down.into_iter().for_each(|down| net.end(down));
     net.wait(10 * SECOND);
     revoke(&mut net, &EVERY_NODE, later);
     net.wait(10 * SECOND);
     let down = net.kill(home, copy);
-    convert(&mut net, home, later);
+    convert_among(&mut net, home, later, others);
     net.wait(SECOND / 10);
     net.end(down);
     net.wait(10 * SECOND);
@@ -191,11 +198,19 @@ fn collect_from_a_disk_of_format_4(pair: Pair, at_upgrade: Revoked, later: Revok
 fn a_disk_from_before_the_upgrade_revives_no_key_and_loses_none() {
     for (at_upgrade, later) in [([0, 0], [0, 1]), ([2, 1], [3, 1]), ([2, 1], [2, 1])] {
         let expected = if at_upgrade == later { Ok(()) } else { Err(Denied::NotFound) };
-        assert_eq!(collect_from_a_disk_of_format_4(Pair::a_to_b(), at_upgrade, later), expected, "{later:?}");
+        assert_eq!(collect_from_a_disk_of_format_4(Pair::a_to_b(), at_upgrade, later, 0), expected, "{later:?}");
     }
-    let within_a = |later| collect_from_a_disk_of_format_4(Pair::new(0, A, A), [2, 1], later);
+    let within_a = |later| collect_from_a_disk_of_format_4(Pair::new(0, A, A), [2, 1], later, 0);
     assert_eq!(within_a([2, 1]), Ok(()));
     assert_eq!(within_a([2, 2]), Err(Denied::NotFound));
+}
+
+#[test]
+fn nor_does_it_revive_one_among_many_revoked_names() {
+    let among = |names: usize| collect_from_a_disk_of_format_4(Pair::new(0, A, A), [2, 1], [2, 2], names - 2);
+    assert_eq!(among(2048), Err(Denied::NotFound));
+    let answer = among(2049);
+    open_bug("A48", "the next holder got the key", || assert!(answer.is_err(), "the next holder got the key"));
 }
 
 /// The whole machine goes back, so it is upgraded under counts from before the key's holders.
@@ -267,6 +282,29 @@ fn keys_are_erased_although_no_node_remembers_whose_they_are() {
         assert_eq!(net.collect(&heirs, &keys).unwrap_err(), Denied::NotFound);
         assert!(is_erased(&net, &keys), "the key is still on a disk after {lost:?} lost theirs");
     }
+}
+
+/// The source issues the key in a minority, with or without its recorder.
+#[test]
+fn and_although_the_source_had_no_recorder() {
+    let is_erased_with = |has_recorder: bool| {
+        let mut net = Net::warm();
+        net.rekey_for(SECOND, &Pair::a_to_b());
+        let recorder = net.recorder(A).unwrap();
+        let relay = [R1, R2].into_iter().find(|it| *it != recorder).filter(|_| !has_recorder).unwrap_or(recorder);
+        let split = net.begin(Fault::Partition(Partition::of(vec![A, B, relay])));
+        let keys = net.ask(&Pair::a_to_b()).unwrap();
+        let down = net.kill(A, DiskFate::Empty);
+        net.wait(SECOND);
+        [split, down].into_iter().for_each(|fault| net.end(fault));
+        net.wait(10 * SECOND);
+        let heirs = revoke(&mut net, &EVERY_NODE, [1, 0]);
+        net.wait(10 * SECOND);
+        assert_eq!(net.collect(&heirs, &keys).unwrap_err(), Denied::NotFound);
+        is_erased(&net, &keys)
+    };
+    assert!(is_erased_with(true));
+    open_bug("A34", "still on a disk", || assert!(is_erased_with(false), "the key is still on a disk"));
 }
 
 #[test]
