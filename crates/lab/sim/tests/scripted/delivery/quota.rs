@@ -273,7 +273,9 @@ fn and_if_the_slow_disk_refused_a_retry_too() {
     };
     assert_eq!(keys_left(false), 0);
     let left = keys_left(true);
-    keybraid_bugs::open_bug("S54", "still count", || assert_eq!(left, 0, "keys that nobody has seen still count"));
+    keybraid_bugs::open_bug("S54", "still count", || {
+        assert_eq!(left, 0, "keys that nobody has seen still count")
+    });
 }
 
 #[test]

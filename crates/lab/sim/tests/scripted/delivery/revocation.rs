@@ -159,7 +159,12 @@ fn keys_that_wait_at_an_upgrade_live_until_the_next_revocation() {
 }
 
 /// The slave's node goes back to its disk from before the upgrade. Returns what the pair's latest holders then get.
-fn collect_from_a_disk_of_format_4(pair: Pair, at_upgrade: Revoked, later: Revoked, others: usize) -> Result<(), Denied> {
+fn collect_from_a_disk_of_format_4(
+    pair: Pair,
+    at_upgrade: Revoked,
+    later: Revoked,
+    others: usize,
+) -> Result<(), Denied> {
     let (mut net, home) = (Net::warm(), pair.request.slave_node);
     let keys = net.ask(&pair).unwrap();
     // Nor did it say whose each key was.
@@ -198,7 +203,11 @@ fn collect_from_a_disk_of_format_4(pair: Pair, at_upgrade: Revoked, later: Revok
 fn a_disk_from_before_the_upgrade_revives_no_key_and_loses_none() {
     for (at_upgrade, later) in [([0, 0], [0, 1]), ([2, 1], [3, 1]), ([2, 1], [2, 1])] {
         let expected = if at_upgrade == later { Ok(()) } else { Err(Denied::NotFound) };
-        assert_eq!(collect_from_a_disk_of_format_4(Pair::a_to_b(), at_upgrade, later, 0), expected, "{later:?}");
+        assert_eq!(
+            collect_from_a_disk_of_format_4(Pair::a_to_b(), at_upgrade, later, 0),
+            expected,
+            "{later:?}"
+        );
     }
     let within_a = |later| collect_from_a_disk_of_format_4(Pair::new(0, A, A), [2, 1], later, 0);
     assert_eq!(within_a([2, 1]), Ok(()));
@@ -210,7 +219,9 @@ fn nor_does_it_revive_one_among_many_revoked_names() {
     let among = |names: usize| collect_from_a_disk_of_format_4(Pair::new(0, A, A), [2, 1], [2, 2], names - 2);
     assert_eq!(among(2048), Err(Denied::NotFound));
     let answer = among(2049);
-    open_bug("A48", "the next holder got the key", || assert!(answer.is_err(), "the next holder got the key"));
+    open_bug("A48", "the next holder got the key", || {
+        assert!(answer.is_err(), "the next holder got the key")
+    });
 }
 
 /// The whole machine goes back, so it is upgraded under counts from before the key's holders.
@@ -291,7 +302,8 @@ fn and_although_the_source_had_no_recorder() {
         let mut net = Net::warm();
         net.rekey_for(SECOND, &Pair::a_to_b());
         let recorder = net.recorder(A).unwrap();
-        let relay = [R1, R2].into_iter().find(|it| *it != recorder).filter(|_| !has_recorder).unwrap_or(recorder);
+        let relay =
+            [R1, R2].into_iter().find(|it| *it != recorder).filter(|_| !has_recorder).unwrap_or(recorder);
         let split = net.begin(Fault::Partition(Partition::of(vec![A, B, relay])));
         let keys = net.ask(&Pair::a_to_b()).unwrap();
         let down = net.kill(A, DiskFate::Empty);
