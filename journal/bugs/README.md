@@ -171,7 +171,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA
 - [A31](A31.md): a move wiped out a master's debt under its cap
 - [A33](A33.md): A saved removal that could not go ahead held up `revoke`
-- [A34](A34.md): `revoke` did not erase keys whose owner the master's node had forgotten
+- [A34](A34.md) (**open**): `revoke` did not erase keys whose owner the master's node had forgotten
 - [A35](A35.md): a name that was revoked at the upgrade left its keys to its next holder
 - [A36](A36.md): `install-cert` revived a certificate that was revoked by a hand edit
 - [A38](A38.md): A `retire-node` that lost a race to `renew` held up every later change
@@ -184,7 +184,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A45](A45.md): a node that was down serves a revoked application while a later edition is arriving
 - [A46](A46.md): a thief's key comes alive at the next revocation of its name
 - [A47](A47.md): a starting node serves a revoked application if its neighbours are starting too
-- [A48](A48.md): a disk from before the upgrade gives a revoked holder's keys to the name's next holder
+- [A48](A48.md) (**open**): a disk from before the upgrade gives a revoked holder's keys to the name's next holder
 - [A49](A49.md): a starting node serves under its old files while its neighbours fetch the new ones
 - [A50](A50.md): a starting node forgets an awaited edition while it fetches an earlier one
 - [A51](A51.md): every contact sends a starting node the whole edition, twice, so A45 needs no very slow line
@@ -360,7 +360,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S51](S51.md): While a removal was held back, `apply` made only the retiring half of a rewiring
 - [S52](S52.md): a revoked application's signing request failed a whole batch
 - [S53](S53.md): under a disk quota, a lower `[audit] megabytes` did not let a node start
-- [S54](S54.md): calls that a slow disk refused filled the master's quota for an hour
+- [S54](S54.md) (**open**): calls that a slow disk refused filled the master's quota for an hour
 - [S56](S56.md): after an empty disk, a spur blocked every local call with a token
 - [S57](S57.md): a busy site was never covered again by a machine with a slowish disk
 - [S58](S58.md): with a slowish standby, SIGTERM stopped the site
@@ -479,3 +479,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T9](T9.md): the search expects a lifetime that a node with a full disk could never store
 - [T10](T10.md): the search takes a long pause's backlog for a storm of packets
 - [T11](T11.md): the search expected a copy to forget the keys that it had issued
+- [T220](T220.md) (**open**): the search expects a copy to forget its keys when the original reloads
