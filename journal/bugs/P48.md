@@ -10,4 +10,6 @@ In a long rush, pairs of sites that asked every minute or two got nothing at all
 **Fix.** A pair that has had under 70% of what the greediest has claims that part of its stock's rate. A request counts over the time since its pair's last key. A stock claims only what its requests lack.
 See [lots-and-bulk](../decisions/lots-and-bulk.md#modest-pairs).
 
+**Limit.** In a network-wide overload such pairs are [still refused](../decisions/lots-and-bulk.md#results) up to 4% of the time, 11% in a deep one, and 33% with bursts. That is part of [P9](P9.md).
+
 **Test.** `a_pair_that_asks_for_under_half_of_its_share_is_served` in `crates/lab/sim/tests/scenarios/greedy.rs`.

@@ -11,6 +11,8 @@
 **What was tried.** Links that are only low no longer ration ([P6](P6.md)), and a refused stock may go around on credit ([P16](P16.md)). That left 10,653 of 55,925.
 Free credit took a smaller grid from 3,557 such refusals to 13,300, since detours spread the overload. So neither passing dips nor a want of detours is the cause.
 
+**The check** counted the forced part too, and [no longer does](../decisions/lots-and-bulk.md#the-judge). That left 2,636 of 58,904. Small stocks are among those refused.
+
 **Fix to try.** None is known that keeps fair shares.
 
 **Test.** `bugs/cases/p9_bystanders_are_refused.py`, which is expected to fail.

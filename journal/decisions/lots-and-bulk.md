@@ -64,3 +64,34 @@ Exact fair sharing failed two checks, so both were replaced.
 
 - **Bystanders** ([P9](../bugs/P9.md)). A pair of sites may be shed if its exact share, with 3% of each link gone in overheads, is less than it asks. Such pairs must still get nine tenths of their shares between them, and each must get half.
 - **Early refusals** ([P7](../bugs/P7.md)). In a shortage that is proved, scarce links count as dry once they hold 2 s. Taking 2 s off the supply itself would have excused refusals after a restart.
+
+## Results
+
+Seed 301 chose nothing. The overloads have 60 more pairs of sites, and a further pair in each busy stock, which ask every 1 to 120 s. Pairs count as asking for under half of their share if their
+whole stock asks for under half of the least that any refused stock is due, or they ask for under half of what their neighbours are. The worst pair can be one that is due a key or two.
+
+| Mesh, grid and hub | Such pairs are served | Those that got nothing | Worst pair of sites | Release 0.2.0, on the grid |
+|---|---|---|---|---|
+| Supply 0.85 | 97.0%, 96.1%, 99.5% | None of 1,037 | 50%, 75%, 87% | 96.8% served |
+| Supply 0.6 | 92%, 89%, 98% | 4 of 410 | 50%, 0%, 0% | 95% |
+| That, with bursts | 68%, 67%, 82% | 29 of 533 | 0%, 0%, 39% | |
+
+So the aim of 99% is met on the hub and on P48's diamond only, and a wide overload is **no better than before, or worse**. Most of the loss is in small stocks. Their links probably run empty for moments, which was not traced.
+
+| Mesh, grid, hub and halves after a rush, with 30% bulk | Release 0.2.0 | Now |
+|---|---|---|
+| Bulk's last refusal, in seconds after it | 69, 119, 38, 52 | 33, 20, 8, 9 |
+| Normal's | 2, 7, 1, 7 | 5, 8, 3, 5 |
+| Normal refusals | | −4%, −2%, −25%, −5% |
+| The same with a tenth critical, for which links now hold half of their key | | +54%, +40%, +38%, +40% |
+
+A flood of 30 s on the young triangle got 97% of its share, and no refusal took 10 ms.
+
+| Refused in longer runs | Release 0.2.0 | Now |
+|---|---|---|
+| A supply of 0.85 for 1,800 s | 211,508, at 97.5% of the bound | 219,901, at 96.1% |
+| A supply of 0.6, with critical pairs | 76,609, at 96.1% | 82,105, at 93.9% |
+| A bulk flood, and then a rush | 37,881 bulk | 37,235 bulk |
+
+Check values still take about 1% more of the key in a wide overload than one byte did. Tidewater's 1,800 s at 97.5% of the bound was not run to its end.
+For seeds 11 to 15 that is `simulate saturation --load` 1.2653, 1.2654, 1.2708, 1.2681 and 1.2697.
