@@ -195,6 +195,21 @@ fn a_bystander_is_shed_only_if_overheads_leave_it_less_than_it_asks_and_it_gets_
 }
 
 #[test]
+fn a_shortage_elsewhere_justifies_no_refusal_that_stored_key_covers() {
+    // `b` lacks 6 keys a second for `far`. Pairs 12 to 15 have a link of their own, which is cut, slow or just enough.
+    let traffic = r#"{ from = "b", to = "far", pairs = 12 }, { from = "a", to = "b", pairs = 4 }"#;
+    for (stored, inflow, bystanders) in [(1000, 0, 4), (1000, 2, 2), (80, 4, 2)] {
+        let links = |second| {
+            [(0, 1, if second == 0 { stored } else { inflow }), (1, 2, 400), (0, 2, 0), (1, 3, 6)]
+        };
+        let pairs = Vec::from_iter((0..6).chain(12..12 + bystanders));
+        let rekey = |pair, due_s| refusing(&pairs, if pair < 12 { 0.0 } else { 40.0 }..100.0)(pair, due_s);
+        let expected = (600, 60 * u64::from(bystanders));
+        assert_eq!(shed_and_missed(run_on(traffic, "", links, rekey)), expected, "{stored} and {inflow}");
+    }
+}
+
+#[test]
 fn an_overload_of_two_bottlenecks_may_not_shed_more_than_a_tenth_of_the_fair_total() {
     // `a` and `far` each have 100 keys a second, so 50 are due to each pair of sites, and 150 in all.
     let traffic = r#"{ from = "a", to = "far", pairs = 50 }, { from = "b", to = "far", pairs = 100 },

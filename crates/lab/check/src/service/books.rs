@@ -177,6 +177,11 @@ impl<'a> Books<'a> {
         (0..=steps.end).scan(0.0, review).collect()
     }
 
+    /// All that each link has released and had room for, with its head start.
+    pub fn stored_by(&self, moment: usize) -> &[f64] {
+        &self.stored[moment]
+    }
+
     /// What each link released over these steps and had room for, unless it was blocked.
     pub fn released(&self, steps: &Range<usize>) -> Vec<f64> {
         let mut bits = minus(&self.stored[steps.end], &self.stored[steps.start]);

@@ -1,5 +1,6 @@
 //! Fair sharing serves small flows on long paths in full. They fill links that were not scarce, whose own large flows
 //! must then be refused too. So a pair of sites may be shed if its exact share is less than it asks, whatever it crosses.
+//! That must hold of the whole run so far too, with all stored key.
 
 use std::ops::Range;
 
@@ -50,9 +51,17 @@ fn shed_within(service: &mut Service, books: &Books, solver: &mut Solver, steps:
     if !is_in_shortage || findings().all(|it| it != Finding::Open) {
         return;
     }
-    let supply: Vec<_> = books.available(&steps).iter().map(|bits| (1.0 - OVERHEADS) * bits).collect();
-    let shares = solver.max_min(&supply, &asked, &by_class(sites)).bits;
-    let is_short = |at: usize| sites[at].grade.priority == class && shares[at] < asked[at];
+    let mut share_out = |supply: &[f64], asked: &[f64]| {
+        let supply: Vec<_> = supply.iter().map(|bits| (1.0 - OVERHEADS) * bits).collect();
+        solver.max_min(&supply, asked, &by_class(sites)).bits
+    };
+    let shares = share_out(&books.available(&steps), &asked);
+    // Those leave out stored key that the router did not spend, so a refusal would justify itself.
+    let ever_asked = books.asked(&(0..steps.end));
+    let ever_due = share_out(books.stored_by(steps.end), &ever_asked);
+    let is_short = |at: usize| {
+        sites[at].grade.priority == class && shares[at] < asked[at] && ever_due[at] < ever_asked[at]
+    };
     let short = (0..asked.len()).filter(|&at| is_short(at));
     let mut owed: f64 = short.map(|at| (1.0 - SLACK) * shares[at] - got[at]).sum();
     for rekey in keyless[within].iter_mut().filter(|rekey| rekey.finding == Finding::Open) {
