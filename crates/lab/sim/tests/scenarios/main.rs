@@ -2,6 +2,7 @@
 
 mod classes;
 mod distance;
+mod far_shortage;
 mod greedy;
 mod guarantees;
 mod lines;

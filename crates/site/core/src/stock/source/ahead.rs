@@ -11,7 +11,7 @@ use super::supply::Need;
 use crate::policy::MAX_LOT;
 use crate::stock::context::Context;
 use crate::stock::shared::Shared;
-use crate::{MILLISECOND, Micros, SECOND};
+use crate::{MILLISECOND, Micros, Refusal, SECOND};
 
 /// Beyond one request for each pair, a stock holds what it is asked for in this long, and so many round trips. That
 /// outlasts the finding of a dead relay, or a new session, and then a booking, a shipment and a bind.
@@ -47,8 +47,11 @@ impl Source {
         self.is_behind = need.keys > 0;
         if self.is_behind && now >= self.next_order_ahead && !shared.channel.liveness.is_suspect(now) {
             let can_bind = is_in_step && self.can_bind_ahead(cx);
-            if self.supply.meet(cx, shared, need, can_bind).is_err() {
+            if let Err(refusal) = self.supply.meet(cx, shared, need, can_bind) {
                 self.next_order_ahead = now + RETRY_AFTER;
+                if refusal == Refusal::Shortage {
+                    self.ration.on_lack(now);
+                }
             }
             // Routing may just have shown that there is no second path to wait for.
             self.bind_up_to(cx, shared, &targets, is_in_step);
@@ -64,7 +67,10 @@ impl Source {
         is_in_step: bool,
     ) -> Need {
         let mut need = Need::default();
-        for (&key_bytes, target) in targets.iter().map(|(size, keys)| (size, MOST_BOUND.min(*keys))) {
+        // The least first, or in a shortage the usual size would take every lot.
+        let mut targets = Vec::from_iter(targets.iter().map(|(size, keys)| (*size, MOST_BOUND.min(*keys))));
+        targets.sort_by_key(|(key_bytes, keys)| key_bytes * keys);
+        for (key_bytes, target) in targets {
             if is_in_step {
                 self.bind_ahead(cx, shared, key_bytes, target);
             }

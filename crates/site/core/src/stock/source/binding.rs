@@ -66,7 +66,14 @@ impl Source {
                 Err(Refusal::PeerUnreachable) if is_unprovided => {
                     explain_no_path(cx.env, &mut shared.channel, order.arrived)
                 }
-                Err(refusal) if is_unprovided => Some(refusal),
+                Err(refusal) if is_unprovided => {
+                    // A large call that is refused says nothing of what others can have.
+                    if refusal == Refusal::Shortage && order.request.count == 1 {
+                        self.ration.on_lack(cx.env.now);
+                        self.ration.on_unserved();
+                    }
+                    Some(refusal)
+                }
                 _ => None,
             };
             match refusal {
