@@ -82,6 +82,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [after-the-last-fixes](reviews/after-the-last-fixes.md): a model's fault check of hybrid keys, heads and retries together.
 - [quicker-ci](decisions/quicker-ci.md): running the checks side by side.
 - [ledgers-and-roles](reviews/ledgers-and-roles.md): a model's test of the comparison of ledgers, and of changes of role.
+- [distance-and-supply](reviews/distance-and-supply.md): a model's test of far pairs and shortages, and of their changed checks.
 - [views-recorders-and-wraps](reviews/views-recorders-and-wraps.md): a model's fault check of those three, and of the checks that they changed.
 - [service-under-views](reviews/service-under-views.md): what views refuse that was served before.
 - [deltas-and-guarantees](reviews/deltas-and-guarantees.md): a model's test of both.
