@@ -199,9 +199,8 @@ fn a_shortage_elsewhere_justifies_no_refusal_that_stored_key_covers() {
     // `b` lacks 6 keys a second for `far`. Pairs 12 to 15 have a link of their own, which is cut, slow or just enough.
     let traffic = r#"{ from = "b", to = "far", pairs = 12 }, { from = "a", to = "b", pairs = 4 }"#;
     for (stored, inflow, bystanders) in [(1000, 0, 4), (1000, 2, 2), (80, 4, 2)] {
-        let links = |second| {
-            [(0, 1, if second == 0 { stored } else { inflow }), (1, 2, 400), (0, 2, 0), (1, 3, 6)]
-        };
+        let links =
+            |second| [(0, 1, if second == 0 { stored } else { inflow }), (1, 2, 400), (0, 2, 0), (1, 3, 6)];
         let pairs = Vec::from_iter((0..6).chain(12..12 + bystanders));
         let rekey = |pair, due_s| refusing(&pairs, if pair < 12 { 0.0 } else { 40.0 }..100.0)(pair, due_s);
         let expected = (600, 60 * u64::from(bystanders));

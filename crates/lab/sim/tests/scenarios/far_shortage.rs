@@ -21,7 +21,10 @@ fn greedy_pairs_are_told_at_once_of_the_shortage_and_modest_ones_are_served() {
     let scenario = Scenario::parse_on(Network::parse(NETWORK, "network.toml").unwrap(), text).unwrap();
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
     assert!(report.violations.is_empty() && report.rekeys.served > 6900, "{report}");
-    assert!(report.refused.iter().all(|row| row.reason == Some(Refusal::Shortage) || row.last_s < 5.0), "{report}");
+    assert!(
+        report.refused.iter().all(|row| row.reason == Some(Refusal::Shortage) || row.last_s < 5.0),
+        "{report}"
+    );
     assert!(report.rekeys.missed < 110, "more than the first second missed\n{report}");
     // A pair's first call gives no notice of its size.
     assert!(report.kinds[&Kind::FarSlow].refused <= 3, "{report}");

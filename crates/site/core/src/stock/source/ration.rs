@@ -38,7 +38,13 @@ impl Ration {
 
 impl Source {
     /// Whether a new call must be refused, since the bound keys are for others.
-    pub(super) fn is_past_ration(&self, now: Micros, shared: &Shared, request: &IssueRequest, rank: Rank) -> bool {
+    pub(super) fn is_past_ration(
+        &self,
+        now: Micros,
+        shared: &Shared,
+        request: &IssueRequest,
+        rank: Rank,
+    ) -> bool {
         if !self.ration.holds(now, shared) || self.shares.modesty(now, rank).is_some() {
             return false;
         }
