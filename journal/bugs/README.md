@@ -300,6 +300,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W110](W110.md): an original that was cut off denied a key that its copy had issued
 - [W111](W111.md): a move took its ceiling from a machine that its copy had outdone
 - [W180](W180.md): `tunnel --check` passed files that could never work
+- [W210](W210.md): a far stock in a shortage said `warming_up`
 
 ## Limits of the design
 
@@ -465,6 +466,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P194](P194.md) (**open**): a node takes about 1 GB during a whole edition of a million applications
 - [P195](P195.md) (**open**): some revocations wait for a whole edition
 - [P196](P196.md): guaranteed keys are refused in a cut that follows another link's repair
+- [P210](P210.md): greedy pairs took a modest far pair's keys
+- [P212](P212.md) (**open**): modest pairs are refused when links deliver in bursts
 
 ## Checks that judge wrongly
 
@@ -479,4 +482,5 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T9](T9.md): the search expects a lifetime that a node with a full disk could never store
 - [T10](T10.md): the search takes a long pause's backlog for a storm of packets
 - [T11](T11.md): the search expected a copy to forget the keys that it had issued
+- [T210](T210.md): any shortage excused a bystander's needless refusals
 - [T220](T220.md) (**open**): the search expects a copy to forget its keys when the original reloads
