@@ -52,7 +52,7 @@ pub struct Folder {
     pub(crate) refusals: Mutex<Refusals>,
     /// After a failed sync the kernel may drop the data and report success next time, so never retry.
     failure: OnceLock<StoreError>,
-    _lock: File,
+    _lock: Lock,
 }
 
 /// All that a commit touches.
@@ -267,14 +267,23 @@ fn unreadable(dir: &Path, commit: u64) -> StoreError {
     StoreError::damaged(dir, format!("commit {commit} was synced and cannot be read back"))
 }
 
-/// The kernel releases the lock when the process ends, however it ends.
-fn create_and_lock(dir: &Path) -> Result<File, StoreError> {
+/// The kernel releases it when the process ends, however it ends.
+struct Lock(File);
+
+impl Drop for Lock {
+    /// Closing is not enough, since a child that is being started shares the open file.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
+fn create_and_lock(dir: &Path) -> Result<Lock, StoreError> {
     let missing = dir.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(StoreError::io("create", dir))?;
     dir.ancestors().skip(1).take(missing).try_for_each(sync_dir)?;
     let lock = File::open(dir).map_err(StoreError::io("open", dir))?;
     match lock.try_lock() {
-        Ok(()) => Ok(lock),
+        Ok(()) => Ok(Lock(lock)),
         Err(TryLockError::WouldBlock) => Err(StoreError::Locked(dir.into())),
         Err(TryLockError::Error(error)) => Err(StoreError::io("lock", dir)(error)),
     }
@@ -283,4 +292,19 @@ fn create_and_lock(dir: &Path) -> Result<File, StoreError> {
 /// Syncing a file does not make its name durable.
 fn sync_dir(dir: &Path) -> Result<(), StoreError> {
     File::open(dir).and_then(|handle| handle.sync_all()).map_err(StoreError::io("sync", dir))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dropped_lock_is_free_although_its_file_is_shared() {
+        let dir = tempfile::tempdir().unwrap();
+        let lock = create_and_lock(dir.path()).unwrap();
+        let _childs = lock.0.try_clone().unwrap();
+        assert!(matches!(create_and_lock(dir.path()), Err(StoreError::Locked(_))));
+        drop(lock);
+        assert!(create_and_lock(dir.path()).is_ok());
+    }
 }
