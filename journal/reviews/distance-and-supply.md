@@ -16,6 +16,7 @@ Faults were kills, pauses, hand-overs, old and empty disks and second copies at 
 | A revoked slave gets nothing from a node that has been told | Held |
 
 The test had two mistakes of its own. Two runs took a repeat under the same token for an unmarked one. Two of one seed ended with keys uncollected, since the client had followed a move that was refused. Mended, that seed collected all.
+After the fixes, two more runs with 7,742 keys found nothing.
 
 **Pledges.** Reading found no way for an heir to issue a key twice. Five of the runs crashed far masters with standbys, also just after a pause of the standby, twice in a row, and just after the slave's node came back with an old disk.
 
@@ -28,6 +29,7 @@ The test had two mistakes of its own. Two runs took a repeat under the same toke
 | Pairs that ask every two minutes, through lost disks (simulated) | None missed. One that asks every ten minutes was refused once, without standbys. |
 | A named peer, or `status` a second earlier | Served in 4 ms. Another size or number takes a round trip, or gets `warming_up`. |
 | The far node is dead or cut off | Keys for up to 3 s, and then `peer_unreachable` |
+| A shortage at 150 ms, after the fixes, with a crash at each end | Slow pairs got 88 of 90. 193 of 18,090 missed, nearly all in a cold start that was short of CPU. Four got `catching_up` with no fault, which was not traced. |
 | Bulk after a rush, at 90% load | Served again after 5 s on real processes, and 6 to 9 s simulated |
 | Every node restarts at once | No miss within one region. At 150 ms, 9 of 7,700 on real processes and 72 of 8,800 simulated. |
 | Modest pairs in a shortage, on smooth links (simulated) | 98.6% in a greedy stock, 99.8% in their own, 91% with keys of 2,048 bits. All that asked every 50 s were served. |
