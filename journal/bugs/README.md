@@ -136,6 +136,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L120](L120.md): a node with a new disk could be retired before it had its facts back
 - [L180](L180.md): a cancelled collection in Python lost its key
 - [L200](L200.md) (**open**): a disk that is lost during the upgrade takes keys and tokens with it
+- [L230](L230.md): a recorder erased wrapped keys as soon as a standby returned
+- [L231](L231.md): an heir issued keys that its partner had told the destination to erase
+- [L232](L232.md): a replaced machine erased the pledged keys that its heir had issued
+- [L233](L233.md): a refused call took with it the keys that a copy had given to its retry
+- [L234](L234.md): a successor threw away the facts that it had fetched
+- [L235](L235.md) (**open**): a wrapped key is lost if its node and its recorder both fail it
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -484,3 +490,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T11](T11.md): the search expected a copy to forget the keys that it had issued
 - [T210](T210.md): any shortage excused a bystander's needless refusals
 - [T220](T220.md) (**open**): the search expects a copy to forget its keys when the original reloads
+- [T230](T230.md): the search excused a lost deed only with its first recorder's disk

@@ -80,6 +80,32 @@ fn the_seeds_of_l77_l78_s70_and_t6_pass() {
 }
 
 #[test]
+fn a_wrapped_key_would_outlive_its_recorder_too() {
+    for seed in [20_012_010, 4_398_066_512_103] {
+        let mut summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
+        open_bug_seed("L235", "got NotFound", seed, &mut summary.failures);
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
+}
+
+#[test]
+fn the_seeds_of_l230_to_l234_and_t230_pass() {
+    for seed in [
+        20_021_703,
+        8_796_113_022_806,
+        8_796_113_023_376,
+        8_796_113_024_073,
+        8_796_113_022_634,
+        5_497_578_140_578,
+        20_032_737,
+        8_796_113_023_222,
+    ] {
+        let summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
+}
+
+#[test]
 fn the_seed_of_l82_passes() {
     let summary = search(1_100_421_631_783..1_100_421_631_784, NonZeroUsize::MIN, || {});
     assert!(summary.failures.is_empty(), "{summary}");

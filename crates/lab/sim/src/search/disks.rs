@@ -36,12 +36,14 @@ struct Sighting {
     went_with_disks: bool,
     /// A node removed it from a disk that nothing had replaced.
     was_erased: bool,
+    /// The second node had it, and then got a disk without it.
+    left_second_with_disk: bool,
 }
 
 impl Watch {
     pub fn new(ends: Ends, id: KeyId, pads: &[Place], recorder: Option<NodeId>) -> Self {
-        let (is_deed, held, went_with_disks, was_erased) = Default::default();
-        let key = Sighting { ends, id, is_deed, held, went_with_disks, was_erased };
+        let (is_deed, held, went_with_disks, was_erased, left_second_with_disk) = Default::default();
+        let key = Sighting { ends, id, is_deed, held, went_with_disks, was_erased, left_second_with_disk };
         let pad = |&(stock, id): &Place| Sighting { ends: (ends.0, stock.destination), id, ..key };
         let deed = recorder.filter(|_| !pads.is_empty()).map(|recorder| Sighting {
             ends: (ends.0, recorder),
@@ -68,6 +70,15 @@ impl Watch {
         self.key.went_with_disks
             && (self.parts.is_empty() || self.parts.iter().any(|part| part.went_with_disks))
     }
+
+    /// The same, and its deed was last on a recorder's disk that was lost. That need not be its first recorder.
+    pub fn went_with_recorder(&self) -> bool {
+        self.key.went_with_disks
+            && self
+                .parts
+                .iter()
+                .any(|part| part.is_deed && part.went_with_disks && part.left_second_with_disk)
+    }
 }
 
 impl Sighting {
@@ -91,7 +102,7 @@ impl Sighting {
         if is_deed && let Some(recorder) = [ends.1].into_iter().chain(others).find(has_it) {
             self.ends.1 = recorder;
         }
-        let mut is_anywhere = false;
+        let (mut is_anywhere, second_held) = (false, self.held[1]);
         for (node, held) in [ends.0, self.ends.1].into_iter().zip(&mut self.held) {
             let copy_holds = world.second_copys_disk(node).map(is_on);
             let (active, is_running) = (world.resolve(node, Which::Active), is_running(world, node));
@@ -102,6 +113,10 @@ impl Sighting {
             // The copy that stops counts as a lost disk: nothing on it can reach another node.
             let has_stopped = world.second_copy(node).is_some_and(|copy| copy.role() == Role::Replaced);
             is_anywhere |= holds || copy_holds == Some(true) && !has_stopped;
+        }
+        if second_held {
+            self.left_second_with_disk = !self.held[1]
+                && world.machines_of(self.ends.1).any(|it| world.has_lost_disk_since(it, world.now()));
         }
         self.went_with_disks |= !is_anywhere && !self.was_erased;
     }

@@ -275,6 +275,32 @@ fn a_site_has_a_recorder_only_while_its_standby_is_away() {
     net.within(10 * SECOND, |net| net.recorder(A).is_none() && facts_at(net, recorder) == 0);
 }
 
+/// The second restore comes after the keys are back on both machines.
+#[test]
+fn a_wrapped_key_outlives_both_machines_disks_after_the_standby_has_returned() {
+    for restores in [1, 2] {
+        let (mut net, _) = recorded();
+        net.world().add_standby(A);
+        net.within(5 * SECOND, |net| net.status(A).machine.covered && net.recorder(A).is_none());
+        let (old, pair) = (net.back_up(), Pair::new(1, A, A));
+        let down = net.begin(Fault::Kill(A, Crash::default()).at(Which::Standby));
+        net.wait(SECOND);
+        let [read, waiting] = [(); 2].map(|()| retry(&mut net, &pair));
+        let recorder = net.recorder(A).unwrap();
+        net.end(down);
+        net.within(5 * SECOND, |net| net.status(A).machine.covered && net.recorder(A).is_none());
+        net.collect(&pair, &read).unwrap();
+        for _ in 0..restores {
+            net.wait(5 * SECOND);
+            net.restart(&[A], old);
+        }
+        net.wait(5 * SECOND);
+        assert_eq!(net.collect(&pair, &waiting).unwrap().keys, waiting.keys);
+        assert!(net.collect(&pair, &read).is_err());
+        net.within(10 * SECOND, |net| facts_at(net, recorder) == 0);
+    }
+}
+
 /// Each end has first had to do without the other for a while.
 #[test]
 fn two_sites_come_back_from_a_blackout_without_either_relay() {

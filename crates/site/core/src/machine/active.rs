@@ -422,10 +422,13 @@ impl Active {
         };
         let (keeping, is_recorder_due) =
             match (follower, self.recorder.plan(parts, self.node.as_ref(), term.position(parts))) {
-                (Some(_), (keeping, _)) => (
-                    Keeping { recorder: None, is_whole: term.has_begun() && follower == member, ..keeping },
-                    false,
-                ),
+                // Both machines may yet go back to disks from before a key, so its wrap stays where it is until it ends.
+                (Some(_), (keeping, _)) => {
+                    let has_no_wraps = self.node.as_ref().is_some_and(|node| !node.has_wraps());
+                    let is_whole = term.has_begun() && follower == member && has_no_wraps;
+                    let has_former = !parts.election.view().recorders.former.is_empty();
+                    (Keeping { recorder: None, is_whole, ..keeping }, is_whole && has_former)
+                }
                 (None, plan) => plan,
             };
         let Parts { port, election, .. } = parts;

@@ -17,6 +17,10 @@ impl Node {
         self.stocks.has_any_with(self.env.me(), peer)
     }
 
+    pub(crate) fn has_wraps(&self) -> bool {
+        self.stocks.common.ledger.has_wraps()
+    }
+
     pub(crate) fn set_cover(&mut self, second: Second, has_standby: bool, stands_alone: bool) {
         self.progress |= self.env.tenure.set_cover(second, has_standby, stands_alone);
     }

@@ -213,9 +213,12 @@ impl End {
         env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.shared.channel.peer), true);
     }
 
-    /// Ends the run. Returns the unissued keys if it `has_heir`, and otherwise discards them.
+    /// Ends the run. Returns the unissued keys if it `has_heir`, and otherwise discards them. Pledged ones stay, since
+    /// a successor may have issued them.
     pub fn stop(&mut self, env: &mut Env, ledger: &mut Ledger, has_heir: bool) -> Vec<KeyId> {
-        let Some(source) = &mut self.source else { return Vec::new() };
+        let Some(source) = self.source.as_mut().filter(|it| has_heir || !it.has_pledged()) else {
+            return Vec::new();
+        };
         source.ready.discard_where(env, ledger, |_| !has_heir);
         source.ready.carry_over(env, ledger)
     }
@@ -353,7 +356,11 @@ impl End {
         self.ledger_sync.report(cx.env.now, &mut cx.common.ledger, shared);
         self.ledger_sync.finish_lapsed(cx.env, &mut cx.common.ledger, shared);
         self.ledger_sync.restoring.advance(cx, shared);
-        if self.source.as_mut().is_none_or(|source| source.review_pledge(cx.env, &cx.common.ledger, shared)) {
+        if self
+            .source
+            .as_mut()
+            .is_none_or(|source| source.review_pledge(cx.env, &mut cx.common.ledger, shared))
+        {
             shared.channel.flush(cx.env, None);
         }
     }

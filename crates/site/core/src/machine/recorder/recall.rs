@@ -45,7 +45,10 @@ impl Recall {
             let asked = former.chain(view.recorders.member.map(|it| it.machine));
             self.open =
                 asked.map(|it| (it, Open { from: ByteBuf::new(), since: now, asked_at: None })).collect();
-            (self.until, self.facts) = (view.recorders.former.iter().copied().collect(), BTreeMap::new());
+            // What a recorder of an earlier view has sent may be the last copy. It counts as the oldest.
+            self.facts.retain(|it, _| !self.open.contains_key(it));
+            self.until = self.facts.keys().map(|it| (*it, Position::default())).collect();
+            self.until.extend(view.recorders.former.iter().copied());
         }
         if planted::has(Bug::SkipSeal) {
             self.open.clear();

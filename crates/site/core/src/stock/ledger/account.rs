@@ -42,6 +42,8 @@ pub(crate) struct Account {
     pub whole: usize,
     /// Both nodes' ledgers have been compared since this one started.
     pub is_caught_up: bool,
+    /// A key has ended here after it was taken for a call. A standby may know of neither.
+    pub has_given_up: bool,
     /// Finished, handed over, and read under a token here. The other node has yet to be told of these.
     pub finished: Vec<KeyId>,
     pub collected: Vec<KeyId>,

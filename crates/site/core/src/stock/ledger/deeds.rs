@@ -251,7 +251,7 @@ impl Ledger {
             }
             _ => {}
         }
-        self.retries.note_unseen(stored);
+        self.retries.on_recalled(stored);
         stored.refuses_single_path |= facts.refuses_single_path;
         if facts.is_in_reply {
             stored.stage.put_in_reply();

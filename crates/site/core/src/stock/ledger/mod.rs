@@ -248,6 +248,7 @@ impl Ledger {
         account.store_watermark(env, stock, untagged);
         if ending != Ending::Reported && stock.peer_of(env.me()).is_some() {
             account.finished.push(untagged);
+            account.has_given_up |= ending == Ending::Expired && stored.issued.is_some();
         }
         if ending != Ending::Expired && stock.is_for_guests() {
             self.guests_read.push((untagged, None));

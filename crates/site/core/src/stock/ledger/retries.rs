@@ -104,6 +104,12 @@ impl Retries {
         self.once_unseen.extend(stored.call().filter(|_| stored.promise == Promise::Unseen));
     }
 
+    /// Another run has given this key to its call, which may be one that this run has refused.
+    pub(super) fn on_recalled(&mut self, stored: &StoredKey) {
+        stored.call().into_iter().for_each(|call| _ = self.unseen.remove(&call));
+        self.note_unseen(stored);
+    }
+
     pub(super) fn await_write(&mut self, stock: StockId, call: Call, stored: Pending) {
         let reply = self.reply(stock, call);
         reply.stored = stored.and(&reply.stored);

@@ -46,6 +46,11 @@ impl Ledger {
         env.tenure.relies_on_recorder() && !env.config.topology.neighbours(env.me()).is_empty()
     }
 
+    /// Whether any unfinished key has one, or is yet to be taken out of one.
+    pub fn has_wraps(&self) -> bool {
+        !self.pads.is_empty() || self.parked.wrapped().next().is_some()
+    }
+
     /// Whether a key within this node has no wrap that would bring it back, or none as good as a new one.
     pub fn lacks_wrap(&self, env: &Env, held: &HeldKey) -> bool {
         let is_sound = |wrap: &Wrap| {

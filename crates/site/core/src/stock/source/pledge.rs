@@ -53,17 +53,25 @@ impl Source {
         }
     }
 
+    /// Whether the node's other machine may take the ready keys for its own, and issue them.
+    pub fn has_pledged(&self) -> bool {
+        self.pledge.is_stored || self.pledge.is_waiting()
+    }
+
     /// The node's other machine may have gone on in a history of its own, and issued the pledged keys there.
     pub fn on_lineage_broken(&mut self, env: &mut Env, ledger: &mut Ledger) {
-        if self.pledge.is_stored || self.pledge.is_waiting() {
+        if self.has_pledged() {
             self.ready.discard_where(env, ledger, |_| true);
             self.ready.carry_over(env, ledger);
         }
     }
 
     /// Returns whether the destination may be sent anything.
-    pub fn review_pledge(&mut self, env: &mut Env, ledger: &Ledger, shared: &Shared) -> bool {
+    pub fn review_pledge(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &Shared) -> bool {
         let (pledge, changes) = (&mut self.pledge, &mut self.ready.changes);
+        if pledge.is_stored {
+            changes.has_withdrawn |= std::mem::take(&mut ledger.account(shared.id).has_given_up);
+        }
         let is_withdrawn = std::mem::take(&mut changes.has_withdrawn) && pledge.is_stored;
         let is_wanted = shared.may_be_far(env.now) && env.tenure.has_standby();
         if is_withdrawn || is_wanted && changes.has_added && env.now >= pledge.next_renewal {
