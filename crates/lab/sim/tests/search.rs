@@ -306,11 +306,6 @@ mod planted {
     }
 
     #[test]
-    fn refusing_the_copy_that_is_left() {
-        is_caught(Bug::RefuseForEver, &[Hang]);
-    }
-
-    #[test]
     fn finishing_a_key_as_soon_as_a_later_one_is_handed_over() {
         is_caught(Bug::MoveOnAtOnce, &[NeverCollected]);
     }

@@ -57,7 +57,8 @@ fn whichever_copy_is_left_serves_again_once_it_is_restarted_or_if_it_never_lost(
         net.wait(2 * SECOND);
 
         assert!(net.status(node).alarms.iter().any(|alarm| alarm.kind == AlarmKind::SecondCopy));
-        assert_eq!(net.status(node).machine.role == Role::Replaced, copy_wins != copy_is_left);
+        let is_replaced = net.status(node).machine.role == Role::Replaced;
+        assert_eq!(is_replaced, copy_wins != copy_is_left, "the wrong copy has stopped");
         net.world().restart_replaced();
         net.wait(2 * SECOND);
         assert!(net.status(node).ready);
@@ -65,6 +66,14 @@ fn whichever_copy_is_left_serves_again_once_it_is_restarted_or_if_it_never_lost(
         net.collect_within(SECOND, &pair, &waiting);
         net.rekey_for(2 * SECOND, &pair);
     }
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "the wrong copy has stopped")]
+fn the_wrong_one_would_stop_if_peers_never_gave_up_a_silent_holder() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::RefuseForEver));
+    whichever_copy_is_left_serves_again_once_it_is_restarted_or_if_it_never_lost();
 }
 
 #[test]
