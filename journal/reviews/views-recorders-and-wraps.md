@@ -62,6 +62,7 @@ With any one or two other nodes down, in networks of three and four, `west` serv
 | Two tests in `last_copies.rs` add a `take-over` | Their recorder is out of reach, which is one of the agreed refusals |
 | The deleted models, plants and tests of holders | Their code has gone |
 | The search follows a deed to its next recorder | **It excuses no real loss.** In seed 20010131 all four disks go back to 70.0 s together, and the six keys that it excuses were issued from 70.06 to 70.53 s. The excuse is still never given within the fault budget, or without two lost disks, and an erasure of the last copy still counts. Past the budget, a stale copy at a former recorder could hide a wrong erasure if that disk is lost too. |
+| The search excuses a deed that went with a later recorder's disk ([T230](../bugs/T230.md)) | Read, and not run. It is never given within the fault budget. **Weaker past it:** it sets no limit on the time between the two lost disks, so it would excuse a recorder that was never sent the deed again. |
 | The rest, S54's among them | As strict or stricter |
 
 The checker of real runs gained no excuse for `catching_up`.
