@@ -3,7 +3,7 @@
 [l200.patch](l200.patch) lets a node whose disk is lost across the upgrade fetch what release 0.2.0 left at other nodes ([L200](../bugs/L200.md)). Nobody but its author has reviewed it.
 
 The conversion turns each share and memo into a fact, as a recorder keeps them, and each converted view lists every other node as a former recorder. The core joins the two keepers' halves of a deed,
-and keeps a memo beside its key until a retry brings the pair's names. No message changes.
+and keeps a memo beside its key until a retry brings the pair's names. No message changes. After applying it, run `python3 -m bugs known-issues --write`.
 
 ## What has run
 
