@@ -8,4 +8,4 @@
 
 **Fix.** So do keys that are given up after a call has taken them.
 
-**Test.** `the_seeds_of_l230_to_l234_and_t230_pass` in `crates/lab/sim/tests/search.rs`.
+**Test.** A scripted one, which fails without the fix, is in [a patch](../unfinished/heir-test.md). Both seeds have since drifted, and pass without the fix too.
