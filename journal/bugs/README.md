@@ -491,3 +491,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T210](T210.md): any shortage excused a bystander's needless refusals
 - [T220](T220.md) (**open**): the search expects a copy to forget its keys when the original reloads
 - [T230](T230.md): the search excused a lost deed only with its first recorder's disk
+- [T240](T240.md) (**open**): an earlier shortage excuses a bystander's needless refusals

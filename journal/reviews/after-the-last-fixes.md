@@ -77,3 +77,35 @@ The options, fields, alarm, store format and check value that it names are in th
 
 - Every change of the directory exits with 1 while a node awaits a lost edition, and not only `sync` and `pull`.
 - "Keys are hybrid" does not name its exceptions: earlier keys, and [K30](../bugs/K30.md).
+
+## Again, with views and recorders
+
+A model that wrote none of the code tested a release build of `acebed48`, by the method of [the test of views](views-recorders-and-wraps.md#method): eight pairs, half within one node and half with tokens.
+The checker first caught five defects that were planted in replies: a mismatch, a reused key, a reused ID, a falling ID and a lost key.
+Each run had 150 s of faults and a new seed, and none was repeated. They ran three at a time on four cores of a busy machine, with data in memory.
+
+| Seed | Nodes and standbys | Faults | Spells | Keys | Answers after 200 ms |
+|---|---|---|---|---|---|
+| 9201 | 4 and 1 | An old disk, empty disk or second copy at one member, and an ordinary fault at the other | 19 | 6,172 | 68 of 14,803 |
+| 9202 | 4 and 0 | The same | 19 | 6,739 | 162 of 15,624 |
+| 9203 | 5 and 2 | Ordinary faults and one bad machine anywhere, with two fifths of the calls shielded | 20 | 6,812 | 15 of 15,716 |
+| 9204 | 4 and 0 | Recorders killed in turn, perhaps a blackout, and then the leader's disk | 9 | 6,379 | 1 of 14,377 |
+| 9205 | 4 and 1 | Up to three ordinary faults, at twice the rate of calls | 36 | 10,715 | 381 of 27,251 |
+| 9206 | 5 and 2 | As 9201, with a round trip of 50 ms between nodes | 20 | 5,678 | 39 of 14,805 |
+
+**No key of the 42,495 was lost, reused or different at its two ends.** IDs rose, retries were exact, repeats were marked, and no process crashed. The trail named every key of run 9205, the one in which it was checked.
+Every pair was served within 2.5 s of each spell's end. Late answers include those of paused and cut machines, and were not sorted by cause, so these runs do not prove the 200 ms. No running machine took 3 s.
+Three earlier runs, with 16,648 keys on a build from before the last fixes, also found nothing.
+
+**Not tried:** a lasting shortage, power cuts, clock jumps, full disks and more than one host. Reused pad does not show at a client.
+
+| Change | Verdict |
+|---|---|
+| [T210](../bugs/T210.md)'s check of bystanders | **Not as strict as 0.2.0's.** Its own case is fixed, but after an earlier shortage 2,800 needless refusals still pass: [T240](../bugs/T240.md). |
+| The plant `RefuseForEver`, now caught by a script | **As strict for that plant, and weaker for the search.** The script passes without it and fails with it, and both were run. But it fails because a copy has not stopped, before it asks for service, so no plant shows that the search finds a node that is shut out for ever. Only `ClaimUnfit` still shows that it finds a hang. |
+| [W210](../bugs/W210.md) and [P210](../bugs/P210.md) | Only read. They choose refusals and the order of binds, and no risk to safety was seen. |
+
+Two doubts about service in a rationed stock come from that reading, and were not staged:
+
+- A greedy pair must leave the whole allowance for modest pairs in keys of its own size, so one with a rare size may get less than its share. The test's greedy pairs all use one size.
+- A call that times out because the peer is silent is put down to key, and does not make the peer suspect, until the ration ends.
