@@ -56,8 +56,31 @@ Six scripted tests failed only because views changed the timing. Each showed an 
 | CPU of `simulate steady --duration 20`, one run each on a busy machine, with the round's other changes | 7.2 s | 6.7 s |
 | The same with `--standbys` | 10.3 s | 10.2 s |
 
-`simulate takeovers --standbys` missed none of 492,000 rekeys. **The drill on real processes has no valid run.** The one try got under 4 of its 8 cores and ran out of open files in its proxy, and missed 99%.
+`simulate takeovers --standbys` missed none of 492,000 rekeys. `drill takeovers --standbys --head-start 20` ran three times each, alternately, on a 32-core virtual machine whose host was quiet only in the third round:
+
+| Rekeys missed | First | Second | Third |
+|---|---|---|---|
+| `ece3a7b` | 485,783 | 106,298 | 85 |
+| `17776962` | Ran out of open files | 1,646 | 0 |
+
 A takeover takes two syncs at the witnesses, and a handover three. A leader could propose its heir's view in its own first ballot, for one sync, but that is not built. [Some service is given up](../reviews/service-under-views.md).
+
+## The gate
+
+Views were to show, on 100,000 fresh seeds, no new kind of failure, no lost or reused key, and at most 1.5 times the old protocol's failures. **They have not passed it:** time allowed 78,000 seeds, and five lose a key.
+The seeds begin 20,000,000 into the ranges 0 to 5 and 8 (× 2⁴⁰). Each build ran its own search, and the later one has recorders, wrapped keys, distance, and wider excuses past the budget.
+
+| On the same 78,000 seeds | `de542212` | `acebed48` |
+|---|---|---|
+| A key is lost | 3 | 5 |
+| A key is acknowledged with one copy | 3 | 0 |
+| An ID falls, or a repeat has no mark | 2 | 0 |
+| A hang or a miss, on poor lines | 672 | 7 |
+| The same, elsewhere | 5 | 2 |
+| Neither of two copies stops, or an answer is late | 6 | 1 |
+
+Two of the five are [L235](../bugs/L235.md). The others are untraced: 20016187, 3298554888482 and 4398066518285. So is 5497578145830, where neither copy stops.
+Views stay, since the old protocol loses keys in the range that keeps to the budget, and they lose none there. The first 36,000 of these seeds, or so, also found [L230](../bugs/L230.md) to [L234](../bugs/L234.md), so they are no longer fresh.
 
 ## Broken variants
 
