@@ -1,6 +1,7 @@
 //! Seeded scenarios: a network of a chosen shape, skewed traffic that fits it, and faults.
 
 mod calibrate;
+mod continent;
 mod faults;
 mod patterns;
 mod shape;
@@ -12,12 +13,13 @@ use keybraid_model::Scenario;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use continent::Placed;
 pub use faults::Trouble;
 pub use patterns::Pattern;
 pub use shape::Shape;
 
 /// A failover may double the pairs, and a scenario file holds a million.
-const MAX_PAIRS: u32 = 400_000;
+const MAX_PAIRS: u32 = 500_000;
 
 /// What to generate. The same recipe always gives the same scenario.
 #[derive(Clone, Debug, Parser)]
@@ -25,14 +27,14 @@ pub struct Recipe {
     /// The network's shape
     #[arg(value_enum)]
     pub shape: Shape,
-    /// How many nodes
-    #[arg(long, default_value_t = 60)]
+    /// How many nodes; a continent has 5,000 unless this is given
+    #[arg(long, default_value_t = 60, default_value_if("shape", "continent", "5000"))]
     pub nodes: usize,
-    /// How many pairs of applications [default: 50 for each node]
+    /// How many pairs of applications [default: 50 for each node, or 100 on a continent]
     #[arg(long)]
     pub pairs: Option<u32>,
-    /// The bound over the demand in the tightest phase, before faults and floods
-    #[arg(long, default_value_t = 1.28)]
+    /// The bound over the demand in the tightest phase, before faults and floods; a continent has 1.25 unless this is given
+    #[arg(long, default_value_t = 1.28, default_value_if("shape", "continent", "1.25"))]
     pub supply: f64,
     /// Kinds of traffic to mix with the steady kind
     #[arg(long, value_enum, value_delimiter = ',')]
@@ -66,7 +68,9 @@ impl Recipe {
     }
 
     pub fn generate(&self) -> Result<Scenario, Error> {
-        let pairs = self.pairs.unwrap_or((self.nodes as u32).saturating_mul(50).min(MAX_PAIRS));
+        let is_continent = self.shape == Shape::Continent;
+        let per_node = if is_continent { continent::PAIRS_PER_NODE } else { 50 };
+        let pairs = self.pairs.unwrap_or((self.nodes as u32).saturating_mul(per_node).min(MAX_PAIRS));
         let limits = [
             ("--nodes", self.nodes as f64, 12.0, f64::from(NodeId::MAX)),
             ("--pairs", pairs.into(), 10.0, MAX_PAIRS.into()),
@@ -80,8 +84,13 @@ impl Recipe {
         }
 
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed.into());
-        let layout = self.shape.lay_out(self.nodes, &mut rng);
-        let (traffic, loads) = traffic::place(&layout, pairs, self.duration_s, &mut rng);
+        let mut layout = self.shape.lay_out(self.nodes, &mut rng);
+        let Placed { traffic, loads, has_supply } = if is_continent {
+            continent::place(&mut layout, pairs, self.supply, &mut rng)
+        } else {
+            let (traffic, loads) = traffic::place(&layout, pairs, self.duration_s, &mut rng);
+            Placed { traffic, loads, has_supply: false }
+        };
         let mut scenario = Scenario::new(layout.network.clone(), self.duration_s);
         scenario.name = format!("{}-{}-{}", self.shape.name(), self.nodes, self.seed);
         scenario.network.name = scenario.name.clone();
@@ -91,8 +100,11 @@ impl Recipe {
         // A flood is meant to exceed the supply, so it comes after the supply is set.
         let (floods, others): (Vec<_>, Vec<_>) =
             self.traffic.iter().partition(|kind| **kind == Pattern::BulkFlood);
+        let has_supply = has_supply && others.is_empty();
         others.into_iter().for_each(|kind: Pattern| kind.apply(&mut scenario, &mut rng));
-        calibrate::set_supply(&mut scenario, self.supply)?;
+        if !has_supply {
+            calibrate::set_supply(&mut scenario, self.supply)?;
+        }
         floods.into_iter().for_each(|kind: Pattern| kind.apply(&mut scenario, &mut rng));
         scenario.faults = faults::schedule(&self.faults, &layout, &loads, self.duration_s, &mut rng);
         Ok(scenario)

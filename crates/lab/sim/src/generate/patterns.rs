@@ -42,7 +42,11 @@ impl Pattern {
             Self::Slow => change(0.2, &|traffic, _| traffic.rekey_hz = SLOW_HZ),
             Self::Cold => change(0.2, &|traffic, _| traffic.start_s = traffic.start_s.max(third_s)),
             Self::Aligned => change(1.0 / 3.0, &|traffic, _| traffic.aligned = true),
-            Self::Shielded => change(0.05, &|traffic, _| traffic.shielded = true),
+            Self::Shielded => {
+                let topology = scenario.network.topology();
+                let has_two_links = |site| topology.neighbours(site).len() > 1;
+                change(0.05, &|it, _| it.shielded = has_two_links(it.from) && has_two_links(it.to));
+            }
             Self::LargeKeys => change(0.1, &|traffic, rng| {
                 let key_bits = 1024 << rng.random_range(0..4);
                 if traffic.rekey_hz != SLOW_HZ {

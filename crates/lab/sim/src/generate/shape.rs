@@ -1,4 +1,6 @@
-//! Network shapes. Each survives the loss of any one node or link in one piece.
+//! Network shapes. Each survives the loss of any one node or link in one piece, but for a continent's sites with one link.
+
+mod continent;
 
 use std::collections::HashSet;
 use std::f64::consts::TAU;
@@ -39,6 +41,8 @@ pub enum Shape {
     Halves,
     /// City meshes joined by long chains of relays
     Cities,
+    /// Cities on a grid of trunks and overseas, with a hub and mostly slow pairs
+    Continent,
 }
 
 pub(crate) struct Layout {
@@ -65,6 +69,7 @@ impl Shape {
             Self::Hub => draft.hub(nodes),
             Self::Halves => draft.halves(nodes),
             Self::Cities => draft.cities(nodes),
+            Self::Continent => draft.continent(nodes),
         }
         if draft.layout.regions.is_empty() {
             draft.layout.regions.push(draft.layout.network.node_ids().collect());
@@ -203,15 +208,19 @@ impl Draft<'_> {
                 spare[city].retain(|node| *node != gateway);
                 gateway
             });
-            let (a, b, mut last) = (self.at(start), self.at(end), start);
-            for step in 1..=chain_relays {
-                let along = step as f64 / (chain_relays + 1) as f64;
-                let relay = self.node([0, 1].map(|axis| a[axis] + along * (b[axis] - a[axis])), true);
-                self.trunk(last, relay);
-                last = relay;
-            }
-            self.trunk(last, end);
+            self.chain([start, end], chain_relays);
         }
+    }
+
+    fn chain(&mut self, [start, end]: [NodeId; 2], relays: usize) {
+        let (a, b, mut last) = (self.at(start), self.at(end), start);
+        for step in 1..=relays {
+            let along = step as f64 / (relays + 1) as f64;
+            let relay = self.node([0, 1].map(|axis| a[axis] + along * (b[axis] - a[axis])), true);
+            self.trunk(last, relay);
+            last = relay;
+        }
+        self.trunk(last, end);
     }
 
     fn node(&mut self, at_km: [f64; 2], relay_only: bool) -> NodeId {
