@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Unpacks a package in a scratch folder and tries it there. It installs nothing and needs no systemd.
+# Unpacks a package in a scratch folder and tries it there. It installs nothing and needs no running systemd.
 # Usage: packaging/test.sh PACKAGE
 set -euo pipefail
 repo=$(realpath "$(dirname "$0")/..")
@@ -9,6 +9,11 @@ trap '[ -z "$node" ] || kill "$node"; rm -rf "$root"' EXIT
 dpkg-deb --raw-extract "$1" "$root"
 
 find "$root/usr/share/doc" -name '*.md' -print0 | xargs -0 python3 "$repo/.ci/links.py"
+
+for unit in "$root"/usr/lib/systemd/system/*.service; do
+    # The threshold is in tenths.
+    systemd-analyze security --offline=true --threshold=20 "$unit" | tail -n 1
+done
 
 # Run a node with its unit's own command line, moved under the scratch folder.
 "$root/usr/bin/keybraid" bundle "$root/usr/share/doc/keybraid/examples/small.toml" --dir "$root/operator" \
