@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
+import requests
 from keybraid import (
     AsyncClient,
     BadCredentials,
@@ -27,9 +28,15 @@ from keybraid import (
     Rejected,
     Status,
 )
+from openapi_core import OpenAPI
+from openapi_core.contrib.requests import (
+    RequestsOpenAPIRequest,
+    RequestsOpenAPIResponse,
+)
 
 AnyClient = TypeVar("AnyClient", Client, AsyncClient)
 SMALL = Path(__file__).parents[3] / "examples/small.toml"
+OPENAPI = Path(__file__).parents[3] / "docs/openapi.yaml"
 HOMES = {"alice": "west", "bob": "east"}
 PATIENCE = 60.0
 
@@ -101,6 +108,29 @@ class OnANetwork(unittest.TestCase):
             self.assertEqual([key.id for key, _ in history], sorted(key.id for key, _ in history))
         keys = [key for history in histories for key, _ in history]
         self.assertEqual({len({key.id for key in keys}), len({key.bytes for key in keys})}, {len(keys)})
+
+    def test_replies_are_as_the_openapi_file_says(self) -> None:
+        described = OpenAPI.from_file_path(str(OPENAPI))
+
+        def call(app: str, path: str, body: dict[str, Any] | None = None) -> requests.Response:
+            own, url = self.cluster["apps"][app], f"{self.machines(app)[0]['url']}/api/v1/keys/{path}"
+            with requests.Session() as session:
+                session.trust_env, session.verify, session.cert = False, self.cluster["ca"], (own["cert"], own["key"])
+                reply = session.post(url, json=body) if body else session.get(url)
+            described.validate_response(RequestsOpenAPIRequest(reply.request), RequestsOpenAPIResponse(reply))
+            return reply
+
+        def served(app: str, path: str, body: dict[str, Any] | None = None) -> None:
+            until(lambda: call(app, path, body).status_code == 200)
+
+        first, *rest = self.open(Client, "alice").new_keys("bob", 3)
+        served("alice", "bob/status")
+        served("alice", "bob/enc_keys?number=2&size=128")
+        served("alice", "bob/enc_keys", {"extension_mandatory": [{"keybraid_shielded": True}]})
+        served("bob", f"alice/dec_keys?key_ID={first.id}")
+        served("bob", "alice/dec_keys", {"key_IDs": [{"key_ID": str(key.id)} for key in rest]})
+        until(lambda: call("alice", "nobody/enc_keys").status_code == 400)
+        until(lambda: call("alice", "bob/enc_keys?number=128&size=8192").status_code == 503)
 
     def test_tasks_share_a_client_through_a_takeover_and_can_cancel(self) -> None:
         async def run() -> None:
