@@ -23,6 +23,7 @@ pub mod manual;
 mod moves;
 pub mod plan;
 mod pull;
+pub mod report;
 pub mod request;
 mod scenario;
 pub mod search;

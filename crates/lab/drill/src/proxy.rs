@@ -10,7 +10,9 @@ use anyhow::{Context, Result};
 use futures_util::StreamExt;
 use keybraid_core::wire::{Body, Envelope, Message, Packet, RelayMessage};
 use keybraid_core::{LinkEnds, MachineId, NodeId};
-use keybraid_node::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL, agree_version, push_frame, read_frame};
+use keybraid_node::framing::{
+    CATCH_UP_PROTOCOL, HISTORY_PROTOCOL, TRAIL_PROTOCOL, agree_version, push_frame, read_frame,
+};
 use keybraid_tls::{Credentials, Identity, ServerName, Trust};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -98,7 +100,9 @@ impl Proxy {
         for ((machine, listener), workers) in ports.0.into_iter().zip(workers.iter().cycle()) {
             listener.set_nonblocking(true)?;
             let mut tls = keybraid_tls::peer_server(&shared.peers[&machine].credentials, &shared.trust)?;
-            Arc::make_mut(&mut tls).alpn_protocols.extend([CATCH_UP_PROTOCOL, TRAIL_PROTOCOL].map(Vec::from));
+            Arc::make_mut(&mut tls)
+                .alpn_protocols
+                .extend([CATCH_UP_PROTOCOL, HISTORY_PROTOCOL, TRAIL_PROTOCOL].map(Vec::from));
             let accepting = shared.clone().accept(listener, tls.into(), machine);
             workers.spawn(async {
                 accepting.await.inspect_err(|error| tracing::error!("the proxy stopped: {error}"))

@@ -16,6 +16,9 @@ pub struct NodeStatus {
     /// The stocks of which this node is the source.
     pub stocks: Vec<StockStatus>,
     pub alarms: Vec<Alarm>,
+    /// The destination of each `shortage` alarm, with each link that holds its keys back, as far as this node knows.
+    #[serde(default)]
+    pub scarce: Vec<(NodeId, crate::LinkEnds)>,
     /// Keys that this node has issued, or may have before a restart, and has not heard the end of.
     pub uncollected_keys: u64,
     /// The nodes that have lost keys of which this one has the only copy.

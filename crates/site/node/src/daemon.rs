@@ -21,7 +21,8 @@ use crate::crowding;
 use crate::descriptors::Allowance;
 use crate::engine::Engine;
 use crate::foresee::foresee;
-use crate::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL};
+use crate::framing::{CATCH_UP_PROTOCOL, HISTORY_PROTOCOL, TRAIL_PROTOCOL};
+use crate::history::History;
 use crate::peers::{accept_peers, connect_ahead};
 use crate::refill::Refill;
 use crate::relay::relay;
@@ -159,12 +160,17 @@ async fn serve(
         data,
     );
     refill.clone().start(inlets.role, trail_readers);
+    let history = History::new(inlets.engine.history.clone(), inlets.config.clone(), data);
+    let (copiers, history_copiers) = tokio::sync::mpsc::channel(1);
+    tokio::spawn(history.clone().keep_saving());
+    tokio::spawn(history.clone().keep_giving(history_copiers));
+    tokio::spawn(history.clone().keep_taking());
     tokio::spawn(accept_peers(
         peer_listener,
         allowance.peer_handshakes,
         inlets.config.clone(),
         inlets.peer_events,
-        [(CATCH_UP_PROTOCOL, callers), (TRAIL_PROTOCOL, readers)],
+        [(CATCH_UP_PROTOCOL, callers), (TRAIL_PROTOCOL, readers), (HISTORY_PROTOCOL, copiers)],
         audit.clone(),
     ));
     let api = Api::new(
@@ -172,7 +178,7 @@ async fn serve(
         inlets.config.clone(),
         audit,
         trail,
-        Disk { is_new: has_new_disk, refill },
+        Disk { is_new: has_new_disk, refill, history: history.clone() },
         allowance,
     );
     let (node, engine_handle) = (api.reconfigurer.clone(), inlets.engine.clone());
@@ -183,6 +189,11 @@ async fn serve(
         .start(catch_up_callers, inlets.ahead)
         .await;
     let accepting = tokio::spawn(api.clone().serve(api_port.open()?));
+    let sampled = api.clone();
+    tokio::spawn(history.clone().sample(move || {
+        let api = sampled.clone();
+        async move { api.status().await.ok() }
+    }));
     if let Some(port) = monitor_port {
         tokio::spawn(api.clone().serve_monitor(Strangers::new(port.open()?, allowance.scrapers)));
     }
@@ -207,7 +218,9 @@ async fn serve(
     tracing::info!("stopping");
     accepting.abort();
     inlets.engine.stop();
-    Ok(engine.await??)
+    let ended = engine.await;
+    history.finish().await;
+    Ok(ended??)
 }
 
 /// A signal has no answer, so the unit's `ExecReload` reads the outcome from a file.

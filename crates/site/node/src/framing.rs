@@ -14,6 +14,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 pub const CATCH_UP_PROTOCOL: &[u8] = b"keybraid-catch-up/3";
 /// Likewise, to read the audit trail of its node's other machine.
 pub const TRAIL_PROTOCOL: &[u8] = b"keybraid-trail/1";
+/// Likewise, to copy its history.
+pub const HISTORY_PROTOCOL: &[u8] = b"keybraid-history/1";
 
 const MAGIC: [u8; 4] = *b"KBRD";
 

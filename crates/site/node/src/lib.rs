@@ -18,6 +18,7 @@ mod expiry;
 mod foresee;
 mod fragments;
 pub mod framing;
+mod history;
 mod key_service;
 mod logging;
 mod metrics;

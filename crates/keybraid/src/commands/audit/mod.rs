@@ -120,7 +120,7 @@ fn time_of(unix_ms: u64) -> String {
 }
 
 /// Unix milliseconds.
-fn parse_time(text: &str) -> Result<u64> {
+pub(super) fn parse_time(text: &str) -> Result<u64> {
     let age = humantime::parse_duration(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
     // After a fraction of a second, the parser would pass over an offset.
     let utc = text.strip_suffix("+00:00").unwrap_or(text);

@@ -232,7 +232,18 @@ impl Node {
 
     /// What an operator sees.
     pub fn status(&self) -> NodeStatus {
+        let short =
+            Vec::from_iter(self.env.alarms.iter().filter_map(|alarm| match (alarm.kind, alarm.about) {
+                (crate::AlarmKind::Shortage, crate::AlarmSubject::Node(node)) => Some(node),
+                _ => None,
+            }));
         NodeStatus {
+            scarce: crate::policy::scarce::scarce_links(
+                self.carrier.levels(),
+                self.env.now,
+                self.env.me(),
+                &short,
+            ),
             run: self.run,
             frozen_bytes: self.frozen_bytes(),
             silent_witnesses: Vec::new(),

@@ -12,6 +12,7 @@ use keybraid_config::admin_api::{
 use keybraid_config::{Refused, SharedFile};
 use keybraid_core::MachineId;
 use keybraid_core::{Event, Input, Side};
+use keybraid_history::HISTORY_PATH;
 use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
 use keybraid_store::audit::{self, Caller};
 use keybraid_store::{AuditReader, ExportQuery};
@@ -34,7 +35,7 @@ impl Api {
         let only_reads = matches!(
             (method, path),
             (&Method::GET, STATUS_PATH | METRICS_PATH | HEALTH_PATH | READY_PATH | SERVING_PATH)
-                | (&Method::POST, AUDIT_PATH | AUDIT_EXPORT_PATH)
+                | (&Method::POST, AUDIT_PATH | AUDIT_EXPORT_PATH | HISTORY_PATH)
         );
         let config = self.config();
         let admitted =
@@ -51,6 +52,10 @@ impl Api {
         };
         match (method, path) {
             (&Method::GET, STATUS_PATH) => Ok(response::json(StatusCode::OK, &self.status().await?)),
+            (&Method::POST, HISTORY_PATH) => {
+                let answer = self.disk.history.answer(json_body(&request)?).await.map_err(failed)?;
+                blocking(move || Ok(response::json(StatusCode::OK, &answer))).await
+            }
             (&Method::POST, AUDIT_PATH) => {
                 let (nodes, has_partner) =
                     (config.names().len(), config.machines.paired.contains(&config.core.id));

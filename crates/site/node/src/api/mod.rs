@@ -34,6 +34,7 @@ use crate::refused::Refused;
 pub struct Disk {
     pub is_new: bool,
     pub refill: Refill,
+    pub history: crate::history::History,
 }
 
 pub struct Api {

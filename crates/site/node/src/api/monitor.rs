@@ -22,7 +22,7 @@ const SCRAPE_LIMIT: Duration = Duration::from_secs(10);
 const MAX_HEAD_BYTES: usize = 8 << 10;
 
 impl Api {
-    pub(super) async fn status(&self) -> Result<StatusReport, HttpError> {
+    pub async fn status(&self) -> Result<StatusReport, HttpError> {
         let stopping = || HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "this node is stopping");
         let mut report = self.engine.status().await.ok_or_else(stopping)?;
         let about = AlarmSubject::Node(report.id);

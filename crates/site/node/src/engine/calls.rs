@@ -139,7 +139,11 @@ mod tests {
             1,
             RequestId(1),
             served(),
-            &EngineHandle { events: engine, busy_nodes: Default::default() },
+            &EngineHandle {
+                events: engine,
+                busy_nodes: Default::default(),
+                history: crate::history::Notes::new(""),
+            },
         );
         assert!(matches!(
             events.try_recv(),

@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::busy::BusyNodes;
 use super::receipt::Receipt;
+use crate::history::Notes;
 
 const ASK_DISK_EVERY: Duration = Duration::from_millis(50);
 
@@ -74,6 +75,7 @@ pub(super) enum Event {
 pub struct EngineHandle {
     pub(super) events: mpsc::UnboundedSender<Event>,
     pub busy_nodes: Arc<BusyNodes>,
+    pub history: Notes,
 }
 
 impl EngineHandle {
@@ -174,7 +176,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_call_that_outlives_the_engine_is_sent_to_the_other_machine() {
-        let engine = EngineHandle { events: mpsc::unbounded_channel().0, busy_nodes: Arc::default() };
+        let engine = EngineHandle {
+            events: mpsc::unbounded_channel().0,
+            busy_nodes: Arc::default(),
+            history: Notes::new(""),
+        };
         let answer = engine.call(KeyRequest::Collect(CollectRequest::default()), Instant::now()).await;
         assert_eq!(answer.err(), Some(Denied::Refused(Refusal::CatchingUp)));
     }

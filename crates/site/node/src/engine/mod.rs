@@ -108,7 +108,8 @@ impl Engine {
             machine.handle(now(started), MachineEvent::Dismissed);
         }
         let (sender, events) = mpsc::unbounded_channel();
-        let handle = EngineHandle { events: sender, busy_nodes: Arc::default() };
+        let history = crate::history::Notes::new(&config.settings.name);
+        let handle = EngineHandle { events: sender, busy_nodes: Arc::default(), history };
         let devices = Devices::new(&config, handle.clone());
         let (config, current) = watch::channel(Arc::new(config));
         let (peer_sender, peer_events) = mpsc::channel(TURN_EVENTS);
@@ -217,7 +218,9 @@ impl Engine {
     }
 
     async fn finish(self) -> Result<(), DiskFailure> {
-        self.disk.submit(Job::Commit(self.machine.stop()));
+        let (runs_the_node, last) = (self.machine.node().is_some(), self.machine.stop());
+        self.handle.history.note_trail(&self.config.borrow(), &last.audit, runs_the_node);
+        self.disk.submit(Job::Commit(last));
         self.disk.submit(Job::NoteStop);
         // The disk may be slow, or hung. Without these, every call is refused at once meanwhile.
         drop((self.events, self.calls, self.stock_queries, self.inquiries));
@@ -337,6 +340,8 @@ impl Engine {
             Output::Send { .. } => unreachable!("a machine addresses its own messages"),
             Output::Commit(batch) => {
                 self.refused.note_trail(std::time::Instant::now(), &batch.audit, |_| Duration::ZERO);
+                let runs_the_node = self.machine.node().is_some();
+                self.handle.history.note_trail(&self.config.borrow(), &batch.audit, runs_the_node);
                 self.disk.submit(Job::Commit(batch));
             }
             Output::Draw { peer, sizes } => self.devices.draw(peer, &sizes),

@@ -161,7 +161,13 @@ impl KeyService {
             Ask::Collect(ids) => Some(Vec::from_iter(ids.iter().filter_map(|id| Some(id.origin()?.0)))),
             Ask::Supply | Ask::NewKeys { .. } => None,
         };
-        let rejection = match self.decide(&config, call).await {
+        let (is_slave, wants_keys) = (sources.is_some(), !matches!(call.ask, Ask::Supply));
+        let note = |rejection: &Rejection| {
+            if let (Rejection::Refused(reason), true) = (rejection, wants_keys) {
+                self.engine.history.note_refusal(&config, [caller.clone(), peer.clone()], is_slave, *reason);
+            }
+        };
+        let rejection = match self.decide(&config, call).await.inspect_err(note) {
             Err(rejection) if !matches!(rejection, Rejection::Refused(_)) => rejection,
             answer => return answer,
         };
@@ -174,7 +180,7 @@ impl KeyService {
             (_, Some(sources)) => Needs::EachOf(sources),
             (_, None) => Needs::AnyOther,
         };
-        self.confirm(&config, waited + began.elapsed(), needs, &[&caller, &peer]).await?;
+        self.confirm(&config, waited + began.elapsed(), needs, &[&caller, &peer]).await.inspect_err(note)?;
         if let Rejection::Forbidden(why) = &rejection {
             self.audit.refused(Caller::Known(format!("application {caller:?}")), why);
             // That says nothing about the caller's own keys.

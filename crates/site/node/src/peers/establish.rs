@@ -92,7 +92,7 @@ pub async fn accept_peers(
     handshakes: usize,
     config: Current,
     events: PeerEvents,
-    others: [Callers; 2],
+    others: [Callers; 3],
     audit: AuditReader,
 ) {
     let reception =
@@ -104,7 +104,7 @@ pub async fn accept_peers(
 struct Reception {
     config: Current,
     events: PeerEvents,
-    others: [Callers; 2],
+    others: [Callers; 3],
     audit: AuditReader,
     log: Arc<Throttle>,
     inside: Handle,

@@ -1,0 +1,72 @@
+//! A report as tables, which text, CSV and HTML share.
+
+use crate::{Group, Report, Use, word};
+
+pub const TABLES: [&str; 6] = ["classes", "sites", "applications", "pairs", "episodes", "events"];
+const USE: [&str; 5] = ["keys", "bits", "collected", "refused", "available_percent"];
+
+pub struct Table {
+    pub name: &'static str,
+    pub columns: Vec<&'static str>,
+    pub rows: Vec<Vec<String>>,
+}
+
+/// Availability is rounded down, so that only a whole period reads 100.
+fn cells(Use { totals, availability }: Use) -> Vec<String> {
+    let percent = availability.map(|share| format!("{:.4}", (share * 1e6 + 1e-6).floor() / 1e4));
+    let counts = [totals.keys, totals.bits, totals.collected, totals.refused].map(|count| count.to_string());
+    counts.into_iter().chain([or_unknown(percent)]).collect()
+}
+
+fn or_unknown(value: Option<impl ToString>) -> String {
+    value.map_or("unknown".into(), |value| value.to_string())
+}
+
+fn group(Group { name, used }: &Group) -> Vec<String> {
+    [vec![name.to_string()], cells(*used)].concat()
+}
+
+impl Report {
+    pub(crate) fn tables(&self) -> [Table; 6] {
+        let sites = self
+            .sites
+            .iter()
+            .map(|it| [group(&it.group), vec![or_unknown(it.down_s), or_unknown(it.record_begins)]].concat());
+        let pairs = self
+            .pairs
+            .iter()
+            .map(|it| [vec![it.master.to_string(), it.slave.to_string()], cells(it.used)].concat());
+        let episodes = self.episodes.iter().map(|it| {
+            let links = Vec::from_iter(it.links.iter().flatten().map(|ends| ends.join(" to "))).join("; ");
+            let (master, slave) = (it.master.to_string(), it.slave.to_string());
+            let (from, until, calls) = (it.from.to_string(), it.until.to_string(), it.calls.to_string());
+            vec![from, until, master, slave, word(it.class), it.caller.into(), calls, word(it.reason), links]
+        });
+        let events = self.events.iter().map(|it| {
+            vec![
+                it.from.to_string(),
+                it.until.to_string(),
+                it.node.to_string(),
+                it.kind.into(),
+                it.detail.clone(),
+            ]
+        });
+        let table = |index: usize, columns: &[&[&'static str]], rows| Table {
+            name: TABLES[index],
+            columns: columns.concat(),
+            rows,
+        };
+        [
+            table(0, &[&["class"], &USE], self.classes.iter().map(group).collect()),
+            table(1, &[&["site"], &USE, &["down_s", "record_begins"]], sites.collect()),
+            table(2, &[&["application"], &USE], self.applications.iter().map(group).collect()),
+            table(3, &[&["master", "slave"], &USE], pairs.collect()),
+            table(
+                4,
+                &[&["from", "until", "master", "slave", "class", "caller", "calls", "reason", "links"]],
+                episodes.collect(),
+            ),
+            table(5, &[&["from", "until", "node", "kind", "detail"]], events.collect()),
+        ]
+    }
+}

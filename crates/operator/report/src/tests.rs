@@ -1,0 +1,115 @@
+use keybraid_history::*;
+use keybraid_types::Refusal;
+
+use super::*;
+
+const PERIOD: Span = Span { from: 0, until: 1_000_000 };
+
+fn span(from_s: u64, until_s: u64) -> Span {
+    Span { from: from_s * 1000, until: until_s * 1000 }
+}
+
+fn pair() -> Pair {
+    let sites = ["west".into(), "east".into()];
+    Pair { master: "alice".into(), slave: "bob".into(), class: Default::default(), sites }
+}
+
+fn up(span: Span) -> Sheet {
+    Sheet { conditions: vec![(Condition::Serving, span)], ..Sheet::default() }
+}
+
+fn refusing(reason: Refusal, span: Span, calls: u64) -> Sheet {
+    let refusals = vec![Refusals { pair: pair(), is_slave: false, reason, span, calls, goes_on: false }];
+    Sheet { refusals, totals: vec![(pair(), Totals { refused: calls, ..Totals::default() })], ..up(PERIOD) }
+}
+
+/// Each run with its versions.
+fn says(site: &str, runs: Vec<(i64, u64, Sheet)>) -> Asked {
+    let runs = runs.into_iter().map(|(id, versions, sheet)| (id, Run { versions, sheet })).collect();
+    Asked {
+        site: site.into(),
+        machine: site.into(),
+        answer: Ok(Answer { begins: Some(0), runs, damaged: 0 }),
+    }
+}
+
+fn east() -> Asked {
+    says("east", vec![(1, 1, up(PERIOD))])
+}
+
+#[test]
+fn an_episode_across_a_takeover_is_one_and_a_stale_copy_adds_nothing() {
+    let short = |from, until, calls| refusing(Refusal::Shortage, span(from, until), calls);
+    let mut second = short(112, 120, 8);
+    let scarce =
+        |site: &str, far: &str| Condition::Scarce { site: site.into(), link: ["west".into(), far.into()] };
+    second.conditions.extend([
+        (scarce("east", "north"), span(113, 122)),
+        (scarce("east", "south"), span(500, 510)),
+        (scarce("elsewhere", "other"), span(113, 122)),
+    ]);
+    let report = Report::new(
+        PERIOD,
+        vec![
+            says("west", vec![(1, 9, short(100, 110, 10)), (2, 1, short(112, 113, 1))]),
+            says("west", vec![(1, 8, short(100, 109, 9)), (2, 5, second)]),
+            east(),
+        ],
+    );
+    let [episode] = &report.episodes[..] else { panic!("{report:?}") };
+    assert_eq!((episode.from.0, episode.until.0, episode.calls), (100_000, 120_000, 18));
+    assert_eq!(episode.links, Some(vec![["west".into(), "north".into()]]));
+    assert_eq!((report.pairs[0].used.totals.refused, report.pairs[0].used.availability), (18, Some(0.979)));
+}
+
+#[test]
+fn time_down_counts_against_a_site_once_and_a_pairs_own_cap_does_not() {
+    let west = vec![
+        (1, 1, refusing(Refusal::PeerUnreachable, span(150, 249), 3)),
+        (2, 1, refusing(Refusal::RateLimit, span(600, 900), 4)),
+    ];
+    let east = vec![(1, 1, up(span(0, 100))), (2, 1, up(span(200, 700))), (3, 1, up(span(650, 999)))];
+    let report = Report::new(PERIOD, vec![says("west", west), says("east", east)]);
+    assert_eq!(Vec::from_iter(report.sites.iter().map(|it| it.down_s)), [Some(100.0), Some(0.0)]);
+    assert_eq!((report.classes[0].used.availability, report.classes[0].used.totals.refused), (Some(0.85), 7));
+    assert_eq!((report.events[0].kind, report.events[0].from), ("down", Time(100_000)));
+}
+
+#[test]
+fn a_site_with_no_record_is_named_and_its_pairs_get_no_figure() {
+    let silent = Asked { answer: Err("no answer".into()), ..east() };
+    for others in [vec![silent], vec![]] {
+        let west = says("west", vec![(1, 1, refusing(Refusal::Shortage, span(1, 2), 2))]);
+        let report = Report::new(PERIOD, [west].into_iter().chain(others).collect());
+        assert_eq!(Vec::from_iter(report.missing.iter().map(|it| &it.node)), ["east"]);
+        assert_eq!((report.pairs[0].used.availability, report.sites[0].down_s), (None, None));
+    }
+}
+
+#[test]
+fn a_record_that_begins_late_is_named_and_the_time_before_it_is_not_called_down() {
+    let mut late = says("west", vec![(1, 1, up(span(500, 1000)))]);
+    late.answer.as_mut().unwrap().begins = Some(500_000);
+    let report = Report::new(PERIOD, vec![late, east()]);
+    assert_eq!(Vec::from_iter(report.missing.iter().map(|it| &it.node)), ["west"]);
+    assert_eq!(report.sites[1].down_s, Some(0.0));
+}
+
+#[test]
+fn a_name_stays_text_in_every_form() {
+    let mut sheet = refusing(Refusal::Shortage, span(1, 2), 2);
+    sheet.totals[0].0.master = "=1,<b>\u{1b}".into();
+    let report = Report::new(PERIOD, vec![says("west", vec![(1, 1, sheet)]), east()]);
+    let [mut text, mut csv, mut html] = [Vec::new(), Vec::new(), Vec::new()];
+    report
+        .write_text(&mut text)
+        .and(report.write_csv("pairs", &mut csv))
+        .and(report.write_html(&mut html))
+        .unwrap();
+    let [text, csv, html] = [text, csv, html].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(text.contains("=1,<b>\\u{1b}") && html.contains("=1,&lt;b&gt;"));
+    assert_eq!(csv.lines().nth(1), Some("\"'=1,<b>\u{1b}\",bob,0,0,0,2,100.0000"));
+    assert!(
+        report.tables().iter().all(|table| table.rows.iter().all(|row| row.len() == table.columns.len()))
+    );
+}

@@ -1,0 +1,250 @@
+//! Sheets on disk. They have a database of their own, so that no reply waits for one, and no fault in it stops a node.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
+
+use anyhow::Result;
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Row, params};
+use serde::{Deserialize, Serialize};
+
+use crate::sheet::*;
+
+const KEPT_HOURS: u32 = 400 * 24;
+/// Past this, the oldest sheets go early.
+const MAX_BYTES: i64 = 256 << 20;
+/// Of sheets that are too old, each new one removes so many. So a clock that jumps ahead cannot empty the book.
+const REMOVED_AT_ONCE: u32 = 2;
+/// An answer is made in a serving node's memory. Past so many refusals and conditions, it has only totals and time up.
+const MAX_LISTED: usize = 100_000;
+
+/// A sheet as it is stored and copied: JSON, under zstd with its checksum.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    pub head: Head,
+    pub bytes: Vec<u8>,
+}
+
+impl Page {
+    pub fn new(head: Head, sheet: &Sheet) -> Result<Self> {
+        let mut packer = zstd::bulk::Compressor::new(1)?;
+        packer.include_checksum(true)?;
+        Ok(Self { head, bytes: packer.compress(&serde_json::to_vec(sheet)?)? })
+    }
+}
+
+fn unpack(bytes: &[u8]) -> Option<Sheet> {
+    serde_json::from_slice(&zstd::decode_all(bytes).ok()?).ok()
+}
+
+pub struct Book {
+    db: Connection,
+    max_bytes: i64,
+}
+
+impl Book {
+    pub fn open(path: &Path) -> Result<Self> {
+        let db = Connection::open(path)?;
+        db.execute_batch(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA cache_size = -128;
+             PRAGMA journal_size_limit = 1048576;
+             CREATE TABLE IF NOT EXISTS sheets (
+                 change INTEGER PRIMARY KEY AUTOINCREMENT, hour INTEGER NOT NULL, run INTEGER NOT NULL,
+                 version INTEGER NOT NULL, bytes BLOB NOT NULL, UNIQUE (hour, run))",
+        )?;
+        Ok(Self { db, max_bytes: MAX_BYTES })
+    }
+
+    /// For a long read, which then holds up no write.
+    pub fn reader(path: &Path) -> Result<Self> {
+        Ok(Self {
+            db: Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?,
+            max_bytes: MAX_BYTES,
+        })
+    }
+
+    /// Unless it has a copy that is as new. It then outlives the process, and after [`sync`](Self::sync) the power.
+    pub fn put(&mut self, Page { head, bytes }: &Page) -> Result<()> {
+        let db = self.db.transaction_with_behavior(rusqlite::TransactionBehavior::Immediate)?;
+        let find = "SELECT version FROM sheets WHERE hour = ? AND run = ?";
+        let held: Option<u32> =
+            db.query_row(find, params![head.hour, head.run], |row| row.get(0)).optional()?;
+        if held >= Some(head.version) {
+            return Ok(());
+        }
+        db.execute(
+            "INSERT OR REPLACE INTO sheets (hour, run, version, bytes) VALUES (?, ?, ?, ?)",
+            params![head.hour, head.run, head.version, bytes],
+        )?;
+        let remove = "DELETE FROM sheets WHERE change IN (SELECT change FROM sheets WHERE hour < ? ORDER BY hour LIMIT ?)";
+        if held.is_none() {
+            db.execute(remove, [head.hour.saturating_sub(KEPT_HOURS), REMOVED_AT_ONCE])?;
+        }
+        let used = "SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, pragma_page_size";
+        while db.query_row(used, [], |row| row.get::<_, i64>(0))? > self.max_bytes
+            && db.execute(remove, [u32::MAX, 1])? > 0
+        {}
+        Ok(db.commit()?)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        Ok(self.db.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?)
+    }
+
+    /// The sheets that were put after the change with this number, each with its own.
+    pub fn changed_after(&self, change: i64) -> Result<Vec<(i64, Head)>> {
+        let mut query = self
+            .db
+            .prepare("SELECT hour, run, version, change FROM sheets WHERE change > ? ORDER BY change")?;
+        Ok(query.query_map([change], |row| Ok((row.get(3)?, head(row)?)))?.collect::<Result<_, _>>()?)
+    }
+
+    /// The latest copy of that sheet.
+    pub fn page(&self, of: Head) -> Result<Option<Page>> {
+        let find = "SELECT hour, run, version, bytes FROM sheets WHERE hour = ? AND run = ?";
+        let page = |row: &Row| Ok(Page { head: head(row)?, bytes: row.get(3)? });
+        Ok(self.db.query_row(find, params![of.hour, of.run], page).optional()?)
+    }
+
+    pub fn answer(&self, period: Span) -> Result<Answer> {
+        let mut answer = Answer::default();
+        let oldest = "SELECT hour, bytes FROM sheets WHERE hour = (SELECT min(hour) FROM sheets)";
+        for found in self.db.prepare(oldest)?.query_map([], |row| Ok((row.get(0)?, row.get(1)?)))? {
+            let (hour, bytes): (u32, Vec<u8>) = found?;
+            let Some(sheet) = unpack(&bytes) else {
+                answer.begins = Some(Millis::from(hour) * HOUR);
+                continue;
+            };
+            let starts = sheet.conditions.iter().map(|(_, span)| span.from);
+            answer.begins = starts.chain(answer.begins).min();
+        }
+        let hour = |time: Millis| u32::try_from(time / HOUR).unwrap_or(u32::MAX);
+        let mut query = self.db.prepare(
+            "SELECT hour, run, version, bytes FROM sheets WHERE hour BETWEEN ? AND ? ORDER BY hour",
+        )?;
+        let mut rows = query.query([hour(period.from), hour(period.until.saturating_sub(1))])?;
+        let mut totals: HashMap<i64, BTreeMap<Pair, Totals>> = HashMap::new();
+        let mut listed = 0;
+        while let Some(row) = rows.next()? {
+            let (head, Some(mut sheet)) = (head(row)?, unpack(row.get_ref(3)?.as_blob()?)) else {
+                answer.damaged += 1;
+                continue;
+            };
+            let (run, sums) = (answer.runs.entry(head.run).or_default(), totals.entry(head.run).or_default());
+            let entries = sheet.refusals.len() + sheet.conditions.len();
+            listed += entries;
+            if listed > MAX_LISTED {
+                sheet.refusals.clear();
+                sheet.conditions.retain(|(condition, _)| *condition == Condition::Serving);
+                sheet.left_out += (entries - sheet.conditions.len()) as u64;
+            }
+            run.versions += u64::from(head.version);
+            run.sheet.machine = sheet.machine;
+            run.sheet.left_out += sheet.left_out;
+            run.sheet.refusals.extend(sheet.refusals);
+            run.sheet.conditions.extend(sheet.conditions);
+            sheet.totals.into_iter().for_each(|(pair, hours)| *sums.entry(pair).or_default() += hours);
+        }
+        for (run, sums) in totals {
+            answer.runs.entry(run).or_default().sheet.totals = sums.into_iter().collect();
+        }
+        Ok(answer)
+    }
+}
+
+fn head(row: &Row) -> rusqlite::Result<Head> {
+    Ok(Head { hour: row.get(0)?, run: row.get(1)?, version: row.get(2)? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALWAYS: Span = Span { from: 0, until: Millis::MAX };
+
+    fn page(hour: u32, version: u32, pairs: u64) -> Page {
+        let row = |n: u64| {
+            let [master, slave] = ["m", "s"].map(|side| format!("app-{n}-{side}").into());
+            let sites = ["west".into(), format!("site-{}", n % 59).into()];
+            let keys = 3500 + (n * 7919 + u64::from(hour) * 104_729) % 199;
+            let totals = Totals { keys, bits: keys * 256, collected: keys, refused: version.into() };
+            (Pair { master, slave, class: Default::default(), sites }, totals)
+        };
+        let conditions = vec![(Condition::Serving, Span::at(Millis::from(hour) * HOUR + 5))];
+        let sheet = Sheet { totals: (0..pairs).map(row).collect(), conditions, ..Sheet::default() };
+        Page::new(Head { hour, run: 1, version }, &sheet).unwrap()
+    }
+
+    fn book() -> Book {
+        Book::open(Path::new(":memory:")).unwrap()
+    }
+
+    fn hours(book: &Book) -> Vec<u32> {
+        book.changed_after(0).unwrap().iter().map(|(_, head)| head.hour).collect()
+    }
+
+    #[test]
+    fn the_newest_copy_of_each_hour_counts_once_and_is_there_after_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("history.db");
+        let mut book = Book::open(&path).unwrap();
+        for (hour, version) in [(1, 1), (1, 30), (1, 2), (2, 400), (2, 400), (3, 5000)] {
+            book.put(&page(hour, version, 1)).unwrap();
+        }
+        drop(book);
+        let answer = Book::open(&path).unwrap().answer(Span { from: 2 * HOUR - 1, until: 3 * HOUR }).unwrap();
+        assert_eq!((answer.begins, answer.runs[&1].sheet.totals[0].1.refused), (Some(HOUR + 5), 430));
+    }
+
+    #[test]
+    fn a_damaged_sheet_is_counted_and_hides_no_other() {
+        let (mut book, mut bad) = (book(), page(1, 1, 50));
+        let middle = bad.bytes.len() / 2;
+        bad.bytes[middle] ^= 1;
+        [bad, page(2, 7, 1)].iter().for_each(|page| book.put(page).unwrap());
+        let answer = book.answer(ALWAYS).unwrap();
+        assert_eq!((answer.damaged, answer.runs[&1].versions), (1, 7));
+    }
+
+    #[test]
+    fn old_hours_go_but_a_clock_that_jumps_ahead_takes_only_two() {
+        let mut book = book();
+        (0..5).chain([KEPT_HOURS + 1]).for_each(|hour| book.put(&page(hour, 1, 1)).unwrap());
+        assert_eq!(hours(&book), [1, 2, 3, 4, KEPT_HOURS + 1]);
+        (1..9).for_each(|version| book.put(&page(999_999, version, 1)).unwrap());
+        assert_eq!(hours(&book), [3, 4, KEPT_HOURS + 1, 999_999]);
+    }
+
+    #[test]
+    fn a_full_book_keeps_its_latest_hours() {
+        let mut book = Book { max_bytes: 100_000, ..book() };
+        (0..200).for_each(|hour| book.put(&page(hour, 1, 200)).unwrap());
+        let kept = hours(&book);
+        assert!((5..100).contains(&kept.len()) && kept.iter().copied().eq(200 - kept.len() as u32..200));
+        assert_eq!(book.answer(ALWAYS).unwrap().begins, Some(Millis::from(kept[0]) * HOUR + 5));
+    }
+
+    #[test]
+    fn a_long_answer_says_what_it_leaves_out_and_keeps_the_time_up() {
+        let (mut book, mut conditions) =
+            (book(), vec![(Condition::Role("active".into()), Span::at(0)); 60_000]);
+        conditions.push((Condition::Serving, Span::at(0)));
+        let sheet = Sheet { conditions, ..Sheet::default() };
+        (0..2).for_each(|hour| {
+            book.put(&Page::new(Head { hour, run: 1, version: 1 }, &sheet).unwrap()).unwrap()
+        });
+        let sum = &book.answer(ALWAYS).unwrap().runs[&1].sheet;
+        assert_eq!((sum.conditions.len(), sum.left_out), (60_002, 60_000));
+    }
+
+    /// With `--nocapture` it prints the time that a month takes.
+    #[test]
+    fn a_hub_of_500_pairs_fits_400_days_for_both_its_machines() {
+        let mut book = book();
+        (0..720).for_each(|hour| book.put(&page(hour, 1, 500)).unwrap());
+        let (bytes, began) = (page(0, 1, 500).bytes.len() as i64, std::time::Instant::now());
+        let answer = book.answer(ALWAYS).unwrap();
+        println!("{bytes} bytes an hour, and {:?} for a month", began.elapsed());
+        assert!(answer.runs[&1].sheet.totals.iter().all(|(_, totals)| totals.refused == 720));
+        assert!(2 * bytes * i64::from(KEPT_HOURS) < MAX_BYTES);
+    }
+}

@@ -1,0 +1,146 @@
+//! The record's form, on disk and in the admin API. A later release may add fields, with defaults.
+
+use std::collections::BTreeMap;
+
+use keybraid_types::{Priority, Refusal};
+use serde::{Deserialize, Serialize};
+
+pub type Name = smol_str::SmolStr;
+/// Since 1970, by the machine's clock.
+pub type Millis = u64;
+
+pub const HOUR: Millis = 3_600_000;
+/// How often a machine looks at itself and saves its sheet.
+pub const SAMPLE_EVERY: Millis = 1000;
+/// A machine that has not looked for longer was paused or stuck, and nothing is taken to have held meanwhile.
+pub const LONGEST_SILENCE: Millis = 3000;
+/// Refusals no further apart are one episode, even if the pair was served in between.
+pub const EPISODE_GAP: Millis = 5000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Span {
+    pub from: Millis,
+    pub until: Millis,
+}
+
+impl Span {
+    pub fn at(now: Millis) -> Self {
+        Self { from: now, until: now }
+    }
+
+    pub fn length(self) -> Millis {
+        self.until.saturating_sub(self.from)
+    }
+
+    pub fn touches(self, other: Self, slack: Millis) -> bool {
+        self.from <= other.until.saturating_add(slack) && other.from <= self.until.saturating_add(slack)
+    }
+
+    pub fn cover(&mut self, other: Self) {
+        *self = Self { from: self.from.min(other.from), until: self.until.max(other.until) };
+    }
+}
+
+/// With the class and the sites that it had when a machine first saw it in that hour.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pair {
+    pub master: Name,
+    pub slave: Name,
+    pub class: Priority,
+    /// The master's and the slave's.
+    pub sites: [Name; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// Issued to the master.
+    pub keys: u64,
+    pub bits: u64,
+    /// Keys that were handed to the slave.
+    pub collected: u64,
+    /// Calls of either that got 503.
+    pub refused: u64,
+}
+
+impl std::ops::AddAssign for Totals {
+    fn add_assign(&mut self, other: Self) {
+        self.keys += other.keys;
+        self.bits += other.bits;
+        self.collected += other.collected;
+        self.refused += other.refused;
+    }
+}
+
+/// What one machine saw of an episode in one hour, from its first refusal to its last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusals {
+    pub pair: Pair,
+    pub is_slave: bool,
+    pub reason: Refusal,
+    pub span: Span,
+    pub calls: u64,
+    /// It carries on from the hour before.
+    pub goes_on: bool,
+}
+
+/// Something that holds at a machine for a time.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// It answers calls, itself or through its partner.
+    Serving,
+    Role(Name),
+    /// About a node, or a link's two ends.
+    Alarm {
+        kind: Name,
+        about: Vec<Name>,
+    },
+    /// Keys for that site are short, and this link is one of those that hold them back.
+    Scarce {
+        site: Name,
+        link: [Name; 2],
+    },
+    /// It has lately given up so much of its reserve with this neighbour.
+    Discarded {
+        peer: Name,
+        bytes: u64,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sheet {
+    pub machine: Name,
+    pub totals: Vec<(Pair, Totals)>,
+    pub refusals: Vec<Refusals>,
+    pub conditions: Vec<(Condition, Span)>,
+    /// Keys, refusals and conditions that a full sheet or answer had no room for.
+    pub left_out: u64,
+}
+
+/// Names a sheet, and says how new a copy of it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// Since 1970.
+    pub hour: u32,
+    /// Random.
+    pub run: i64,
+    pub version: u32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Answer {
+    /// The start of the oldest sheet that the machine has, in any period.
+    pub begins: Option<Millis>,
+    pub runs: BTreeMap<i64, Run>,
+    /// Sheets of the period that cannot be read.
+    pub damaged: u64,
+}
+
+/// One run's sheets for every hour that a period touches, added up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Run {
+    /// The sum of their versions. Of two machines' copies, the higher is the fuller.
+    pub versions: u64,
+    pub sheet: Sheet,
+}
