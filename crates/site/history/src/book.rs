@@ -42,11 +42,12 @@ pub struct Book {
 }
 
 impl Book {
+    /// Replies wait for syncs of the same disk, so only about one [`put`](Self::put) in twelve has one.
     pub fn open(path: &Path) -> Result<Self> {
         let db = Connection::open(path)?;
         db.execute_batch(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA cache_size = -128;
-             PRAGMA journal_size_limit = 1048576;
+             PRAGMA journal_size_limit = 1048576; PRAGMA wal_autocheckpoint = 64;
              CREATE TABLE IF NOT EXISTS sheets (
                  change INTEGER PRIMARY KEY AUTOINCREMENT, hour INTEGER NOT NULL, run INTEGER NOT NULL,
                  version INTEGER NOT NULL, bytes BLOB NOT NULL, UNIQUE (hour, run))",

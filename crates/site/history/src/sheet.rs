@@ -10,7 +10,7 @@ pub type Name = smol_str::SmolStr;
 pub type Millis = u64;
 
 pub const HOUR: Millis = 3_600_000;
-/// How often a machine looks at itself and saves its sheet.
+/// How often a machine looks at itself.
 pub const SAMPLE_EVERY: Millis = 1000;
 /// A machine that has not looked for longer was paused or stuck, and nothing is taken to have held meanwhile.
 pub const LONGEST_SILENCE: Millis = 3000;

@@ -12,6 +12,12 @@ const MAX_PAIRS: usize = 50_000;
 /// Past this, a pair's latest episode grows in place of a new one. Counts stay exact, and times get coarser.
 const MAX_EPISODES: usize = 10_000;
 const MAX_CONDITIONS: usize = 10_000;
+/// The emptiest links take turns in a wide shortage. One that is scarce again this soon has been so throughout.
+const STAYS_SCARCE: Millis = 30_000;
+/// A sheet that has only grown older is saved this often.
+const IDLE_SAVE_EVERY: Millis = 30_000;
+/// A save writes the whole sheet, so a long one is saved less often.
+const ROWS_SAVED_PER_SAMPLE: usize = 2000;
 /// Past hours wait for the disk, up to so many.
 const MAX_UNSAVED: usize = 48;
 
@@ -42,6 +48,9 @@ pub struct Tally {
     /// What held at the last sample, and where this hour's sheet has it.
     holding: BTreeMap<Condition, Option<usize>>,
     sampled_at: Millis,
+    /// Since the sheets were last taken.
+    samples: Millis,
+    has_news: bool,
     unsaved: Vec<(Head, Sheet)>,
 }
 
@@ -54,6 +63,8 @@ impl Tally {
             episodes: HashMap::new(),
             holding: BTreeMap::new(),
             sampled_at: now,
+            samples: 0,
+            has_news: false,
             unsaved: Vec::new(),
         }
     }
@@ -118,16 +129,23 @@ impl Tally {
         let last = std::mem::replace(&mut self.sampled_at, now);
         let mut held = std::mem::take(&mut self.holding);
         held.retain(|_, _| now.abs_diff(last) <= LONGEST_SILENCE);
+        self.samples += 1;
         let listed = &mut self.sheet.conditions;
         for condition in conditions {
-            let index = match held.get(&condition) {
-                Some(Some(index)) => *index,
-                // Without that one, the site would count as down.
-                _ if listed.len() >= MAX_CONDITIONS && condition != Condition::Serving => {
+            let room = match condition {
+                // Without it, the site would count as down.
+                Condition::Serving => usize::MAX,
+                Condition::Scarce { .. } => MAX_CONDITIONS / 2,
+                _ => MAX_CONDITIONS,
+            };
+            let index = match held.remove(&condition) {
+                Some(Some(index)) => index,
+                _ if listed.len() >= room => {
                     self.sheet.left_out += 1;
                     continue;
                 }
                 earlier => {
+                    self.has_news = true;
                     listed.push((condition.clone(), Span::at(earlier.map_or(now, |_| last))));
                     listed.len() - 1
                 }
@@ -135,10 +153,27 @@ impl Tally {
             listed[index].1.cover(Span::at(now));
             self.holding.insert(condition, Some(index));
         }
+        self.has_news |= !held.is_empty();
+        self.holding.extend(held.into_iter().filter(|(condition, index)| {
+            matches!(condition, Condition::Scarce { .. })
+                && index.is_some_and(|index| listed[index].1.touches(Span::at(now), STAYS_SCARCE))
+        }));
+    }
+
+    pub fn leave_out(&mut self, count: u64) {
+        self.sheet.left_out += count;
+    }
+
+    /// Whether to save now.
+    pub fn is_due(&self) -> bool {
+        let Sheet { totals, refusals, conditions, .. } = &self.sheet;
+        let pause = ((totals.len() + refusals.len() + conditions.len()) / ROWS_SAVED_PER_SAMPLE) as Millis;
+        self.samples > pause && (self.has_news || self.samples * SAMPLE_EVERY >= IDLE_SAVE_EVERY)
     }
 
     /// The sheets to save. Past hours' come again until they are [`saved`](Self::saved).
     pub fn sheets(&mut self) -> Vec<(Head, Sheet)> {
+        (self.samples, self.has_news) = (0, false);
         self.head.version += 1;
         self.unsaved.iter().cloned().chain([(self.head, self.sheet.clone())]).collect()
     }
@@ -149,6 +184,7 @@ impl Tally {
 
     fn row(&mut self, now: Millis, names: &Names, describe: impl FnOnce() -> Pair) -> Option<usize> {
         self.turn_to(now);
+        self.has_news = true;
         if let Some(row) = self.rows.get(names) {
             return Some(*row);
         }
@@ -256,6 +292,31 @@ mod tests {
             Vec::from_iter(all.map(|(_, span)| (span.from, span.until))),
             [(0, 1000), (9000, 9000), (HOUR - 500, HOUR - 500), (HOUR - 500, HOUR + 500)]
         );
+    }
+
+    #[test]
+    fn news_is_saved_at_once_but_an_idle_or_long_sheet_seldom() {
+        let saves_in_a_minute = |pairs: u32| {
+            let mut tally = Tally::new("west".into(), 1, 0);
+            let is_saved = |now: &Millis| {
+                (0..pairs).for_each(|n| refuse(&mut tally, *now, &n.to_string()));
+                tally.sample(*now, [Condition::Serving].into());
+                tally.is_due().then(|| tally.sheets()).is_some()
+            };
+            (0..60_000).step_by(1000).filter(is_saved).count()
+        };
+        assert_eq!([0, 500, 5000].map(saves_in_a_minute), [2, 60, 10]);
+    }
+
+    #[test]
+    fn links_that_are_scarce_by_turns_leave_room_for_a_change_of_role() {
+        let mut tally = Tally::new("west".into(), 1, 0);
+        let scarce = |n: u64| Condition::Scarce { site: n.to_string().into(), link: Default::default() };
+        (0..100).for_each(|s| tally.sample(s * 1000, (0..500).map(|n| scarce(n * 4 + s % 4)).collect()));
+        assert_eq!((tally.sheet.conditions.len(), tally.sheet.left_out), (2000, 0));
+        tally.sample(100_000, (0..20_000).map(scarce).collect());
+        tally.sample(101_000, [Condition::Role("active".into())].into());
+        assert_eq!(tally.sheet.conditions.last().unwrap().0, Condition::Role("active".into()));
     }
 
     #[test]

@@ -24,6 +24,7 @@ use std::time::SystemTime;
 
 use keybraid_core::{Batch, Config, RecordKey, Secret};
 
+pub use reserve::free_bytes;
 pub use audit::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery, Retention};
 use audit::{Event, Stored};
 pub use error::StoreError;

@@ -82,7 +82,7 @@ fn used_bytes(dir: &Path) -> Result<u64, StoreError> {
 }
 
 /// A file system that reports no size, such as a tmpfs with no limit, is full only when a write says so.
-fn free_bytes(dir: &Path) -> Result<u64, StoreError> {
+pub fn free_bytes(dir: &Path) -> Result<u64, StoreError> {
     let disk = rustix::fs::statvfs(dir).map_err(|error| StoreError::io("measure", dir)(error.into()))?;
     Ok(if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail.saturating_mul(disk.f_frsize) })
 }

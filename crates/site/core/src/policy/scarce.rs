@@ -1,9 +1,13 @@
 //! Names the links that a shortage is down to, for operators. Nothing is decided by it.
 
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::BinaryHeap;
 
 use crate::levels::Levels;
 use crate::{LinkEnds, Micros, NodeId, Topology};
+
+/// Each takes a search of the network, in one turn of the engine. Destinations behind other cuts get no links.
+const MAX_CUTS: usize = 32;
+const MAX_LINKS_OF_A_CUT: usize = 8;
 
 /// For each destination, the cut between `from` and it whose fullest link is the emptiest.
 pub(crate) fn scarce_links(
@@ -32,18 +36,24 @@ fn cuts(
             next.extend(topology.neighbours(node).iter().map(|&(to, link)| (least.min(held(link)), to)));
         }
     }
-    let mut found = Vec::new();
-    for &destination in short.iter().filter(|node| **node != from) {
-        let Some(limit @ Some(_)) = best.get(destination.index()) else { continue };
-        let (mut beyond, mut next) = (BTreeSet::from([destination]), vec![destination]);
+    let is_reached = |node: &NodeId| *node != from && best.get(node.index()).is_some_and(Option::is_some);
+    let (mut found, mut left) = (Vec::new(), Vec::from_iter(short.iter().copied().filter(is_reached)));
+    for _ in 0..MAX_CUTS {
+        let Some(&first) = left.first() else { break };
+        let (limit, mut next, mut cut) = (best[first.index()], vec![first], Vec::new());
+        let mut is_beyond = vec![false; best.len()];
+        is_beyond[first.index()] = true;
         while let Some(node) = next.pop() {
             for &(to, link) in topology.neighbours(node) {
-                if best[to.index()] > *limit {
-                    found.push((destination, topology.links()[link].ends));
-                } else if beyond.insert(to) {
+                if best[to.index()] > limit {
+                    cut.push(topology.links()[link].ends);
+                } else if !std::mem::replace(&mut is_beyond[to.index()], true) {
                     next.push(to);
                 }
             }
+        }
+        for destination in left.extract_if(.., |node| is_beyond[node.index()] && best[node.index()] == limit) {
+            found.extend(cut.iter().take(MAX_LINKS_OF_A_CUT).map(|link| (destination, *link)));
         }
     }
     found
@@ -51,6 +61,8 @@ fn cuts(
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
     use crate::LinkSpec;
 

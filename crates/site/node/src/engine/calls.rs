@@ -142,7 +142,7 @@ mod tests {
             &EngineHandle {
                 events: engine,
                 busy_nodes: Default::default(),
-                history: crate::history::Notes::new(""),
+                history: Default::default(),
             },
         );
         assert!(matches!(

@@ -179,7 +179,7 @@ mod tests {
         let engine = EngineHandle {
             events: mpsc::unbounded_channel().0,
             busy_nodes: Arc::default(),
-            history: Notes::new(""),
+            history: Notes::default(),
         };
         let answer = engine.call(KeyRequest::Collect(CollectRequest::default()), Instant::now()).await;
         assert_eq!(answer.err(), Some(Denied::Refused(Refusal::CatchingUp)));

@@ -108,8 +108,7 @@ impl Engine {
             machine.handle(now(started), MachineEvent::Dismissed);
         }
         let (sender, events) = mpsc::unbounded_channel();
-        let history = crate::history::Notes::new(&config.settings.name);
-        let handle = EngineHandle { events: sender, busy_nodes: Arc::default(), history };
+        let handle = EngineHandle { events: sender, busy_nodes: Arc::default(), history: Default::default() };
         let devices = Devices::new(&config, handle.clone());
         let (config, current) = watch::channel(Arc::new(config));
         let (peer_sender, peer_events) = mpsc::channel(TURN_EVENTS);
@@ -219,7 +218,7 @@ impl Engine {
 
     async fn finish(self) -> Result<(), DiskFailure> {
         let (runs_the_node, last) = (self.machine.node().is_some(), self.machine.stop());
-        self.handle.history.note_trail(&self.config.borrow(), &last.audit, runs_the_node);
+        self.handle.history.note_trail(&last.audit, runs_the_node);
         self.disk.submit(Job::Commit(last));
         self.disk.submit(Job::NoteStop);
         // The disk may be slow, or hung. Without these, every call is refused at once meanwhile.
@@ -340,8 +339,7 @@ impl Engine {
             Output::Send { .. } => unreachable!("a machine addresses its own messages"),
             Output::Commit(batch) => {
                 self.refused.note_trail(std::time::Instant::now(), &batch.audit, |_| Duration::ZERO);
-                let runs_the_node = self.machine.node().is_some();
-                self.handle.history.note_trail(&self.config.borrow(), &batch.audit, runs_the_node);
+                self.handle.history.note_trail(&batch.audit, self.machine.node().is_some());
                 self.disk.submit(Job::Commit(batch));
             }
             Output::Draw { peer, sizes } => self.devices.draw(peer, &sizes),

@@ -64,8 +64,9 @@ impl History {
         let config = self.config.borrow().clone();
         let partner = config.me().partner();
         let mut stream = dial_for(HISTORY_PROTOCOL, config, partner).await?;
-        let heads = self.with_book(|book| book.changed_after(0)).await?;
-        let ask: Ask = (self.notes.tally().run(), heads.into_iter().map(|(_, head)| head).collect());
+        let this = self.clone();
+        let (heads, run) = self.with_book(move |book| Ok((book.changed_after(0)?, this.tally().run()))).await?;
+        let ask: Ask = (run, heads.into_iter().map(|(_, head)| head).collect());
         send(&mut stream, &ask).await?;
         loop {
             let page: Page = receive(&mut stream, MAX_MESSAGE_BYTES).await?;

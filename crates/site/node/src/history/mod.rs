@@ -5,13 +5,14 @@ mod copying;
 mod notes;
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keybraid_config::admin_api::StatusReport;
-use keybraid_history::{Answer, Book, Page, SAMPLE_EVERY, Span};
-use tokio::sync::watch;
+use keybraid_history::{Answer, Book, Page, SAMPLE_EVERY, Span, Tally};
+use keybraid_store::free_bytes;
+use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -22,8 +23,8 @@ use notes::unix_ms;
 
 const FILE: &str = "history.db";
 const EVERY: Duration = Duration::from_millis(SAMPLE_EVERY);
-/// Replies wait for syncs of the same disk, so only one save in this many has one.
-const SYNC_EVERY: u32 = 10;
+/// The store needs the disk more. The file is written only while this much is free, and twice its own size.
+const LEAVES_FREE_BYTES: u64 = 16 << 20;
 /// A disk that has hung must not keep the node from stopping.
 const LAST_SAVE_LIMIT: Duration = Duration::from_secs(1);
 
@@ -31,34 +32,47 @@ const LAST_SAVE_LIMIT: Duration = Duration::from_secs(1);
 pub struct History {
     notes: Notes,
     config: Current,
-    path: PathBuf,
+    data: PathBuf,
+    /// Work on it grows with the number of pairs, so the runtime's threads do none.
+    tally: Arc<Mutex<Tally>>,
     /// `None` until it has been opened.
     book: Arc<Mutex<Option<Book>>>,
+    is_due: Arc<Notify>,
     saves: watch::Sender<()>,
 }
 
 impl History {
     pub fn new(notes: Notes, config: Current, data: &Path) -> Self {
-        Self { notes, config, path: data.join(FILE), book: Arc::default(), saves: watch::Sender::new(()) }
+        let tally = Tally::new(config.borrow().settings.name.as_str().into(), rand::random(), unix_ms());
+        let (tally, (book, is_due, saves)) = (Arc::new(Mutex::new(tally)), Default::default());
+        Self { notes, config, data: data.into(), tally, book, is_due, saves }
     }
 
     /// It waits for no disk, so a slow one does not count as time down.
-    pub async fn sample<F: Future<Output = Option<StatusReport>>>(self, status: impl Fn() -> F) {
+    pub async fn sample<F: Future<Output = Option<StatusReport>>>(self, status: impl Fn() -> F) -> Result<()> {
         let mut recent = Vec::new();
         while let Some(report) = status().await {
-            let config = self.config.borrow().clone();
-            let holding = conditions(&config, &report, &recent);
-            self.notes.tally().sample(unix_ms(), holding);
-            recent = report.recent_alarms;
+            let (this, config) = (self.clone(), self.config.borrow().clone());
+            let sample = move || {
+                let mut tally = this.tally();
+                let now = this.notes.count(&config, &mut tally);
+                tally.sample(now, conditions(&config, &report, &recent));
+                if tally.is_due() {
+                    this.is_due.notify_one();
+                }
+                report.recent_alarms
+            };
+            recent = spawn_blocking(sample).await?;
             sleep(EVERY).await;
         }
+        Ok(())
     }
 
     pub async fn keep_saving(self) {
         let mut has_failed = false;
-        for turn in (0..SYNC_EVERY).cycle() {
-            sleep(EVERY).await;
-            let saved = self.save(turn == 0).await;
+        loop {
+            self.is_due.notified().await;
+            let saved = self.save().await;
             if let (Err(cause), false) = (&saved, has_failed) {
                 tracing::warn!("cannot save the history: {cause:#}");
             }
@@ -67,39 +81,52 @@ impl History {
     }
 
     pub async fn finish(&self) {
-        if !matches!(timeout(LAST_SAVE_LIMIT, self.save(true)).await, Ok(Ok(()))) {
+        let save = async { self.save().await.and(self.with_book(|book| book.sync()).await) };
+        if !matches!(timeout(LAST_SAVE_LIMIT, save).await, Ok(Ok(()))) {
             tracing::warn!("stopping without the last of the history saved");
         }
     }
 
-    /// It includes all that has been counted so far.
+    /// It includes all that has been counted so far, or says that it does not.
     pub async fn answer(&self, period: Span) -> Result<Answer> {
-        let (is_stale, path) = (self.save(false).await.is_err(), self.path.clone());
-        let answer = spawn_blocking(move || Book::reader(&path)?.answer(period)).await?.context(FILE)?;
-        Ok(Answer { damaged: answer.damaged + u64::from(is_stale), ..answer })
+        let (saved, path) = (self.save().await, self.data.join(FILE));
+        match spawn_blocking(move || Book::reader(&path)?.answer(period)).await? {
+            Ok(answer) => Ok(Answer { damaged: answer.damaged + u64::from(saved.is_err()), ..answer }),
+            Err(cause) => saved.and(Err(cause.context(FILE))),
+        }
     }
 
-    async fn save(&self, syncs: bool) -> Result<()> {
-        let notes = self.notes.clone();
+    async fn save(&self) -> Result<()> {
+        let (this, config) = (self.clone(), self.config.borrow().clone());
         let write = move |book: &mut Book| {
-            let sheets = notes.tally().sheets();
+            this.notes.count(&config, &mut this.tally());
+            let sheets = this.tally().sheets();
             for (head, sheet) in sheets {
                 book.put(&Page::new(head, &sheet)?)?;
-                notes.tally().saved(head);
+                this.tally().saved(head);
             }
-            if syncs { book.sync() } else { Ok(()) }
+            Ok(())
         };
         self.with_book(write).await.inspect(|()| self.saves.send_replace(()))
+    }
+
+    fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.tally.lock().expect("no holder panics")
     }
 
     async fn with_book<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Book) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (book, path) = (self.book.clone(), self.path.clone());
-        let work = move || match &mut *book.lock().expect("no holder panics") {
-            Some(book) => work(book),
-            closed => work(closed.insert(Book::open(&path)?)),
+        let (book, data) = (self.book.clone(), self.data.clone());
+        let work = move || {
+            let path = data.join(FILE);
+            let to_leave = LEAVES_FREE_BYTES.max(2 * path.metadata().map_or(0, |file| file.len()));
+            ensure!(free_bytes(&data)? >= to_leave, "the disk's last {} MiB are left to the store", to_leave >> 20);
+            match &mut *book.lock().expect("no holder panics") {
+                Some(book) => work(book),
+                closed => work(closed.insert(Book::open(&path)?)),
+            }
         };
         spawn_blocking(work).await?.context(FILE)
     }

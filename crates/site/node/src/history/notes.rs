@@ -1,4 +1,4 @@
-//! Counts keys and refusals as they happen, in memory only.
+//! All that the reply path does for the history: it adds a note to a list, which another thread counts.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -6,47 +6,87 @@ use keybraid_config::Loaded;
 use keybraid_core::{AppName, AuditEntry, AuditEvent, Refusal};
 use keybraid_history::{Millis, Pair, Tally};
 
-#[derive(Clone)]
-pub struct Notes(Arc<Mutex<Tally>>);
+/// Several seconds of the most that a machine can answer. The list is emptied once a second.
+const MAX_WAITING: usize = 1 << 20;
+
+#[derive(Clone, Default)]
+pub struct Notes(Arc<Mutex<Waiting>>);
+
+#[derive(Default)]
+struct Waiting {
+    notes: Vec<Note>,
+    left_out: u64,
+}
+
+impl Waiting {
+    fn add(&mut self, note: Note) {
+        if self.notes.len() < MAX_WAITING { self.notes.push(note) } else { self.left_out += 1 }
+    }
+}
+
+struct Note {
+    at: Millis,
+    /// The master and the slave.
+    names: [AppName; 2],
+    is_slave: bool,
+    outcome: Outcome,
+}
+
+enum Outcome {
+    Served { bits: u32 },
+    PartnerServed,
+    Refused(Refusal),
+}
 
 impl Notes {
-    pub fn new(machine: &str) -> Self {
-        Self(Arc::new(Mutex::new(Tally::new(machine.into(), rand::random(), unix_ms()))))
-    }
-
     /// Keys are counted from the trail, where a call that is retried, or sent to both machines, has one entry.
     /// Both machines store it, and the one that `runs_the_node` counts it.
-    pub fn note_trail(&self, config: &Loaded, trail: &[AuditEntry], runs_the_node: bool) {
+    pub fn note_trail(&self, trail: &[AuditEntry], runs_the_node: bool) {
         if trail.is_empty() {
             return;
         }
-        let (mut tally, now) = (self.tally(), unix_ms());
+        let (mut waiting, at) = (self.waiting(), unix_ms());
         for key in trail.iter().filter(|key| matches!(key.event, AuditEvent::Issued | AuditEvent::Delivered))
         {
-            let (names, is_slave) =
-                ([key.master.clone(), key.slave.clone()], key.event == AuditEvent::Delivered);
-            match runs_the_node {
-                true => tally.served(now, &names, is_slave, key.key_bits, || describe(config, &names)),
-                false => tally.partner_served(&names, is_slave),
+            waiting.add(Note {
+                at,
+                names: [key.master.clone(), key.slave.clone()],
+                is_slave: key.event == AuditEvent::Delivered,
+                outcome: if runs_the_node { Outcome::Served { bits: key.key_bits } } else { Outcome::PartnerServed },
+            });
+        }
+    }
+
+    /// By the machine that answers the call.
+    pub fn note_refusal(&self, [caller, peer]: [AppName; 2], is_slave: bool, reason: Refusal) {
+        let names = if is_slave { [peer, caller] } else { [caller, peer] };
+        self.waiting().add(Note { at: unix_ms(), names, is_slave, outcome: Outcome::Refused(reason) });
+    }
+
+    /// Returns a time that no note so far is after, and no later one before, so that an hour turns only once.
+    pub(super) fn count(&self, config: &Loaded, tally: &mut Tally) -> Millis {
+        let (Waiting { notes, left_out }, now) = {
+            let mut waiting = self.waiting();
+            (std::mem::take(&mut *waiting), unix_ms())
+        };
+        tally.leave_out(left_out);
+        for Note { at, names, is_slave, outcome } in notes {
+            let describe = || describe(config, &names);
+            match outcome {
+                Outcome::Served { bits } => tally.served(at, &names, is_slave, bits, describe),
+                Outcome::PartnerServed => tally.partner_served(&names, is_slave),
+                // A caller can make up any number of peers, so only enrolled ones count.
+                Outcome::Refused(reason) => {
+                    if names[0] != names[1] && config.directory.find(&names[usize::from(!is_slave)]).is_some() {
+                        tally.refused(at, &names, is_slave, reason, describe);
+                    }
+                }
             }
         }
+        now
     }
 
-    /// By the machine that answers the call. A caller can make up any number of peers, so only enrolled ones count.
-    pub fn note_refusal(
-        &self,
-        config: &Loaded,
-        [caller, peer]: [AppName; 2],
-        is_slave: bool,
-        reason: Refusal,
-    ) {
-        if caller != peer && config.directory.find(&peer).is_some() {
-            let names = if is_slave { [peer, caller] } else { [caller, peer] };
-            self.tally().refused(unix_ms(), &names, is_slave, reason, || describe(config, &names));
-        }
-    }
-
-    pub(super) fn tally(&self) -> MutexGuard<'_, Tally> {
+    fn waiting(&self) -> MutexGuard<'_, Waiting> {
         self.0.lock().expect("no holder panics")
     }
 }

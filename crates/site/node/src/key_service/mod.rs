@@ -164,7 +164,7 @@ impl KeyService {
         let (is_slave, wants_keys) = (sources.is_some(), !matches!(call.ask, Ask::Supply));
         let note = |rejection: &Rejection| {
             if let (Rejection::Refused(reason), true) = (rejection, wants_keys) {
-                self.engine.history.note_refusal(&config, [caller.clone(), peer.clone()], is_slave, *reason);
+                self.engine.history.note_refusal([caller.clone(), peer.clone()], is_slave, *reason);
             }
         };
         let rejection = match self.decide(&config, call).await.inspect_err(note) {
