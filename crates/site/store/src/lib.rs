@@ -24,11 +24,11 @@ use std::time::SystemTime;
 
 use keybraid_core::{Batch, Config, RecordKey, Secret};
 
-pub use reserve::free_bytes;
 pub use audit::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery, Retention};
 use audit::{Event, Stored};
 pub use error::StoreError;
 use folder::Folder;
+pub use reserve::free_bytes;
 
 /// Every record in a store.
 pub type Records = Vec<(RecordKey, Secret)>;

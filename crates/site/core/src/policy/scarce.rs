@@ -52,7 +52,8 @@ fn cuts(
                 }
             }
         }
-        for destination in left.extract_if(.., |node| is_beyond[node.index()] && best[node.index()] == limit) {
+        for destination in left.extract_if(.., |node| is_beyond[node.index()] && best[node.index()] == limit)
+        {
             found.extend(cut.iter().take(MAX_LINKS_OF_A_CUT).map(|link| (destination, *link)));
         }
     }

@@ -139,11 +139,7 @@ mod tests {
             1,
             RequestId(1),
             served(),
-            &EngineHandle {
-                events: engine,
-                busy_nodes: Default::default(),
-                history: Default::default(),
-            },
+            &EngineHandle { events: engine, busy_nodes: Default::default(), history: Default::default() },
         );
         assert!(matches!(
             events.try_recv(),

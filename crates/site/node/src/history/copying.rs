@@ -65,7 +65,8 @@ impl History {
         let partner = config.me().partner();
         let mut stream = dial_for(HISTORY_PROTOCOL, config, partner).await?;
         let this = self.clone();
-        let (heads, run) = self.with_book(move |book| Ok((book.changed_after(0)?, this.tally().run()))).await?;
+        let (heads, run) =
+            self.with_book(move |book| Ok((book.changed_after(0)?, this.tally().run()))).await?;
         let ask: Ask = (run, heads.into_iter().map(|(_, head)| head).collect());
         send(&mut stream, &ask).await?;
         loop {

@@ -49,7 +49,10 @@ impl History {
     }
 
     /// It waits for no disk, so a slow one does not count as time down.
-    pub async fn sample<F: Future<Output = Option<StatusReport>>>(self, status: impl Fn() -> F) -> Result<()> {
+    pub async fn sample<F: Future<Output = Option<StatusReport>>>(
+        self,
+        status: impl Fn() -> F,
+    ) -> Result<()> {
         let mut recent = Vec::new();
         while let Some(report) = status().await {
             let (this, config) = (self.clone(), self.config.borrow().clone());
@@ -122,7 +125,11 @@ impl History {
         let work = move || {
             let path = data.join(FILE);
             let to_leave = LEAVES_FREE_BYTES.max(2 * path.metadata().map_or(0, |file| file.len()));
-            ensure!(free_bytes(&data)? >= to_leave, "the disk's last {} MiB are left to the store", to_leave >> 20);
+            ensure!(
+                free_bytes(&data)? >= to_leave,
+                "the disk's last {} MiB are left to the store",
+                to_leave >> 20
+            );
             match &mut *book.lock().expect("no holder panics") {
                 Some(book) => work(book),
                 closed => work(closed.insert(Book::open(&path)?)),

@@ -52,7 +52,11 @@ impl Notes {
                 at,
                 names: [key.master.clone(), key.slave.clone()],
                 is_slave: key.event == AuditEvent::Delivered,
-                outcome: if runs_the_node { Outcome::Served { bits: key.key_bits } } else { Outcome::PartnerServed },
+                outcome: if runs_the_node {
+                    Outcome::Served { bits: key.key_bits }
+                } else {
+                    Outcome::PartnerServed
+                },
             });
         }
     }
@@ -77,7 +81,8 @@ impl Notes {
                 Outcome::PartnerServed => tally.partner_served(&names, is_slave),
                 // A caller can make up any number of peers, so only enrolled ones count.
                 Outcome::Refused(reason) => {
-                    if names[0] != names[1] && config.directory.find(&names[usize::from(!is_slave)]).is_some() {
+                    if names[0] != names[1] && config.directory.find(&names[usize::from(!is_slave)]).is_some()
+                    {
                         tally.refused(at, &names, is_slave, reason, describe);
                     }
                 }
