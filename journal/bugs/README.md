@@ -410,6 +410,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S182](S182.md): an IPsec connection that named its certificates never loaded
 - [S191](S191.md): a revocation that loses a race of deltas leaves every node waiting
 - [S200](S200.md): the small example did not come back from a blackout with one relay missing
+- [S320](S320.md): the history could take the room that the store needs
 
 ## Not served in 200 ms, or not refused at once
 
