@@ -3,6 +3,7 @@
 //! Every call carries an `Idempotency-Key` and is retried until its deadline, so a lost reply or a
 //! restarting node neither wastes a key nor leaves the two applications with different ones.
 //! Given both URLs of a node that has a standby, it uses whichever machine answers.
+//! Given a recovery site's too, it follows its application there and back.
 //!
 //! ```no_run
 //! # async fn rekey() -> Result<(), keybraid_client::Error> {
@@ -18,18 +19,18 @@
 //! ```
 
 mod key;
+mod sites;
 mod tokens;
 
 use std::path::Path;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use keybraid_etsi::{ClientError, Reply, Request, Site, StatusCode, extension};
 use keybraid_tls::{Credentials, Role, Trust, api_client};
-use scopeguard::ScopeGuard;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::sites::Sites;
 use crate::tokens::Tokens;
 pub use key::{Key, KeyContainer};
 pub use keybraid_etsi::{ApiError, ContainerExtension, Status};
@@ -39,8 +40,6 @@ pub use uuid::Uuid;
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(5);
 /// A longer silence means a dead connection.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A call that is abandoned after this much silence counts as having found one.
-const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 /// A running node answers within this, so the last try begins this long before the deadline.
 const LAST_TRY: Duration = Duration::from_millis(200);
 /// A clock cannot count much further.
@@ -106,15 +105,14 @@ impl Default for Want {
 
 /// Tasks can share one. Each call in progress has a connection of its own, which is then kept.
 pub struct Client {
-    site: Site,
+    sites: Sites,
     deadline: Duration,
-    idle: Mutex<Vec<Site>>,
     tokens: Tokens,
 }
 
 impl Client {
     /// Reads the PEM files. It does not connect until the first call. For a node with a standby, `url` is
-    /// both machines' URLs with a comma between.
+    /// both machines' URLs with a comma between. Those of a recovery site follow a semicolon.
     pub fn open(
         url: &str,
         ca: impl AsRef<Path>,
@@ -125,8 +123,14 @@ impl Client {
     }
 
     pub fn new(url: &str, own: &Credentials, trust: &Trust) -> Result<Self, Error> {
-        let site = Site::new(url, api_client(own, trust, Role::Node)?)?.resetting();
-        Ok(Self { site, deadline: DEFAULT_DEADLINE, idle: Mutex::default(), tokens: Tokens::default() })
+        let tls = api_client(own, trust, Role::Node)?;
+        let site = |urls: &str| Site::new(urls, tls.clone()).map(Site::resetting);
+        let sites = match Vec::from_iter(url.split(';'))[..] {
+            [home] => Sites::new(site(home)?, None),
+            [home, recovery] => Sites::new(site(home)?, Some(site(recovery)?)),
+            _ => return Err(ClientError::Address(url.into()).into()),
+        };
+        Ok(Self { sites, deadline: DEFAULT_DEADLINE, tokens: Tokens::default() })
     }
 
     /// How long a call may take, retries included. The default is 5 s.
@@ -172,15 +176,14 @@ impl Client {
 
     /// Whether any request has left this client. Until then, a failure has changed nothing at the node.
     pub fn has_sent_a_request(&self) -> bool {
-        self.site.was_asked()
+        self.sites.were_asked()
     }
 
     /// Shows the node that every reply so far has been read, so that other callers get no collected key
     /// again. A later call does that only for its own connection. Use this before the program ends, once the keys are safe.
     pub async fn close(self) {
-        let idle = std::mem::take(&mut *self.idle());
         let mut calls = JoinSet::new();
-        for mut connection in idle.into_iter().flat_map(Site::into_connections) {
+        for mut connection in self.sites.into_connections() {
             calls.spawn(async move { drop(connection.send(&Request::get("/")).await) });
         }
         let _ = timeout(ATTEMPT_TIMEOUT.min(self.deadline), calls.join_all()).await;
@@ -190,7 +193,7 @@ impl Client {
         let request = request.with_idempotency_key(&token.to_string());
         let (deadline, mut pause, mut earlier) = (Instant::now() + self.deadline, FIRST_PAUSE, None);
         loop {
-            let attempt = timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), self.attempt(&request));
+            let attempt = timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), self.sites.ask(&request));
             let mut wait = pause;
             let error = match attempt.await {
                 Ok(Ok(reply)) => {
@@ -214,25 +217,6 @@ impl Client {
             sleep(wait.min(spare)).await;
             (pause, earlier) = ((2 * pause).min(LONGEST_PAUSE), Some(error));
         }
-    }
-
-    async fn attempt(&self, request: &Request) -> Result<Reply, ClientError> {
-        let mut site = self.idle().pop().unwrap_or_else(|| self.site.twin());
-        // If this one is dead, so most likely are the others.
-        let silence = scopeguard::guard(Instant::now(), |began| {
-            if began.elapsed() >= SUSPECT_AFTER {
-                self.idle().clear();
-            }
-        });
-        let reply = site.send(request).await.inspect_err(|_| self.idle().clear())?;
-        ScopeGuard::into_inner(silence);
-        // Only a later request on it shows the node that this reply was read.
-        self.idle().push(site);
-        Ok(reply)
-    }
-
-    fn idle(&self) -> std::sync::MutexGuard<'_, Vec<Site>> {
-        self.idle.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
     }
 }
 

@@ -49,8 +49,8 @@ class _Base:
     def __init__(self, url: str, *, ca: Path, cert: Path, key: Path, deadline: float = 5.0) -> None:
         """Reads the PEM files. It does not connect until the first call.
 
-        For a node with a standby, `url` is both machines' URLs with a comma between. A call may take `deadline`
-        seconds, retries included.
+        For a node with a standby, `url` is both machines' URLs with a comma between. Those of a recovery site follow
+        a semicolon. A call may take `deadline` seconds, retries included.
         """
         self._native = _native.Client(url, ca, cert, key, deadline)
 

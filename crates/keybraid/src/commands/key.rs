@@ -34,7 +34,7 @@ pub struct Args {
 
 #[derive(clap::Args)]
 struct Caller {
-    /// The address of this application's node, or of both its machines with a comma between
+    /// The address of this application's node, or of both its machines with a comma between. A recovery site's follow a semicolon
     #[arg(long, env = "KEYBRAID_URL")]
     url: String,
     /// The CA that signed the node's certificate

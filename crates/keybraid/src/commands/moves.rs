@@ -1,13 +1,27 @@
 //! The second half of a move: lets each application that has changed node have keys again.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::Result;
 use keybraid_cluster::{Deployment, OpenStay, Operator};
 use keybraid_config::Application;
-use keybraid_core::{NodeId, Unsettled};
+use keybraid_core::{MachineId, NodeId, Unsettled};
+use keybraid_model::first_few;
 
-/// Saves the ceilings that can be found, and returns whether all were. `stopped` names an application
-/// whose old node, on the operator's word, has stopped.
-pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: Option<&str>) -> Result<bool> {
+const NAMES_SHOWN: usize = 3;
+
+/// What has stopped issuing keys, on the operator's word.
+#[derive(Default)]
+pub struct Stopped {
+    /// The old nodes of these.
+    pub applications: BTreeSet<String>,
+    pub node: Option<NodeId>,
+    /// Those of that node's machines that have not answered, and are not waited for again.
+    pub machines: Vec<MachineId>,
+}
+
+/// Saves the ceilings that can be found, and returns whether all were.
+pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: &Stopped) -> Result<bool> {
     let mut has_homes = true;
     for Application { name, node, .. } in deployment.homeless() {
         eprintln!(
@@ -16,49 +30,61 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: Option<
         has_homes = false;
     }
     let stays = deployment.open_stays();
-    if stays.is_empty() || offline {
-        for OpenStay { application, .. } in &stays {
-            println!(
-                "{application:?} gets no key as a master until `admin sync` has reached the running nodes."
-            );
-        }
+    if stays.is_empty() {
+        return Ok(has_homes);
+    } else if offline {
+        println!("{}: no key as a master until `admin sync` has reached the running nodes.", names(&stays));
         return Ok(has_homes);
     }
     let operator = Operator::open(deployment.layout().root())?;
     let name = |node: &NodeId| &operator.map.nodes[node.index()].name;
-    let findings = operator.inquire(&stays, |stay| Some(&*stay.application) == stopped).await?;
+    let has_stopped =
+        |stay: &OpenStay| stopped.node == Some(stay.node) || stopped.applications.contains(&stay.application);
+    let findings = operator.inquire(&stays, has_stopped, &stopped.machines).await?;
+    // Each sentence is said once, of all that it is true of.
+    let [mut done, mut unfinished, mut remarks]: [BTreeMap<String, Vec<&OpenStay>>; 3] = Default::default();
     for (stay, finding) in stays.iter().zip(&findings) {
-        let (application, old, new) = (&stay.application, name(&stay.node), &stay.home);
-        let waits = format!("not finished: {application:?} is at {new:?}, but gets no key as a master");
+        let (old, new) = (name(&stay.node), &stay.home);
+        let waits = format!("at {new:?}, but with no key as a master");
         match &finding.ceiling {
             Ok(ceiling) => {
                 deployment.close_stay(stay, *ceiling, finding.debt)?;
-                println!("{application:?} is at {new:?}, and its IDs carry on above those from {old:?}.");
+                done.entry(format!("at {new:?}, where IDs carry on above those from {old:?}."))
             }
-            Err(Unsettled::MayBeIssuing) => eprintln!(
+            Err(Unsettled::MayBeIssuing) => unfinished.entry(format!(
                 "{waits} while {old:?} may still issue them. Run `admin sync` when all of {old:?} answers, or make \
-                 sure that it has stopped and run `admin move` again with --stopped"
-            ),
-            Err(Unsettled::SilentWitnesses(silent)) => eprintln!(
+                 sure that it has stopped and run `admin move` or `admin evacuate` with --stopped"
+            )),
+            Err(Unsettled::SilentWitnesses(silent)) => unfinished.entry(format!(
                 "{waits} until most witnesses of {old:?} say how high its IDs got, and {:?} do not answer. \
                  Bring them back or retire them, and run the command again",
                 Vec::from_iter(silent.iter().map(name))
-            ),
+            )),
         }
-        match finding.sole_copies {
-            _ if stay.is_shut_out => {}
-            Some(0) => {}
-            Some(count) => println!(
-                "{old:?} has the only copy of up to {count} of its keys: keep it running until they are collected."
+        .or_default()
+        .push(stay);
+        let remark = match finding.sole_copies {
+            _ if stay.is_shut_out => continue,
+            Some(0) => continue,
+            Some(_) => format!("{old:?} may have the only copy of some keys: keep it running until they are collected."),
+            None => format!(
+                "keys that only {old:?} and other lost nodes held cannot be collected unless one comes back. \
+                 Once those are retired, each that is asked for is recorded in the audit trail of {new:?}."
             ),
-            None => println!(
-                "Its keys that only {old:?} and other lost nodes held cannot be collected unless one comes back. \
-                 Once those are retired, each that it asks for is recorded in the audit trail of {new:?}."
-            ),
-        }
+        };
+        remarks.entry(remark).or_default().push(stay);
     }
-    if findings.iter().any(|finding| finding.ceiling.is_ok()) {
+    if !done.is_empty() {
         deployment.save()?;
     }
-    Ok(has_homes && findings.iter().all(|finding| finding.ceiling.is_ok()))
+    done.into_iter().chain(remarks).for_each(|(text, stays)| println!("{}: {text}", names(stays)));
+    let is_finished = unfinished.is_empty();
+    unfinished.into_iter().for_each(|(text, stays)| eprintln!("not finished: {}: {text}", names(stays)));
+    Ok(has_homes && is_finished)
+}
+
+fn names<'a>(stays: impl IntoIterator<Item = &'a OpenStay>) -> String {
+    let mut names = Vec::from_iter(stays.into_iter().map(|stay| format!("{:?}", stay.application)));
+    names.dedup();
+    first_few(&names, NAMES_SHOWN)
 }

@@ -1,5 +1,7 @@
 //! An operator moves applications between running nodes. A [`Pair`] fails the test if an ID goes back.
 
+mod evacuation;
+
 use std::path::Path;
 
 use keybraid_cluster::Operator;

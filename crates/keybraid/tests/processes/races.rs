@@ -120,7 +120,7 @@ async fn of_two_moves_of_one_master_only_that_which_its_old_node_took_gets_a_cei
     fleet.admin("move alice --node n1").succeeds();
     let key = client_in(&fleet.dir, "alice").new_key("bob").await.unwrap();
 
-    let findings = Operator::open(&copy).unwrap().inquire(&stays, |_| false).await.unwrap();
+    let findings = Operator::open(&copy).unwrap().inquire(&stays, |_| false, &[]).await.unwrap();
     assert_eq!(Vec::from_iter(findings.iter().map(|it| it.ceiling.clone())), [Err(Unsettled::MayBeIssuing)]);
     run_in(&copy, "admin pull");
     until("the race is settled", async || run_in(&copy, "admin sync").code == Some(0)).await;

@@ -98,15 +98,17 @@ pub(crate) fn of_applications(old: &[Application], new: &[Application]) -> Vec<D
         match was.filter(|was| !was.revoked && !is_revoked_anew) {
             _ if app.revoked => {}
             Some(was) => {
-                let Application { node, moved_from, .. } = app.clone();
+                let Application { node, moved_from, evacuated_from, .. } = app.clone();
                 if was.node != node {
                     found.push(Difference::new(format!("move {subject} from {:?} to {node:?}", was.node)));
+                } else if was.evacuated_from != evacuated_from {
+                    found.push(Difference::new(format!("make {node:?} the home of {subject}")));
                 } else if was.moved_from != moved_from {
                     found.push(Difference::new(format!(
                         "record how high the IDs of {subject} got before it moved"
                     )));
                 }
-                found.extend(of_members(&subject, &Application { node, moved_from, ..was.clone() }, app));
+                found.extend(of_members(&subject, &Application { node, moved_from, evacuated_from, ..was.clone() }, app));
             }
             None => {
                 let plain =

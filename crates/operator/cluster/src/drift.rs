@@ -35,7 +35,7 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
         edition.iter().try_fold(directory, |text, last| amended(last, SharedFile::Directory, text))?;
     let expected = Expected { layout, digests: SharedFile::ALL.map(digest), edition };
     let mut causes: BTreeMap<&str, Vec<String>> = BTreeMap::new();
-    let mut silent = Vec::new();
+    let (mut silent, mut away) = (Vec::new(), BTreeMap::<String, usize>::new());
     for (machine, report) in operator.map.machines().zip(reports) {
         silent.extend(report.is_err().then(|| operator.map.nodes[machine.node.index()].name.clone()));
         let name = &operator.map.machine_name(machine);
@@ -44,10 +44,13 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
         }
     }
     for (_, app) in parse_directory(&directory).flatten() {
+        if let Some(home) = app.evacuated_from.clone().filter(|home| !app.revoked && !silent.contains(home)) {
+            *away.entry(home).or_default() += 1;
+        }
         if let Some(stay) = app.moved_from.iter().find(|stay| !app.revoked && stay.ceiling.is_none()) {
             let cause = if silent.contains(&stay.node) {
                 "its move is unfinished, so it gets no key as a master. Its old node does not answer: make sure that it \
-                 has stopped, and run `keybraid admin move` again with --stopped, or `retire-node` if it is gone for good"
+                 has stopped, and run `keybraid admin move` or `evacuate` with --stopped, or `retire-node` if it is gone for good"
             } else {
                 "its move is unfinished, so it gets no key as a master; run `keybraid admin sync`"
             };
@@ -56,6 +59,9 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
     }
     let line = |(cause, names): (&str, Vec<String>)| format!("{}: {cause}", first_few(&names, NAMES_SHOWN));
     let mut lines: Vec<String> = causes.into_iter().map(line).collect();
+    lines.extend(away.iter().filter(|(home, _)| operator.node_id(home).is_ok()).map(|(home, count)| {
+        format!("{home:?} answers, and has applications evacuated ({count}); run `keybraid admin evacuate {home} --back`")
+    }));
 
     let applied = files::read_json(&layout.applied_from()).ok().filter(|file: &PathBuf| file.exists());
     if let Some(file) = network.map(PathBuf::from).or(applied) {

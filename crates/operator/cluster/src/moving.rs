@@ -28,15 +28,16 @@ impl Operator {
     /// Tells the old nodes of the moves and asks them. If they know their ceilings, other nodes are asked only until
     /// most witnesses have answered, so that one which is slow does not hold the applications up.
     ///
-    /// `has_stopped` is the operator's word that a stay's node issues no more keys.
+    /// `has_stopped` is the operator's word that a stay's node issues no more keys. The machines in `off` are not asked.
     pub async fn inquire(
         &self,
         stays: &[OpenStay],
         has_stopped: impl Fn(&OpenStay) -> bool,
+        off: &[MachineId],
     ) -> Result<Vec<Finding>> {
         let left: BTreeSet<_> = stays.iter().map(|stay| stay.node).collect();
         let (old, mut others): (Vec<_>, Vec<_>) =
-            self.map.machines().partition(|machine| left.contains(&machine.node));
+            self.map.machines().filter(|it| !off.contains(it)).partition(|machine| left.contains(&machine.node));
         let running =
             self.each(&old, async |machine| self.machine_status(machine).await.map(|_| machine)).await;
         // One that refuses the change shows as much in its testimony.

@@ -39,6 +39,10 @@ pub struct Survey {
 }
 
 impl Survey {
+    pub fn has_heard(&self, machine: MachineId) -> bool {
+        self.certificates.contains_key(&machine)
+    }
+
     /// Whether some machine that answered does not have this edition in force.
     pub fn lacks(&self, edition: &Edition) -> bool {
         self.holders.get(edition.id()).map_or(0, Vec::len) < self.certificates.len()

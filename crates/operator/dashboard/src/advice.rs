@@ -51,7 +51,9 @@ pub(crate) fn troubles(nodes: &[NodeView], alarms: &[AlarmView], directory: &Pat
             }
             _ => return None,
         };
-        Some(trouble(kind, std::slice::from_ref(&node.name), &[], text, &[&node.name]))
+        let strands = [UNREACHABLE, BOTH_UNREACHABLE].contains(&text) && node.applications != Some(0);
+        let text = [text, if strands { EVACUATE } else { "" }].concat();
+        Some(trouble(kind, std::slice::from_ref(&node.name), &[], &text, &[&node.name]))
     });
 
     let silent: HashSet<_> =
@@ -88,6 +90,8 @@ const UNREACHABLE: &str =
     "Start what has stopped, or mend the network to it. For a dead machine, run `admin DIR replace NAMES`.";
 const BOTH_UNREACHABLE: &str = "Start its two machines, or mend the network to them. If only one comes back, it waits, \
     and the next step shows here. If neither will, replace each, as \"Replace a dead machine\" in the manual says.";
+const EVACUATE: &str = " To serve its applications at another NODE meanwhile, make sure that it has stopped, and run \
+    `admin DIR evacuate --stopped --to NODE NAMES`.";
 const OUT_OF_SIGHT: &str = "Its neighbours hear it, so it runs. Check your own DNS, route and certificate.";
 const NONE_ANSWERS: &str = "Check your own DNS, route and certificate. If those are sound, start the nodes.";
 const CATCHING_UP: &str =

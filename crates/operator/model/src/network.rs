@@ -68,6 +68,8 @@ pub struct App {
     pub max_bits_per_s: Option<NonZeroU32>,
     /// The only applications it may pair with. `None` allows all.
     pub peers: Option<Vec<String>>,
+    /// The node that takes it over if its own is lost.
+    pub recovery: Option<String>,
 }
 
 /// `N` is how nodes are named: by number, or in a file by name.

@@ -14,6 +14,12 @@ pub struct Application {
     pub name: String,
     /// The only node that it may call.
     pub node: String,
+    /// The node that takes it over if its home is lost.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub recovery: Option<String>,
+    /// The home that it is to go back to. Nodes do not use this.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub evacuated_from: Option<String>,
     #[serde(default, skip_serializing_if = "is_default", deserialize_with = "Priority::of_application")]
     pub priority: Priority,
     /// Every key that it is the master or the slave of is shielded, so that no one relay learns any of it.

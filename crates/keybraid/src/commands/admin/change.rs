@@ -24,6 +24,9 @@ pub enum Change {
         /// The only node that it may call
         #[arg(long)]
         node: String,
+        /// The node that takes it over if that one is lost
+        #[arg(long, value_name = "NODE")]
+        recovery: Option<String>,
         /// critical, normal or bulk
         #[arg(long, default_value = "normal", value_parser = parse_priority)]
         priority: Priority,
@@ -281,6 +284,7 @@ pub(super) fn edit(
             refuse_single_path,
             accept_single_path,
             short_keys,
+            recovery,
             max_bits_per_s,
             peers,
         } => deployment.enrol(
@@ -292,6 +296,7 @@ pub(super) fn edit(
                 refuse_single_path,
                 accept_single_path,
                 short_keys,
+                recovery,
                 max_bits_per_s,
                 peers,
             },

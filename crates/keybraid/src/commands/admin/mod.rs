@@ -1,5 +1,6 @@
 mod batch;
 mod change;
+mod evacuate;
 mod publish;
 mod roles;
 mod trails;
@@ -22,7 +23,7 @@ const HEADINGS: &[(&str, &str)] = &[
     ("Standbys", "add-standby remove-standby set-balancer hand-over take-over"),
     ("Certificates", "certs renew install-cert sign revoke-cert add-auditor"),
     ("CAs", "add-ca trust-ca drop-old-cas"),
-    ("Recovery", "replace replace-witnesses retire-simulator thaw backup restore"),
+    ("Recovery", "evacuate replace replace-witnesses retire-simulator thaw backup restore"),
 ];
 
 /// Change a network while it runs
@@ -66,6 +67,8 @@ enum Action {
         /// A file, or - for standard input
         file: PathBuf,
     },
+    /// Move all of a node's applications to another for the time being, or bring them back
+    Evacuate(evacuate::Args),
     /// Bring the directory up to date from the nodes, and settle a race with another operator
     Pull {
         /// Whether to `keep` or `drop` what an operator who is now revoked has signed
@@ -127,6 +130,7 @@ async fn perform(action: Action, dir: &Path, manner: Manner) -> Result<ExitCode>
     match action {
         Action::Change(change) => is_done = change::make(change, dir, manner).await?,
         Action::Batch { file } => is_done = batch::run(&file, dir, manner).await?,
+        Action::Evacuate(args) => is_done = evacuate::run(args, dir, manner).await?,
         Action::Pull { revoked_operator } => {
             ensure!(!offline, "`pull` takes the configuration from running nodes");
             let (mut deployment, survey) = pull::run(dir, manner.force, revoked_operator).await?;

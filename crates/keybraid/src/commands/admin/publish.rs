@@ -22,8 +22,7 @@ pub struct Publication {
     simulators: BTreeSet<PathBuf>,
     /// Whether `--force` is the operator's word on removals. In other commands it means something else.
     pub is_about_removals: bool,
-    /// An application whose old node has stopped, on the operator's word.
-    pub stopped: Option<String>,
+    pub stopped: moves::Stopped,
     /// How far a batch gets with this edit. Its deltas are sent to every machine only at its end.
     pub last_line: Option<usize>,
 }
@@ -38,7 +37,7 @@ impl Publication {
             reaches_newcomers: false,
             is_about_removals: false,
             simulators,
-            stopped: None,
+            stopped: moves::Stopped::default(),
             last_line: None,
         }
     }
@@ -127,10 +126,12 @@ impl Publication {
             failures.iter().for_each(|failure| eprintln!("not finished: {failure:#}"));
             return Ok(again.context(Begun)? && failures.is_empty());
         }
-        let newcomers = self.mention_bundles(deployment);
-        let settled = moves::settle(deployment, offline, self.stopped.as_deref()).await;
+        let mut absent = self.mention_bundles(deployment);
+        let is_off = |name: &String| deployment.machine_id(name).is_ok_and(|it| self.stopped.machines.contains(&it));
+        if self.stopped.node.is_some() { absent.extend(self.machines.iter().map(|(name, _)| name.clone()).filter(is_off)); }
+        let settled = moves::settle(deployment, offline, &self.stopped).await;
         let is_settled = settled.map_err(|cause| failures.push(cause)).unwrap_or(false);
-        let sent = if offline { Ok(true) } else { send(deployment, &newcomers, survey).await };
+        let sent = if offline { Ok(true) } else { send(deployment, &absent, survey).await };
         if let Some(edition) = deployment.edition() {
             departures.release(edition).await;
         }
@@ -156,7 +157,7 @@ impl Publication {
             let (operator, first) = (Operator::open(&root)?, deployment.edition().map(Edition::number));
             // A revocation does not wait for the second half of a move.
             let mut holders = operator.seed_deltas(survey).await?;
-            let settled = moves::settle(deployment, false, self.stopped.as_deref()).await;
+            let settled = moves::settle(deployment, false, &self.stopped).await;
             let Some(line) = self.last_line else { return Ok(send_deltas(&root).await? & settled?) };
             if deployment.edition().map(Edition::number) != first {
                 holders = operator.seed_deltas(survey).await?;

@@ -40,6 +40,7 @@ impl Deployment {
         let name = app.name.clone();
         check_name(&name).map_err(Error::msg)?;
         let node = self.may_have_applications(node)?;
+        self.check_recovery(&app, &node)?;
         self.inventory.left_out.remove(&name);
         // Its terms start afresh, so no command has set them.
         terms_set_by_commands(&name).for_each(|what| self.set_by_command(what, false));
@@ -89,11 +90,13 @@ impl Deployment {
             refuse_single_path,
             accept_single_path,
             short_keys,
+            recovery,
             max_bits_per_s,
             mut peers,
             ..
         } = entry.clone();
         peers.iter_mut().for_each(|peers| peers.retain(|peer| self.is_enrolled(peer)));
+        let recovery = recovery.filter(|node| node != self.usual_home(entry) && self.node_id(node).is_ok());
         App {
             name,
             priority,
@@ -101,6 +104,7 @@ impl Deployment {
             refuse_single_path,
             accept_single_path,
             short_keys,
+            recovery,
             max_bits_per_s,
             peers,
         }
@@ -135,6 +139,13 @@ impl Deployment {
         Ok(())
     }
 
+    pub(super) fn check_recovery(&self, app: &App, home: &str) -> Result<()> {
+        let Some(recovery) = &app.recovery else { return Ok(()) };
+        ensure!(recovery != home, "{:?} needs a recovery site other than its own node, {home:?}", app.name);
+        let site = self.node_id(recovery).and_then(|node| self.may_have_applications(node));
+        site.map(drop).with_context(|| format!("the recovery site of {:?}", app.name))
+    }
+
     fn check_peers(&self, peers: Option<&[String]>) -> Result<()> {
         peers.into_iter().flatten().try_for_each(|peer| self.place(peer).map(drop))
     }
@@ -153,6 +164,7 @@ fn with_terms(entry: Application, app: App) -> Application {
         refuse_single_path,
         accept_single_path,
         short_keys,
+        recovery,
         max_bits_per_s,
         peers,
     } = app;
@@ -163,6 +175,7 @@ fn with_terms(entry: Application, app: App) -> Application {
         refuse_single_path,
         accept_single_path,
         short_keys,
+        recovery,
         max_bits_per_s,
         peers,
         ..entry

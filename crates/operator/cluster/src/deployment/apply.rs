@@ -127,8 +127,9 @@ impl Deployment {
         let mut enrolled = Vec::new();
         for (node, app) in wanted.clone() {
             if self.is_enrolled(&app.name) {
-                let is_there = self.applications[self.place(&app.name)?].node == self.name(node);
-                if !self.leaves(home_of(&app.name), is_there, "move", unseen) {
+                self.check_recovery(app, self.name(node))?;
+                let is_there = self.usual_home(&self.applications[self.place(&app.name)?]) == self.name(node);
+                if !self.leaves(home_of(&app.name), is_there, "move", unseen) && !is_there {
                     self.rehouse(&app.name, node)?;
                 }
             } else if self.place(&app.name).is_err() || self.inventory.left_out.contains(&app.name) {

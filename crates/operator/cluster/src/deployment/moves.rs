@@ -1,5 +1,7 @@
 //! Moving an application, and recording when its old node has stopped issuing keys to it.
 
+use std::collections::HashMap;
+
 use anyhow::{Result, ensure};
 use keybraid_config::{Application, FormerHome, NodeSettings};
 use keybraid_core::{Debt, NodeId};
@@ -36,7 +38,37 @@ impl Deployment {
         let application = &mut self.applications[place];
         ensure!(!application.revoked, "{name:?} is revoked; `enrol` it again instead");
         relocate(application, node);
+        application.evacuated_from = None;
         Ok(())
+    }
+
+    /// Moves all of a node's applications for the time being, and returns how many those are.
+    pub fn evacuate(&mut self, from: NodeId, to: NodeId) -> Result<usize> {
+        let (from, to) = (self.name(from).to_owned(), self.may_have_applications(to)?);
+        ensure!(from != to, "{from:?} cannot be evacuated to itself");
+        Ok(self.lodge(&to, |app| app.node == from))
+    }
+
+    /// Undoes that, wherever they have been evacuated to since.
+    pub fn bring_back(&mut self, home: NodeId) -> Result<usize> {
+        let home = self.may_have_applications(home)?;
+        Ok(self.lodge(&home, |app| app.evacuated_from.as_ref() == Some(&home)))
+    }
+
+    fn lodge(&mut self, node: &str, is_moved: impl Fn(&Application) -> bool) -> usize {
+        let mut count = 0;
+        for app in self.applications.iter_mut().filter(|app| !app.revoked && is_moved(app)) {
+            let home = app.evacuated_from.take().unwrap_or_else(|| app.node.clone());
+            app.evacuated_from = Some(home).filter(|home| home != node);
+            relocate(app, node.into());
+            count += 1;
+        }
+        count
+    }
+
+    /// The node that a network file lists it under, which an evacuation does not change.
+    pub(super) fn usual_home<'a>(&self, app: &'a Application) -> &'a str {
+        app.evacuated_from.as_ref().filter(|home| self.node_id(home).is_ok()).unwrap_or(&app.node)
     }
 
     /// The node's name, if so.
@@ -61,7 +93,7 @@ impl Deployment {
     }
 
     pub fn open_stays(&self) -> Vec<OpenStay> {
-        let mut stays = Vec::new();
+        let (mut stays, mut witnesses) = (Vec::new(), HashMap::<NodeId, Vec<NodeId>>::new());
         for application in self.applications.iter().filter(|application| !application.revoked) {
             for (place, stay) in application.moved_from.iter().enumerate() {
                 let Some(&node) = self.node_ids.get(&stay.node).filter(|_| stay.ceiling.is_none()) else {
@@ -74,7 +106,7 @@ impl Deployment {
                     place,
                     node,
                     next_home,
-                    witnesses: self.witnesses_of(node),
+                    witnesses: witnesses.entry(node).or_insert_with(|| self.witnesses_of(node)).clone(),
                     is_shut_out: stay.revoked || self.map.nodes[node.index()].retired,
                     home: application.node.clone(),
                 });

@@ -1,0 +1,114 @@
+//! All of a node's applications move in one step and come back, and the client follows them.
+
+use std::time::{Duration, Instant};
+
+use keybraid_client::{Client, Uuid};
+use keybraid_model::Network;
+
+use crate::harness::*;
+
+/// `alice`, who lives at `n0` or `n1`, and `bob`.
+struct Stream {
+    alice: Client,
+    bob: Client,
+    last_id: Uuid,
+}
+
+impl Stream {
+    fn new(net: &Net) -> Self {
+        let map = net.cluster.operator().unwrap().map;
+        let urls = |at: usize| {
+            Vec::from_iter(map.nodes[at].sides().filter_map(|side| map.nodes[at].url_of(side))).join(",")
+        };
+        let open = |name, urls: String| {
+            let files = net.layout().application(name);
+            Client::open(&urls, net.layout().ca(), files.cert, files.key).unwrap().with_deadline(PATIENCE)
+        };
+        let (alice, bob) = (open("alice", format!("{};{}", urls(0), urls(1))), open("bob", urls(2)));
+        Self { alice, bob, last_id: Uuid::nil() }
+    }
+
+    async fn rekey(&mut self) {
+        let key = self.alice.new_key("bob").await.unwrap();
+        assert!(key.id > std::mem::replace(&mut self.last_id, key.id));
+        assert_eq!(self.bob.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+    }
+
+    /// Rekeys while the command runs, and once more. Returns what it printed.
+    async fn through(&mut self, net: &Net, words: &'static str) -> String {
+        let (dir, began, mut longest) = (net.dir().to_owned(), Instant::now(), Duration::ZERO);
+        let command = std::thread::spawn(move || (run_in(&dir, words).succeeds(), began.elapsed()));
+        let mut has_ended = false;
+        while !has_ended {
+            has_ended = command.is_finished();
+            let asked = Instant::now();
+            self.rekey().await;
+            longest = longest.max(asked.elapsed());
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let (said, took) = command.join().unwrap();
+        println!("{words}: {took:.2?}, and the longest rekey {longest:.2?}\n{}{}", said.stdout, said.stderr);
+        assert!(said.stdout.lines().chain(said.stderr.lines()).count() <= 5);
+        said.stdout
+    }
+}
+
+#[tokio::test]
+async fn five_thousand_applications_leave_a_dead_site_and_come_back() {
+    let mut network = Network::parse(&ring(5, 80.0), "ring.toml").unwrap();
+    network.nodes[..2].iter_mut().for_each(|node| node.standby = true);
+    let app = |n| keybraid_model::App { name: format!("app-{n}"), ..Default::default() };
+    network.nodes[0].apps.extend((1..5000).map(app));
+    let mut net = Net::start(&network.to_toml()).await;
+    for _ in 0..4 {
+        net.run("admin hand-over n0").succeeds();
+    }
+    let (mut stream, file) = (Stream::new(&net), net.dir().join("exported.toml"));
+    stream.rekey().await;
+    let waiting = stream.bob.new_key("alice").await.unwrap();
+    let exported = net.run("admin export").succeeds().stdout;
+
+    let machines = Vec::from_iter(net.cluster.operator().unwrap().machines_of(net.id("n0")));
+    machines.iter().for_each(|machine| net.cluster.kill(*machine).unwrap());
+    let advises = |net: &Net, advice| net.run("status --seconds 1").stdout.contains(advice);
+    until("it is advised", async || advises(&net, "evacuate --stopped --to NODE n0")).await;
+    assert!(stream.through(&net, "admin evacuate n0 --to n1 --stopped").await.contains("5000"));
+    assert_eq!(stream.alice.collect_key("bob", waiting.id).await.unwrap().bytes, waiting.bytes);
+    net.run("admin evacuate n0 --back").fails(2, "not ready");
+
+    machines.iter().for_each(|machine| net.cluster.restart(*machine).unwrap());
+    net.cluster.wait_ready(PATIENCE).await.unwrap();
+    assert!(advises(&net, "evacuate n0 --back"));
+    // The network's file stays as it was, and does not undo the evacuation.
+    assert_eq!(net.run("admin export").succeeds().stdout, exported);
+    std::fs::write(&file, exported).unwrap();
+    assert!(net.run(&format!("admin apply {}", file.display())).succeeds().stdout.contains("Changes: 0."));
+    for words in ["admin evacuate n0 --back", "admin evacuate n0 --to n1", "admin evacuate n0 --back"] {
+        assert!(stream.through(&net, words).await.contains("5000"));
+    }
+    assert!(!advises(&net, "evacuate"));
+}
+
+#[tokio::test]
+async fn only_those_that_were_evacuated_come_back_and_a_silent_node_needs_the_operators_word() {
+    let mut net = Net::start(&ring(5, 80.0)).await;
+    net.run("admin enrol carol --node n0").succeeds();
+    net.run("admin enrol dave --node n1 --recovery n1").fails(2, "other than its own");
+    net.run("admin enrol dave --node n1 --recovery nowhere").fails(2, "nowhere");
+    for change in ["enrol dave --node n1", "evacuate n0 --to n1", "move carol --node n4", "evacuate n1 --to n3"] {
+        net.run(&format!("admin {change}")).succeeds();
+    }
+    net.run("admin evacuate n0 --back").succeeds();
+    let all = net.cluster.operator().unwrap().applications().unwrap().unwrap();
+    let homes = Vec::from_iter(all.iter().map(|app| (&*app.name, &*app.node)));
+    assert_eq!(homes, [("alice", "n0"), ("bob", "n2"), ("carol", "n4"), ("dave", "n3")]);
+
+    let mut pair = net.pair();
+    pair.rekey().await;
+    net.kill("n0");
+    net.run("admin evacuate n0 --to n1").fails(1, "--stopped");
+    pair.master = net.app("alice");
+    assert_eq!(pair.master.enc_keys_status("bob").await, Some(503));
+    net.run("admin evacuate n0 --to n1 --stopped").succeeds();
+    pair.rekey().await;
+}
