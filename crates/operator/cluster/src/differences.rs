@@ -98,7 +98,7 @@ pub(crate) fn of_applications(old: &[Application], new: &[Application]) -> Vec<D
         match was.filter(|was| !was.revoked && !is_revoked_anew) {
             _ if app.revoked => {}
             Some(was) => {
-                let Application { node, moved_from, evacuated_from, .. } = app.clone();
+                let Application { node, moved_from, evacuated_from, recovery_since, .. } = app.clone();
                 if was.node != node {
                     found.push(Difference::new(format!("move {subject} from {:?} to {node:?}", was.node)));
                 } else if was.evacuated_from != evacuated_from {
@@ -108,7 +108,7 @@ pub(crate) fn of_applications(old: &[Application], new: &[Application]) -> Vec<D
                         "record how high the IDs of {subject} got before it moved"
                     )));
                 }
-                found.extend(of_members(&subject, &Application { node, moved_from, evacuated_from, ..was.clone() }, app));
+                found.extend(of_members(&subject, &Application { node, moved_from, evacuated_from, recovery_since, ..was.clone() }, app));
             }
             None => {
                 let plain =
@@ -116,6 +116,7 @@ pub(crate) fn of_applications(old: &[Application], new: &[Application]) -> Vec<D
                 let plain = Application {
                     only_certs: app.only_certs.clone(),
                     revoked_before: app.revoked_before,
+                    recovery_since: app.recovery_since,
                     moved_from: app.moved_from.clone(),
                     ..plain
                 };

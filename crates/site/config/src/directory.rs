@@ -17,6 +17,9 @@ pub struct Application {
     /// The node that takes it over if its home is lost.
     #[serde(default, skip_serializing_if = "is_default")]
     pub recovery: Option<String>,
+    /// When its present stay with that recovery site began, in Unix milliseconds. It only rises.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub recovery_since: u64,
     /// The home that it is to go back to. Nodes do not use this.
     #[serde(default, skip_serializing_if = "is_default")]
     pub evacuated_from: Option<String>,

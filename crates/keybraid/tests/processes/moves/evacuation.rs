@@ -92,7 +92,7 @@ async fn five_thousand_applications_leave_a_dead_site_and_come_back() {
 #[tokio::test]
 async fn only_those_that_were_evacuated_come_back_and_a_silent_node_needs_the_operators_word() {
     let mut net = Net::start(&ring(5, 80.0)).await;
-    net.run("admin enrol carol --node n0").succeeds();
+    net.run("admin enrol carol --node n0 --recovery n3").succeeds();
     net.run("admin enrol dave --node n1 --recovery n1").fails(2, "other than its own");
     net.run("admin enrol dave --node n1 --recovery nowhere").fails(2, "nowhere");
     for change in ["enrol dave --node n1", "evacuate n0 --to n1", "move carol --node n4", "evacuate n1 --to n3"] {
@@ -102,6 +102,9 @@ async fn only_those_that_were_evacuated_come_back_and_a_silent_node_needs_the_op
     let all = net.cluster.operator().unwrap().applications().unwrap().unwrap();
     let homes = Vec::from_iter(all.iter().map(|app| (&*app.name, &*app.node)));
     assert_eq!(homes, [("alice", "n0"), ("bob", "n2"), ("carol", "n4"), ("dave", "n3")]);
+
+    // Her recovery site may have served her during any stay.
+    assert!(all[2].moved_from.iter().map(|stay| &stay.node).eq(["n0", "n3", "n1", "n3"]));
 
     let mut pair = net.pair();
     pair.rekey().await;

@@ -10,7 +10,7 @@ use keybraid_model::{App, check_name, normal_name};
 
 use super::Deployment;
 use super::apply::{cap_of, peers_of, terms_set_by_commands};
-use super::moves::relocate;
+use super::moves::{begin_stay, set_recovery};
 use crate::IdentityFiles;
 
 impl Deployment {
@@ -64,10 +64,11 @@ impl Deployment {
             Some(old) => {
                 ensure!(old.revoked, "{:?} is already enrolled, at {:?}", old.name, old.node);
                 // Its pairs' IDs must go on rising, but the keys of its old homes are not the newcomer's.
-                relocate(old, entry.node.clone());
+                begin_stay(old, entry.node.clone(), entry.recovery.clone());
                 old.moved_from.iter_mut().for_each(|stay| stay.revoked = true);
                 *old = Application {
                     moved_from: std::mem::take(&mut old.moved_from),
+                    recovery_since: old.recovery_since,
                     only_certs: Some(Vec::new()),
                     revoked_before: old.times_revoked(),
                     ..entry
@@ -156,7 +157,7 @@ impl Deployment {
     }
 }
 
-fn with_terms(entry: Application, app: App) -> Application {
+fn with_terms(mut entry: Application, app: App) -> Application {
     let App {
         name,
         priority,
@@ -168,6 +169,7 @@ fn with_terms(entry: Application, app: App) -> Application {
         max_bits_per_s,
         peers,
     } = app;
+    set_recovery(&mut entry, recovery);
     Application {
         name,
         priority,
@@ -175,7 +177,6 @@ fn with_terms(entry: Application, app: App) -> Application {
         refuse_single_path,
         accept_single_path,
         short_keys,
-        recovery,
         max_bits_per_s,
         peers,
         ..entry

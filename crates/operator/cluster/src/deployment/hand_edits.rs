@@ -6,7 +6,7 @@ use keybraid_config::{Application, Revocations, SharedFile};
 use keybraid_core::NodeId;
 
 use super::Deployment;
-use super::moves::relocate;
+use super::moves::{relocate, set_recovery};
 use crate::layout::PAIRS;
 
 impl Deployment {
@@ -56,7 +56,8 @@ impl Deployment {
                 saved.name
             );
             relocate(&mut saved, edited.node.clone());
-            edited.moved_from = saved.moved_from;
+            set_recovery(&mut saved, edited.recovery.clone());
+            (edited.moved_from, edited.recovery_since) = (saved.moved_from, saved.recovery_since);
         }
         let (path, count) = (self.layout.applications(), lost.len());
         lost.first().map_or(Ok(()), |first| {

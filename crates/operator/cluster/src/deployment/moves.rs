@@ -1,6 +1,7 @@
 //! Moving an application, and recording when its old node has stopped issuing keys to it.
 
 use std::collections::HashMap;
+use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use keybraid_config::{Application, FormerHome, NodeSettings};
@@ -134,7 +135,26 @@ impl Deployment {
 
 pub(super) fn relocate(application: &mut Application, node: String) {
     if application.node != node {
-        let left = std::mem::replace(&mut application.node, node);
-        application.moved_from.push(FormerHome { node: left, ceiling: None, revoked: false, debt: None });
+        begin_stay(application, node, application.recovery.clone());
+    }
+}
+
+pub(super) fn set_recovery(application: &mut Application, recovery: Option<String>) {
+    if application.recovery != recovery {
+        begin_stay(application, application.node.clone(), recovery);
+    }
+}
+
+/// The last one ends by way of its recovery site, which may have served it without this directory's knowledge.
+pub(super) fn begin_stay(application: &mut Application, node: String, recovery: Option<String>) {
+    for next in std::mem::replace(&mut application.recovery, recovery).into_iter().chain([node]) {
+        if application.node != next {
+            let left = std::mem::replace(&mut application.node, next);
+            application.moved_from.push(FormerHome { node: left, ceiling: None, revoked: false, debt: None });
+        }
+    }
+    if application.recovery.is_some() {
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        application.recovery_since = unix_ms.max(application.recovery_since.saturating_add(1));
     }
 }
