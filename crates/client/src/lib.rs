@@ -193,7 +193,8 @@ impl Client {
         let request = request.with_idempotency_key(&token.to_string());
         let (deadline, mut pause, mut earlier) = (Instant::now() + self.deadline, FIRST_PAUSE, None);
         loop {
-            let attempt = timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), self.sites.ask(&request));
+            let attempt =
+                timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), self.sites.ask(&request));
             let mut wait = pause;
             let error = match attempt.await {
                 Ok(Ok(reply)) => {

@@ -33,7 +33,10 @@ impl Sites {
     }
 
     pub fn into_connections(self) -> impl Iterator<Item = Connection> {
-        self.pools.into_iter().flat_map(|pool| std::mem::take(&mut *pool.idle())).flat_map(Site::into_connections)
+        self.pools
+            .into_iter()
+            .flat_map(|pool| std::mem::take(&mut *pool.idle()))
+            .flat_map(Site::into_connections)
     }
 
     pub async fn ask(&self, request: &Request) -> Outcome {
@@ -59,7 +62,9 @@ impl Sites {
         let later = match standing(&earlier) {
             Standing::Serves => return earlier,
             // It may be about to serve, so a site that has burnt must not hold up the next try.
-            Standing::CatchingUp => timeout(2 * SUSPECT_AFTER, rest).await.unwrap_or_else(|late| Err(late.into())),
+            Standing::CatchingUp => {
+                timeout(2 * SUSPECT_AFTER, rest).await.unwrap_or_else(|late| Err(late.into()))
+            }
             _ => rest.await,
         };
         if standing(&later) > standing(&earlier) { later } else { earlier }

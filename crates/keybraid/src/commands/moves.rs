@@ -66,7 +66,9 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: &Stoppe
         let remark = match finding.sole_copies {
             _ if stay.is_shut_out => continue,
             Some(0) => continue,
-            Some(_) => format!("{old:?} may have the only copy of some keys: keep it running until they are collected."),
+            Some(_) => format!(
+                "{old:?} may have the only copy of some keys: keep it running until they are collected."
+            ),
             None => format!(
                 "keys that only {old:?} and other lost nodes held cannot be collected unless one comes back. \
                  Once those are retired, each that is asked for is recorded in the audit trail of {new:?}."

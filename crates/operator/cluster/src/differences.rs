@@ -108,7 +108,11 @@ pub(crate) fn of_applications(old: &[Application], new: &[Application]) -> Vec<D
                         "record how high the IDs of {subject} got before it moved"
                     )));
                 }
-                found.extend(of_members(&subject, &Application { node, moved_from, evacuated_from, recovery_since, ..was.clone() }, app));
+                found.extend(of_members(
+                    &subject,
+                    &Application { node, moved_from, evacuated_from, recovery_since, ..was.clone() },
+                    app,
+                ));
             }
             None => {
                 let plain =

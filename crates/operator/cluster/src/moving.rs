@@ -36,8 +36,11 @@ impl Operator {
         off: &[MachineId],
     ) -> Result<Vec<Finding>> {
         let left: BTreeSet<_> = stays.iter().map(|stay| stay.node).collect();
-        let (old, mut others): (Vec<_>, Vec<_>) =
-            self.map.machines().filter(|it| !off.contains(it)).partition(|machine| left.contains(&machine.node));
+        let (old, mut others): (Vec<_>, Vec<_>) = self
+            .map
+            .machines()
+            .filter(|it| !off.contains(it))
+            .partition(|machine| left.contains(&machine.node));
         let running =
             self.each(&old, async |machine| self.machine_status(machine).await.map(|_| machine)).await;
         // One that refuses the change shows as much in its testimony.

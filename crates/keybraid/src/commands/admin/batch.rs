@@ -133,7 +133,9 @@ pub async fn make(mut changes: Vec<(Option<usize>, Change)>, dir: &Path, manner:
                     files.key.display()
                 ));
             }
-            Change::Move { name, stopped: true, .. } => _ = publication.stopped.applications.insert(name.clone()),
+            Change::Move { name, stopped: true, .. } => {
+                _ = publication.stopped.applications.insert(name.clone())
+            }
             _ => {}
         }
         let edited = change::edit(&mut deployment, change, &mut None, manner.force);

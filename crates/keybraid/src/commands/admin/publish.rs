@@ -127,8 +127,11 @@ impl Publication {
             return Ok(again.context(Begun)? && failures.is_empty());
         }
         let mut absent = self.mention_bundles(deployment);
-        let is_off = |name: &String| deployment.machine_id(name).is_ok_and(|it| self.stopped.machines.contains(&it));
-        if self.stopped.node.is_some() { absent.extend(self.machines.iter().map(|(name, _)| name.clone()).filter(is_off)); }
+        let is_off =
+            |name: &String| deployment.machine_id(name).is_ok_and(|it| self.stopped.machines.contains(&it));
+        if self.stopped.node.is_some() {
+            absent.extend(self.machines.iter().map(|(name, _)| name.clone()).filter(is_off));
+        }
         let settled = moves::settle(deployment, offline, &self.stopped).await;
         let is_settled = settled.map_err(|cause| failures.push(cause)).unwrap_or(false);
         let sent = if offline { Ok(true) } else { send(deployment, &absent, survey).await };

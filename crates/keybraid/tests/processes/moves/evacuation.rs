@@ -95,7 +95,9 @@ async fn only_those_that_were_evacuated_come_back_and_a_silent_node_needs_the_op
     net.run("admin enrol carol --node n0 --recovery n3").succeeds();
     net.run("admin enrol dave --node n1 --recovery n1").fails(2, "other than its own");
     net.run("admin enrol dave --node n1 --recovery nowhere").fails(2, "nowhere");
-    for change in ["enrol dave --node n1", "evacuate n0 --to n1", "move carol --node n4", "evacuate n1 --to n3"] {
+    for change in
+        ["enrol dave --node n1", "evacuate n0 --to n1", "move carol --node n4", "evacuate n1 --to n3"]
+    {
         net.run(&format!("admin {change}")).succeeds();
     }
     net.run("admin evacuate n0 --back").succeeds();

@@ -30,7 +30,8 @@ impl Deployment {
         };
         let (mut nodes, pairs): (Vec<Node>, _) = (in_service.iter().map(node).collect(), self.pair_names()?);
         for app in self.applications.iter().filter(|app| !app.revoked && !pairs.contains(&app.name)) {
-            let home = self.node_id(self.usual_home(app)).with_context(|| format!("`move` {:?} first", app.name))?;
+            let home =
+                self.node_id(self.usual_home(app)).with_context(|| format!("`move` {:?} first", app.name))?;
             nodes[places[&home].index()].apps.push(self.terms_of(app));
         }
         let mut links = self.saved_links()?;

@@ -181,8 +181,13 @@ impl Deployment {
         if let Some(app) = self.applications.iter().find(|app| app.node == name && !app.revoked) {
             bail!("{name:?} still serves {:?}; move or revoke its applications first", app.name);
         }
-        if let Some(app) = self.applications.iter().find(|app| app.recovery.as_ref() == Some(&name) && !app.revoked) {
-            bail!("{name:?} is the recovery site of {:?}; `apply` a file that names another, or none, first", app.name);
+        if let Some(app) =
+            self.applications.iter().find(|app| app.recovery.as_ref() == Some(&name) && !app.revoked)
+        {
+            bail!(
+                "{name:?} is the recovery site of {:?}; `apply` a file that names another, or none, first",
+                app.name
+            );
         }
         self.take_out_of_service(node)
     }
