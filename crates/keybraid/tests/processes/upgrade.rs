@@ -363,7 +363,7 @@ async fn lose_a_disk_after_the_upgrade(released: Released) {
     released.assert_is_collected(&key).await;
 }
 
-/// Its keepers still have the shares that the release gave them.
+/// Its keepers still have the shares and memos that the release gave them.
 #[tokio::test]
 async fn and_a_disk_that_is_lost_before_its_first_start() {
     let released = Released::signed("format-5", "127.0.45.1").await;
@@ -371,8 +371,39 @@ async fn and_a_disk_that_is_lost_before_its_first_start() {
     let _links = released.start("links", "links");
     let _nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
 
+    let waiting = released.json("waiting.jsonl");
+    let (alice, retry) = (released.app(&"alice".into()), Request::enc_keys("bob", 2, 512));
+    let retry = retry.with_idempotency_key("waiting");
+    let again = once_recovered(async || alice.send(&retry).await?.keys()).await.unwrap().keys;
+    assert_eq!(again.len(), 2);
+    for (again, then) in again.iter().zip(&waiting[3..5]) {
+        assert_eq!(again.id.to_string(), then["key_ID"]);
+        assert_eq!(BASE64_STANDARD.encode(again.bytes.expose()), then["key"]);
+    }
+    for key in &waiting {
+        released.assert_is_collected(key).await;
+    }
+}
+
+/// As if it were a copy from just before the key's issue, with no stamp in between.
+#[tokio::test]
+async fn and_one_that_is_too_recent_for_its_witnesses_to_call_old() {
+    let released = Released::signed("format-5", "127.0.45.1").await;
+    let machine = released.path("machines/west");
+    let config = keybraid_config::Loaded::read(&machine.join("node.toml")).unwrap().core;
+    let key = std::fs::read(machine.join("storage.key")).unwrap();
+    let (store, records) =
+        Store::open_for(Some(&config), &machine.join("data"), &key, Retention::default()).unwrap();
+    let is_within_node =
+        |name: &[u8]| matches!(name, [5 | 11 | 19, source, destination, ..] if source == destination);
+    let writes = records.into_iter().filter(|(name, _)| is_within_node(name)).map(|(name, _)| (name, None));
+    store.commit(&keybraid_core::Batch { writes: writes.collect(), audit: Vec::new() }).unwrap();
+    drop(store);
+    let _links = released.start("links", "links");
+    let _nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
+
     let key = released.json("waiting.jsonl").into_iter().find(|key| key["slave"] == "carol").unwrap();
-    keybraid_bugs::open_bug_async("L200", "not found", released.assert_is_collected(&key)).await;
+    released.assert_is_collected(&key).await;
 }
 
 /// Format 4 does not say how often a key's names had been revoked, which is not to say never.

@@ -80,10 +80,9 @@ fn the_seeds_of_l77_l78_s70_and_t6_pass() {
 }
 
 #[test]
-fn a_wrapped_key_would_outlive_its_recorder_too() {
-    for seed in [20_012_010, 4_398_066_512_103] {
-        let mut summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
-        open_bug_seed("L235", "got NotFound", seed, &mut summary.failures);
+fn the_seeds_of_l235_pass() {
+    for seed in [20_012_010, 4_398_066_512_103, 4_398_066_518_285] {
+        let summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
         assert!(summary.failures.is_empty(), "{summary}");
     }
 }

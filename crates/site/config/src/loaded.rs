@@ -235,6 +235,7 @@ impl Loaded {
             self.directory.revoke(&self.revoked.applications);
         }
         self.drop_retired_links();
+        self.recall_former_links();
         // Further revocations are no mere amendment, and `only_amends` goes by whether the map is shared.
         Arc::make_mut(&mut self.core.topology);
         let (certs, grants) = (&self.revoked.certs, &self.revoked.withdrawn.grants);
@@ -273,6 +274,14 @@ impl Loaded {
             let mut new = Topology::new(links.collect(), drained.collect());
             (new.retired, new.guarantees) = (old.retired.clone(), old.guarantees.clone());
             self.core.topology = Arc::new(new);
+        }
+    }
+
+    fn recall_former_links(&mut self) {
+        let ended = self.revoked.withdrawn.links.iter().chain(&self.revoked.withdrawn.pads);
+        let former = ended.filter_map(|([a, b], _)| Some(keybraid_core::LinkEnds::new(*self.ids.get(a)?, *self.ids.get(b)?))).collect();
+        if self.core.topology.former_links != former {
+            Arc::make_mut(&mut self.core.topology).former_links = former;
         }
     }
 

@@ -60,6 +60,8 @@ pub(crate) enum Record {
     Pledge(StockId),
     /// The revocation counts when a disk of this node first left format 4.
     Upgraded,
+    /// What a source has left beside this key.
+    Deposit(StockId, KeyId),
 }
 
 impl Record {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::planted::{self, Bug};
 use crate::pool::Ruling;
-use crate::view::register::{Member, Recorders, View, Witness};
+use crate::view::register::{Member, Memos, Recorders, View, Witness};
 use crate::wire::{Incarnation, Position};
 use crate::{MachineId, NodeId, serials};
 
@@ -38,6 +38,9 @@ pub(crate) struct Keeping {
     pub position: Position,
     /// The second member has stored every fact.
     pub is_whole: bool,
+    pub lacks_mask: bool,
+    /// The leader has had a mask for longer than any key lasts.
+    pub has_outlived_memos: bool,
 }
 
 pub(crate) struct Draft {
@@ -59,11 +62,18 @@ impl Witness {
 }
 
 impl Recorders {
-    fn successors(&self, Keeping { recorder, position, is_whole }: Keeping) -> Self {
+    fn successors(&self, keeping: Keeping, is_disk_behind: bool) -> Self {
+        let Keeping { recorder, position, is_whole, .. } = keeping;
+        let memos = match self.memos {
+            _ if keeping.has_outlived_memos => Memos::Ended,
+            Memos::Ended if keeping.lacks_mask => Memos::Spare,
+            Memos::Spare if is_disk_behind => Memos::Needed,
+            same => same,
+        };
         let former = self.former.iter().copied().chain(self.member.map(|it| (it.machine, position)));
         let is_needed =
             |(it, _): &(MachineId, Position)| !is_whole && Some(*it) != recorder.map(|it| it.machine);
-        Self { member: recorder, former: former.filter(is_needed).collect() }
+        Self { member: recorder, former: former.filter(is_needed).collect(), memos }
     }
 }
 
@@ -98,13 +108,14 @@ impl View {
         assert!(base >= self.base, "invariant 4: a base never falls");
         assert!(serials.end >= self.serials.end, "invariant 6: serials never fall");
         assert!(draft.follower.and(draft.keeping.recorder).is_none(), "a view has at most two members");
-        let recorders = self.recorders.successors(match draft.aim {
-            Aim::Renew { .. } => draft.keeping,
-            Aim::Lead { .. } => {
+        let recorders = match draft.aim {
+            Aim::Renew { .. } => self.recorders.successors(draft.keeping, false),
+            Aim::Lead { disk, .. } => {
                 let position = Position { incarnation: Incarnation { nonce: 0, ..name }, commits: 0 };
-                Keeping { position, is_whole: false, ..draft.keeping }
+                let keeping = Keeping { position, is_whole: false, ..draft.keeping };
+                self.recorders.successors(keeping, disk.position < self.base)
             }
-        });
+        };
         let Draft { leader, follower, machines, witnesses, .. } = draft;
         let (leader, followers) = (Some(leader), Vec::from_iter(follower));
         Self { name, lineage: self.lineage, leader, followers, machines, witnesses, base, serials, recorders }

@@ -5,6 +5,7 @@
 use crate::Micros;
 use crate::facts::{Fate, Ticket};
 use crate::journal::Journal;
+use crate::view::register::Memos;
 
 /// The second member of the node's view, which shows that no copy of this run serves too.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,6 +22,7 @@ pub(crate) enum Second {
 pub(crate) struct Tenure {
     may_grant: bool,
     disk_may_be_old: bool,
+    memos: Memos,
     second: Second,
     needs_second: bool,
     has_standby: bool,
@@ -39,6 +41,10 @@ impl Tenure {
     /// No witness has spoken for the disk yet, or one has shown it to be old.
     pub fn disk_may_be_old(&self) -> bool {
         self.disk_may_be_old
+    }
+
+    pub fn memos(&self) -> Memos {
+        self.memos
     }
 
     /// No second member confirms its replies, so nothing else shows that no copy of it serves too.
@@ -85,6 +91,7 @@ impl Tenure {
         Self {
             may_grant: false,
             disk_may_be_old: true,
+            memos: Memos::Ended,
             second: Second::Lacking,
             needs_second: false,
             has_standby: false,
@@ -100,6 +107,10 @@ impl Tenure {
 
     pub fn set_disk_may_be_old(&mut self, may_be_old: bool) {
         self.disk_may_be_old = may_be_old;
+    }
+
+    pub fn set_memos(&mut self, memos: Memos) {
+        self.memos = memos;
     }
 
     /// Returns whether any call may now go on.

@@ -23,6 +23,8 @@ pub struct Topology {
     drained: BTreeSet<NodeId>,
     /// The nodes that an operator has removed for good. One that only has no links may still hold keys.
     pub retired: BTreeSet<NodeId>,
+    /// The links that earlier maps had. Either end may still keep pads of the other's keys.
+    pub former_links: BTreeSet<LinkEnds>,
     pub guarantees: Guarantees,
 }
 
@@ -55,6 +57,14 @@ impl Topology {
 
     pub fn link_index(&self, a: NodeId, b: NodeId) -> Option<usize> {
         self.neighbours(a).iter().find(|(peer, _)| *peer == b).map(|(_, index)| *index)
+    }
+
+    /// Its neighbours and its former ones, without those that are retired.
+    pub(crate) fn ever_linked_to(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let former = self.former_links.iter().filter(|ends| ends.leader == node || ends.follower == node);
+        let former = former.flat_map(|ends| [ends.leader, ends.follower]);
+        let all = self.neighbours(node).iter().map(|(peer, _)| *peer).chain(former);
+        all.filter(|peer| *peer != node && !self.retired.contains(peer)).collect()
     }
 
     /// Whether the two have a link, and a path that avoids it.

@@ -23,7 +23,17 @@ impl Settings {
         self.restored.map_or(self.latest(), |place| &self.given[place].1)
     }
 
-    fn give(&mut self, now: Micros, config: Config) {
+    /// A map lists the links that have been removed, as `admin` has it.
+    fn give(&mut self, now: Micros, mut config: Config) {
+        let before = &self.latest().topology;
+        if !std::sync::Arc::ptr_eq(before, &config.topology) {
+            let ends = before.links().iter().map(|link| link.ends);
+            let removed = ends.filter(|ends| config.topology.link_index(ends.leader, ends.follower).is_none());
+            let former_links = removed.chain(before.former_links.iter().copied()).collect();
+            if config.topology.former_links != former_links {
+                std::sync::Arc::make_mut(&mut config.topology).former_links = former_links;
+            }
+        }
         self.given.push((now, config));
     }
 

@@ -306,7 +306,8 @@ impl Active {
         if self.node.is_none() && (is_shared || self.is_alone()) {
             let start = parts.disk.for_node(parts.port.config.id, parts.port.has_partner())?;
             let Some((ledger, stored)) = start else { return Ok(()) };
-            let env = Env::new(parts.port.config.clone(), (parts.entropy)(), parts.port.now);
+            let mut env = Env::new(parts.port.config.clone(), (parts.entropy)(), parts.port.now);
+            env.tenure.set_memos(parts.election.view().recorders.memos);
             let mut node = Node::start(env, ledger, stored)?;
             node.inherit(std::mem::take(&mut parts.unissued), self.is_heir);
             self.term.iter_mut().for_each(|term| term.tell(parts, &mut node));

@@ -33,6 +33,7 @@ impl Term {
 
     /// Call before each poll of the node, so that a ruling is in the first commit that names the new lineage.
     pub fn tell(&mut self, parts: &mut Parts, node: &mut Node) {
+        node.set_memos(parts.election.view().recorders.memos);
         if self.told.is_none() {
             parts.recall.end().iter().for_each(|(name, value)| node.recall(parts.port.now, name, value));
         }

@@ -26,6 +26,7 @@ impl Node {
             | Record::Reserve(..)
             | Record::Frozen(_)
             | Record::Deed(..)
+            | Record::Deposit(..)
             | Record::Regular(_)
             | Record::Pledge(_)
             | Record::Watermark(_)

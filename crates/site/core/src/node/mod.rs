@@ -279,6 +279,7 @@ impl Node {
     /// Its machine leads this view. The first one admits the node, and judges the `disk` that it started from.
     pub(crate) fn on_view(&mut self, now: Now, view: &View, disk: Place, has_abandoned_list: bool) {
         self.set_time(now);
+        self.stocks.common.ledger.reclaiming.on_view(&self.env, view.serials.start);
         let serials = &mut self.stocks.common.serials;
         for ruling in self.standing.on_view(&mut self.env, serials, (view, disk), has_abandoned_list) {
             self.apply(ruling);

@@ -20,6 +20,7 @@ impl Node {
             }
             Ok(Packet::Sealed(envelope)) if let Some(stock) = stock_of(envelope.channel) => {
                 self.service.news.from_peers = true;
+                self.service.news.of_this_node |= stocks.awaits_keepers();
                 stocks.on_envelope(env, carrier, stock, envelope, bytes)
             }
             Ok(Packet::Hello(hello)) if let Some(stock) = stock_of(hello.channel) => {
@@ -27,6 +28,10 @@ impl Node {
             }
             Ok(Packet::Booked { ticket, levels }) => stocks.on_booked(env, carrier, ticket, &levels),
             Ok(Packet::Hybrid(message)) => stocks.on_hybrid_message(env, from, message),
+            Ok(Packet::Reclaim(message)) => {
+                self.service.news.from_peers = true;
+                stocks.common.ledger.on_reclaim_message(env, from, message)
+            }
             Ok(Packet::Machine(_) | Packet::Editions(_)) | Err(Unreadable::UnknownKind) => {}
             packet => {
                 let Some(link) = carrier.link(from) else { return };

@@ -4,6 +4,7 @@ use super::Node;
 use crate::facts::{Facts, Ticket};
 use crate::journal;
 use crate::tenure::Second;
+use crate::view::register::Memos;
 use crate::wire::Place;
 use crate::{Micros, NodeId, Now};
 
@@ -29,6 +30,14 @@ impl Node {
     pub(crate) fn set_recorder(&mut self, recorder: Option<NodeId>) {
         self.facts().set_recorded(recorder.is_some());
         self.service.news.of_this_node = true;
+    }
+
+    pub(crate) fn set_memos(&mut self, memos: Memos) {
+        self.env.tenure.set_memos(memos);
+    }
+
+    pub(crate) fn has_outlived_memos(&self) -> bool {
+        self.stocks.common.ledger.reclaiming.has_outlived_memos(&self.env)
     }
 
     pub(crate) fn facts(&mut self) -> &mut Facts {

@@ -12,6 +12,7 @@ mod shipping;
 mod terms;
 
 use super::context::{Common, Context};
+use super::deposits::Depositor;
 use super::landing::Landing;
 use super::ledger::Ledger;
 use super::ledger_sync::{CLAIMS_PER_MESSAGE, LedgerSync};
@@ -43,6 +44,7 @@ pub(super) struct End {
     pub earlier_keys: KeyId,
     landing: Landing,
     pub ledger_sync: LedgerSync,
+    pub depositor: Depositor,
     bad_frame_until: Option<Micros>,
     /// How many of this node's blind callers the session has told the source of.
     blind_told: usize,
@@ -60,6 +62,7 @@ impl End {
             earlier_keys: KeyId::default(),
             landing: Landing::default(),
             ledger_sync: LedgerSync::default(),
+            depositor: Depositor::default(),
             bad_frame_until: None,
             blind_told: 0,
             opened_ahead: None,
@@ -178,6 +181,7 @@ impl End {
                         Message::Forwarding(message) => self.on_forwarding_message(cx, message),
                         Message::Terms(message) => self.on_terms_message(cx, message),
                         Message::Check(message) => self.on_check_message(cx, message),
+                        Message::Deposit(message) => self.depositor.on_message(cx.env, &mut cx.common.ledger, &mut self.shared, message),
                         Message::Link(_) | Message::Relay(_) | Message::Unknown => {}
                     }
                 }
@@ -197,6 +201,9 @@ impl End {
         (self.shared.unsent, self.shared.known_moves) = Default::default();
         self.earlier_keys = cx.common.ledger.account(self.shared.id).complete_to;
         self.blind_told = 0;
+        if self.source.is_some() {
+            self.depositor.open_session(&cx.common.ledger);
+        }
         self.shared.pool.open_session(&mut self.shared.channel);
         self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
     }
@@ -257,6 +264,7 @@ impl End {
             || !self.shared.unsent.is_empty()
             || self.ledger_sync.restoring.owes_any()
             || self.ledger_sync.is_waiting()
+            || self.depositor.is_waiting()
             || self.landing.lacks_waybills()
             || self.source.as_deref().is_some_and(Source::is_waiting)
             // Its secret may be waiting for a second path.
@@ -341,6 +349,9 @@ impl End {
             }
         }
         self.ledger_sync.compare(cx.env, cx.common, shared);
+        if self.ledger_sync.is_in_step() {
+            self.depositor.advance(cx.env, &mut cx.common.ledger, shared);
+        }
         match &mut self.source {
             Some(source) => {
                 source.advance(cx, shared, self.ledger_sync.may_bind() || self.opened_ahead.is_some())

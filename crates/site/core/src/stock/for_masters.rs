@@ -63,6 +63,7 @@ impl Stocks {
     /// What an earlier call with the same token got.
     pub fn replay(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
         let Some(call) = request.call() else { return Replay::New };
+        self.common.ledger.name_memos(env, request, call);
         let awaited = self.common.ledger.awaited_by(call);
         awaited.iter().for_each(|(stock, id)| self.ask_for(env, *stock, *id, !request.refuse_single_path));
         if !awaited.is_empty() {
@@ -76,6 +77,8 @@ impl Stocks {
             Some((stock, ids)) if self.awaits_wraps(env, request, stock, &ids) => {
                 Replay::Wait(WaitingFor::Key)
             }
+            Some((_, ids)) if !self.are_deposited(env, &ids) => Replay::Wait(WaitingFor::Answer),
+            None if let Some(what) = self.common.ledger.reclaiming.obstacle(env, request) => Replay::Wait(what),
             _ => self.common.ledger.replay(env, call, request.count),
         }
     }

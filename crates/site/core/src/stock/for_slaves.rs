@@ -119,7 +119,7 @@ impl Stocks {
     }
 
     /// Only its source knows of a key that has not been entered here. It may be a later one, or be for a home that this
-    /// node has not heard of. If the source is this node, a copy of it may know.
+    /// node has not heard of. If the source is this node, a copy of it or a keeper may know.
     fn may_be_bound_unheard(
         &mut self,
         env: &mut Env,
@@ -128,7 +128,7 @@ impl Stocks {
         since: Micros,
     ) -> bool {
         if inbound.source == env.me() {
-            return !env.tenure.confirm_since(since);
+            return !env.tenure.confirm_since(since) | self.common.ledger.reclaiming.may_turn_up(env, untagged);
         }
         let stocks = [inbound].into_iter().chain(StockId::of_guest(untagged));
         let mut accounts = stocks.filter_map(|stock| self.common.ledger.find_account(stock));

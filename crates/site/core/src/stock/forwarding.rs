@@ -380,7 +380,7 @@ fn copy_for(env: &Env, ledger: &Ledger, history: &History, id: KeyId) -> Option<
 }
 
 /// Holders send one another lost keys, so each could lack one in turn. Only the source shares every stock that the key
-/// could be in, and it says nothing until it knows what the other ends hold, and its recorder if the slave lived here.
+/// could be in, and it says nothing until it knows what the other ends hold, and its recorder and keepers if the slave lived here.
 fn absence(
     env: &mut Env,
     ledger: &mut Ledger,
@@ -390,7 +390,7 @@ fn absence(
 ) -> Option<Sighting> {
     let is_own = |stock: &StockId| stock.source == env.me() && stock.destination == env.me();
     let own = former_stocks(history, id).find(is_own);
-    if own.is_some_and(|own| !serials.is_leased() || ledger.awaits_pads((own, id.untagged()))) {
+    if own.is_some_and(|own| !serials.is_leased() || ledger.awaits_pads((own, id.untagged())) || ledger.reclaiming.may_turn_up(env, id.untagged())) {
         return None;
     }
     let is_sure = |stock: &StockId| stock.source == env.me() && ledger.would_hold(*stock, id.untagged());

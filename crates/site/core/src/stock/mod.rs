@@ -8,6 +8,7 @@
 mod bad_paths;
 mod check;
 mod context;
+mod deposits;
 mod destination;
 mod end;
 mod for_masters;
@@ -21,6 +22,7 @@ mod lots;
 mod one_copy;
 mod order;
 mod payload;
+mod reclaiming;
 mod regulars;
 mod restoring;
 mod rivals;
@@ -48,7 +50,7 @@ use crate::hybrid::Mixer;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::serials::{self, Serials};
-use crate::wire::{Booking, ChannelId, Envelope, Hello, HybridMessage, StockId, Ticket};
+use crate::wire::{Booking, ChannelId, Deed, Envelope, Hello, HybridMessage, StockId, Ticket};
 use crate::{AppName, Config, Grade, KeyId, Micros, Moves, NodeId, StockStatus};
 
 /// Bound keys that nobody has had, each with its destination.
@@ -60,6 +62,7 @@ pub(crate) struct Stocks {
     one_copy_since: one_copy::OneCopySince,
     bad_paths: bad_paths::BadPaths,
     passes: Option<wrapping::Passes>,
+    undeposited: deposits::Undeposited,
 }
 
 impl Stocks {
@@ -68,7 +71,7 @@ impl Stocks {
         let (table, seeker, events, one_copy_since) = Default::default();
         let (keepers, regulars) = Default::default();
         let common = Common { ledger, serials, seeker, keepers, regulars, events };
-        Self { table, common, bad_paths: Default::default(), one_copy_since, passes: None }
+        Self { table, common, bad_paths: Default::default(), one_copy_since, passes: None, undeposited: Default::default() }
     }
 
     /// Returns `None` if the record is damaged.
@@ -81,6 +84,7 @@ impl Stocks {
             }
             Record::Visit(_) => self.common.seeker.visits.load(env, value)?,
             Record::Deed(stock, id) => ledger.load_deed((stock, id), value)?,
+            Record::Deposit(stock, id) => ledger.load_deposit((stock, id), value)?,
             Record::Upgraded => ledger.load_upgrade(value)?,
             Record::Terms(stock) => ledger.load_terms(stock, value)?,
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
@@ -98,7 +102,7 @@ impl Stocks {
     /// Takes what a recorder was told. Returns `None` if it is damaged.
     pub fn recall(&mut self, env: &mut Env, record: Record, value: &[u8]) -> Option<()> {
         match record {
-            Record::Deed(stock, id) => self.common.ledger.recall(env, (stock, id), value),
+            Record::Deed(stock, id) => Deed::decode(value).map(|deed| self.common.ledger.recall(env, (stock, id), deed)),
             Record::Upgraded => self.common.ledger.recall_upgrade(env, value),
             _ => None,
         }
@@ -106,6 +110,10 @@ impl Stocks {
 
     pub fn bytes(&self, stock: StockId) -> u64 {
         self.table.get(stock).map_or(0, |end| end.bytes())
+    }
+
+    pub fn awaits_keepers(&self) -> bool {
+        !self.undeposited.is_empty()
     }
 
     pub fn has_any(&self) -> bool {
@@ -294,6 +302,7 @@ impl Stocks {
 
     /// At the start of a run, with what [`stop`](Self::stop) returned. No other run may be given that.
     pub fn inherit(&mut self, env: &mut Env, unissued: Unissued, is_heir: bool) {
+        self.common.ledger.reclaiming.is_heir = is_heir;
         self.table.each(|end| {
             end.inherit_pledge(env, &mut self.common.ledger, is_heir);
             false
@@ -347,6 +356,7 @@ impl Stocks {
         self.table.each(|end| end.tick(env, &self.common.ledger));
         self.review_copies(env);
         self.bad_paths.tick(env);
+        self.undeposited.retain(|_, deadline| env.now < *deadline);
     }
 
     pub fn expire(&mut self, env: &mut Env) {

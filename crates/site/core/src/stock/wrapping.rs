@@ -157,6 +157,7 @@ impl Stocks {
                 pads.into_iter().for_each(|(stock, id)| ledger.finish(env, stock, id, Ending::Unused));
             }
         }
+        self.are_deposited(env, &Vec::from_iter(keys.iter().map(|(_, id)| *id)));
         let bytes = keys.len() * order.request.key_bytes as usize;
         self.passes.iter_mut().for_each(|passes| passes.wrapped_bytes += bytes);
     }

@@ -40,6 +40,17 @@ pub struct Issued {
     pub retry: Option<RetryToken>,
 }
 
+impl Issued {
+    /// A **memo** ties a key to a token, and has neither the pair nor the tag. Store format 5 kept them at destinations.
+    pub fn memo(untagged: KeyId, token: RetryToken) -> Self {
+        Self { id: untagged, master: "".into(), slave: "".into(), retry: Some(token) }
+    }
+
+    pub(crate) fn is_memo(&self) -> bool {
+        self.slave.is_empty() && self.retry.is_some()
+    }
+}
+
 /// A key between two applications of one node, in a form that says nothing of it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Wrap {
@@ -64,12 +75,43 @@ impl Deed {
         Self { seal: facts.seal(untagged, tag_key), facts }
     }
 
+    /// Of a key that is the XOR of its pads, and that only their keepers know of. Each seals its half under its own pad's
+    /// tag key, and names that pad once for each that the key has.
+    pub fn half(untagged: KeyId, tag_key: &[u8], facts: Facts) -> Self {
+        Self { seal: facts.call_only().seal(untagged, tag_key), facts }
+    }
+
+    /// The token that it ties its key to, and whose that is.
+    pub(crate) fn call(&self) -> Option<(RetryToken, Revoked)> {
+        Some((self.facts.issued.as_ref()?.retry?, self.facts.revoked))
+    }
+
+    pub(crate) fn is_half(&self) -> bool {
+        self.facts
+            .wrap
+            .as_ref()
+            .is_some_and(|wrap| matches!(wrap.pads[..], [first, second] if first == second))
+    }
+
+    /// Both must be halves.
+    pub(crate) fn join(&mut self, other: &Self) {
+        self.seal.iter_mut().zip(other.seal).for_each(|(sum, byte)| *sum ^= byte);
+        let (facts, other) = (&mut self.facts, &other.facts);
+        facts.wrap.iter_mut().zip(&other.wrap).for_each(|(wrap, other)| wrap.pads[1] = other.pads[0]);
+        facts.single_path |= other.single_path;
+        facts.read_under.extend(&other.read_under);
+    }
+
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         decode(bytes).ok()
     }
 }
 
 impl Facts {
+    pub(crate) fn call_only(&self) -> Self {
+        Self { issued: self.issued.clone(), revoked: self.revoked, ..Self::default() }
+    }
+
     pub(crate) fn seal(&self, untagged: KeyId, tag_key: &[u8]) -> [u8; 16] {
         // No ID begins with this byte, so no seal is a tag.
         let seal = mac(tag_key, &[&[0xff], untagged.0.as_bytes(), &encode(self)]);

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::binding::BindingMessage;
 use super::check::CheckMessage;
+use super::deposits::DepositMessage;
 use super::forwarding::ForwardingMessage;
 use super::ledger::LedgerMessage;
 use super::link::LinkMessage;
@@ -30,4 +31,5 @@ pub enum Message {
     Forwarding(ForwardingMessage),
     Terms(TermsMessage),
     Check(CheckMessage),
+    Deposit(DepositMessage),
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::channel::{Body, Envelope};
 use super::deeds::{Deed, Place};
+use super::deposits::ReclaimMessage;
 use super::editions::EditionsMessage;
 use super::hello::Hello;
 use super::hybrid::HybridMessage;
@@ -44,6 +45,7 @@ pub enum Packet {
     /// Like [`LinkMessage::Name`](super::LinkMessage::Name) and its answer, for a seed.
     SeedNamed(Naming),
     SeedRecorded(Recorded),
+    Reclaim(ReclaimMessage),
 }
 
 impl Packet {

@@ -4,6 +4,7 @@
 //! converts its own note, and a later stamp gives a later name. So a witness that knows of a later disk still shows
 //! this one to be old.
 
+use keybraid_core::view::register::Memos;
 use keybraid_core::{MachineId, NodeId, RecordKey, Secret};
 use serde::de::DeserializeOwned;
 
@@ -98,7 +99,7 @@ fn first_view(
     let list = roster.into_iter().flat_map(|(_, list, _)| list);
     let witnesses = Vec::from_iter(list.map(|witness| (MachineId::first(witness), None::<u64>)));
     let (lineage, leader, followers) = (0u64, None::<()>, Vec::<()>::new());
-    let (serials, recorders) = ((0u64, note.serial_ceiling), (None::<()>, Vec::<()>::new()));
+    let (serials, recorders) = ((0u64, note.serial_ceiling), (None::<()>, Vec::<()>::new(), Memos::Spare));
     let view = (name, lineage, leader, followers, machines, witnesses, base, serials, recorders);
     let (promised, accepted) = ((0u64, 0u64), None::<()>);
     record((NOTE, node), (view, promised, accepted))

@@ -2,6 +2,7 @@
 //!
 //! A deed is believed only once its key is whole, and so its seal can be checked. Until then it is **parked**.
 //! The deed of a key with a token outlives the key, on this disk too, until the token is free.
+//! A [memo](Issued::memo) stays parked beside its key, until a retry brings the pair's names.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,15 +11,16 @@ use subtle::ConstantTimeEq;
 use super::key::Call;
 use super::wraps::Unwrapped;
 use super::{Ending, HeldKey, Ledger, Promise, State, StoredKey};
-use crate::KeyId;
 use crate::env::Env;
 use crate::journal::Record;
-use crate::wire::{Deed, Facts, Issued, Place, StockId, Wrap};
+use crate::view::register::Memos;
+use crate::wire::{Deed, Deposit, Facts, Issued, Place, StockId, Wrap};
+use crate::{IssueRequest, KeyId, encoding};
 
-fn deed_of(untagged: KeyId, stored: &StoredKey) -> Deed {
-    let facts = Facts {
-        issued: stored.issued.clone(),
-        revoked: stored.revoked,
+fn facts_of(stored: &StoredKey, memo: Option<&Facts>) -> Facts {
+    Facts {
+        issued: memo.map_or(&stored.issued, |memo| &memo.issued).clone(),
+        revoked: memo.map_or(stored.revoked, |memo| memo.revoked),
         refuses_single_path: stored.refuses_single_path,
         is_renewed: stored.promise == Promise::Renewed,
         is_in_reply: stored.stage.may_be_delivered(),
@@ -28,12 +30,11 @@ fn deed_of(untagged: KeyId, stored: &StoredKey) -> Deed {
         is_hybrid: stored.is_hybrid,
         wrap: stored.wrap.clone(),
         is_unseen: stored.promise == Promise::Unseen,
-    };
-    Deed::sealed(untagged, &stored.tag_key.0, facts)
+    }
 }
 
-fn call_of(Deed { facts, .. }: &Deed) -> Option<Call> {
-    Some((facts.issued.as_ref()?.retry?, facts.revoked))
+fn is_sealed(untagged: KeyId, Deed { seal, facts }: &Deed, key: &StoredKey) -> bool {
+    seal.ct_eq(&facts.seal(untagged, &key.tag_key.0)).into()
 }
 
 fn pads_of(deed: &Deed) -> impl Iterator<Item = Place> {
@@ -50,14 +51,14 @@ pub(crate) struct Parked {
 impl Parked {
     fn insert(&mut self, place: Place, deed: Deed) {
         self.remove(place);
-        self.by_call.extend(call_of(&deed).map(|call| (call, place)));
+        self.by_call.extend(deed.call().map(|call| (call, place)));
         self.by_pad.extend(pads_of(&deed).map(|pad| (pad, place)));
         self.deeds.insert(place, deed);
     }
 
     fn remove(&mut self, place: Place) -> Option<Deed> {
         let deed = self.deeds.remove(&place)?;
-        call_of(&deed).into_iter().for_each(|call| _ = self.by_call.remove(&(call, place)));
+        deed.call().into_iter().for_each(|call| _ = self.by_call.remove(&(call, place)));
         pads_of(&deed).for_each(|pad| _ = self.by_pad.remove(&pad));
         Some(deed)
     }
@@ -79,6 +80,17 @@ impl Parked {
             self.by_pad.range(first..).next().map(|it| it.0),
         ];
         next.into_iter().flatten().any(|place| place.0 == stock)
+    }
+
+    /// The one that is sealed under this key.
+    fn memo(&self, place: Place, key: &StoredKey) -> Option<&Facts> {
+        let deed = self.deeds.get(&place)?;
+        (deed.facts.issued.as_ref()?.is_memo() && key.key.is_some() && is_sealed(place.1, deed, key))
+            .then_some(&deed.facts)
+    }
+
+    pub fn has(&self, place: Place) -> bool {
+        self.deeds.contains_key(&place)
     }
 
     pub fn wrap_of(&self, place: Place) -> Option<&Wrap> {
@@ -105,7 +117,8 @@ impl Ledger {
             && held.stored.key.is_some()
             && has_deed(env, stock, &held.stored)
         {
-            env.journal.tell(Record::Deed(stock, untagged), || deed_of(untagged, &held.stored));
+            let memo = self.parked.memo((stock, untagged), &held.stored);
+            env.journal.tell(Record::Deed(stock, untagged), || Deed::sealed(untagged, &held.stored.tag_key.0, facts_of(&held.stored, memo)));
         }
     }
 
@@ -136,6 +149,8 @@ impl Ledger {
             |place: &Place| from.is_none_or(|it| it <= *place) && next.is_none_or(|it| *place < it);
         for (&(stock, id), deed) in self.parked.deeds.iter().filter(|(place, _)| is_passed(place)) {
             env.journal.tell(Record::Deed(stock, id), || deed);
+            // A key that is whole has more to say than its memo.
+            self.tell_deed(env, stock, id);
         }
         next
     }
@@ -146,9 +161,8 @@ impl Ledger {
         Some(())
     }
 
-    /// From a recorder. It may be older than what this disk knows, or of a key that is finished.
-    pub fn recall(&mut self, env: &mut Env, place @ (stock, untagged): Place, value: &[u8]) -> Option<()> {
-        let deed = Deed::decode(value)?;
+    /// From a recorder or a keeper. It may be older than what this disk knows, or of a key that is finished.
+    pub fn recall(&mut self, env: &mut Env, place @ (stock, untagged): Place, deed: Deed) {
         let is_possible = stock.source == env.me()
             && !stock.is_for_guests()
             && untagged == KeyId::new(untagged.serial(), stock.source, stock.grade)
@@ -159,7 +173,49 @@ impl Ledger {
             self.parked.insert(place, deed);
             self.review_deed(env, place);
         }
-        Some(())
+    }
+
+    /// The deed of the key whose present wrap has this pad.
+    pub fn deposit_beside(&self, pad @ (stock, _): Place) -> Option<Deposit> {
+        let held = self.wrapped_under(pad).and_then(|id| Some((StockId::holding(id, stock.source)?, id)));
+        let of = held.or_else(|| self.parked.by_pad.get(&pad).copied()).filter(|of| self.pads_of(*of).contains(&pad))?;
+        let deed = match self.get(of.0, of.1).map(|held| &held.stored) {
+            Some(stored) => {
+                // It would not be told of a later retry.
+                let facts = Facts { is_unseen: false, ..facts_of(stored, self.parked.memo(of, stored)) };
+                encoding::encode(&Deed::sealed(of.1, &stored.tag_key.0, facts))
+            }
+            None => encoding::encode(self.parked.deeds.get(&of)?),
+        };
+        Some(Deposit { of, deed: deed.into() })
+    }
+
+    /// Gives this call's pair the keys that are whole, and that memos tie to its token.
+    pub fn name_memos(&mut self, env: &mut Env, request: &IssueRequest, call: Call) {
+        for place @ (stock, untagged) in self.parked.of_call(call) {
+            let held = self.get(stock, untagged);
+            let Some(held) = held.filter(|held| self.parked.memo(place, &held.stored).is_some()) else {
+                continue;
+            };
+            let IssueRequest { master, slave, retry, revoked, .. } = request.clone();
+            let id = held.stored.tag_key.id_for(untagged, &master, &slave, revoked);
+            self.parked.remove(place);
+            env.journal.delete(Record::Deed(stock, untagged));
+            let issued = Some(Issued { id, master, slave, retry });
+            self.believe(env, place, Facts { issued, revoked, ..Facts::default() });
+        }
+    }
+
+    /// Whether the deed's pads make up this key, and each one's keeper has sealed its [half](Deed::half).
+    fn is_sealed_in_halves(&self, untagged: KeyId, deed: &Deed, key: &StoredKey) -> bool {
+        let (mut seal, mut tag_key, facts) = (deed.seal, key.tag_key.0, deed.facts.call_only());
+        for (stock, pad) in pads_of(deed) {
+            let Some(own) = self.get(stock, pad).map(|held| &held.stored.tag_key.0) else { return false };
+            seal.iter_mut().zip(facts.seal(untagged, own)).for_each(|(sum, byte)| *sum ^= byte);
+            tag_key.iter_mut().zip(own).for_each(|(sum, byte)| *sum ^= byte);
+        }
+        deed.facts.wrap.as_ref().is_some_and(|wrap| wrap.text.is_empty())
+            && bool::from([seal, tag_key].as_flattened().ct_eq(&[0; 32]))
     }
 
     /// Whether only a deed tells of this key within the node.
@@ -198,8 +254,9 @@ impl Ledger {
         if self.parked.deeds.contains_key(&place) {
             self.account(stock);
         }
-        let Some(deed @ Deed { seal, facts }) = self.parked.deeds.get(&place) else { return };
-        let is_sealed = |key: &StoredKey| bool::from(seal.ct_eq(&facts.seal(untagged, &key.tag_key.0)));
+        let Some(deed @ Deed { facts, .. }) = self.parked.deeds.get(&place) else { return };
+        let is_sealed =
+            |key: &StoredKey| is_sealed(untagged, deed, key) || self.is_sealed_in_halves(untagged, deed, key);
         let held = self.get(stock, untagged).map(|held| &held.stored).filter(|stored| stored.key.is_some());
         let (is_believed, unwrapped) = match (held, facts.wrap.as_deref()) {
             (Some(stored), _) => (is_sealed(stored), None),
@@ -216,17 +273,30 @@ impl Ledger {
         env.journal.delete(Record::Deed(stock, untagged));
         if is_believed {
             if let Some(key) = unwrapped {
-                // A recorder that keeps the one pad could have made all of it up, and a token can be guessed.
-                if facts.wrap.as_ref().is_some_and(|wrap| wrap.mask.is_none() && wrap.pads.len() == 1) {
+                // The keeper of the one pad could have made all of it up, and a token can be guessed. So it is believed
+                // only while this node may have made such a deed.
+                if env.tenure.memos() == Memos::Ended && env.config.own_mask.is_some() && facts.wrap.as_ref().is_some_and(|wrap| wrap.mask.is_none() && wrap.pads.len() == 1) {
                     facts.issued.iter_mut().for_each(|issued| issued.retry = None);
                 }
                 self.restore(env, stock, untagged, key);
             }
+            self.keep_memo(env, place, &mut facts);
             self.believe(env, place, facts);
         } else if !is_held {
             let stored = StoredKey { issued: facts.issued, revoked: facts.revoked, ..StoredKey::default() };
             self.retries.remember(stock, &stored);
             self.retries.finish(env, place, stored, Ending::Expired);
+        }
+    }
+
+    /// Takes any memo out of facts that are believed, and parks it unless the key has its token.
+    fn keep_memo(&mut self, env: &mut Env, place @ (stock, untagged): Place, facts: &mut Facts) {
+        let memo = facts.call_only();
+        let stored = &self.get(stock, untagged).expect("the key is whole").stored;
+        if facts.issued.take_if(|it| it.is_memo()).is_some() && stored.call().is_none() {
+            let deed = Deed::sealed(untagged, &stored.tag_key.0, memo);
+            env.journal.put(Record::Deed(stock, untagged), &deed);
+            self.parked.insert(place, deed);
         }
     }
 

@@ -199,12 +199,14 @@ pub(crate) struct HeldKey {
     pub(super) has_own_record: bool,
     /// At its source: some key is [wrapped](super::wraps) under it.
     pub is_pad: bool,
+    /// The number of the first [deposit](crate::stock::deposits) that its latest session has sent to be kept beside it.
+    pub deposit: u64,
 }
 
 impl HeldKey {
     pub(super) fn new(now: Micros, stored: StoredKey, state: State, has_own_record: bool) -> Self {
         let may_be_issued_later = stored.issued.is_none();
-        Self { may_be_issued_later, stored, state, since: now, has_own_record, is_pad: false }
+        Self { may_be_issued_later, stored, state, since: now, has_own_record, is_pad: false, deposit: 0 }
     }
 
     /// For the source. An earlier run may have issued any key that it stored.

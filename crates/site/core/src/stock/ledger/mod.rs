@@ -6,6 +6,7 @@
 mod account;
 mod claims;
 mod deeds;
+mod deposits;
 mod dropped;
 mod expiry;
 mod finishing;
@@ -47,7 +48,7 @@ pub(crate) use tag::TagKey;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
-use crate::wire::{Issued, Place, StockId};
+use crate::wire::{Deposit, Issued, Place, StockId};
 use crate::{AuditEvent, IssueRequest, KeyId, RetryToken, Revocations, Secret, Served};
 
 /// Every call looks up several names. The hasher is fixed so that a run can be repeated, and only an
@@ -76,6 +77,9 @@ pub(crate) struct Ledger {
     pub parked: deeds::Parked,
     /// Each with the key that is [wrapped](wraps) under it.
     pads: BTreeMap<Place, KeyId>,
+    /// What sources have left beside their keys.
+    deposits: BTreeMap<Place, Deposit>,
+    pub reclaiming: super::reclaiming::Reclaiming,
     /// Some key within this node may have come to need a new wrap.
     pub may_lack_wraps: bool,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
@@ -169,6 +173,7 @@ impl Ledger {
     pub fn unbind(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> Option<StoredKey> {
         self.get(stock, untagged).filter(|held| held.stored.key.is_some() && held.stored.issued.is_none())?;
         self.account(stock).store_watermark(env, stock, untagged);
+        self.erase_deposit(env, (stock, untagged));
         self.remove(env, stock, untagged).map(|held| held.stored)
     }
 
@@ -244,6 +249,7 @@ impl Ledger {
 
     pub fn finish(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, ending: Ending) {
         let Some(HeldKey { stored, .. }) = self.remove(env, stock, untagged) else { return };
+        self.erase_deposit(env, (stock, untagged));
         let account = self.account(stock);
         account.store_watermark(env, stock, untagged);
         if ending != Ending::Reported && stock.peer_of(env.me()).is_some() {
@@ -311,6 +317,7 @@ impl Ledger {
     pub fn tick(&mut self, env: &mut Env) {
         self.store_changes(env);
         self.retries.expire(env);
+        self.reclaiming.tick(env);
     }
 
     /// Puts the owners of the keys that have just been issued or handed over in the commit that their replies wait for.

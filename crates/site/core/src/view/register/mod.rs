@@ -47,6 +47,19 @@ pub struct Recorders {
     pub member: Option<Member>,
     /// Each may have facts that the members were never sent, and that a disk lacks unless it is past that position.
     pub former: Vec<(MachineId, Position)>,
+    pub memos: Memos,
+}
+
+/// Whether other nodes may hold ties between this one's tokens and keys that it cannot check: those that release 0.2.0
+/// left there, and those from before it had a mask.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Memos {
+    #[default]
+    Ended,
+    /// Its disk passes for one that has them all.
+    Spare,
+    /// It has led from a disk that is known to be old or empty.
+    Needed,
 }
 
 impl Recorders {

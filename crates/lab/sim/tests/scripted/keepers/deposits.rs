@@ -1,0 +1,105 @@
+//! A wrapped key rests on its keepers' disks, and on no other.
+
+use keybraid_core::Topology;
+
+use super::*;
+
+/// The node and every witness that is no keeper, so no view is left that names a recorder either.
+fn lose_all_but_keepers(net: &mut Net, keys: &Served) {
+    let keepers = Vec::from_iter(net.pads_of(keys).into_iter().map(|(stock, _)| stock.destination));
+    assert!(!keepers.contains(&net.recorder(A).unwrap()));
+    net.restart(&Vec::from_iter(EVERY_NODE.iter().copied().filter(|it| !keepers.contains(it))), DiskFate::Empty);
+}
+
+/// Until its recorder is no neighbour.
+fn settled() -> Net {
+    let mut net = Net::warm();
+    net.rekey_for(8 * SECOND, &within_a());
+    net
+}
+
+fn collect_undenied(net: &mut Net, pair: &Pair, keys: &Served) {
+    net.within(10 * SECOND, |net| net.collect(pair, keys).inspect_err(|it| assert_ne!(*it, Denied::NotFound)).is_ok());
+}
+
+#[test]
+fn a_key_and_its_token_outlive_the_node_and_its_recorder_from_the_moment_of_the_reply() {
+    for is_recent_copy in [false, true] {
+        let (mut net, pair) = (settled(), with_token(within_a()));
+        // The recorder's sync ends long before theirs.
+        let slow = KEEPERS.map(|node| net.begin(Fault::SlowDisk { node, sync_time: 20 * MILLISECOND }));
+        let (disk, recorder) = (net.back_up(), net.recorder(A).unwrap());
+        let keys = net.ask(&pair).unwrap();
+        let down = KEEPERS.map(|node| net.kill(node, DiskFate::Kept));
+        match is_recent_copy {
+            true => net.restart(&[A, recorder], disk),
+            false => lose_all_but_keepers(&mut net, &keys),
+        }
+        slow.into_iter().chain(down).for_each(|fault| net.end(fault));
+        assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+        collect_undenied(&mut net, &pair, &keys);
+    }
+}
+
+#[test]
+fn it_is_not_denied_while_its_keepers_are_down_even_if_they_are_no_longer_neighbours() {
+    for is_unlinked in [false, true] {
+        let (mut net, pair) = (settled(), within_a());
+        let keys = net.ask(&pair).unwrap();
+        for &node in EVERY_NODE.iter().filter(|_| is_unlinked) {
+            net.world().reconfigure(node, |config| {
+                let mut links = config.topology.links().to_vec();
+                links.retain(|it| it.ends.leader != A || !KEEPERS.contains(&it.ends.follower));
+                config.topology = Topology::new(links, Default::default()).into();
+            });
+        }
+        let down = KEEPERS.map(|node| net.kill(node, DiskFate::Kept));
+        let recorder = net.recorder(A).unwrap();
+        net.restart(&[A, recorder], DiskFate::Empty);
+        net.wait(10 * SECOND);
+        assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+        down.into_iter().for_each(|fault| net.end(fault));
+        collect_undenied(&mut net, &pair, &keys);
+    }
+}
+
+#[test]
+fn keepers_that_have_lost_their_disks_are_given_the_deed_again() {
+    let (mut net, pair) = (settled(), within_a());
+    let keys = net.ask(&pair).unwrap();
+    for keeper in KEEPERS {
+        net.restart(&[keeper], DiskFate::Empty);
+        net.wait(10 * SECOND);
+    }
+    lose_all_but_keepers(&mut net, &keys);
+    collect_undenied(&mut net, &pair, &keys);
+}
+
+#[test]
+fn a_deposit_is_erased_with_its_key() {
+    let (mut net, pair) = (settled(), within_a());
+    let keys = net.ask(&pair).unwrap();
+    let (_, wrap) = net.wrap_of(&keys).unwrap();
+    net.wait(SECOND);
+    assert!(KEEPERS.iter().all(|keeper| net.disk_holds(*keeper, &wrap.text)));
+    net.collect(&pair, &keys).unwrap();
+    net.wait(5 * SECOND);
+    assert!(EVERY_NODE.iter().all(|node| !net.disk_holds(*node, &wrap.text)));
+}
+
+#[test]
+fn a_key_with_one_pad_and_no_mask_keeps_its_token() {
+    for gets_mask in [false, true] {
+        let mut net = Net::warm_with(&[(A, R1), (R1, R2), (R2, R3), (R3, R1)], Limits::default());
+        let (pair, own) = (with_token(within_a()), net.world().config(A).own_mask.clone());
+        net.world().reconfigure(A, |config| config.own_mask = None);
+        net.restart(&[A], DiskFate::Kept);
+        let keys = retry(&mut net, &pair);
+        let down = net.kill(A, DiskFate::Empty);
+        net.world().reconfigure(A, |config| config.own_mask = own.filter(|_| gets_mask));
+        net.end(down);
+        net.wait(10 * SECOND);
+        assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+        collect_undenied(&mut net, &pair, &keys);
+    }
+}

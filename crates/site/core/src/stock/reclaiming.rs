@@ -1,0 +1,173 @@
+//! Fetches this node's [deposits](super::deposits), which each run does since it cannot tell that its disk is the last.
+//!
+//! Any node that is or was a neighbour may have some. Just after an upgrade so may a slave's home, which has release 0.2.0's
+//! [memos](crate::wire::Issued::memo). Until those have answered, the run denies no earlier key and takes no token for new.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::ledger::Ledger;
+use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::view::register::Memos;
+use crate::wire::{Deed, Deposit, Packet, Place, ReclaimMessage};
+use crate::{IssueRequest, KeyId, MILLISECOND, Micros, NodeId, SECOND, WaitingFor};
+
+/// A question is repeated after the first if a call waits for it, and otherwise after the second.
+const REPEAT: [Micros; 2] = [20 * MILLISECOND, 2 * SECOND];
+/// A node that is silent for this long holds up no more tokens, unless it is [needed](Memos::Needed). Otherwise each
+/// restart would stop pairs for as long as any neighbour is down.
+const PATIENCE: Micros = SECOND;
+/// An heir's calls are not excused, and its partner has asked before.
+const HEIRS_PATIENCE: Micros = 20 * MILLISECOND;
+/// Bounds what a lying node can cost.
+const MOST_BYTES: usize = 2 << 30;
+
+/// A question that a node has yet to answer.
+struct Question {
+    nonce: u64,
+    from: Option<Place>,
+    since: Micros,
+    asked_at: Micros,
+    /// Of its earlier answers.
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Reclaiming {
+    /// The run's first serial, once it has been admitted.
+    first_serial: Option<u64>,
+    pub is_heir: bool,
+    /// The neighbours, present or former, that have yet to say all.
+    keepers: BTreeSet<NodeId>,
+    open: BTreeMap<NodeId, Question>,
+    heard: BTreeSet<NodeId>,
+    halves: BTreeMap<Place, Deed>,
+    /// Since when this run has had a mask, and the longest lifetime that its keys have had.
+    masked_since: Option<Micros>,
+    longest_s: u64,
+}
+
+impl Reclaiming {
+    /// Call with each view's first serial.
+    pub fn on_view(&mut self, env: &Env, first_serial: u64) {
+        if self.first_serial.is_none() {
+            (self.first_serial, self.keepers) = (Some(first_serial), env.config.topology.ever_linked_to(env.me()));
+        }
+    }
+
+    /// Whether every key from before this run, or from before its mask, has expired.
+    pub fn has_outlived_memos(&self, env: &Env) -> bool {
+        let lifetime = self.longest_s.saturating_mul(SECOND).saturating_add(UNISSUED_LIFETIME);
+        self.masked_since.is_some_and(|since| env.now - since > lifetime)
+    }
+
+    pub fn tick(&mut self, env: &mut Env) {
+        self.masked_since = env.config.own_mask.as_ref().map(|_| self.masked_since.unwrap_or(env.now));
+        self.longest_s = self.longest_s.max(env.config.limits.key_lifetime_s);
+        self.keepers.retain(|node| !env.is_retired(*node));
+        self.open.retain(|node, _| !env.is_retired(*node));
+        if env.tenure.needs_second() {
+            self.keepers.clone().into_iter().for_each(|node| _ = self.ask(env, node, REPEAT[1]));
+        }
+    }
+
+    /// Whether a key of this ID, between two applications here, may be known only to a keeper. They are asked.
+    pub fn may_turn_up(&mut self, env: &mut Env, untagged: KeyId) -> bool {
+        let is_earlier = self.first_serial.is_some_and(|first| untagged.serial() < first);
+        let keepers = if is_earlier { self.keepers.clone() } else { BTreeSet::new() };
+        keepers.into_iter().filter_map(|node| self.ask(env, node, REPEAT[0])).count() > 0
+    }
+
+    /// What a call must wait for before its token, which nothing here has, is taken for new.
+    pub fn obstacle(&mut self, env: &mut Env, request: &IssueRequest) -> Option<WaitingFor> {
+        let memos = env.tenure.memos();
+        if self.keepers.is_empty() && memos == Memos::Ended {
+            return None;
+        }
+        let former = env.config.moves.of(&request.slave).into_iter().flat_map(|it| it.former_homes());
+        let mut nodes = BTreeSet::from_iter(former.chain([request.slave_node]));
+        let has_lived_here = nodes.remove(&env.me());
+        nodes.retain(|_| memos != Memos::Ended);
+        nodes.extend(self.keepers.iter().filter(|_| has_lived_here));
+        let patience = if self.is_heir { HEIRS_PATIENCE } else { PATIENCE };
+        let mut obstacle = None;
+        for node in nodes {
+            let Some(silent_since) = self.ask(env, node, REPEAT[0]) else { continue };
+            let is_known = || self.halves.values().any(|half| half.call() == request.call());
+            if node == request.slave_node {
+                obstacle = Some(WaitingFor::Peer);
+            } else if memos == Memos::Needed || !env.reached(silent_since + patience) || is_known() {
+                obstacle = obstacle.or(Some(WaitingFor::Recovery));
+            }
+        }
+        obstacle
+    }
+
+    /// Returns since when the node has been silent, unless it has no more to say.
+    fn ask(&mut self, env: &mut Env, node: NodeId, repeat_after: Micros) -> Option<Micros> {
+        if self.heard.contains(&node) || env.is_retired(node) {
+            return None;
+        }
+        let question = self.open.entry(node).or_insert_with(|| Question::put(env, node, None, 0));
+        if env.now >= question.asked_at + repeat_after {
+            question.send(env, node);
+        }
+        env.wake_at(question.asked_at + repeat_after);
+        Some(question.since)
+    }
+
+    /// Returns the deed, unless it is none of this node's business or lacks its other half.
+    fn complete(&mut self, env: &Env, from: NodeId, Deposit { of, deed }: &Deposit) -> Option<Deed> {
+        let (mut deed, has_memos) = (Deed::decode(deed)?, env.tenure.memos() != Memos::Ended);
+        let is_its_own = match &deed.facts.wrap {
+            Some(wrap) => wrap.pads.iter().any(|(stock, _)| stock.destination == from),
+            None => has_memos && of.0.destination == from && deed.facts.issued.as_ref()?.is_memo(),
+        };
+        if is_its_own && deed.is_half() {
+            let Some(other) = self.halves.remove(of) else { return self.halves.insert(*of, deed).and(None) };
+            deed.join(&other);
+        }
+        is_its_own.then_some(deed)
+    }
+}
+
+impl Question {
+    fn put(env: &mut Env, to: NodeId, from: Option<Place>, bytes: usize) -> Self {
+        let mut question = Self { nonce: env.random(), from, since: env.now, asked_at: 0, bytes };
+        question.send(env, to);
+        question
+    }
+
+    fn send(&mut self, env: &mut Env, to: NodeId) {
+        self.asked_at = env.now;
+        env.send(to, &Packet::Reclaim(ReclaimMessage::Reclaim { nonce: self.nonce, from: self.from }));
+    }
+}
+
+impl Ledger {
+    pub fn on_reclaim_message(&mut self, env: &mut Env, node: NodeId, message: ReclaimMessage) {
+        let (nonce, deposits, rest) = match message {
+            ReclaimMessage::Reclaim { nonce, from } => {
+                let (deposits, rest) = self.deposits_of(env.me(), node, from);
+                return env.send(node, &Packet::Reclaim(ReclaimMessage::Reclaimed { nonce, deposits, rest }));
+            }
+            ReclaimMessage::Reclaimed { nonce, deposits, rest } => (nonce, deposits, rest),
+        };
+        let Some(question) = self.reclaiming.open.get(&node).filter(|it| it.nonce == nonce) else { return };
+        let bytes = deposits.iter().fold(question.bytes, |sum, it| sum + size_of::<Deed>() + it.deed.len());
+        let rest = rest.filter(|_| rest > question.from && !deposits.is_empty() && bytes <= MOST_BYTES);
+        for deposit in deposits {
+            self.reclaiming.complete(env, node, &deposit).into_iter().for_each(|deed| self.reclaim(env, deposit.of, deed));
+        }
+        let Reclaiming { keepers, open, heard, halves, .. } = &mut self.reclaiming;
+        if rest.is_some() {
+            open.insert(node, Question::put(env, node, rest, bytes));
+            return;
+        }
+        open.remove(&node);
+        keepers.remove(&node);
+        heard.insert(node);
+        if keepers.is_empty() {
+            halves.clear();
+        }
+    }
+}
