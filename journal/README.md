@@ -19,6 +19,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [moving-applications](decisions/moving-applications.md): keeping keys and the order of IDs through a move.
 - [hybrid-keys](decisions/hybrid-keys.md): hiding every key from its relays and keepers.
 - [wrapped-keys](decisions/wrapped-keys.md): a second copy of keys within one node, and of tokens.
+- [deposits](decisions/deposits.md): such a key rests only on its keepers, across an upgrade too.
 - [link-devices](decisions/link-devices.md): drawing from devices that disagree.
 
 ## Routing and shortage
