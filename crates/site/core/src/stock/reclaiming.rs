@@ -65,9 +65,7 @@ impl Reclaiming {
         self.longest_s = self.longest_s.max(env.config.limits.key_lifetime_s);
         self.keepers.retain(|node| !env.is_retired(*node));
         self.open.retain(|node, _| !env.is_retired(*node));
-        if env.tenure.needs_second() {
-            self.keepers.clone().into_iter().for_each(|node| _ = self.ask(env, node, REPEAT[1]));
-        }
+        self.keepers.clone().into_iter().for_each(|node| _ = self.ask(env, node, REPEAT[1]));
     }
 
     /// Whether a key of this ID, between two applications here, may be known only to a keeper. They are asked.
