@@ -23,6 +23,7 @@ const MOST_BYTES: usize = 2 << 30;
 
 /// A question that a node has yet to answer.
 struct Question {
+    /// It counts up from the run's first serial, so no other run's is the same.
     nonce: u64,
     from: Option<Place>,
     since: Micros,
@@ -105,7 +106,8 @@ impl Reclaiming {
         if self.heard.contains(&node) || env.is_retired(node) {
             return None;
         }
-        let question = self.open.entry(node).or_insert_with(|| Question::put(env, node, None, 0));
+        let Some(nonce) = self.first_serial else { return Some(env.now) };
+        let question = self.open.entry(node).or_insert_with(|| Question::put(env, node, nonce, None, 0));
         if env.now >= question.asked_at + repeat_after {
             question.send(env, node);
         }
@@ -129,8 +131,8 @@ impl Reclaiming {
 }
 
 impl Question {
-    fn put(env: &mut Env, to: NodeId, from: Option<Place>, bytes: usize) -> Self {
-        let mut question = Self { nonce: env.random(), from, since: env.now, asked_at: 0, bytes };
+    fn put(env: &mut Env, to: NodeId, nonce: u64, from: Option<Place>, bytes: usize) -> Self {
+        let mut question = Self { nonce, from, since: env.now, asked_at: 0, bytes };
         question.send(env, to);
         question
     }
@@ -158,7 +160,7 @@ impl Ledger {
         }
         let Reclaiming { keepers, open, heard, halves, .. } = &mut self.reclaiming;
         if rest.is_some() {
-            open.insert(node, Question::put(env, node, rest, bytes));
+            open.insert(node, Question::put(env, node, nonce + 1, rest, bytes));
             return;
         }
         open.remove(&node);
