@@ -7,6 +7,7 @@ use crate::Micros;
 use crate::view::register::{Answer, Request};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "each message that holds one boxes it")]
 pub enum ViewMessage {
     /// `has_partner` is by the sender's own map.
     Request { question: Question, request: Request, has_partner: bool },
