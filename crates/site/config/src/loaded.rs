@@ -279,7 +279,11 @@ impl Loaded {
 
     fn recall_former_links(&mut self) {
         let ended = self.revoked.withdrawn.links.iter().chain(&self.revoked.withdrawn.pads);
-        let former = ended.filter_map(|([a, b], _)| Some(keybraid_core::LinkEnds::new(*self.ids.get(a)?, *self.ids.get(b)?))).collect();
+        let former = ended
+            .filter_map(|([a, b], _)| {
+                Some(keybraid_core::LinkEnds::new(*self.ids.get(a)?, *self.ids.get(b)?))
+            })
+            .collect();
         if self.core.topology.former_links != former {
             Arc::make_mut(&mut self.core.topology).former_links = former;
         }

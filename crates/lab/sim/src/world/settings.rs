@@ -28,7 +28,8 @@ impl Settings {
         let before = &self.latest().topology;
         if !std::sync::Arc::ptr_eq(before, &config.topology) {
             let ends = before.links().iter().map(|link| link.ends);
-            let removed = ends.filter(|ends| config.topology.link_index(ends.leader, ends.follower).is_none());
+            let removed =
+                ends.filter(|ends| config.topology.link_index(ends.leader, ends.follower).is_none());
             let former_links = removed.chain(before.former_links.iter().copied()).collect();
             if config.topology.former_links != former_links {
                 std::sync::Arc::make_mut(&mut config.topology).former_links = former_links;

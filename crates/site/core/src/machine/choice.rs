@@ -157,8 +157,12 @@ impl Recorder {
         };
         let is_whole =
             !self.is_needed || recorder == named && self.session.as_ref().is_some_and(Session::is_whole);
-        let (lacks_mask, has_outlived_memos) = (parts.port.config.own_mask.is_none(), node.is_some_and(Node::has_outlived_memos));
-        (Keeping { recorder, position, is_whole, lacks_mask, has_outlived_memos }, is_due && (recorder.or(named)).is_some())
+        let (lacks_mask, has_outlived_memos) =
+            (parts.port.config.own_mask.is_none(), node.is_some_and(Node::has_outlived_memos));
+        (
+            Keeping { recorder, position, is_whole, lacks_mask, has_outlived_memos },
+            is_due && (recorder.or(named)).is_some(),
+        )
     }
 
     /// A neighbour gives way to a near witness that is none, at a moment when the next view is sure to be chosen.

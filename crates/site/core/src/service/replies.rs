@@ -53,7 +53,8 @@ impl Reply {
                 env.tenure.fate(&env.journal, *ticket) == Fate::Stored
             }
         };
-        let is_deposited = !matches!(self.to, Caller::Master(Backing::Stored(_))) || stocks.are_deposited_in_turn(env, &self.ids, deadline);
+        let is_deposited = !matches!(self.to, Caller::Master(Backing::Stored(_)))
+            || stocks.are_deposited_in_turn(env, &self.ids, deadline);
         if !is_backed && !planted::has(Bug::ReplyUnconfirmed) {
             return self.wait_for_second(env, stocks);
         }

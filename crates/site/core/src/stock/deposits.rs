@@ -2,7 +2,7 @@
 //!
 //! The key needs their disks anyway, so it then rests on no other: not on its recorder's, nor on a view that names that.
 //! A reply waits for one keeper. Each session makes all its deposits again, since either end may have lost its disk.
-//! [`reclaiming`](super::reclaiming) gets them back.
+//! The [`Ledger`] reclaims them.
 
 use std::collections::BTreeMap;
 
@@ -40,7 +40,13 @@ impl Depositor {
         self.rest.is_some()
     }
 
-    pub fn on_message(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared, message: DepositMessage) {
+    pub fn on_message(
+        &mut self,
+        env: &mut Env,
+        ledger: &mut Ledger,
+        shared: &mut Shared,
+        message: DepositMessage,
+    ) {
         match (message, shared.channel.leads) {
             (DepositMessage::Keep { number, beside, deposit }, false) => {
                 ledger.keep_deposit(env, (shared.id, beside), deposit);
@@ -72,7 +78,13 @@ impl Depositor {
     }
 
     /// Returns its size, unless this is no pad or there is no session.
-    fn deposit(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared, pad: KeyId) -> Option<usize> {
+    fn deposit(
+        &mut self,
+        now: Micros,
+        ledger: &mut Ledger,
+        shared: &mut Shared,
+        pad: KeyId,
+    ) -> Option<usize> {
         let deposit = shared.channel.is_open().then(|| ledger.deposit_beside((shared.id, pad)))??;
         let first = &mut ledger.get_mut(shared.id, pad)?.deposit;
         let bytes = deposit.deed.len();
@@ -112,14 +124,17 @@ impl Stocks {
             let pads = own.map_or_else(Vec::new, |own| self.common.ledger.pads_of((own, untagged)));
             let is_kept = |(stock, pad): &(StockId, KeyId)| {
                 let both = self.table.get(*stock).zip(self.common.ledger.get(*stock, *pad));
-                both.is_some_and(|(end, held)| (end.depositor.lapsed + 1..=end.depositor.kept).contains(&held.deposit))
+                both.is_some_and(|(end, held)| {
+                    (end.depositor.lapsed + 1..=end.depositor.kept).contains(&held.deposit)
+                })
             };
             if pads.iter().any(is_kept) {
                 continue;
             }
             for (stock, pad) in pads {
                 let end = self.table.activate(env, stock);
-                if self.common.ledger.get(stock, pad).is_some_and(|held| held.deposit <= end.depositor.lapsed) {
+                if self.common.ledger.get(stock, pad).is_some_and(|held| held.deposit <= end.depositor.lapsed)
+                {
                     end.depositor.deposit(env.now, &mut self.common.ledger, &mut end.shared, pad);
                 }
                 let answer_due = end.depositor.owed_since + end.shared.round_trip() + ASK_AGAIN_AFTER;

@@ -181,7 +181,12 @@ impl End {
                         Message::Forwarding(message) => self.on_forwarding_message(cx, message),
                         Message::Terms(message) => self.on_terms_message(cx, message),
                         Message::Check(message) => self.on_check_message(cx, message),
-                        Message::Deposit(message) => self.depositor.on_message(cx.env, &mut cx.common.ledger, &mut self.shared, message),
+                        Message::Deposit(message) => self.depositor.on_message(
+                            cx.env,
+                            &mut cx.common.ledger,
+                            &mut self.shared,
+                            message,
+                        ),
                         Message::Link(_) | Message::Relay(_) | Message::Unknown => {}
                     }
                 }

@@ -78,7 +78,9 @@ impl Stocks {
                 Replay::Wait(WaitingFor::Key)
             }
             Some((_, ids)) if !self.are_deposited(env, &ids) => Replay::Wait(WaitingFor::Answer),
-            None if let Some(what) = self.common.ledger.reclaiming.obstacle(env, request) => Replay::Wait(what),
+            None if let Some(what) = self.common.ledger.reclaiming.obstacle(env, request) => {
+                Replay::Wait(what)
+            }
             _ => self.common.ledger.replay(env, call, request.count),
         }
     }

@@ -128,7 +128,8 @@ impl Stocks {
         since: Micros,
     ) -> bool {
         if inbound.source == env.me() {
-            return !env.tenure.confirm_since(since) | self.common.ledger.reclaiming.may_turn_up(env, untagged);
+            return !env.tenure.confirm_since(since)
+                | self.common.ledger.reclaiming.may_turn_up(env, untagged);
         }
         let stocks = [inbound].into_iter().chain(StockId::of_guest(untagged));
         let mut accounts = stocks.filter_map(|stock| self.common.ledger.find_account(stock));

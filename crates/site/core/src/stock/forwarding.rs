@@ -390,7 +390,11 @@ fn absence(
 ) -> Option<Sighting> {
     let is_own = |stock: &StockId| stock.source == env.me() && stock.destination == env.me();
     let own = former_stocks(history, id).find(is_own);
-    if own.is_some_and(|own| !serials.is_leased() || ledger.awaits_pads((own, id.untagged())) || ledger.reclaiming.may_turn_up(env, id.untagged())) {
+    if own.is_some_and(|own| {
+        !serials.is_leased()
+            || ledger.awaits_pads((own, id.untagged()))
+            || ledger.reclaiming.may_turn_up(env, id.untagged())
+    }) {
         return None;
     }
     let is_sure = |stock: &StockId| stock.source == env.me() && ledger.would_hold(*stock, id.untagged());

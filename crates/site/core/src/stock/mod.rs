@@ -22,7 +22,6 @@ mod lots;
 mod one_copy;
 mod order;
 mod payload;
-mod reclaiming;
 mod regulars;
 mod restoring;
 mod rivals;
@@ -71,7 +70,14 @@ impl Stocks {
         let (table, seeker, events, one_copy_since) = Default::default();
         let (keepers, regulars) = Default::default();
         let common = Common { ledger, serials, seeker, keepers, regulars, events };
-        Self { table, common, bad_paths: Default::default(), one_copy_since, passes: None, undeposited: Default::default() }
+        Self {
+            table,
+            common,
+            bad_paths: Default::default(),
+            one_copy_since,
+            passes: None,
+            undeposited: Default::default(),
+        }
     }
 
     /// Returns `None` if the record is damaged.
@@ -102,7 +108,9 @@ impl Stocks {
     /// Takes what a recorder was told. Returns `None` if it is damaged.
     pub fn recall(&mut self, env: &mut Env, record: Record, value: &[u8]) -> Option<()> {
         match record {
-            Record::Deed(stock, id) => Deed::decode(value).map(|deed| self.common.ledger.recall(env, (stock, id), deed)),
+            Record::Deed(stock, id) => {
+                Deed::decode(value).map(|deed| self.common.ledger.recall(env, (stock, id), deed))
+            }
             Record::Upgraded => self.common.ledger.recall_upgrade(env, value),
             _ => None,
         }

@@ -16,7 +16,11 @@ pub struct Deposit {
 /// In a stock's session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DepositMessage {
-    Keep { number: u64, beside: KeyId, deposit: Deposit },
+    Keep {
+        number: u64,
+        beside: KeyId,
+        deposit: Deposit,
+    },
     /// It is durable, as are the session's earlier ones.
     Kept(u64),
 }

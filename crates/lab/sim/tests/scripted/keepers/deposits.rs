@@ -8,7 +8,10 @@ use super::*;
 fn lose_all_but_keepers(net: &mut Net, keys: &Served) {
     let keepers = Vec::from_iter(net.pads_of(keys).into_iter().map(|(stock, _)| stock.destination));
     assert!(!keepers.contains(&net.recorder(A).unwrap()));
-    net.restart(&Vec::from_iter(EVERY_NODE.iter().copied().filter(|it| !keepers.contains(it))), DiskFate::Empty);
+    net.restart(
+        &Vec::from_iter(EVERY_NODE.iter().copied().filter(|it| !keepers.contains(it))),
+        DiskFate::Empty,
+    );
 }
 
 /// Until its recorder is no neighbour.
@@ -19,7 +22,9 @@ fn settled() -> Net {
 }
 
 fn collect_undenied(net: &mut Net, pair: &Pair, keys: &Served) {
-    net.within(10 * SECOND, |net| net.collect(pair, keys).inspect_err(|it| assert_ne!(*it, Denied::NotFound)).is_ok());
+    net.within(10 * SECOND, |net| {
+        net.collect(pair, keys).inspect_err(|it| assert_ne!(*it, Denied::NotFound)).is_ok()
+    });
 }
 
 #[test]

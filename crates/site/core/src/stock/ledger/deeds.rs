@@ -118,7 +118,9 @@ impl Ledger {
             && has_deed(env, stock, &held.stored)
         {
             let memo = self.parked.memo((stock, untagged), &held.stored);
-            env.journal.tell(Record::Deed(stock, untagged), || Deed::sealed(untagged, &held.stored.tag_key.0, facts_of(&held.stored, memo)));
+            env.journal.tell(Record::Deed(stock, untagged), || {
+                Deed::sealed(untagged, &held.stored.tag_key.0, facts_of(&held.stored, memo))
+            });
         }
     }
 
@@ -178,7 +180,9 @@ impl Ledger {
     /// The deed of the key whose present wrap has this pad.
     pub fn deposit_beside(&self, pad @ (stock, _): Place) -> Option<Deposit> {
         let held = self.wrapped_under(pad).and_then(|id| Some((StockId::holding(id, stock.source)?, id)));
-        let of = held.or_else(|| self.parked.by_pad.get(&pad).copied()).filter(|of| self.pads_of(*of).contains(&pad))?;
+        let of = held
+            .or_else(|| self.parked.by_pad.get(&pad).copied())
+            .filter(|of| self.pads_of(*of).contains(&pad))?;
         let deed = match self.get(of.0, of.1).map(|held| &held.stored) {
             Some(stored) => {
                 // It would not be told of a later retry.
@@ -275,7 +279,10 @@ impl Ledger {
             if let Some(key) = unwrapped {
                 // The keeper of the one pad could have made all of it up, and a token can be guessed. So it is believed
                 // only while this node may have made such a deed.
-                if env.tenure.memos() == Memos::Ended && env.config.own_mask.is_some() && facts.wrap.as_ref().is_some_and(|wrap| wrap.mask.is_none() && wrap.pads.len() == 1) {
+                if env.tenure.memos() == Memos::Ended
+                    && env.config.own_mask.is_some()
+                    && facts.wrap.as_ref().is_some_and(|wrap| wrap.mask.is_none() && wrap.pads.len() == 1)
+                {
                     facts.issued.iter_mut().for_each(|issued| issued.retry = None);
                 }
                 self.restore(env, stock, untagged, key);

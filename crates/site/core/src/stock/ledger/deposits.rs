@@ -16,7 +16,9 @@ impl Ledger {
     pub fn keep_deposit(&mut self, env: &mut Env, beside @ (stock, id): Place, deposit: Deposit) {
         let Some(held) = self.get(stock, id) else { return };
         let key_bytes = held.stored.key.as_ref().map_or(crate::MAX_KEY_BYTES as usize, |key| key.len());
-        if deposit.deed.len() <= key_bytes + MOST_BYTES_BESIDE_WRAP && self.deposits.get(&beside) != Some(&deposit) {
+        if deposit.deed.len() <= key_bytes + MOST_BYTES_BESIDE_WRAP
+            && self.deposits.get(&beside) != Some(&deposit)
+        {
             env.journal.put(Record::Deposit(stock, id), &deposit);
             self.deposits.insert(beside, deposit);
         }
@@ -34,8 +36,14 @@ impl Ledger {
     }
 
     /// As many as go in one message, and where the rest begin.
-    pub fn deposits_of(&self, me: NodeId, source: NodeId, from: Option<Place>) -> (Vec<Deposit>, Option<Place>) {
-        let first = Grade::all().map(|grade| (StockId { source, destination: me, grade }, KeyId::default())).min();
+    pub fn deposits_of(
+        &self,
+        me: NodeId,
+        source: NodeId,
+        from: Option<Place>,
+    ) -> (Vec<Deposit>, Option<Place>) {
+        let first =
+            Grade::all().map(|grade| (StockId { source, destination: me, grade }, KeyId::default())).min();
         let all = self.deposits.range((first.max(from).map_or(Unbounded, Included), Unbounded));
         let (mut deposits, mut bytes) = (Vec::new(), 0);
         for (beside, deposit) in all.take_while(|(beside, _)| beside.0.source == source) {
@@ -58,7 +66,9 @@ impl Ledger {
                     && !wrap.pads.iter().any(|pad| self.is_gone(env, *pad))
             }
             (None, _) => {
-                held.is_none_or(|held| held.call().is_none()) && !self.parked.has(place) && !self.is_gone(env, place)
+                held.is_none_or(|held| held.call().is_none())
+                    && !self.parked.has(place)
+                    && !self.is_gone(env, place)
             }
         };
         if is_news {

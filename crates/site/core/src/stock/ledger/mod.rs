@@ -19,6 +19,7 @@ mod pages;
 mod pairs;
 mod preload;
 mod read;
+mod reclaiming;
 mod reconcile;
 mod retries;
 mod stage;
@@ -79,7 +80,7 @@ pub(crate) struct Ledger {
     pads: BTreeMap<Place, KeyId>,
     /// What sources have left beside their keys.
     deposits: BTreeMap<Place, Deposit>,
-    pub reclaiming: super::reclaiming::Reclaiming,
+    pub reclaiming: reclaiming::Reclaiming,
     /// Some key within this node may have come to need a new wrap.
     pub may_lack_wraps: bool,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.

@@ -1,11 +1,11 @@
-//! Fetches this node's [deposits](super::deposits), which each run does since it cannot tell that its disk is the last.
+//! Fetches this node's [deposits](crate::stock::deposits), which each run does since it cannot tell that its disk is the last.
 //!
 //! Any node that is or was a neighbour may have some. Just after an upgrade so may a slave's home, which has release 0.2.0's
 //! [memos](crate::wire::Issued::memo). Until those have answered, the run denies no earlier key and takes no token for new.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::ledger::Ledger;
+use super::Ledger;
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::view::register::Memos;
 use crate::wire::{Deed, Deposit, Packet, Place, ReclaimMessage};
@@ -51,7 +51,8 @@ impl Reclaiming {
     /// Call with each view's first serial.
     pub fn on_view(&mut self, env: &Env, first_serial: u64) {
         if self.first_serial.is_none() {
-            (self.first_serial, self.keepers) = (Some(first_serial), env.config.topology.ever_linked_to(env.me()));
+            (self.first_serial, self.keepers) =
+                (Some(first_serial), env.config.topology.ever_linked_to(env.me()));
         }
     }
 
@@ -156,7 +157,10 @@ impl Ledger {
         let bytes = deposits.iter().fold(question.bytes, |sum, it| sum + size_of::<Deed>() + it.deed.len());
         let rest = rest.filter(|_| rest > question.from && !deposits.is_empty() && bytes <= MOST_BYTES);
         for deposit in deposits {
-            self.reclaiming.complete(env, node, &deposit).into_iter().for_each(|deed| self.reclaim(env, deposit.of, deed));
+            self.reclaiming
+                .complete(env, node, &deposit)
+                .into_iter()
+                .for_each(|deed| self.reclaim(env, deposit.of, deed));
         }
         let Reclaiming { keepers, open, heard, halves, .. } = &mut self.reclaiming;
         if rest.is_some() {
