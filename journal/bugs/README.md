@@ -135,13 +135,14 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L110](L110.md): a leader took its partner's answers to one session for the next
 - [L120](L120.md): a node with a new disk could be retired before it had its facts back
 - [L180](L180.md): a cancelled collection in Python lost its key
-- [L200](L200.md) (**open**): a disk that is lost during the upgrade takes keys and tokens with it
+- [L200](L200.md): a disk that was lost during the upgrade took keys and tokens with it
 - [L230](L230.md): a recorder erased wrapped keys as soon as a standby returned
 - [L231](L231.md): an heir issued keys that its partner had told the destination to erase
 - [L232](L232.md): a replaced machine erased the pledged keys that its heir had issued
 - [L233](L233.md): a refused call took with it the keys that a copy had given to its retry
 - [L234](L234.md): a successor threw away the facts that it had fetched
-- [L235](L235.md) (**open**): a wrapped key is lost if its node and its recorder both fail it
+- [L235](L235.md): a wrapped key was lost if its node and its recorder both failed it
+- [L260](L260.md): a key with one pad and no mask lost its token with the disk
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -475,6 +476,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P196](P196.md): guaranteed keys are refused in a cut that follows another link's repair
 - [P210](P210.md): greedy pairs took a modest far pair's keys
 - [P212](P212.md) (**open**): modest pairs are refused when links deliver in bursts
+- [P260](P260.md) (**open**): links that a lost disk has left dry serve late
 
 ## Checks that judge wrongly
 
