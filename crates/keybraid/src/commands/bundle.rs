@@ -1,8 +1,10 @@
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 use std::process::ExitCode;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keybraid_cluster::{Deployment, Options, Placement};
+use keybraid_model::Node;
 
 use super::setup::Setup;
 
@@ -19,6 +21,11 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     hosts: Vec<String>,
 
+    /// Like --hosts, for the nodes whose `at_km` is nearer to this place than to another region's. May be repeated
+    #[arg(long = "region", value_name = "X,Y=HOST,...", value_parser = parse_region)]
+    #[arg(conflicts_with = "hosts", allow_hyphen_values = true)]
+    regions: Vec<Region>,
+
     /// Machines to spread simulated links over [default: each on the host of its first end]
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     link_hosts: Vec<String>,
@@ -32,26 +39,31 @@ pub struct Args {
     monitor_ip: IpAddr,
 }
 
+#[derive(Clone)]
+struct Region {
+    at_km: [f64; 2],
+    hosts: Vec<String>,
+}
+
+fn parse_region(text: &str) -> Result<Region> {
+    let parts = text.split_once('=').and_then(|(place, hosts)| Some((place.split_once(',')?, hosts)));
+    let ((x, y), hosts) = parts.context("it must look like 0,500=a.example,b.example")?;
+    let km = super::scenario::within(-1e6, 1e6);
+    Ok(Region { at_km: [km(x)?, km(y)?], hosts: hosts.split(',').map(Into::into).collect() })
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { setup, hosts, link_hosts, base_port, monitor_ip } = args;
+    let Args { setup, hosts, regions, link_hosts, base_port, monitor_ip } = args;
     let (mut network, options) = setup.load()?;
-    let homeless: Vec<_> = network.nodes.iter_mut().filter(|node| node.host.is_none()).collect();
-    let count = homeless.len();
-    if let ([first, ..], []) = (&homeless[..], &hosts[..]) {
-        bail!("node {:?} needs a host: give --hosts, or a `host` in the network file", first.name);
-    }
-    for (place, node) in homeless.into_iter().enumerate() {
-        node.host = hosts.get(place * hosts.len() / count).cloned();
-    }
-    for node in network.nodes.iter_mut().filter(|node| node.standby && node.standby_host.is_none()) {
-        let own = hosts.iter().position(|host| Some(host) == node.host.as_ref());
-        let mut after = hosts.iter().cycle().skip(own.unwrap_or(0)).take(hosts.len());
-        node.standby_host = after.find(|host| Some(*host) != node.host.as_ref()).cloned();
-        ensure!(
-            node.standby_host.is_some(),
-            "the standby of {:?} needs a machine of its own: give more --hosts, or a `standby_host` in the network file",
-            node.name
-        );
+    if regions.is_empty() {
+        spread(network.nodes.iter_mut().collect(), &hosts)?;
+    } else {
+        // Relays have less work than sites, so each host gets its share of both.
+        let mut groups = BTreeMap::<(usize, bool), Vec<&mut Node>>::new();
+        for node in &mut network.nodes {
+            groups.entry((nearest(&regions, node)?, node.relay_only)).or_default().push(node);
+        }
+        groups.into_iter().try_for_each(|((region, _), nodes)| spread(nodes, &regions[region].hosts))?;
     }
     let placement = Placement::Hosts { base_port, monitor_ip, simulator_hosts: link_hosts };
     let deployment = Deployment::create(&setup.dir, &network, Options { placement, ..options })?;
@@ -65,4 +77,33 @@ pub fn run(args: Args) -> Result<ExitCode> {
     network.exposure().and_then(|it| it.warning_of_hosts()).into_iter().for_each(|line| println!("{line}"));
     super::certificates::mention_requests(&deployment);
     Ok(ExitCode::SUCCESS)
+}
+
+/// Splits those with no host evenly, in order. A standby goes on the host after its node's.
+fn spread(mut nodes: Vec<&mut Node>, hosts: &[String]) -> Result<()> {
+    let homeless: Vec<_> = nodes.iter_mut().filter(|node| node.host.is_none()).collect();
+    let count = homeless.len();
+    if let ([first, ..], []) = (&homeless[..], hosts) {
+        bail!("node {:?} needs a host: give --hosts, or a `host` in the network file", first.name);
+    }
+    for (place, node) in homeless.into_iter().enumerate() {
+        node.host = hosts.get(place * hosts.len() / count).cloned();
+    }
+    for node in nodes.iter_mut().filter(|node| node.standby && node.standby_host.is_none()) {
+        let own = hosts.iter().position(|host| Some(host) == node.host.as_ref());
+        let mut after = hosts.iter().cycle().skip(own.unwrap_or(0)).take(hosts.len());
+        node.standby_host = after.find(|host| Some(*host) != node.host.as_ref()).cloned();
+        ensure!(
+            node.standby_host.is_some(),
+            "the standby of {:?} needs a machine of its own: give more --hosts, or a `standby_host` in the network file",
+            node.name
+        );
+    }
+    Ok(())
+}
+
+fn nearest(regions: &[Region], node: &Node) -> Result<usize> {
+    let [x, y] = node.at_km;
+    let km = |region: &usize| (regions[*region].at_km[0] - x).hypot(regions[*region].at_km[1] - y);
+    (0..regions.len()).min_by(|a, b| km(a).total_cmp(&km(b))).context("there is no region")
 }

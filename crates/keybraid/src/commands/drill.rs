@@ -2,11 +2,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use keybraid_drill::{Drill, Settings};
+use keybraid_drill::{Drill, Settings, take_part};
 
 use super::generator::{ConductArgs, Progress};
 use super::interrupt::until_interrupted;
-use super::scenario::RunArgs;
+use super::scenario::{RunArgs, within};
 
 /// Run a scenario on real processes, sockets and disks, and check the promises
 #[derive(clap::Args)]
@@ -26,6 +26,14 @@ pub struct Args {
     /// Run a node on these cores only, such as s01=0-3. May be repeated
     #[arg(long, value_name = "NODE=CORES", value_parser = parse_pin)]
     pin: Vec<(String, Vec<usize>)>,
+    /// Be one host of a drill on several: run its bundles from --dir, a copy of what `bundle` made, and kill and pause
+    /// them as the scenario says. `load` plays the pairs
+    #[arg(long, requires_all = ["dir", "start_at"])]
+    #[arg(conflicts_with_all = ["proxy", "pin", "history", "ConductArgs", "ReportArgs"])]
+    host: Option<String>,
+    /// Time 0 of that drill, as a Unix time
+    #[arg(long, requires = "host", value_name = "UNIX_SECONDS", value_parser = within(0.0, 1e11))]
+    start_at: Option<f64>,
     #[command(flatten)]
     conduct: ConductArgs,
 }
@@ -37,8 +45,14 @@ fn parse_pin(text: &str) -> Result<(String, Vec<usize>)> {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let scenario = args.run.scenario.load()?;
+    let program = std::env::current_exe()?;
+    if let (Some(host), Some(dir), Some(start_at)) = (&args.host, &args.dir, args.start_at) {
+        let tell = |at_s: f64, what: &str| println!("{at_s:.3} s: {what}");
+        let is_sound = until_interrupted(take_part(&scenario, (&program, dir), host, start_at, tell))?;
+        return Ok(ExitCode::from(u8::from(!is_sound)));
+    }
     let settings = Settings {
-        program: std::env::current_exe()?,
+        program,
         dir: args.dir,
         history: args.run.history,
         proxy: args.proxy || !(args.no_proxy || scenario.faults.is_empty() && scenario.lines.is_empty()),

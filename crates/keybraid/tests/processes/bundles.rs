@@ -134,3 +134,19 @@ async fn a_backup_has_no_key_material_and_remakes_the_network() {
     Pair::enrolled(&up.dir, "alice", "carol").rekey().await;
     assert_eq!(pair.master.send(&keybraid_etsi::Request::status("carol")).await.unwrap().status, 200);
 }
+
+#[test]
+fn both_machines_of_a_node_go_to_the_nearest_region() {
+    let scratch = Scratch::new();
+    let (network, dir) = (scratch.path().join("network.toml"), scratch.path().join("net"));
+    let nodes = "node = [{ name = 'a', at_km = [900, 0], standby = true }, { name = 'b', at_km = [-400, 0], standby = true }]";
+    std::fs::write(&network, nodes).unwrap();
+    let bundle = |regions| run_in(&dir, &format!("bundle {} {regions}", network.display()));
+    bundle("--region w1,w2").fails(2, "it must look like");
+    bundle("--region -500,0=w1 --region 500,0=e1,e2").fails(2, "needs a machine of its own");
+    bundle("--region -500,0=w1,w2 --region 500,0=e1,e2").succeeds();
+    assert_eq!(
+        std::fs::read_to_string(dir.join("bundles.tsv")).unwrap().replace("\tnode\tnodes/", " "),
+        "e1 a\ne2 a.standby\nw1 b\nw2 b.standby\n"
+    );
+}

@@ -7,7 +7,7 @@ use keybraid_cluster::ClusterFile;
 use rustix::process::{Pid, Signal, test_kill_process};
 use serde_json::Value;
 
-use crate::harness::{Daemon, KEYBRAID, Outcome, SMALL, Scratch, eventually, keybraid};
+use crate::harness::{Daemon, KEYBRAID, Outcome, SMALL, Scratch, claim_ports, eventually, keybraid, run_in};
 
 /// Ten pairs from `west` to `east`, with these further keys.
 fn scenario(scratch: &Scratch, rest: &str) -> String {
@@ -171,4 +171,26 @@ fn a_line_that_loses_every_packet_stops_its_pairs_until_it_is_mended() {
         rows(&history).iter().any(|row| due_s.contains(&row[0].parse().unwrap()) && got_key(row))
     };
     assert_eq!([5.0..6.0, 15.0..20.0].map(got_keys), [false, true], "{report}");
+}
+
+#[tokio::test]
+async fn of_two_hosts_only_the_one_with_the_active_machine_kills_it() {
+    let (scratch, ports) = (Scratch::large(), claim_ports());
+    let kill = "fault = [{ at_s = 1, for_s = 2, kind = 'node-kill', node = 'west' }]";
+    let (scenario, dir) = (scenario(&scratch, &format!("duration_s = 5\n{kill}")), scratch.path().join("net"));
+    let (hosts, base) = (["127.0.0.31", "127.0.0.32"], ports.local_addr().unwrap().port());
+    let bundle = format!("bundle --scenario {scenario} --standbys --hosts {} --base-port {base}", hosts.join(","));
+    run_in(&dir, &bundle).succeeds();
+    let start_at = (keybraid_drill::unix_now_s() + 8.0).to_string();
+    let run = [&scenario, "--standbys", "--start-at", &start_at];
+    run_in(&dir, &format!("drill {} --host other", run.join(" "))).fails(2, "no host \"other\"");
+    let _hosts = hosts.map(|host| {
+        let own = ["--dir", &text(&dir), "--host", host];
+        Daemon::start(&[&[KEYBRAID, "drill"][..], &run, &own].concat(), &scratch.path().join(host))
+    });
+    let report = report(&keybraid(&[&["load"][..], &run, &["--json", "--kit", &text(&dir.join("load"))]].concat()));
+    let said = hosts.map(|host| std::fs::read_to_string(scratch.path().join(host)).unwrap()).concat();
+    assert_eq!(["killed west", "restarted west"].map(|it| said.matches(it).count()), [1, 1], "{said}");
+    // Only 10 are due before the kill.
+    assert!(count(&report, "served") + count(&report, "late") > 20, "{report}");
 }

@@ -295,6 +295,6 @@ impl Drop for Cluster {
 }
 
 /// Whether so many of them could well keep all this process's cores busy.
-fn is_crowd(machines: usize) -> bool {
+pub(crate) fn is_crowd(machines: usize) -> bool {
     machines > 16 * std::thread::available_parallelism().map_or(1, usize::from)
 }

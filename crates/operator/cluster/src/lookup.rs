@@ -32,7 +32,7 @@ fn path(layout: &Layout) -> PathBuf {
     layout.edition_folder().join("lookup")
 }
 
-fn sources(layout: &Layout) -> [Option<Stamp>; 5] {
+pub(crate) fn sources(layout: &Layout) -> [Option<Stamp>; 5] {
     let edition = layout.edition_folder().join(EDITION_FILE);
     [layout.applications(), layout.inventory(), layout.map(), layout.ca(), edition]
         .map(|path| files::stamp(&path))

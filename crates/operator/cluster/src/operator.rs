@@ -1,7 +1,8 @@
 //! Calls to a running network's nodes and link simulators, with the operator's identity.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,12 +18,18 @@ use keybraid_tls::{Credentials, Identity, Role, Trust, api_client};
 use tokio::sync::Mutex;
 
 use crate::entry::amendments;
+use crate::files::Stamp;
 use crate::inventory::Inventory;
-use crate::{Layout, Placement, files, transaction};
+use crate::{Layout, Placement, files, lookup, transaction};
 
 /// A paused node accepts a connection and then says nothing.
 pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(5);
-pub(crate) const NODES_AT_ONCE: usize = 128;
+/// A first call takes three round trips, so this many ask a continent in a few seconds.
+pub const NODES_AT_ONCE: usize = 1024;
+
+type Source = (PathBuf, [Option<Stamp>; 5], Option<Stamp>);
+
+static LAST_SHARED: std::sync::Mutex<Option<(Source, Arc<Operator>)>> = std::sync::Mutex::new(None);
 
 /// Marks an error that came after something had been changed.
 #[derive(Debug, thiserror::Error)]
@@ -54,6 +61,16 @@ impl Operator {
             layout.require_provisioned()?;
         }
         Self::with_map(dir, files::parse(&layout.map(), NetworkMap::parse)?)
+    }
+
+    /// The same one, with its connections, for as long as the directory changes only by deltas.
+    pub fn shared(layout: &Layout) -> Result<Arc<Self>> {
+        let source = (layout.root().into(), lookup::sources(layout), files::stamp(&layout.operator().cert));
+        let mut last = LAST_SHARED.lock().expect("no holder panics");
+        match &*last {
+            Some((known, operator)) if *known == source => Ok(operator.clone()),
+            _ => Ok(last.insert((source, Self::open(layout.root())?.into())).1.clone()),
+        }
     }
 
     /// For the machines of another map than the directory's, even if it has since revoked them.

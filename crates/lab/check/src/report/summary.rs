@@ -93,7 +93,13 @@ impl Report {
             |share: f64| format!("served {:.1}% of the most that any routing could{caveat}", 100.0 * share);
         add("Bound", self.bound_share.map(share).into_iter().collect());
         add("Margin", self.margin.map(margin_line).into_iter().collect());
-        add("Faults", self.faults.iter().map(fault_line).collect());
+        add(
+            "Faults",
+            keybraid_model::first_lines(&Vec::from_iter(self.faults.iter().map(fault_line)), "")
+                .lines()
+                .map(Into::into)
+                .collect(),
+        );
         self.shortages.iter().for_each(|shortage| add("Shortage", shortage_lines(shortage)));
         add("Alarms", alarms::lines(&self.alarms));
         add("Violations", self.violations.iter().map(ToString::to_string).collect());
