@@ -1,19 +1,30 @@
 """In a large directory a revocation is a delta, so that it holds within a second (docs/operations.md)."""
 
 import json
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from bugs.rig import Faults, bug, bundle, ring
+from bugs.rig.tools import wait_for
 
 
-@bug("P195", "open", "whole edition", seconds=10)
-def of_a_guaranteed_application(control: bool) -> Faults:
-    with bundle(ring(a=["alice"], b=["bob"], c=[])) as net:
+@bug("P195", "open", "whole edition", seconds=20)
+def behind_a_whole_edition(control: bool) -> Faults:
+    with bundle(ring(a=["alice"], b=["bob"], c=[])) as net, ThreadPoolExecutor() as commands:
         with (net.dir / "applications.jsonl").open("a") as file:
             file.writelines(json.dumps({"name": f"app{number}", "node": "a"}) + "\n" for number in range(10_000))
-        net.must("--offline", "guarantee", "alice", "bob", 0 if control else 2560)
+        net.must("--offline", "sync")
         net.install_all()
-        edition = net["a"].folder / "edition.json"
-        before = edition.read_text()
-        net.must("revoke", "alice")
-        if edition.read_text() != before:
-            yield "the revocation came in a whole edition"
+        alice = net.caller("alice", "a")
+        wait_for("service", lambda: alice.call("bob", "status").status == 200)
+        # A machine that hangs makes the edition as slow as a million applications do.
+        net.signal(signal.SIGSTOP, "c")
+        if not control:
+            commands.submit(net.admin, "drain", "b")
+        time.sleep(1)
+        commands.submit(net.admin, "revoke", "alice")
+        time.sleep(4)
+        if alice.call("bob", "status").status == 200:
+            yield "the revocation waits for a whole edition"
+        net.signal(signal.SIGCONT, "c")

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use keybraid_cluster::{Deployment, OpenStay, Operator};
+use keybraid_cluster::{Deployment, Finding, OpenStay, Operator};
 use keybraid_config::Application;
 use keybraid_core::{MachineId, NodeId, Unsettled};
 use keybraid_model::first_few;
@@ -36,14 +36,23 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: &Stoppe
         println!("{}: no key as a master until `admin sync` has reached the running nodes.", names(&stays));
         return Ok(has_homes);
     }
-    let operator = Operator::open(deployment.layout().root())?;
-    let name = |node: &NodeId| &operator.map.nodes[node.index()].name;
+    let operator = Operator::shared(deployment.layout())?;
     let has_stopped =
         |stay: &OpenStay| stopped.node == Some(stay.node) || stopped.applications.contains(&stay.application);
     let findings = operator.inquire(&stays, has_stopped, &stopped.machines).await?;
+    Ok(conclude(deployment, stays.iter().zip(&findings))? && has_homes)
+}
+
+/// Saves the ceilings that were found, and returns whether all were.
+pub fn conclude<'a>(
+    deployment: &mut Deployment,
+    findings: impl Iterator<Item = (&'a OpenStay, &'a Finding)>,
+) -> Result<bool> {
+    let operator = Operator::shared(deployment.layout())?;
+    let name = |node: &NodeId| &operator.map.nodes[node.index()].name;
     // Each sentence is said once, of all that it is true of.
     let [mut done, mut unfinished, mut remarks]: [BTreeMap<String, Vec<&OpenStay>>; 3] = Default::default();
-    for (stay, finding) in stays.iter().zip(&findings) {
+    for (stay, finding) in findings {
         let (old, new) = (name(&stay.node), &stay.home);
         let waits = format!("at {new:?}, but with no key as a master");
         match &finding.ceiling {
@@ -82,7 +91,7 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: &Stoppe
     done.into_iter().chain(remarks).for_each(|(text, stays)| println!("{}: {text}", names(stays)));
     let is_finished = unfinished.is_empty();
     unfinished.into_iter().for_each(|(text, stays)| eprintln!("not finished: {}: {text}", names(stays)));
-    Ok(has_homes && is_finished)
+    Ok(is_finished)
 }
 
 fn names<'a>(stays: impl IntoIterator<Item = &'a OpenStay>) -> String {

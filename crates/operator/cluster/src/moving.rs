@@ -9,9 +9,7 @@ use keybraid_config::admin_api::TESTIMONY_PATH;
 use keybraid_core::{Debt, Inquiry, MachineId, NodeId, Testimony, Unsettled};
 use keybraid_etsi::Request;
 
-use crate::{OpenStay, Operator};
-
-const MACHINES_AT_ONCE: usize = 128;
+use crate::{NODES_AT_ONCE, OpenStay, Operator};
 
 /// What became of one stay.
 pub struct Finding {
@@ -36,7 +34,7 @@ impl Operator {
         off: &[MachineId],
     ) -> Result<Vec<Finding>> {
         let left: BTreeSet<_> = stays.iter().map(|stay| stay.node).collect();
-        let (old, mut others): (Vec<_>, Vec<_>) = self
+        let (old, others): (Vec<_>, Vec<_>) = self
             .map
             .machines()
             .filter(|it| !off.contains(it))
@@ -59,13 +57,16 @@ impl Operator {
             let findings = self.judge(stays, answers, &has_stopped);
             findings.iter().any(|it| matches!(it.ceiling, Err(Unsettled::SilentWitnesses(_))))
         };
-        others.sort_by_key(|machine| !stays.iter().any(|stay| stay.witnesses.contains(&machine.node)));
-        let calls = stream::iter(others.chunks(1)).map(|machine| self.ask(machine, stays));
-        let mut calls = calls.buffer_unordered(MACHINES_AT_ONCE);
-        while (needs_all || lacks_witnesses(&answers))
-            && let Some(answer) = calls.next().await
-        {
-            answers.extend(answer?);
+        let is_first =
+            |it: &MachineId| needs_all || stays.iter().any(|stay| stay.witnesses.contains(&it.node));
+        for machines in <[Vec<_>; 2]>::from(others.into_iter().partition(is_first)) {
+            let calls = stream::iter(machines.chunks(1)).map(|machine| self.ask(machine, stays));
+            let mut calls = calls.buffer_unordered(NODES_AT_ONCE);
+            while (needs_all || lacks_witnesses(&answers))
+                && let Some(answer) = calls.next().await
+            {
+                answers.extend(answer?);
+            }
         }
         Ok(self.judge(stays, &answers, &has_stopped))
     }
@@ -83,7 +84,7 @@ impl Operator {
 
     /// Leaves out the machines for which `call` fails.
     async fn each<T>(&self, machines: &[MachineId], call: impl AsyncFn(MachineId) -> Result<T>) -> Vec<T> {
-        let calls = stream::iter(machines).map(|machine| call(*machine)).buffered(MACHINES_AT_ONCE);
+        let calls = stream::iter(machines).map(|machine| call(*machine)).buffered(NODES_AT_ONCE);
         calls.filter_map(async |outcome| outcome.ok()).collect().await
     }
 

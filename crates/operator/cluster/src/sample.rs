@@ -2,11 +2,12 @@
 //! has missed. So the time until it is in force does not grow with the network, or with a machine that hangs.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use keybraid_core::{MachineId, NodeId};
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, timeout_at};
@@ -23,7 +24,7 @@ impl Operator {
     /// Asks some machines, with those of the `homes`, and waits for an answer from each node that is `needed`.
     /// `None` unless all that answer have just this directory's last whole edition and its deltas.
     pub(crate) async fn glance(
-        &self,
+        self: &Arc<Self>,
         homes: &BTreeSet<NodeId>,
         needed: &BTreeSet<NodeId>,
     ) -> Result<Option<Survey>> {
@@ -32,7 +33,8 @@ impl Operator {
             self.map.machines().filter(|it| homes.contains(&it.node) || needed.contains(&it.node));
         let drawn = self.map.machines().choose_multiple(&mut rand::rng(), DRAWN);
         let (asked, mut survey) = (BTreeSet::from_iter(concerned.chain(drawn)), Survey::default());
-        for (machine, report) in briefly(asked, needed.clone(), |it| self.machine_status(it)).await {
+        let ask = |this: Arc<Self>, machine| async move { this.machine_status(machine).await };
+        for (machine, report) in self.briefly(asked, needed.clone(), GRACE, ask).await {
             let [id] = &report.revision.editions[..] else { return Ok(None) };
             if own.deltas_after(id).is_none() {
                 return Ok(None);
@@ -43,34 +45,40 @@ impl Operator {
         Ok((!survey.certificates.is_empty()).then_some(survey))
     }
 
-    /// Gives the deltas to the machines that answered the survey. Returns how many have them in force.
-    pub async fn seed_deltas(&self, survey: &Survey) -> Result<usize> {
-        let Some(last) = &self.layout.editions()?.in_force else { return Ok(0) };
-        let send = async |machine| {
-            deliver_deltas(async |request| self.call_machine(machine, &request).await, last).await
+    /// Gives the deltas to the machines that answered the survey. Returns how many have them in force once half have answered.
+    pub async fn seed_deltas(self: &Arc<Self>, survey: &Survey) -> Result<usize> {
+        let Some(last) = self.layout.editions()?.in_force else { return Ok(0) };
+        let send = |this: Arc<Self>, machine| {
+            let last = last.clone();
+            async move {
+                deliver_deltas(async move |request| this.call_machine(machine, &request).await, &last).await
+            }
         };
-        let outcomes = briefly(survey.certificates.keys().copied().collect(), BTreeSet::new(), send).await;
+        let machines = survey.certificates.keys().copied().collect();
+        let outcomes = self.briefly(machines, BTreeSet::new(), Duration::ZERO, send).await;
         Ok(outcomes.iter().filter(|(_, is_in_force)| *is_in_force).count())
     }
-}
 
-/// Leaves out the calls that fail or are slow.
-async fn briefly<T>(
-    machines: BTreeSet<MachineId>,
-    mut needed: BTreeSet<NodeId>,
-    call: impl AsyncFn(MachineId) -> Result<T>,
-) -> Vec<(MachineId, T)> {
-    let call = &call;
-    let mut calls =
-        FuturesUnordered::from_iter(machines.iter().map(async |machine| (*machine, call(*machine).await)));
-    let (mut answers, mut until) = (Vec::new(), Instant::now() + CALL_LIMIT);
-    while let Ok(Some((machine, outcome))) = timeout_at(until, calls.next()).await {
-        let Ok(answer) = outcome else { continue };
-        needed.remove(&machine.node);
-        answers.push((machine, answer));
-        if needed.is_empty() && answers.len() >= calls.len() {
-            until = until.min(Instant::now() + GRACE);
+    /// Leaves out the calls that fail or are slow. Those go on, since giving one up would close its connection.
+    async fn briefly<T: Send + 'static, Call: Future<Output = Result<T>> + Send + 'static>(
+        self: &Arc<Self>,
+        machines: BTreeSet<MachineId>,
+        mut needed: BTreeSet<NodeId>,
+        grace: Duration,
+        call: impl Fn(Arc<Self>, MachineId) -> Call,
+    ) -> Vec<(MachineId, T)> {
+        let begin =
+            |machine| tokio::spawn(call(self.clone(), machine)).map(move |outcome| (machine, outcome));
+        let mut calls = FuturesUnordered::from_iter(machines.into_iter().map(begin));
+        let (mut answers, mut until) = (Vec::new(), Instant::now() + CALL_LIMIT);
+        while let Ok(Some((machine, outcome))) = timeout_at(until, calls.next()).await {
+            let Ok(Ok(answer)) = outcome else { continue };
+            needed.remove(&machine.node);
+            answers.push((machine, answer));
+            if needed.is_empty() && answers.len() >= calls.len() {
+                until = until.min(Instant::now() + grace);
+            }
         }
+        answers
     }
-    answers
 }

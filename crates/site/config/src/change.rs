@@ -2,12 +2,13 @@
 //! node's news and SIGHUP all come this way.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keybraid_tls::{key_id, next_key_path, read_pem};
 
 use super::edition::{Edition, FORMAT, SharedFile};
-use super::editions::Editions;
+use super::editions::{Editions, MAX_EDITIONS};
 use super::folder::{Folder, Replacement, remove_durably};
 use super::head::Head;
 use super::loaded::Loaded;
@@ -58,7 +59,42 @@ pub fn expecting(heads: &[Head], old: &Loaded) -> Result<Option<Loaded>, Refused
         heads.iter().filter(|head| editions.is_unheard(head) && is_ours(head) && old.believes(*head)),
     );
     news.iter().for_each(|head| editions.expect(head));
-    (!news.is_empty()).then(|| old.clone().under(editions)).transpose().map_err(Refused::Invalid)
+    if news.is_empty() {
+        return Ok(None);
+    }
+    let mut new = old.clone();
+    match first_revocations(&news, old).filter(|_| editions.awaited.len() < MAX_EDITIONS) {
+        // In a stream of changes this comes often, so its cost must not grow with all that has been revoked.
+        Some(counts) => {
+            new.directory.revoke(&counts);
+            for (name, times) in counts {
+                let revocations = Arc::make_mut(&mut new.core.revocations);
+                revocations.counts.insert(name.as_str().into(), times);
+                revocations.vacant.insert_mut(name.into());
+            }
+            new.editions = editions;
+            Ok(Some(new))
+        }
+        // The first step keeps what the heads that no longer fit revoke.
+        None => new
+            .under(old.editions.clone())
+            .and_then(|it| it.under(editions))
+            .map(Some)
+            .map_err(Refused::Invalid),
+    }
+}
+
+/// What the heads revoke, if that is only names that nothing else has. Then there are no counts to merge.
+fn first_revocations(heads: &[&Head], old: &Loaded) -> Option<BTreeMap<String, u32>> {
+    let mut counts = BTreeMap::new();
+    for head in heads {
+        let revoked = Some(&head.delta.as_ref()?.revocations).filter(|it| it.are_of_applications())?;
+        for (name, &times) in &revoked.applications {
+            let is_first = times == 1 && !old.core.revocations.counts.contains_key(name.as_str());
+            (is_first && counts.insert(name.clone(), times).is_none()).then_some(())?;
+        }
+    }
+    Some(counts)
 }
 
 /// Returns the configuration to put in force, and the answer for the sender. A refusal can come with a new
@@ -115,7 +151,8 @@ pub fn change(old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refus
 /// Adds to the node's files any of these editions that they lack, so that their revocations outlast a restart.
 pub fn save_editions(folder: &Folder, editions: &Editions) -> Result<()> {
     let folder = folder.reopen()?;
-    let mut on_disk = Editions::read_from(&folder).unwrap_or_else(|_| editions.clone());
+    let mut on_disk =
+        Editions::read_beside(&folder, editions.in_force.as_ref()).unwrap_or_else(|_| editions.clone());
     on_disk.awaited.clear();
     on_disk.add(editions);
     folder.replace(on_disk.replacements(&folder)).map(drop)

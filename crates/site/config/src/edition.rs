@@ -419,7 +419,8 @@ impl Edition {
     /// Whether `other` can be forgotten for it. Only a revoked operator's revocations may be dropped.
     pub fn supersedes(&self, other: &Self) -> bool {
         self.follows(other)
-            && (other.revocations.check_kept_by(&self.revocations).is_ok()
+            // Deltas only add revocations, and gathering them all is slow.
+            && (self.deltas_after(other.id()).is_some() || other.revocations.check_kept_by(&self.revocations).is_ok()
                 || other.has_signer_in(&self.revocations))
     }
 }

@@ -41,8 +41,18 @@ impl Editions {
     }
 
     pub(super) fn read_from(folder: &Folder) -> Result<Self> {
-        let in_force =
-            read_if_there(folder, EDITION_FILE)?.map(|base| with_deltas(folder, base)).transpose()?;
+        Self::read_beside(folder, None)
+    }
+
+    /// The deltas are not read again if they are those of `written`, by their base and size.
+    pub(super) fn read_beside(folder: &Folder, written: Option<&Edition>) -> Result<Self> {
+        let size =
+            folder.deltas_paths().flat_map(|path| path.metadata()).map(|file| file.len() as usize).max();
+        let extend = |base: Edition| {
+            let known = written.filter(|it| it.base().id() == base.id() && Some(it.deltas_bytes()) == size);
+            known.cloned().map_or_else(|| with_deltas(folder, base), Ok)
+        };
+        let in_force = read_if_there(folder, EDITION_FILE)?.map(extend).transpose()?;
         let mut editions = Self { in_force, ..Self::default() };
         let aside: Option<Vec<Edition>> = read_if_there(folder, ASIDE_FILE)?;
         aside.into_iter().flatten().for_each(|edition| editions.set_aside(edition));

@@ -83,12 +83,12 @@ impl Update {
         }
     }
 
-    /// Its deltas, if all that it brings is deltas that follow the edition in force.
+    /// Its deltas, if all that it brings is deltas that follow the edition in force. None may be left, if they have come
+    /// another way meanwhile.
     pub fn deltas_beyond(&self, held: &Editions) -> Option<Vec<Delta>> {
         let ([offered], false) = (&self.editions[..], self.has_own_files()) else { return None };
-        offered
-            .deltas_after(held.in_force.as_ref()?.id())
-            .filter(|deltas| !deltas.is_empty() && self.fits(offered))
+        let own = held.in_force.as_ref().filter(|_| offered.deltas_bytes() > 0 && self.fits(offered))?;
+        offered.deltas_after(own.id()).or_else(|| own.deltas_after(offered.id()).map(|_| Vec::new()))
     }
 
     /// Whether each shared file that it holds is the edition's.

@@ -36,6 +36,10 @@ pub struct CatchUp {
     fragments: Arc<Fragments>,
 }
 
+fn lacks_files(config: &Loaded) -> bool {
+    config.editions.later().next().is_some() || config.check_whole().is_err()
+}
+
 /// A connection on which both have said their word.
 struct Exchange {
     peer: MachineId,
@@ -178,11 +182,14 @@ impl CatchUp {
                     let piece = self.ask(*peer, stream, &asked).await?;
                     transfer.got(&mut self.reconfigurer.pieces(), &asked, piece);
                 }
-                Step::Offer(offer) if offer.editions.is_empty() && !self.current().is_behind() => {}
                 Step::Offer(offer) => {
                     let (turn, config) = (PARSERS.acquire().await?, self.current());
                     let update =
                         spawn_blocking(move || (offer.into_update(&config.editions), drop(turn))).await?.0?;
+                    // It would read the whole directory again, for deltas that have come another way.
+                    if update.editions.is_empty() && !lacks_files(&self.current()) {
+                        continue;
+                    }
                     let ids = Vec::from_iter(update.editions.iter().map(|edition| edition.id().to_owned()));
                     // It fails if the disk hangs.
                     match within(STALL_LIMIT, async {

@@ -1,18 +1,22 @@
 //! Makes changes to applications, many as one edition. In a large directory that is a delta.
 
+mod errands;
+
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
-use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
 use keybraid_cluster::{Begun, Deployment, Layout};
+use keybraid_config::Edition;
+use tokio::sync::mpsc;
 
 use super::Manner;
 use super::change::{self, Change};
-use super::publish::{Publication, send_deltas};
+use super::publish::{Publication, begin_delta, send_deltas};
 use crate::commands::{certificates, pull};
+use errands::{Errands, Turn};
 
 /// Keeps a delta well within one message between nodes.
 const MAX_LINES: usize = 1000;
@@ -58,7 +62,7 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
         Some("-") => Box::new(std::io::stdin()),
         _ => Box::new(std::fs::File::open(file).with_context(|| format!("cannot read {}", file.display()))?),
     };
-    let (sender, changes) = mpsc::sync_channel(MAX_LINES);
+    let (sender, mut changes) = mpsc::channel(MAX_LINES);
     let reader = std::thread::spawn(move || {
         let mut input = BufReader::new(input);
         let lines = (1..).map_while(|number| {
@@ -74,37 +78,65 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
                     .map(|change| (Some(number), change)),
             )
         };
-        lines.filter_map(numbered).all(|change| sender.send(change).is_ok())
+        lines.filter_map(numbered).all(|change| sender.blocking_send(change).is_ok())
     });
+    let (layout, mut errands) = (Layout::new(dir)?, Errands::default());
     let (is_stream, mut made, mut is_done) = (!file.is_file(), None, true);
-    while let Ok(first) = changes.recv() {
-        let began = Instant::now();
-        let more =
-            std::iter::from_fn(|| if is_stream { changes.try_recv().ok() } else { changes.recv().ok() });
-        let make_next = async {
-            let batch: Vec<_> = [first].into_iter().chain(more).take(MAX_LINES).collect::<Result<_>>()?;
+    let make_all = async {
+        loop {
+            let mut batch = Vec::new();
+            tokio::select! {
+                biased;
+                count = changes.recv_many(&mut batch, MAX_LINES) => if count == 0 { return anyhow::Ok(()) },
+                () = errands.have_news() => {}
+            }
+            while let room @ 1.. = MAX_LINES - batch.len()
+                && !is_stream
+                && changes.recv_many(&mut batch, room).await > 0
+            {}
+            let (began, batch) = (Instant::now(), batch.into_iter().collect::<Result<Vec<_>>>()?);
             let last = batch.last().and_then(|(line, _)| *line);
-            anyhow::Ok((last, make(batch, dir, manner).await?))
-        };
-        let (last, is_whole) = make_next.await.map_err(|cause| match made {
-            Some(last) => cause.context(format!("the changes up to line {last} are made")).context(Begun),
-            None => cause,
-        })?;
-        (made, is_done) = (last, is_done && is_whole);
-        if is_stream {
-            tokio::time::sleep_until((began + SPACING).into()).await;
+            is_done &= errands
+                .beside(&layout, async |turn| {
+                    let names = turn.names();
+                    make_in(Some(turn), names, batch, dir, manner).await
+                })
+                .await?;
+            made = last.or(made);
+            if is_stream {
+                errands.until(tokio::time::sleep_until((began + SPACING).into())).await;
+            }
         }
-    }
-    if made.is_some() && Layout::new(dir)?.editions()?.in_force.is_some_and(|last| last.deltas_bytes() > 0) {
-        is_done &= send_deltas(dir).await?;
+    };
+    let outcome = make_all.await;
+    let moved = match errands.give_up() {
+        unfinished if unfinished.is_empty() => Ok(true),
+        unfinished => make_in(None, unfinished, Vec::new(), dir, manner).await,
+    };
+    is_done &= outcome.and(moved).map_err(|cause| match made {
+        Some(last) => cause.context(format!("the changes up to line {last} are made")).context(Begun),
+        None => cause,
+    })?;
+    if made.is_some() && layout.editions()?.in_force.is_some_and(|last| last.deltas_bytes() > 0) {
+        is_done &= send_deltas(&layout).await?;
     }
     Ok(reader.join().is_ok() && is_done)
 }
 
-/// All or none of them, each with its line in a batch. Returns whether they are whole, and in force everywhere, which
-/// for a batch's deltas is checked at its end.
-pub async fn make(mut changes: Vec<(Option<usize>, Change)>, dir: &Path, manner: Manner) -> Result<bool> {
-    let names = Vec::from_iter(changes.iter_mut().filter_map(|(_, change)| change.names()).flatten());
+/// All or none of them. Returns whether they are whole, and in force everywhere.
+pub async fn make(changes: Vec<(Option<usize>, Change)>, dir: &Path, manner: Manner) -> Result<bool> {
+    make_in(None, Vec::new(), changes, dir, manner).await
+}
+
+/// It also sees to the moves of `names`. In a batch each change has its line, and deltas are sent to every machine only at the end.
+async fn make_in(
+    turn: Option<&mut Turn>,
+    mut names: Vec<String>,
+    mut changes: Vec<(Option<usize>, Change)>,
+    dir: &Path,
+    manner: Manner,
+) -> Result<bool> {
+    names.extend(changes.iter_mut().filter_map(|(_, change)| change.names()).flatten());
     let is_urgent = changes.iter().all(|(_, change)| matches!(change, Change::Revoke { .. }));
     let mut deployment =
         if manner.offline { Deployment::open(dir) } else { Deployment::open_for(dir, &names, is_urgent) }?;
@@ -121,7 +153,7 @@ pub async fn make(mut changes: Vec<(Option<usize>, Change)>, dir: &Path, manner:
     let mut notes =
         if deployment.saves_deltas() { Vec::new() } else { deployment.take_renewals(&survey).await? };
     let mut publication = Publication::begin(&deployment, manner);
-    publication.last_line = changes.last().and_then(|(line, _)| *line);
+    let last_line = changes.last().and_then(|(line, _)| *line);
     for (line, mut change) in changes {
         change.applications().into_iter().for_each(|name| deployment.respell(name));
         match &change {
@@ -151,10 +183,21 @@ pub async fn make(mut changes: Vec<(Option<usize>, Change)>, dir: &Path, manner:
         deployment.edition().is_some_and(|it| survey.lacks(it)),
         manner,
     )?;
+    if deployment.saves_deltas() && !deployment.guarantees_of_the_revoked().is_empty() {
+        notes
+            .push("A revoked application's guaranteed rate stays booked until `keybraid admin sync`.".into());
+    }
     let announce = |deployment: &Deployment| {
         notes.iter().for_each(|note| println!("{note}"));
         certificates::mention_requests(deployment);
         Ok(())
     };
+    if let Some(turn) = turn.filter(|_| deployment.saves_deltas()) {
+        let holders = begin_delta(&mut deployment, &survey, |deployment| turn.save(deployment)).await?;
+        if let Some((line, number)) = last_line.zip(deployment.edition().map(Edition::number)) {
+            println!("Up to line {line}: saved as edition {number}, and spreading from {holders} machines.");
+        }
+        return announce(&deployment).map(|()| true);
+    }
     publication.publish(&mut deployment, &survey, announce).await
 }

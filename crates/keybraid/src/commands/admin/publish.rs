@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use keybraid_cluster::{Begun, Departures, Deployment, Operator, Staged, Survey, Unfinished};
+use keybraid_cluster::{Begun, Departures, Deployment, Layout, Operator, Staged, Survey, Unfinished};
 use keybraid_config::Edition;
 
 use super::Manner;
@@ -23,8 +23,6 @@ pub struct Publication {
     /// Whether `--force` is the operator's word on removals. In other commands it means something else.
     pub is_about_removals: bool,
     pub stopped: moves::Stopped,
-    /// How far a batch gets with this edit. Its deltas are sent to every machine only at its end.
-    pub last_line: Option<usize>,
 }
 
 impl Publication {
@@ -38,7 +36,6 @@ impl Publication {
             is_about_removals: false,
             simulators,
             stopped: moves::Stopped::default(),
-            last_line: None,
         }
     }
 
@@ -150,25 +147,12 @@ impl Publication {
         survey: &Survey,
         announce: impl FnOnce(&Deployment) -> Result<()>,
     ) -> Result<bool> {
-        if deployment.revokes_an_application() {
-            deployment.ask_what_is_in_use(Some(survey)).await?;
-        }
-        deployment.save()?;
+        // A revocation does not wait for the second half of a move.
+        begin_delta(deployment, survey, Deployment::save).await?;
         let announced = announce(deployment);
-        let root = deployment.layout().root().to_owned();
-        let finish = async {
-            let (operator, first) = (Operator::open(&root)?, deployment.edition().map(Edition::number));
-            // A revocation does not wait for the second half of a move.
-            let mut holders = operator.seed_deltas(survey).await?;
-            let settled = moves::settle(deployment, false, &self.stopped).await;
-            let Some(line) = self.last_line else { return Ok(send_deltas(&root).await? & settled?) };
-            if deployment.edition().map(Edition::number) != first {
-                holders = operator.seed_deltas(survey).await?;
-            }
-            println!("Up to line {line}: saved, and spreading from {holders} machines.");
-            settled
-        };
-        finish.await.and_then(|is_done| announced.map(|()| is_done)).context(Begun)
+        let settled = moves::settle(deployment, false, &self.stopped).await;
+        let is_sent = send_deltas(deployment.layout()).await?;
+        Ok(announced.and(settled).context(Begun)? && is_sent)
     }
 
     /// Returns the names of the machines that are yet to be installed.
@@ -235,9 +219,22 @@ pub async fn send(deployment: &Deployment, newcomers: &[String], survey: &Survey
 }
 
 /// The same, for a directory whose last edition is a delta.
-pub async fn send_deltas(dir: &Path) -> Result<bool> {
-    let operator = Operator::open(dir).context(Begun)?;
+pub async fn send_deltas(layout: &Layout) -> Result<bool> {
+    let operator = Operator::shared(layout).context(Begun)?;
     Ok(report(operator.layout.root(), &operator.send_deltas().await.context(Begun)?))
+}
+
+/// Has a delta saved, and gives it to some machines, which pass it on. Returns how many have it.
+pub async fn begin_delta(
+    deployment: &mut Deployment,
+    survey: &Survey,
+    save: impl FnOnce(&mut Deployment) -> Result<()>,
+) -> Result<usize> {
+    if deployment.revokes_an_application() {
+        deployment.ask_what_is_in_use(Some(survey)).await?;
+    }
+    save(deployment)?;
+    Operator::shared(deployment.layout()).context(Begun)?.seed_deltas(survey).await.context(Begun)
 }
 
 /// Whether all are successes.

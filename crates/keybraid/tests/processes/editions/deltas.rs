@@ -170,6 +170,9 @@ async fn a_revocation_overtakes_a_gap_and_deltas_spread_from_one_node() {
     };
     let alice = App::enrolled(&dir, "alice");
     assert_eq!(final_status(&alice, &Request::status("bob")).await, 200);
+    let old = keybraid_config::Loaded::read(&net.file("west", "node.toml")).unwrap();
+    let new = keybraid_config::expecting(&[last.head().unwrap().clone()], &old).unwrap().unwrap();
+    assert!(new.only_amends(&old), "it would cost the node as much as a new map");
     send(1).await;
     assert_ne!(alice.send(&Request::status("bob")).await.unwrap().status, 200);
     assert!(net.has_alarm("west", AlarmKind::ConfigBehind).await);
@@ -274,4 +277,41 @@ async fn a_revocation_does_not_wait_for_a_machine_that_hangs() {
     // A machine has 5 s to answer.
     assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
     command.join().unwrap().fails(1, "node \"north\"");
+}
+
+#[tokio::test]
+async fn in_a_stream_a_revocation_does_not_wait_for_a_move_and_the_move_is_finished_later() {
+    use std::io::Write;
+    use std::process::{Command, Stdio};
+    let net = large().await;
+    admin(net.dir(), &["enrol dave --node east", "enrol erin --node west"]);
+    let (erin, before) = (App::enrolled(net.dir(), "erin"), deltas(net.dir()));
+    net.processes["nodes/east"].signal(Signal::STOP);
+    let mut command = Command::new(KEYBRAID);
+    command.args(["admin", "batch", "-", "--dir"]).arg(net.dir()).stdin(Stdio::piped());
+    let mut stream = command.spawn().unwrap();
+    let mut pipe = stream.stdin.take().unwrap();
+    writeln!(pipe, "move dave --node west").unwrap();
+    until("the move is begun", async || deltas(net.dir()) > before).await;
+    let began = Instant::now();
+    writeln!(pipe, "revoke erin").unwrap();
+    until("she is shut out", async || erin.enc_keys_status("alice").await == Some(401)).await;
+    // The old node has 5 s to answer.
+    assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
+    net.processes["nodes/east"].signal(Signal::CONT);
+    Pair::enrolled(net.dir(), "dave", "bob").rekey().await;
+    writeln!(pipe, "move dave --node east").unwrap();
+    drop(pipe);
+    assert!(stream.wait().unwrap().success());
+    Pair::enrolled(net.dir(), "dave", "alice").rekey().await;
+}
+
+#[tokio::test]
+async fn a_guaranteed_application_is_revoked_by_a_delta_and_the_next_holder_of_its_name_has_no_guarantee() {
+    let net = large().await;
+    let (dir, alice) = (net.dir(), App::enrolled(net.dir(), "alice"));
+    admin(dir, &["guarantee alice bob 256", "revoke alice"]);
+    assert!(deltas(dir) == 1 && !is_admitted(&alice).await);
+    admin(dir, &["enrol alice --node west"]);
+    assert!(Operator::open(dir).unwrap().map.guarantees.is_empty());
 }

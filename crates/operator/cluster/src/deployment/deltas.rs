@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use keybraid_config::{
     DELTAS_FILE, Delta, NetworkMap, Revocations, SharedFile, Vouched, deltas_text, parse_directory,
 };
+use keybraid_core::Guarantee;
 use keybraid_model::normal_name;
 use keybraid_tls::Trust;
 use serde_json::value::to_raw_value;
@@ -23,7 +24,7 @@ const MAX_DELTAS_BYTES: usize = 16 << 20;
 
 impl Deployment {
     /// For edits of these applications alone, for a running network. It opens all of a directory that is small, has been
-    /// edited by hand, or is due a whole edition. That is slow, so an edit that `is_urgent` has twice the room.
+    /// edited by hand, or is due a whole edition. That is slow, so an edit that `is_urgent`, as revoking is, has twice the room.
     pub fn open_for(dir: &Path, names: &[String], is_urgent: bool) -> Result<Self> {
         let layout = Layout::new(dir)?;
         layout.require_provisioned()?;
@@ -46,9 +47,9 @@ impl Deployment {
         entries.extend(amendments_of(&last, |name| names.contains(&normal_name(name)))?);
         let (mut inventory, mut map) =
             (lookup.inventory, files::parse(&layout.map(), NetworkMap::parse_known)?);
-        // A guarantee follows its applications, and is in the map.
-        if map.guarantees.iter().any(|it| entries.contains_key(&it.master) || entries.contains_key(&it.slave))
-        {
+        // A guarantee follows its applications, and is in the map. Nodes serve no revoked name, whatever that says.
+        let is_named = |it: &Guarantee| entries.contains_key(&it.master) || entries.contains_key(&it.slave);
+        if !is_urgent && map.guarantees.iter().any(is_named) {
             return Self::read(layout, lock);
         }
         map.withdrawn.applications.add(&last.revocations.withdrawn.applications);
@@ -70,7 +71,7 @@ impl Deployment {
         }
         let homes = self.applications.iter().flat_map(|app| self.node_id(&app.node)).collect();
         let needed = wanted.iter().flat_map(|name| self.node_id(name)).collect();
-        Operator::open(self.layout.root())?.glance(&homes, &needed).await
+        Operator::shared(&self.layout)?.glance(&homes, &needed).await
     }
 
     /// All of it, if a machine lacks the last whole edition. That may remove a machine, which needs its checks.
@@ -157,6 +158,7 @@ impl Deployment {
             }
         }
         (self.application_places, self.lookalike_places) = super::places_of(&self.applications);
+        self.end_guarantees_of_the_revoked();
         Ok(())
     }
 }

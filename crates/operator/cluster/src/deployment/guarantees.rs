@@ -85,6 +85,19 @@ impl Deployment {
         (bits_per_s > 0).then(|| Guarantee::new(pair, nodes, lanes, bits_per_s))
     }
 
+    /// Those that a delta has ended. Their rates stay booked until the next whole edition.
+    pub fn guarantees_of_the_revoked(&self) -> Vec<Pair> {
+        let is_revoked = |name: &String| self.place(name).is_ok_and(|place| self.applications[place].revoked);
+        self.map.guarantees.iter().map(pair_of).filter(|pair| pair.iter().any(is_revoked)).collect()
+    }
+
+    /// Or whoever is next enrolled under the name would have them.
+    pub(super) fn end_guarantees_of_the_revoked(&mut self) {
+        let ended = BTreeSet::from_iter(self.guarantees_of_the_revoked());
+        self.map.guarantees.retain(|it| !ended.contains(&pair_of(it)));
+        ended.iter().for_each(|pair| self.set_by_command(subject(pair), false));
+    }
+
     /// Follows whatever has happened to their applications and their links.
     pub(super) fn book_guarantees(&mut self) -> Result<()> {
         if self.map.guarantees.is_empty() {

@@ -53,7 +53,7 @@ impl Deployment {
     /// With a survey, it asks only those that answered it.
     pub async fn ask_what_is_in_use(&mut self, survey: Option<&Survey>) -> Result<()> {
         let is_asked = |machine: &MachineId| survey.is_none_or(|it| it.certificates.contains_key(machine));
-        self.unsaved.in_use = Operator::open(self.layout.root())?.certificate_reports(is_asked).await;
+        self.unsaved.in_use = Operator::shared(&self.layout)?.certificate_reports(is_asked).await;
         Ok(())
     }
 

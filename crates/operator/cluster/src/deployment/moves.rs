@@ -12,7 +12,7 @@ use super::apply::home_of;
 use crate::files;
 
 /// A stay that has ended, but whose ceiling is not known. Until it is, the application gets no key as a master.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct OpenStay {
     pub application: String,
     /// Its place in the application's history.
