@@ -177,9 +177,11 @@ fn a_line_that_loses_every_packet_stops_its_pairs_until_it_is_mended() {
 async fn of_two_hosts_only_the_one_with_the_active_machine_kills_it() {
     let (scratch, ports) = (Scratch::large(), claim_ports());
     let kill = "fault = [{ at_s = 1, for_s = 2, kind = 'node-kill', node = 'west' }]";
-    let (scenario, dir) = (scenario(&scratch, &format!("duration_s = 5\n{kill}")), scratch.path().join("net"));
+    let (scenario, dir) =
+        (scenario(&scratch, &format!("duration_s = 5\n{kill}")), scratch.path().join("net"));
     let (hosts, base) = (["127.0.0.31", "127.0.0.32"], ports.local_addr().unwrap().port());
-    let bundle = format!("bundle --scenario {scenario} --standbys --hosts {} --base-port {base}", hosts.join(","));
+    let bundle =
+        format!("bundle --scenario {scenario} --standbys --hosts {} --base-port {base}", hosts.join(","));
     run_in(&dir, &bundle).succeeds();
     let start_at = (keybraid_drill::unix_now_s() + 8.0).to_string();
     let run = [&scenario, "--standbys", "--start-at", &start_at];
@@ -188,7 +190,8 @@ async fn of_two_hosts_only_the_one_with_the_active_machine_kills_it() {
         let own = ["--dir", &text(&dir), "--host", host];
         Daemon::start(&[&[KEYBRAID, "drill"][..], &run, &own].concat(), &scratch.path().join(host))
     });
-    let report = report(&keybraid(&[&["load"][..], &run, &["--json", "--kit", &text(&dir.join("load"))]].concat()));
+    let report =
+        report(&keybraid(&[&["load"][..], &run, &["--json", "--kit", &text(&dir.join("load"))]].concat()));
     let said = hosts.map(|host| std::fs::read_to_string(scratch.path().join(host)).unwrap()).concat();
     assert_eq!(["killed west", "restarted west"].map(|it| said.matches(it).count()), [1, 1], "{said}");
     // Only 10 are due before the kill.
