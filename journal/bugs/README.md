@@ -477,6 +477,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P210](P210.md): greedy pairs took a modest far pair's keys
 - [P212](P212.md) (**open**): modest pairs are refused when links deliver in bursts
 - [P260](P260.md) (**open**): links that a lost disk has left dry serve late
+- [P310](P310.md): in a stream, revocations waited for earlier moves and for handshakes
+- [P311](P311.md): being one delta behind cost a node as much as a new map
 
 ## Checks that judge wrongly
 
