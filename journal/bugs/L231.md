@@ -8,4 +8,4 @@
 
 **Fix.** So do keys that are given up after a call has taken them.
 
-**Test.** A scripted one, which fails without the fix, is in [a patch](../unfinished/heir-test.md). Both seeds have since drifted, and pass without the fix too.
+**Test.** `an_heir_issues_no_key_that_the_destination_erased_for_a_refused_call` in `crates/lab/sim/tests/scripted/distance.rs`. Both seeds have since drifted, and pass without the fix too.

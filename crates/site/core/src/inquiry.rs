@@ -20,6 +20,8 @@ pub struct Testimony {
     pub sole_copies: u64,
     /// Where the serials of that node's last view end, by its own note. `None` if it could be no voter for that node.
     pub noted_ceiling: Option<u64>,
+    /// The same for the last view that it knows to be chosen, and not just proposed.
+    pub chosen_ceiling: u64,
     /// The number and the witnesses of that view. They may not yet be those of the node's settings.
     pub witnesses: Option<(u64, Vec<NodeId>)>,
     /// What the application owes at the sender's node.
@@ -87,12 +89,21 @@ impl Inquiry<'_> {
         let highest = ceilings.max().unwrap_or(0);
         let lease =
             own.clone().filter(|(_, said)| said.is_leased).filter_map(|(_, said)| said.noted_ceiling).max();
-        // A later lease is a copy's, which may not know of the move.
-        let is_latest = lease.map(|end| self.heard.iter().all(|(_, said)| said.noted_ceiling <= Some(end)));
+        let voters = self.heard.iter().filter(|(_, said)| said.noted_ceiling.is_some());
+        // A later lease is a copy's, which may not know of the move. A proposal that most have not accepted is none.
+        let is_latest = lease.map(|end| {
+            voters.clone().all(|(_, said)| said.chosen_ceiling <= end)
+                && self.has_majority(voters.clone().filter(|(_, said)| said.noted_ceiling <= Some(end))).is_ok()
+                || voters.clone().all(|(_, said)| said.noted_ceiling <= Some(end))
+        });
         if is_latest == Some(false) && !self.has_stopped {
             return Err(Unsettled::MayBeIssuing);
         }
-        let voters = self.heard.iter().filter(|(_, said)| said.noted_ceiling.is_some());
+        self.has_majority(voters)?;
+        Ok(if is_latest == Some(true) { highest } else { highest.max(serials::clock_bound(self.unix_ms)) })
+    }
+
+    fn has_majority<'a>(&self, voters: impl Iterator<Item = &'a (NodeId, Testimony)>) -> Result<(), Unsettled> {
         let answered: BTreeSet<_> = voters.map(|(node, _)| *node).collect();
         // A majority of any earlier list would have named its successor.
         let latest = self.heard.iter().filter_map(|(_, said)| said.witnesses.as_ref()).max();
@@ -103,6 +114,6 @@ impl Inquiry<'_> {
                 return Err(Unsettled::SilentWitnesses(silent));
             }
         }
-        Ok(if is_latest == Some(true) { highest } else { highest.max(serials::clock_bound(self.unix_ms)) })
+        Ok(())
     }
 }

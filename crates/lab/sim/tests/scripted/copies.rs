@@ -90,6 +90,24 @@ fn the_holder_keeps_its_node_and_its_reserves_while_it_answers() {
     assert!(!net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
 }
 
+/// The original's announcement is replayed on the copy's connections, while the original sleeps.
+#[test]
+fn one_copy_stops_although_peers_have_been_told_that_it_is_the_other() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(SECOND, &pair);
+    let is_here = |it: &&Sent| it.from == A && matches!(it.packet, Packet::Machine(MachineMessage::Here { .. }));
+    let here = net.sent.iter().rfind(is_here).unwrap().bytes.clone();
+    let cut = net.begin(Fault::Cut(A, Cut::OriginalFromEveryone));
+    net.begin(copy_of(A, true));
+    net.wait(SECOND);
+    [R1, R2, R3, R4, B].into_iter().for_each(|peer| net.world().inject(A, peer, here.clone()));
+    net.wait(SECOND);
+    net.end(cut);
+    net.wait(5 * SECOND);
+    let roles = [net.world().machine(A.into()).unwrap().role(), net.world().second_copy(A).unwrap().role()];
+    assert_eq!(roles, [Role::Replaced, Role::Active]);
+}
+
 /// Nothing can tell a copy that has gone from one that is paused, and it may hold keys that no other disk does.
 #[test]
 fn a_copy_that_has_lost_stays_stopped_whatever_befalls_it_or_the_winner() {

@@ -1,8 +1,8 @@
 //! Two covered sites in cities that are far apart.
 
-use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, Refusal, SECOND};
+use keybraid_core::{Limits, MILLISECOND, MachineId, Micros, NodeId, Refusal, Role, SECOND, Served, Side};
 use keybraid_model::LinkFault;
-use keybraid_sim::world::{Crash, Fault, Which};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
 
 use crate::net::*;
 
@@ -158,6 +158,99 @@ fn an_heir_issues_no_key_that_was_issued_or_renumbered_as_its_partner_died() {
         keys.iter().for_each(|keys| drop(net.collect(last, keys).unwrap()));
         (0..3).for_each(|_| _ = net.try_rekey(&other));
         net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
+    }
+}
+
+/// The active machine can neither store the call at its standby nor drop that, but it still reaches the destination.
+#[test]
+fn an_heir_issues_no_key_that_the_destination_erased_for_a_refused_call() {
+    let (mut net, pair) = warm(150);
+    for _ in 0..20 {
+        _ = net.try_rekey(&pair);
+        net.wait(100 * MILLISECOND);
+    }
+    net.wait(SECOND);
+    let witnesses = Partition::of((1..6).map(NodeId).collect());
+    let faults =
+        [Fault::Partition(witnesses), Fault::HungDisk(WEST).at(Which::Standby)].map(|it| net.begin(it));
+    // The later calls' commit waits behind the first's.
+    let calls = [(); 3].map(|()| {
+        net.wait(5 * MILLISECOND);
+        net.begin_asking(&pair)
+    });
+    calls.into_iter().for_each(|call| assert!(net.finish_asking(&pair, call).unwrap().is_err()));
+    net.wait(100 * MILLISECOND);
+    net.begin(Fault::Kill(WEST, Crash::default()).at(Which::Active));
+    faults.into_iter().for_each(|fault| net.end(fault));
+    let mut keys = None;
+    net.within(10 * SECOND, |net| {
+        keys = net.ask(&pair).ok();
+        keys.is_some()
+    });
+    net.wait(SECOND);
+    net.collect(&pair, &keys.unwrap()).unwrap();
+}
+
+/// The active machine is cut off as it takes a call of `refused`. Its heir issues these keys to `pair`, and loses its disk.
+fn issued_by_an_heir_that_is_lost(net: &mut Net, pair: &Pair, refused: &Pair) -> Served {
+    net.rekey(pair);
+    let first = net.world().resolve(WEST, Which::Active);
+    let cut = net.begin(Fault::Cut(WEST, Cut::Everyone).at(Which::Active));
+    let call = net.world().call_machine(first, Request::Issue(refused.request.clone()), Delivery::Whole);
+    assert!(net.finish_asking(refused, call).unwrap().is_err());
+    let keys = net.ask(pair).unwrap();
+    net.wait(SECOND);
+    let crash = Crash { disk: DiskFate::Empty, ..Crash::default() };
+    let kill = net.begin(Fault::Kill(WEST, crash).at(Which::Side(first.side.other())));
+    [cut, kill].into_iter().for_each(|fault| net.end(fault));
+    net.wait(3 * SECOND);
+    keys
+}
+
+fn warm_up(net: &mut Net, pair: &Pair) {
+    net.within(5 * SECOND, |net| net.try_rekey(pair).is_ok());
+    net.wait(SECOND);
+}
+
+#[test]
+fn a_replaced_machines_disk_gives_no_retry_a_key_that_its_heir_issued() {
+    let ((mut net, pair), refused) = (warm(150), Pair::new(1, WEST, EAST));
+    warm_up(&mut net, &refused);
+    let refused = refused.with(|it| it.retry = Some([7; 16]));
+    let keys = issued_by_an_heir_that_is_lost(&mut net, &pair, &refused);
+    assert!(net.ask(&refused).unwrap().keys[0].1 != keys.keys[0].1, "two pairs have one key");
+    net.collect(&pair, &keys).unwrap();
+}
+
+/// The refused pair has passed the ready keys, so its call has them renumbered.
+#[test]
+fn nor_does_it_take_such_a_key_for_finished() {
+    let ((mut net, pair), refused) = (warm(150), Pair::new(1, WEST, EAST));
+    warm_up(&mut net, &refused);
+    warm_up(&mut net, &refused.clone().with(|it| it.key_bytes = 64));
+    let keys = issued_by_an_heir_that_is_lost(&mut net, &pair, &refused);
+    net.collect(&pair, &keys).unwrap();
+}
+
+/// Both go back to disks that pledge a key which has been issued since. The witnesses show that only if it is long ago.
+#[test]
+fn the_standby_of_a_leader_that_never_committed_is_no_heir() {
+    for age in [0, 10 * SECOND] {
+        let (mut net, pair) = warm(150);
+        let disk = net.back_up();
+        let keys = net.ask(&pair).unwrap();
+        net.wait(age);
+        net.restart(&[WEST], disk);
+        let until = net.now() + 5 * SECOND;
+        let standby = MachineId::first(WEST).partner();
+        while net.world().machine(standby).is_none_or(|it| it.role() != Role::Standby) {
+            net.wait(10);
+            assert!(net.now() < until);
+        }
+        net.begin(Fault::Kill(WEST, Crash::default()).at(Which::Side(Side::First)));
+        net.within(10 * SECOND, |net| net.try_rekey(&pair).is_ok());
+        net.wait(SECOND);
+        net.collect(&pair, &keys).unwrap();
     }
 }
 

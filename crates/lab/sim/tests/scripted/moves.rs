@@ -1,6 +1,7 @@
 //! Applications that change node. The checker holds every pair's IDs to their order throughout.
 
-use keybraid_core::wire::{Message, RestoringMessage};
+use keybraid_core::view::register::{self, Ballot, Verb};
+use keybraid_core::wire::{MachineMessage, Message, Packet, RestoringMessage, ViewMessage};
 use keybraid_core::{Denied, MILLISECOND, MachineId, NodeId, Refusal, SECOND, Served, Topology, Unsettled};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
@@ -91,6 +92,27 @@ fn the_new_home_waits_until_the_old_one_is_known_to_have_stopped() {
     net.rekey(&new);
     net.restart(&[R1], DiskFate::Empty);
     net.within(10 * SECOND, |net| net.try_rekey(&new).is_ok());
+}
+
+/// Some witnesses have accepted a copy's proposal, and do not hear the leader's later views.
+#[test]
+fn a_proposal_holds_up_a_move_only_if_it_may_have_been_chosen() {
+    for (accepters, settled) in [(2, Ok(())), (3, Err(Unsettled::MayBeIssuing))] {
+        let (mut net, mut mover) = (Net::warm(), Mover::default());
+        mover.relocate(&"master-0".into(), A, R1);
+        tell(&mut net, &mover, &EVERY_NODE);
+        let (question, last) = net.sent.iter().rev().filter(|it| it.from == A).find_map(Sent::to_voter).unwrap();
+        let (after, mut next) = (last.after.clone(), last.after.clone());
+        (next.name.number, next.serials.end) = (next.name.number + 1, next.serials.end + 1);
+        let witnesses = Vec::from_iter(after.witnesses.iter().take(accepters).map(|it| it.machine.node));
+        let request = register::Request { after, verb: Verb::Accept(Ballot { round: 1, run: 1 }, next.into()) };
+        let message = ViewMessage::Request { question, request, has_partner: false };
+        let bytes = Packet::Machine(MachineMessage::View(message.into())).encode();
+        net.begin(Fault::Pause(A));
+        witnesses.into_iter().for_each(|witness| net.world().inject(A, witness, bytes.clone()));
+        net.wait(10 * MILLISECOND);
+        assert_eq!(mover.settle(net.world(), "master-0", false, |_| true), settled);
+    }
 }
 
 #[test]

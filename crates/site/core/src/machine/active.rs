@@ -49,11 +49,22 @@ const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 #[derive(Clone, Copy)]
 struct Commit {
     began: Micros,
+    /// [`u64::MAX`] while it is [held](Held).
     write: u64,
     mark: Mark,
     position: Position,
     /// The last that was drawn before it.
     ticket: Ticket,
+}
+
+/// A commit that this machine's disk gets only once the follower has it, or is no member.
+///
+/// An heir issues the keys that its own disk pledges. If that is then lost, this one leads, and must not say that they are
+/// finished or another pair's. The follower's sync takes as long as both steps here, so no call waits longer.
+struct Held {
+    batch: Batch,
+    /// `None` if this session has yet to be sent it.
+    mark: Option<Mark>,
 }
 
 /// What the active machine wants of its partner. Commits wait for that in every state but the first.
@@ -96,6 +107,7 @@ pub(super) struct Active {
     /// When it began to find out whether the witnesses could store a successor's view.
     probed_at: Option<Micros>,
     commit: Option<Commit>,
+    held: Option<Held>,
     /// What this disk holds and the partner's does not, when its commit began, and when it ended here.
     partner_behind: Option<(Mark, Micros, Micros)>,
     /// How many writes the partner's disk has ended, and since when.
@@ -138,6 +150,7 @@ impl Active {
             asked: Vec::new(),
             fence: Fence::default(),
             commit: None,
+            held: None,
             partner_behind: None,
             partner_synced: (0, 0),
             own_behind_since: None,
@@ -286,6 +299,7 @@ impl Active {
             self.partner = Partner::Joining(FIRST_MARK);
         }
         self.commit.iter_mut().for_each(|commit| commit.mark = FIRST_MARK);
+        self.held.iter_mut().for_each(|held| held.mark = None);
         self.fence.on_session_ended();
     }
 
@@ -332,6 +346,7 @@ impl Active {
         if self.term.is_none() && parts.election.has_won() {
             self.term = Some(Term::begin(parts));
         }
+        self.release_held(parts);
         let holds_node = match self.term {
             // The witnesses may have forgotten that its partner has led since, so its memory is no better than its disk.
             Some(_) if parts.election.is_forgotten(&parts.port) => false,
@@ -347,6 +362,7 @@ impl Active {
         let unread = self.unread.take_if(|(until, _)| self.term.is_some() || parts.port.reached(*until));
         unread.into_iter().flat_map(|(_, inputs)| inputs).for_each(|input| self.give(parts, input));
         self.review_partner(parts);
+        self.release_held(parts);
         // A partner of a later release may have stored what this one cannot read.
         if self.start_node(parts).is_err() {
             parts.disk.is_unreadable = true;
@@ -396,7 +412,14 @@ impl Active {
         parts.port.out.extend(cleared);
         let (batch, unissued, ledger) = node.stop(self.is_in_step(parts));
         parts.disk.preload.discard(ledger);
+        // A follower that lacks a commit must be sent no later one.
+        if self.held.as_ref().is_some_and(|held| held.mark.is_none()) {
+            self.follower = None;
+        }
         self.write(parts, batch);
+        if let Some(Held { batch, .. }) = self.held.take() {
+            parts.disk.write(Batch { writes: Vec::new(), ..batch });
+        }
         if let Some(follower) = &mut self.follower {
             for keys in unissued.chunks(KEYS_PER_ORDER) {
                 follower.push(&mut parts.port, Order::Unissued(keys.to_vec()));
@@ -422,7 +445,7 @@ impl Active {
             _ => member,
         };
         let (keeping, is_recorder_due) =
-            match (follower, self.recorder.plan(parts, self.node.as_ref(), term.position(parts))) {
+            match (follower, self.recorder.plan(parts, self.node.as_ref(), term.position())) {
                 // Both machines may yet go back to disks from before a key, so its wrap stays where it is until it ends.
                 (Some(_), (keeping, _)) => {
                     let has_no_wraps = self.node.as_ref().is_some_and(|node| !node.has_wraps());
@@ -634,7 +657,7 @@ impl Active {
             node.set_slack(parts.port.lateness.round_trip());
             node.poll(parts.port.now, &mut outputs);
             if let Some(term) = &self.term {
-                self.recorder.send(parts, node, term.position(parts));
+                self.recorder.send(parts, node, term.position());
             }
             parts.port.wake = parts.port.wake.min(node.wake_at());
             outputs.drain(..).for_each(|output| self.perform(parts, output));
@@ -671,12 +694,34 @@ impl Active {
 
     fn write(&mut self, parts: &mut Parts, mut batch: Batch) -> Commit {
         let awaits = self.node.as_ref().and_then(Node::commit_to_witness);
-        parts.disk.mark(&mut batch, self.term.as_mut().and_then(|term| term.place(parts, awaits)));
+        let place = self.term.as_mut().and_then(|term| term.place(parts, awaits));
+        parts.disk.mark(&mut batch, place);
         let mark =
             self.follower.as_mut().map_or(FIRST_MARK, |follower| follower.commit(&mut parts.port, &batch));
-        let (began, write) = (parts.port.time(), parts.disk.write(batch));
+        let mut write = u64::MAX;
+        match &mut self.held {
+            // Only a run's last can follow one that is held.
+            Some(held) => held.batch.audit.append(&mut batch.audit),
+            None if self.partner != Partner::Out && parts.disk.is_pledged(&batch) => {
+                self.held = Some(Held { batch, mark: self.follower.as_mut().map(Follower::mark) })
+            }
+            None => write = parts.disk.write(batch),
+        }
         let ticket = self.node.as_mut().map_or(Ticket::default(), |node| node.facts().last_ticket());
-        Commit { began, write, mark, position: parts.disk.place.position, ticket }
+        Commit { began: parts.port.time(), write, mark, position: place.unwrap_or(parts.disk.place).position, ticket }
+    }
+
+    fn release_held(&mut self, parts: &mut Parts) {
+        let Some((held, commit)) = self.held.as_mut().zip(self.commit.as_mut()) else { return };
+        // A new session's copy is of this disk, and so lacks it.
+        if let Some(follower) = self.follower.as_mut().filter(|it| held.mark.is_none() && it.synced >= FIRST_MARK) {
+            let batch = Batch { writes: held.batch.writes.clone(), ..Batch::default() };
+            (commit.mark, held.mark) = (follower.commit(&mut parts.port, &batch), Some(follower.mark()));
+        }
+        let has_arrived = self.follower.as_ref().zip(held.mark).is_some_and(|(it, mark)| it.confirmed >= mark);
+        if let Some(held) = self.held.take_if(|_| has_arrived || self.partner == Partner::Out) {
+            commit.write = parts.disk.write(held.batch);
+        }
     }
 }
 

@@ -102,6 +102,14 @@ impl Disk {
         port.wake = port.wake.min(self.preload.step(port.time(), port.config.id, records));
     }
 
+    /// Whether `batch` changes a stock of which this disk pledges keys to an heir.
+    pub fn is_pledged(&self, batch: &Batch) -> bool {
+        let has_pledge = |stock| self.records().is_some_and(|it| it.contains_key(&Record::Pledge(stock).key()));
+        batch.writes.iter().any(|(key, _)| {
+            matches!(journal::decode(key), Some(Record::Key(stock, _) | Record::Page(stock, _) | Record::Pledge(stock)) if has_pledge(stock))
+        })
+    }
+
     /// Makes `batch` take the disk to this place, or with none say that it is past its last.
     pub fn mark(&self, batch: &mut Batch, place: Option<Place>) {
         let place = place.unwrap_or(Place { has_more: true, ..self.place });

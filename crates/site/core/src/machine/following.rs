@@ -88,6 +88,11 @@ impl Following {
         self.reported.0 > 0
     }
 
+    /// Whether its disk has a commit of the leader's. Until then it may pledge keys that an earlier run has issued.
+    pub fn is_heir(&self, parts: &Parts) -> bool {
+        self.has_caught_up() && parts.disk.place.position.incarnation.nonce == self.leader
+    }
+
     pub fn pass_on(&mut self, call: Call) {
         if let Call::Expect { node, grade, .. } = call {
             self.asked.insert((node, grade));

@@ -255,6 +255,7 @@ impl Machine {
         let is_voter = is_own || named.unwrap_or(port.config.id.into()) == port.me();
         crate::Testimony {
             noted_ceiling: is_voter.then(|| view.map_or(0, |view| view.serials.end)),
+            chosen_ceiling: notes.get(home).map_or(0, |note| note.view.serials.end),
             witnesses: view
                 .filter(|_| !is_own || self.is_serving())
                 .map(|view| (view.name.number, view.witness_nodes())),

@@ -135,7 +135,11 @@ impl Machine {
         let parts = &mut self.parts;
         self.state = State::Waiting(Box::new(match &mut self.state {
             State::Waiting(_) => return,
-            State::Following(following) => Waiting::new(parts, following.has_caught_up()),
+            State::Following(following) => {
+                let mut waiting = Waiting::new(parts, following.has_caught_up());
+                waiting.is_heir = following.is_heir(parts);
+                waiting
+            }
             State::Active(active) => {
                 let hands_over = active.is_in_step(parts);
                 active.stop(parts);

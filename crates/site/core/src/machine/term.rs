@@ -16,6 +16,8 @@ pub(super) struct Term {
     name: Incarnation,
     /// The last that the node has been told of.
     told: Option<View>,
+    /// Its last commit, which its own disk may not have been given yet.
+    placed: Position,
     /// The last commit that every member has stored.
     reached: Position,
     /// The commits that the node may not act on until a base has reached them, each with its number for it.
@@ -28,7 +30,7 @@ impl Term {
         let (view, disk) = (parts.election.view(), parts.disk.place.position);
         assert_eq!(view.leader, Some(parts.port.member()), "invariant 1: only a view's leader serves");
         let name = Incarnation { number: view.name.number, nonce: parts.port.run };
-        Self { name, told: None, reached: disk, unwitnessed: VecDeque::new() }
+        Self { name, told: None, placed: disk, reached: disk, unwitnessed: VecDeque::new() }
     }
 
     /// Call before each poll of the node, so that a ruling is in the first commit that names the new lineage.
@@ -64,8 +66,8 @@ impl Term {
     /// Where the next commit takes the disk. Without a partner, only one that `awaits` a base needs a position.
     pub fn place(&mut self, parts: &Parts, awaits: Option<u64>) -> Option<Place> {
         let lineage = self.told.as_ref().filter(|_| awaits.is_some() || parts.port.has_partner())?.lineage;
-        let commits = parts.disk.place.position.commits.saturating_add(1);
-        let position = Position { incarnation: self.name, commits };
+        let position = Position { incarnation: self.name, commits: self.placed.commits.saturating_add(1) };
+        self.placed = position;
         self.unwitnessed.extend(awaits.map(|commit| (position, commit)));
         Some(Place { position, lineage, has_more: false })
     }
@@ -76,8 +78,8 @@ impl Term {
 
     /// Only a disk that has all this run's commits so far, and one more, is past this. Its own may be behind another's
     /// until its first.
-    pub fn position(&self, parts: &Parts) -> Position {
-        parts.disk.place.position.max(Position { incarnation: self.name, commits: 0 })
+    pub fn position(&self) -> Position {
+        self.placed.max(Position { incarnation: self.name, commits: 0 })
     }
 
     /// Whether every member has stored its first commit, and so the facts that it began with.

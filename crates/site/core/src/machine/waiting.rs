@@ -70,7 +70,7 @@ impl Waiting {
             claim_at: parts.port.time() + if was_in_step { 0 } else { parts.port.patience(PATIENCE) },
             began: parts.port.time(),
             was_in_step,
-            is_heir: was_in_step,
+            is_heir: false,
             has_word: false,
             gives_way_until: 0,
             next_offer: 0,

@@ -368,6 +368,10 @@ impl Shipping {
             if shipment.lanes.iter().all(|lane| lane.booked) {
                 self.booking_trip.note(env.now, shipment.started);
             }
+            // The destination is back. Whatever was to go by one path for its silence need not.
+            if shipment.lanes.iter().any(|lane| lane.awaits_last) && self.is_destination_away() {
+                self.remove_if(carrier, |it| it.lanes.len() == 1 && !it.is_launched());
+            }
             self.launch_ready(env, carrier, channel);
         }
     }

@@ -39,6 +39,13 @@ impl Ledger {
         self.account(stock).insert(untagged, held, stock.source == me);
     }
 
+    /// Leaves a ready key of this source as a run that started from the disk would find it.
+    pub fn take_as_issued(&mut self, stock: StockId, untagged: KeyId) {
+        if let Some(held) = self.account(stock).remove(untagged, true) {
+            self.account(stock).insert(untagged, HeldKey { state: State::Loaded, ..held }, true);
+        }
+    }
+
     /// Returns how many keys there were.
     pub(super) fn unload(&mut self, me: NodeId, stock: StockId, ids: (Bound<KeyId>, Bound<KeyId>)) -> usize {
         let [first, last] = [ids.0, ids.1].map(|bound| bound.map(|id| (stock, id)));

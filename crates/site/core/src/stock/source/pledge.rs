@@ -4,7 +4,8 @@
 //! So an heir, which has been a member throughout, knows that a pledged key with no owner was never issued. No other run
 //! does, and nor does any that the witnesses cannot vouch for.
 //!
-//! A key that is given up or renumbered leaves the pledge, durably, before the destination hears of that.
+//! A key that is given up or renumbered leaves the pledge, durably, before the destination hears of that. And the
+//! standby has each commit about a pledged stock before this machine's disk does, so that disk never contradicts an heir.
 
 use std::ops::Range;
 
@@ -61,7 +62,7 @@ impl Source {
     /// The node's other machine may have gone on in a history of its own, and issued the pledged keys there.
     pub fn on_lineage_broken(&mut self, env: &mut Env, ledger: &mut Ledger) {
         if self.has_pledged() {
-            self.ready.discard_where(env, ledger, |_| true);
+            self.ready.disown(ledger);
             self.ready.carry_over(env, ledger);
         }
     }
