@@ -32,7 +32,15 @@ Take two histories. In the first, every machine loses power on Monday. In the se
 
 `a_slave_that_asks_while_that_copy_is_cut_off_…` in `copies.rs` is the second history.
 
+So no protocol keeps such a key for a slave that asks during the cut, and the cut can last as long as any wait.
+
 ## What is open
 
-The histories part once the copy is heard again, and `the_key_outlasts_a_second_in_which_that_copy_is_cut_off`, which is expected to fail, asks only then. No proof can cover that, since the key could be taken from the copy.
-It would mean entering keys below a ledger's highest ID, which both ends take for finished, from a disk of another lineage. That rule is what keeps a read key from coming back, so it was not given up for a case with every machine bad.
+The histories part once the copy is heard again, and `the_key_outlasts_a_second_in_which_that_copy_is_cut_off`, which is expected to fail, asks only then. **No proof covers that,** since the key could be taken from the copy and marked as a possible repeat.
+It would help only a slave that has not asked yet, after every other machine was restored. It would take:
+
+1. A stored range, for each stock at both ends, of the serials that a restored history skipped. Today any absent ID below a ledger's highest is finished, which is what keeps a read key from coming back.
+2. A comparison that takes those for lacking, and closes the range as keys are entered.
+3. A stopped copy that sends its ledger to its partner, which merges two lineages' owners, tokens, terms and wraps.
+
+Letting the copy lead instead fails for the first reason: its peers have bound higher IDs by then.
