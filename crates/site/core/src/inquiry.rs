@@ -93,7 +93,9 @@ impl Inquiry<'_> {
         // A later lease is a copy's, which may not know of the move. A proposal that most have not accepted is none.
         let is_latest = lease.map(|end| {
             voters.clone().all(|(_, said)| said.chosen_ceiling <= end)
-                && self.has_majority(voters.clone().filter(|(_, said)| said.noted_ceiling <= Some(end))).is_ok()
+                && self
+                    .has_majority(voters.clone().filter(|(_, said)| said.noted_ceiling <= Some(end)))
+                    .is_ok()
                 || voters.clone().all(|(_, said)| said.noted_ceiling <= Some(end))
         });
         if is_latest == Some(false) && !self.has_stopped {
@@ -103,7 +105,10 @@ impl Inquiry<'_> {
         Ok(if is_latest == Some(true) { highest } else { highest.max(serials::clock_bound(self.unix_ms)) })
     }
 
-    fn has_majority<'a>(&self, voters: impl Iterator<Item = &'a (NodeId, Testimony)>) -> Result<(), Unsettled> {
+    fn has_majority<'a>(
+        &self,
+        voters: impl Iterator<Item = &'a (NodeId, Testimony)>,
+    ) -> Result<(), Unsettled> {
         let answered: BTreeSet<_> = voters.map(|(node, _)| *node).collect();
         // A majority of any earlier list would have named its successor.
         let latest = self.heard.iter().filter_map(|(_, said)| said.witnesses.as_ref()).max();

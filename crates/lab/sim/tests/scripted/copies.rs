@@ -95,7 +95,8 @@ fn the_holder_keeps_its_node_and_its_reserves_while_it_answers() {
 fn one_copy_stops_although_peers_have_been_told_that_it_is_the_other() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     net.rekey_for(SECOND, &pair);
-    let is_here = |it: &&Sent| it.from == A && matches!(it.packet, Packet::Machine(MachineMessage::Here { .. }));
+    let is_here =
+        |it: &&Sent| it.from == A && matches!(it.packet, Packet::Machine(MachineMessage::Here { .. }));
     let here = net.sent.iter().rfind(is_here).unwrap().bytes.clone();
     let cut = net.begin(Fault::Cut(A, Cut::OriginalFromEveryone));
     net.begin(copy_of(A, true));

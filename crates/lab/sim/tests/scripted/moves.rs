@@ -101,11 +101,13 @@ fn a_proposal_holds_up_a_move_only_if_it_may_have_been_chosen() {
         let (mut net, mut mover) = (Net::warm(), Mover::default());
         mover.relocate(&"master-0".into(), A, R1);
         tell(&mut net, &mover, &EVERY_NODE);
-        let (question, last) = net.sent.iter().rev().filter(|it| it.from == A).find_map(Sent::to_voter).unwrap();
+        let (question, last) =
+            net.sent.iter().rev().filter(|it| it.from == A).find_map(Sent::to_voter).unwrap();
         let (after, mut next) = (last.after.clone(), last.after.clone());
         (next.name.number, next.serials.end) = (next.name.number + 1, next.serials.end + 1);
         let witnesses = Vec::from_iter(after.witnesses.iter().take(accepters).map(|it| it.machine.node));
-        let request = register::Request { after, verb: Verb::Accept(Ballot { round: 1, run: 1 }, next.into()) };
+        let request =
+            register::Request { after, verb: Verb::Accept(Ballot { round: 1, run: 1 }, next.into()) };
         let message = ViewMessage::Request { question, request, has_partner: false };
         let bytes = Packet::Machine(MachineMessage::View(message.into())).encode();
         net.begin(Fault::Pause(A));

@@ -708,17 +708,26 @@ impl Active {
             None => write = parts.disk.write(batch),
         }
         let ticket = self.node.as_mut().map_or(Ticket::default(), |node| node.facts().last_ticket());
-        Commit { began: parts.port.time(), write, mark, position: place.unwrap_or(parts.disk.place).position, ticket }
+        Commit {
+            began: parts.port.time(),
+            write,
+            mark,
+            position: place.unwrap_or(parts.disk.place).position,
+            ticket,
+        }
     }
 
     fn release_held(&mut self, parts: &mut Parts) {
         let Some((held, commit)) = self.held.as_mut().zip(self.commit.as_mut()) else { return };
         // A new session's copy is of this disk, and so lacks it.
-        if let Some(follower) = self.follower.as_mut().filter(|it| held.mark.is_none() && it.synced >= FIRST_MARK) {
+        if let Some(follower) =
+            self.follower.as_mut().filter(|it| held.mark.is_none() && it.synced >= FIRST_MARK)
+        {
             let batch = Batch { writes: held.batch.writes.clone(), ..Batch::default() };
             (commit.mark, held.mark) = (follower.commit(&mut parts.port, &batch), Some(follower.mark()));
         }
-        let has_arrived = self.follower.as_ref().zip(held.mark).is_some_and(|(it, mark)| it.confirmed >= mark);
+        let has_arrived =
+            self.follower.as_ref().zip(held.mark).is_some_and(|(it, mark)| it.confirmed >= mark);
         if let Some(held) = self.held.take_if(|_| has_arrived || self.partner == Partner::Out) {
             commit.write = parts.disk.write(held.batch);
         }

@@ -209,7 +209,9 @@ impl Directory {
     pub fn on_here(&mut self, port: &mut Port, from: Line, said: Incarnation, answers: u64) -> bool {
         let peer = self.peers.entry(from.machine.node).or_default();
         // A connection has one process, so one of two names is a replay. Only asking again shows which.
-        if let Some(at) = peer.lines.iter().position(|it| it.line == from && it.incarnation.nonce != said.nonce) {
+        if let Some(at) =
+            peer.lines.iter().position(|it| it.line == from && it.incarnation.nonce != said.nonce)
+        {
             peer.lines.remove(at);
             port.answer(from, MachineMessage::Who { has_copy: false, challenge: 0 });
             return false;

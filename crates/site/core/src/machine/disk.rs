@@ -104,7 +104,8 @@ impl Disk {
 
     /// Whether `batch` changes a stock of which this disk pledges keys to an heir.
     pub fn is_pledged(&self, batch: &Batch) -> bool {
-        let has_pledge = |stock| self.records().is_some_and(|it| it.contains_key(&Record::Pledge(stock).key()));
+        let has_pledge =
+            |stock| self.records().is_some_and(|it| it.contains_key(&Record::Pledge(stock).key()));
         batch.writes.iter().any(|(key, _)| {
             matches!(journal::decode(key), Some(Record::Key(stock, _) | Record::Page(stock, _) | Record::Pledge(stock)) if has_pledge(stock))
         })
