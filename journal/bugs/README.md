@@ -38,6 +38,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K181](K181.md): an IPsec session outlived its key once both agents were stopped
 - [K182](K182.md) (**open**): a WireGuard tunnel outlives its key once both agents are stopped
 - [K183](K183.md) (**open**): a tunnel's traffic leaves in clear while nothing claims it
+- [K250](K250.md): a replaced machine's disk gave a retry the key that its heir had issued
 
 ## Saved data is lost
 
@@ -142,6 +143,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L233](L233.md): a refused call took with it the keys that a copy had given to its retry
 - [L234](L234.md): a successor threw away the facts that it had fetched
 - [L235](L235.md): a wrapped key was lost if its node and its recorder both failed it
+- [L250](L250.md): a restored standby passed for an heir, and erased issued keys
 - [L260](L260.md): a key with one pad and no mask lost its token with the disk
 
 ## A revocation does not hold, or one caller stops a node
@@ -411,6 +413,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S182](S182.md): an IPsec connection that named its certificates never loaded
 - [S191](S191.md): a revocation that loses a race of deltas leaves every node waiting
 - [S200](S200.md): the small example did not come back from a blackout with one relay missing
+- [S250](S250.md): neither of two copies stopped, after a replayed announcement
+- [S251](S251.md): a proposal that was never chosen held up a move
 - [S320](S320.md): the history could take the room that the store needs
 
 ## Not served in 200 ms, or not refused at once
@@ -476,6 +480,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P196](P196.md): guaranteed keys are refused in a cut that follows another link's repair
 - [P210](P210.md): greedy pairs took a modest far pair's keys
 - [P212](P212.md) (**open**): modest pairs are refused when links deliver in bursts
+- [P250](P250.md): key went by one path while its destination changed machines
 - [P260](P260.md) (**open**): links that a lost disk has left dry serve late
 - [P310](P310.md): in a stream, revocations waited for earlier moves and for handshakes
 - [P311](P311.md): being one delta behind cost a node as much as a new map
