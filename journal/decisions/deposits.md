@@ -22,6 +22,11 @@ Unlike 0.2.0's memos, deposits are stored beside the node's commit and not befor
 Each of 0.2.0's keepers seals half of a deed, under its own share's tag key. A memo has no names, so it waits beside its key for the retry that brings them.
 An empty disk cannot know that it has just been upgraded, so the views say it: the conversion sets that, as does a leader with no mask, and a leader that has had one for longer than a key lasts clears it.
 
+## With the real release
+
+Release 0.2.0 served four clients on `examples/small.toml`, and was killed. Then the new build started, in six runs. `west` had an empty disk, one that was 6 s old, or one under a second old.
+In the other three a keeper started 6 s late, or the disk was emptied 15 s after the upgrade with no `admin sync`, once for the second time. All 1,126 waiting keys, 401 retries and 48 keys read under a token were right.
+
 ## What no design can do
 
 Take a call with a token that neither the node's disk nor any node that answers has heard of, while a neighbour is silent. Either:
