@@ -1,7 +1,5 @@
 # S54: calls that a slow disk refused filled the master's quota for an hour
 
-**Known issue.** If a slow disk has a call and its retry both refused, and the master's node restarts within 10 s, keys that nobody has seen are kept for their whole lifetime. They count towards the master's bound on uncollected keys.
-
 **Found by** a model testing the fix of [L31](L31.md).
 
 **How it showed.** Syncs at a master's node took 220 ms for 25 s, and each call had a new `Idempotency-Key`. Long after the disk had recovered, the pair was still refused as `quota`.
@@ -12,7 +10,10 @@
 Otherwise a crash could leave a retry with keys that the slave's node had erased. A later retry gets new keys.
 
 A restart forgot which keys were unseen, so those of the last 10 s lived out their lifetime. That is now stored with each key, and told to the [recorder](../decisions/recorders.md), which covers a crash before the slow disk has it.
-A retry stores that it has had the keys before it is answered. So if a retry was under way and refused too, the next run cannot tell and keeps them.
+A retry stores that it has had the keys before it is answered. If it is refused too, it takes that back at once. Any reply then waits for the recorder to have the latest of those changes.
+
+**Limit.** A run gives up only keys that its own disk shows no reply to have carried. It keeps them if the disk was lost, or if the crash came between a retry and the sync of its refusal, just as for any call that a crash interrupts.
+Numbering the changes would let the recorder's word overrule the disk's. That was turned down: a replaced run can reach a higher number than the one that answered, which would lose a key.
 
 **Tests.** `calls_that_a_slow_disk_refused_do_not_fill_the_quota` in `scripted/keepers.rs`. `keys_that_a_slow_disk_kept_from_their_master_are_erased_after_a_restart_too` in `scripted/delivery/quota.rs`.
-Beside it, `and_if_the_slow_disk_refused_a_retry_too` is expected to fail. It holds without the restart.
+Beside it are `and_if_the_slow_disk_refused_a_retry_too` and `but_not_if_a_third_attempt_has_had_them`.

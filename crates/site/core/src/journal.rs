@@ -62,6 +62,8 @@ pub(crate) enum Record {
     Upgraded,
     /// What a source has left beside this key.
     Deposit(StockId, KeyId),
+    /// Some of those, as a recorder keeps them.
+    UpgradedPart(u32),
 }
 
 impl Record {

@@ -38,7 +38,7 @@ impl Node {
             // The ledger has these already.
             Record::Key(..) | Record::Page(..) => {}
             Record::Position | Record::Note(_) | Record::Recorded(_) => {}
-            Record::Retired0 | Record::Retired7 | Record::Retired17 => return None,
+            Record::Retired0 | Record::Retired7 | Record::Retired17 | Record::UpgradedPart(_) => return None,
         }
         Some(())
     }

@@ -4,7 +4,7 @@ use crate::facts::Ticket;
 use crate::journal::Pending;
 use crate::stock::Order;
 use crate::waiting::Wait;
-use crate::{CollectRequest, Denied, KeyId, Micros, Refusal, RequestId, Served, WaitingFor};
+use crate::{CollectRequest, Denied, KeyId, Micros, Refusal, RequestId, Served, StockId, WaitingFor};
 
 pub(super) struct Call {
     pub id: RequestId,
@@ -41,8 +41,10 @@ pub(super) enum Caller {
 
 /// What a master's reply needs of the view's second member.
 pub(super) enum Backing {
-    /// There is none, and the destination has answered in its place.
+    /// The node has no witnesses, and the destination has answered in its place.
     None,
+    /// There is none just now, so this stock's destination stores whose the keys are.
+    Destination(StockId),
     /// A confirmation since its keys were issued, which also shows that a recorder has their facts in memory. It waits
     /// behind the replies that hold tickets.
     Confirmed { order: Box<Order>, since: Micros, after: Ticket },

@@ -28,13 +28,13 @@ pub(super) fn look(
     if env.config.revocations.since(&request.master, &request.slave, request.revoked) {
         return Step::refuse(Refusal::CatchingUp);
     }
-    let (answer, stored) = match stocks.replay(env, request) {
+    let (answer, stored, after) = match stocks.replay(env, request) {
         Replay::New => return order_new_keys(env, stocks, caps, order),
         Replay::Wait(what) => return Step::Wait(what, Stage::Issue(order, None)),
-        Replay::Same(served, stored) => (Ok(served), stored),
-        Replay::Gone => (Err(Denied::NotFound), Pending::default()),
+        Replay::Same(served, stored, after) => (Ok(served), stored, after),
+        Replay::Gone => (Err(Denied::NotFound), Pending::default(), Ticket::default()),
     };
-    let begun = begun.filter(|(_, ticket)| env.tenure.fate(&env.journal, *ticket) != Fate::Lost);
+    let begun = begun.filter(|(_, ticket)| *ticket > after && env.tenure.fate(&env.journal, *ticket) != Fate::Lost);
     let (commit, ticket) = begun.unwrap_or_else(|| {
         let ids = answer.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
         (env.journal.once_durable(()), stocks.tell_facts_again(env, ids))

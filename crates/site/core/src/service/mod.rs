@@ -86,8 +86,8 @@ impl Service {
     /// The run is ending, and its successor gets the calls afresh.
     pub fn stop(self, env: &mut Env, stocks: &mut Stocks) {
         for call in self.table.into_calls() {
-            if let Stage::Reply(reply @ Reply { to: Caller::Master(_), .. }) = call.stage {
-                reply.withdraw(env, stocks);
+            if matches!(call.stage, Stage::Issue(..) | Stage::Reply(Reply { to: Caller::Master(_), .. })) {
+                call.stage.withdraw(env, stocks);
             }
         }
     }
@@ -150,9 +150,7 @@ impl Service {
             call.wait.go_on(&mut env.counters.waits, env.now, what);
             return self.table.push(env, what, call, timer.min(last_look));
         }
-        if let Stage::Reply(reply) = &call.stage {
-            reply.withdraw(env, stocks);
-        }
+        call.stage.withdraw(env, stocks);
         let refusal = call.wait.give_up(&mut env.counters.waits, env.now, what);
         self.allowances.refund(call.id);
         env.refuse(call.id, refusal);

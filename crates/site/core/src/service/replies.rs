@@ -14,6 +14,7 @@ impl Backing {
     pub fn of(env: &mut Env, order: Order) -> Self {
         match order.request.rests_on_facts(env.me()) {
             true => Self::Stored(env.journal.facts.draw_ticket()),
+            false if env.tenure.lacks_second() => Self::Destination(order.request.stock_at(env.me())),
             false if env.tenure.is_alone() => Self::None,
             false => Self::Confirmed {
                 order: order.into(),
@@ -31,7 +32,13 @@ pub(super) fn for_second(env: &Env) -> WaitingFor {
 
 impl Reply {
     pub fn look(mut self, env: &mut Env, stocks: &mut Stocks, deadline: Micros) -> Step {
+        if matches!(self.to, Caller::Master(Backing::Destination(_))) && !env.tenure.lacks_second() {
+            self.to = Caller::Master(Backing::Stored(stocks.tell_facts_again(env, self.ids.iter().copied())));
+        }
         let is_backed = match &mut self.to {
+            Caller::Master(Backing::Destination(stock)) if !stocks.are_owners_stored(env, *stock, &self.ids) => {
+                return Step::Wait(WaitingFor::Answer, Stage::Reply(self));
+            }
             Caller::UncheckedSlave(made_at) => {
                 match stocks.may_be_delivered_by_copy(env, &self.ids, *made_at) {
                     None if !env.reached(deadline) => false,
@@ -41,7 +48,7 @@ impl Reply {
                     }
                 }
             }
-            Caller::Slave { .. } | Caller::Master(Backing::None) => true,
+            Caller::Slave { .. } | Caller::Master(Backing::None | Backing::Destination(_)) => true,
             Caller::Master(Backing::Confirmed { since, after, .. }) => {
                 let is_next = env.tenure.is_alone() || env.tenure.fate(&env.journal, *after) != Fate::Awaited;
                 env.tenure.confirm_since(*since) && is_next
@@ -89,9 +96,18 @@ impl Reply {
     pub fn may_be_late(&self, env: &Env) -> bool {
         !matches!(self.to, Caller::Master(_)) && env.slack >= STARVED_SLACK && !env.journal.has_hung(env.now)
     }
+}
 
+impl Stage {
+    /// The call ends with no keys, so whatever it has stored of having them is undone.
     pub fn withdraw(&self, env: &mut Env, stocks: &mut Stocks) {
-        stocks.on_replied(env, &self.ids, Progress::Unsent);
-        stocks.common.ledger.on_refused_unseen(env, &self.ids);
+        match self {
+            Self::Issue(order, _) => stocks.common.ledger.on_retry_refused(env, &order.request),
+            Self::Collect(..) => {}
+            Self::Reply(Reply { ids, .. }) => {
+                stocks.on_replied(env, ids, Progress::Unsent);
+                stocks.common.ledger.on_refused_unseen(env, ids);
+            }
+        }
     }
 }

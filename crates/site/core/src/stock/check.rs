@@ -2,11 +2,18 @@
 //!
 //! Every key is bound at the destination first. So once that has answered, a source knows of every ID that the call's
 //! must follow. A second member rules out a copy, so a node that has one asks nothing for a call.
+//!
+//! With no second member, the destination also stores whose each key is before its reply leaves. A revocation could
+//! not otherwise erase the key after the loss of this disk.
 
+use std::collections::BTreeMap;
+
+use super::ledger::Ledger;
+use super::ledger_sync::CLAIMS_PER_MESSAGE;
 use super::shared::Shared;
-use crate::env::Env;
-use crate::wire::CheckMessage;
-use crate::{MILLISECOND, Micros};
+use crate::env::{Env, REQUEST_DEADLINE};
+use crate::wire::{CheckMessage, LedgerMessage};
+use crate::{KeyId, MILLISECOND, Micros};
 
 /// A rekey must bear several losses.
 const ASK_AGAIN_AFTER: Micros = 20 * MILLISECOND;
@@ -18,6 +25,13 @@ pub(crate) struct Check {
     answered_as_of: Option<Micros>,
     /// The ceiling of the last rival that a source has heard of, and when it did.
     rival: Option<(u64, Micros)>,
+    /// By each waiting reply's last key.
+    owners: BTreeMap<KeyId, Told>,
+}
+
+struct Told {
+    at: Micros,
+    is_stored: bool,
 }
 
 impl Check {
@@ -60,6 +74,29 @@ impl Check {
             self.ask_since(env, shared, heard_at);
         }
         self.answered_as_of >= Some(heard_at)
+    }
+
+    /// Whether the destination has stored whose these keys are. If not, it is asked to.
+    pub fn are_owners_stored(&mut self, env: &mut Env, shared: &mut Shared, ledger: &Ledger, ids: &[KeyId]) -> bool {
+        let Some(&last) = ids.last().filter(|_| shared.channel.is_open()) else { return false };
+        while self.owners.first_key_value().is_some_and(|(_, told)| env.now > told.at + REQUEST_DEADLINE) {
+            self.owners.pop_first();
+        }
+        let told = self.owners.entry(last).or_insert_with(|| {
+            let owners = Vec::from_iter(ids.iter().filter_map(|id| ledger.owner(shared.id, *id)));
+            owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(LedgerMessage::Owners(part.to_vec())));
+            shared.send(CheckMessage::StoreOwners(last));
+            Told { at: env.now, is_stored: false }
+        });
+        if !told.is_stored && env.reached(told.at + ASK_AGAIN_AFTER) {
+            told.at = env.now;
+            shared.channel.probe(env);
+        }
+        told.is_stored
+    }
+
+    pub fn on_owners_stored(&mut self, last: KeyId) {
+        self.owners.entry(last).and_modify(|told| told.is_stored = true);
     }
 
     pub fn on_answer(&mut self, asked_at: Micros) {

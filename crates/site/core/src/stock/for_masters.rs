@@ -92,6 +92,11 @@ impl Stocks {
         env.journal.facts.draw_ticket()
     }
 
+    /// Whether the destination has stored whose these keys are. If not, it is asked to.
+    pub fn are_owners_stored(&mut self, env: &mut Env, stock: StockId, ids: &[KeyId]) -> bool {
+        self.table.activate(env, stock).are_owners_stored(env, &self.common.ledger, ids)
+    }
+
     /// Whether another node must first send any of these keys, or say that it has not erased them. It is asked.
     fn awaits_word_of(
         &mut self,

@@ -111,7 +111,7 @@ impl Stocks {
             Record::Deed(stock, id) => {
                 Deed::decode(value).map(|deed| self.common.ledger.recall(env, (stock, id), deed))
             }
-            Record::Upgraded => self.common.ledger.recall_upgrade(env, value),
+            Record::UpgradedPart(_) => self.common.ledger.recall_upgrade(env, value),
             _ => None,
         }
     }

@@ -1,6 +1,8 @@
-//! Asking a stock's destination whether a copy of this node has served.
+//! Asking a stock's destination to stand in for a second member.
 
 use serde::{Deserialize, Serialize};
+
+use crate::KeyId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CheckMessage {
@@ -8,4 +10,7 @@ pub enum CheckMessage {
     /// serial number that the destination has bound from that node, in any grade.
     Check(u64),
     Checked(u64, u64),
+    /// Asks for a sync of the owners that have been told, of which this key's was the last.
+    StoreOwners(KeyId),
+    OwnersStored(KeyId),
 }

@@ -252,30 +252,43 @@ fn keys_that_a_slow_disk_kept_from_their_master_are_erased_after_a_restart_too()
     }
 }
 
+/// A slow disk has a call refused, and then its retry.
+fn refused_twice() -> (Net, Pair) {
+    let (mut net, pair) = (Net::warm(), to_slave(0, B, 8));
+    net.rekey_for(2 * SECOND, &pair);
+    let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 220 * MILLISECOND });
+    let call = pair.with(|request| request.retry = Some([1; 16]));
+    for _ in 0..2 {
+        assert!(refusal(&net.ask(&call)).is_some());
+        net.wait(SECOND);
+    }
+    net.end(slow);
+    net.wait(SECOND);
+    (net, call)
+}
+
 #[test]
 fn and_if_the_slow_disk_refused_a_retry_too() {
-    let keys_left = |restarts: bool| {
-        let (mut net, pair) = (Net::warm(), to_slave(0, B, 8));
-        net.rekey_for(2 * SECOND, &pair);
-        let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 220 * MILLISECOND });
-        let call = pair.with(|request| request.retry = Some([1; 16]));
-        for _ in 0..2 {
-            assert!(refusal(&net.ask(&call)).is_some());
-            net.wait(SECOND);
-        }
-        net.end(slow);
-        net.wait(SECOND);
+    for restarts in [false, true] {
+        let (mut net, _) = refused_twice();
         if restarts {
             net.restart(&[A], DiskFate::Kept);
         }
         net.wait(30 * SECOND);
-        8 - net.status(A).counters.keys_expired
-    };
-    assert_eq!(keys_left(false), 0);
-    let left = keys_left(true);
-    keybraid_bugs::open_bug("S54", "still count", || {
-        assert_eq!(left, 0, "keys that nobody has seen still count")
-    });
+        assert_eq!(net.status(A).counters.keys_expired, 8, "keys that nobody has seen still count");
+    }
+}
+
+#[test]
+fn but_not_if_a_third_attempt_has_had_them() {
+    for nth in 0..3 {
+        let (mut net, call) = refused_twice();
+        let disk = [DiskFate::Kept, net.back_up(), DiskFate::Empty][nth];
+        let keys = net.ask(&call).unwrap();
+        net.restart(&[A], disk);
+        net.wait(30 * SECOND);
+        net.collect(&call, &keys).unwrap();
+    }
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keybraid_bugs::open_bug;
 use keybraid_core::wire::Shares;
 use keybraid_core::{
     AuditEvent, Denied, KeyId, MILLISECOND, NodeId, Refusal, RetryToken, Revocations, Revoked, SECOND,
@@ -216,12 +215,11 @@ fn a_disk_from_before_the_upgrade_revives_no_key_and_loses_none() {
 
 #[test]
 fn nor_does_it_revive_one_among_many_revoked_names() {
-    let among = |names: usize| collect_from_a_disk_of_format_4(Pair::new(0, A, A), [2, 1], [2, 2], names - 2);
-    assert_eq!(among(2048), Err(Denied::NotFound));
-    let answer = among(2049);
-    open_bug("A48", "the next holder got the key", || {
-        assert!(answer.is_err(), "the next holder got the key")
-    });
+    for others in [254, 255, 2047, 40_000] {
+        let among = |later| collect_from_a_disk_of_format_4(Pair::new(0, A, A), [2, 1], later, others);
+        assert_eq!(among([2, 2]), Err(Denied::NotFound), "the next holder got the key, among {others}");
+        assert_eq!(among([2, 1]), Ok(()), "its holder lost the key, among {others}");
+    }
 }
 
 /// The whole machine goes back, so it is upgraded under counts from before the key's holders.
@@ -307,6 +305,9 @@ fn and_although_the_source_had_no_recorder() {
         let split = net.begin(Fault::Partition(Partition::of(vec![A, B, relay])));
         let keys = net.ask(&Pair::a_to_b()).unwrap();
         let down = net.kill(A, DiskFate::Empty);
+        if !has_recorder {
+            net.restart(&[B], DiskFate::Kept);
+        }
         net.wait(SECOND);
         [split, down].into_iter().for_each(|fault| net.end(fault));
         net.wait(10 * SECOND);
@@ -316,7 +317,7 @@ fn and_although_the_source_had_no_recorder() {
         is_erased(&net, &keys)
     };
     assert!(is_erased_with(true));
-    open_bug("A34", "still on a disk", || assert!(is_erased_with(false), "the key is still on a disk"));
+    assert!(is_erased_with(false), "the key is still on a disk");
 }
 
 #[test]

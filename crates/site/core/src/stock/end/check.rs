@@ -1,10 +1,17 @@
 //! Handles questions about a copy of the source, and their answers.
 
 use super::End;
+use crate::KeyId;
+use crate::env::Env;
 use crate::stock::context::Context;
+use crate::stock::ledger::Ledger;
 use crate::wire::CheckMessage;
 
 impl End {
+    pub fn are_owners_stored(&mut self, env: &mut Env, ledger: &Ledger, ids: &[KeyId]) -> bool {
+        self.source.as_mut().is_some_and(|it| it.check.are_owners_stored(env, &mut self.shared, ledger, ids))
+    }
+
     pub(super) fn on_check_message(&mut self, cx: &mut Context, message: CheckMessage) {
         use CheckMessage::*;
         let (common, shared) = (&mut *cx.common, &mut self.shared);
@@ -16,7 +23,12 @@ impl End {
                 source.check.on_answer(asked_at);
                 common.serials.on_bound_at_peer(highest);
             }
-            (Check(_), Some(_)) | (Checked(..), None) => {}
+            (StoreOwners(last), None) => {
+                common.ledger.store_changes(cx.env);
+                shared.unsent.push_back(cx.env.journal.once_durable(OwnersStored(last).into()));
+            }
+            (OwnersStored(last), Some(source)) => source.check.on_owners_stored(last),
+            (Check(_) | StoreOwners(_), Some(_)) | (Checked(..) | OwnersStored(_), None) => {}
         }
     }
 }

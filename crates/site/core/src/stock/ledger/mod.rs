@@ -96,6 +96,8 @@ pub(crate) struct Ledger {
     unsettled: BTreeSet<(StockId, KeyId)>,
     /// The revocation counts when a disk of this node first left format 4.
     first_upgrade: Option<Revocations>,
+    /// What recorders have sent of those so far, by the digest of the whole.
+    recalled_upgrades: BTreeMap<[u8; 32], Revocations>,
     sweeps: Sweeps,
     pub pace: reconcile::Pace,
 }

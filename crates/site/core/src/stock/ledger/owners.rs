@@ -38,7 +38,7 @@ impl Ledger {
         claims
     }
 
-    fn owner(&self, stock: StockId, untagged: KeyId) -> Option<KeyClaim> {
+    pub fn owner(&self, stock: StockId, untagged: KeyId) -> Option<KeyClaim> {
         let key = &self.get(stock, untagged)?.stored;
         let (Issued { id, master, slave, .. }, revoked) = (key.issued.clone()?, key.revoked);
         Some(KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false })

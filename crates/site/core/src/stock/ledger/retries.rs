@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::key::Call;
 use super::{Ending, Issued, Ledger, Promise, State, StoredKey};
 use crate::env::Env;
+use crate::facts::Ticket;
 use crate::journal::{Pending, Record};
 use crate::wire::{Deed, Facts, Place, StockId};
 use crate::{AuditEvent, History, IssueRequest, KeyId, Micros, SECOND, Served, WaitingFor};
@@ -33,6 +34,10 @@ struct Reply {
     left: u32,
     /// The write that ties the keys to the token.
     stored: Pending,
+    /// No ticket up to this one covers the last renewal of its keys.
+    renewed_after: Ticket,
+    /// A retry has been sent them in this run.
+    is_seen: bool,
 }
 
 #[derive(Default)]
@@ -51,8 +56,8 @@ pub(crate) enum Replay {
     /// No request with this token is remembered.
     New,
     Wait(WaitingFor),
-    /// With the writes that tie them to the token.
-    Same(Served, Pending),
+    /// With the writes that tie them to the token, and the ticket that the reply's must come after.
+    Same(Served, Pending, Ticket),
     /// Some of the keys were collected too long ago.
     Gone,
 }
@@ -148,7 +153,7 @@ impl Retries {
     }
 
     fn reply(&mut self, stock: StockId, call: Call) -> &mut Reply {
-        let new = || Reply { stock, ids: Vec::new(), left: 0, stored: Pending::default() };
+        let new = || Reply { stock, ids: Vec::new(), left: 0, stored: Pending::default(), renewed_after: Ticket::default(), is_seen: false };
         self.replies.entry(call).or_insert_with(new)
     }
 
@@ -210,11 +215,13 @@ impl Ledger {
             if self.renew(env, stock, untagged) {
                 self.store_alone(env, stock, untagged);
                 self.retries.await_write(stock, call, env.journal.once_durable(()));
+                self.retries.reply(stock, call).renewed_after = env.journal.facts.last_ticket();
             } else {
                 self.tell_deed(env, stock, untagged);
             }
         }
-        Replay::Same(served, self.retries.reply(stock, call).stored.hold(()))
+        let reply = self.retries.reply(stock, call);
+        Replay::Same(served, reply.stored.hold(()), reply.renewed_after)
     }
 
     /// A retry is to have this key. Returns whether that must be stored.
@@ -236,24 +243,36 @@ impl Ledger {
 
     /// A retry is being sent the call's keys.
     pub fn on_seen(&mut self, request: &IssueRequest) {
-        request.call().into_iter().for_each(|call| _ = self.retries.unseen.remove(&call));
+        let Some(call) = request.call() else { return };
+        self.retries.unseen.remove(&call);
+        self.retries.replies.entry(call).and_modify(|reply| reply.is_seen = true);
     }
 
     /// The call that took these keys has been refused, before they were durable.
     pub fn on_refused_unseen(&mut self, env: &mut Env, ids: &[KeyId]) {
         let held = ids.first().and_then(|id| self.get(self.locate(env.me(), id.untagged())?, id.untagged()));
         if let Some(held) = held.filter(|held| held.state == State::Fresh)
-            && let Some(token) = held.stored.issued.as_ref().and_then(|issued| issued.retry)
+            && let Some(call) = held.stored.call()
+            && self.retries.replies.get(&call).is_none_or(|reply| !reply.is_seen)
         {
-            self.retries.unseen.insert((token, held.stored.revoked), env.now + UNSEEN_KEPT_FOR);
+            self.retries.unseen.insert(call, env.now + UNSEEN_KEPT_FOR);
             ids.iter().for_each(|id| self.store_unseen(env, id.untagged()));
+        }
+    }
+
+    /// A retry has been refused. It may have stored that it had keys which nobody has seen, so that is undone.
+    pub fn on_retry_refused(&mut self, env: &mut Env, request: &IssueRequest) {
+        let call = request.call().filter(|call| self.retries.unseen.contains_key(call));
+        if let Some((_, ids)) = call.and_then(|call| self.unfinished_of(call)) {
+            ids.into_iter().for_each(|id| self.store_unseen(env, id));
+            env.journal.hurry();
         }
     }
 
     fn store_unseen(&mut self, env: &mut Env, untagged: KeyId) {
         if let Some(stock) = self.locate(env.me(), untagged)
             && let Some(held) =
-                self.get_mut(stock, untagged).filter(|it| it.stored.promise == Promise::AsIssued)
+                self.get_mut(stock, untagged).filter(|it| matches!(it.stored.promise, Promise::AsIssued | Promise::Renewed))
         {
             held.stored.promise = Promise::Unseen;
             self.store_alone(env, stock, untagged);

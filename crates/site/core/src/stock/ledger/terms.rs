@@ -12,13 +12,16 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{HeldKey, Ledger};
+use crate::encoding::encode;
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{self, Record};
+use crate::mac::mac;
 use crate::wire::{Message, StockId, TermsMessage};
 use crate::{AppName, KeyId, Micros, Revocations, Revoked, SECOND};
 
 /// Keeps a message within its limit, whatever the names.
 const NAMES_PER_MESSAGE: usize = 2048;
+const NAMES_PER_FACT: usize = 256;
 /// They bound what a lying peer can cost.
 const MAX_NAMES: usize = 1 << 17;
 const MAX_NAME_BYTES: usize = 1024;
@@ -30,6 +33,15 @@ const DROPPED_KEPT: Micros = 30 * 86_400 * SECOND;
 struct Upgrade {
     last_key: KeyId,
     counts: Arc<Revocations>,
+}
+
+/// Some of the counts at a node's first upgrade. Only all the parts together show that a name had none.
+#[derive(Serialize, Deserialize)]
+struct Part {
+    /// A digest of them all, and how many they are.
+    whole: [u8; 32],
+    names: usize,
+    counts: Vec<(AppName, u32)>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -169,14 +181,25 @@ impl Ledger {
 
     /// It is a fact for good, since a copy of a disk from before it can turn up at any time.
     pub(super) fn tell_upgrade(&self, env: &mut Env) {
-        if let Some(first) = self.first_upgrade.as_ref().filter(|it| it.counts.size() <= NAMES_PER_MESSAGE) {
-            env.journal.tell(Record::Upgraded, || first);
+        let Some(first) = &self.first_upgrade else { return };
+        // So a disk that is upgraded again tells the same parts.
+        let revoked = first.counts.iter().filter(|(_, count)| **count > 0);
+        let all = Vec::from_iter(revoked.map(|(name, count)| (name.clone(), *count)));
+        let (whole, names) = (mac(&[], &[&encode(&all)]), all.len());
+        for (nth, counts) in (0..).zip(all.chunks(NAMES_PER_FACT).chain(all.is_empty().then_some(&[][..]))) {
+            env.journal.tell(Record::UpgradedPart(nth), || Part { whole, names, counts: counts.to_vec() });
         }
     }
 
     /// From a recorder. This disk may have been upgraded again since, under later counts.
     pub fn recall_upgrade(&mut self, env: &mut Env, value: &[u8]) -> Option<()> {
-        let first: Revocations = journal::decode(value)?;
+        let Part { whole, names, counts } = journal::decode(value)?;
+        let gathered = &mut self.recalled_upgrades.entry(whole).or_default().counts;
+        gathered.extend(counts);
+        if gathered.size() < names {
+            return Some(());
+        }
+        let first = self.recalled_upgrades.remove(&whole)?;
         let lowered = |later: &Revocations| {
             let lower = |(name, count): (&AppName, &u32)| (name.clone(), first.of(name, name)[0].min(*count));
             Revocations::from(BTreeMap::from_iter(later.counts.iter().map(lower)))
