@@ -73,6 +73,9 @@ without_strongswan_or_agents() {
     SWANCTL_DIR=$PWD/west swan west --load-conns >/dev/null
     ! passes || fail "traffic passes under a stale key"
     say "strongSwan has ended the session by itself"
+    at west nft delete table inet keybraid_alice
+    guard west
+    ! passes || fail "traffic passes before the agent has started"
     start_agent west
     start_agent east
     rekeyed

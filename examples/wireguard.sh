@@ -3,7 +3,7 @@
 # Needs root, `keybraid` on the path, and Debian's wireguard-go, wireguard-tools, nftables, iputils-ping, curl and jq.
 # Usage: examples/wireguard.sh NEW_DIRECTORY
 # shellcheck source-path=SCRIPTDIR source=tunnels/sites.sh
-source "$(dirname "${BASH_SOURCE[0]}")/tunnels/sites.sh"
+source "$(dirname "$0")/tunnels/sites.sh"
 # shellcheck source-path=SCRIPTDIR source=tunnels/tour.sh
 source "$examples/tunnels/tour.sh"
 start_network "$examples/small.toml"
@@ -20,7 +20,7 @@ for site in west east; do
     ip -n "$site" route add "10.${far_number[$site]}.0.0/16" dev "wg-$site"
 done
 
-tunnel() { echo "wireguard = { interface = \"wg-$1\", peer = \"$(<"${far[$1]}.pub")\" }"; }
+tunnel() { echo "wireguard = { interface = \"wg-$1\", peer = \"$(<"${far[$1]}.pub")\", subnets = [\"10.${far_number[$1]}.0.0/16\"] }"; }
 
 # A key that was only loaded would show with the handshake of the key before.
 session() {
@@ -29,5 +29,21 @@ session() {
     ((handshake > 0)) && echo "$(sha256sum <<<"$key" | cut -c -16) $handshake"
 }
 
-# A test reads this file for its two sites.
-if [[ $0 == "${BASH_SOURCE[0]}" ]]; then tour true; fi
+without_the_interface() {
+    say "taking west's interface down, with its agent and then as at boot"
+    ip -n west link set wg-west down
+    ! passes || fail "traffic passes without the interface"
+    crash_agent west
+    at west nft delete table inet keybraid_alice
+    guard west
+    # This one has the wire's address for its source.
+    ! at west ping -c 1 -W 0.3 10.2.0.1 >/dev/null 2>&1 || fail "traffic passes without the interface"
+    (($(in_clear) == 0)) || fail "$(in_clear) packets left in clear"
+    ip -n west link set wg-west up
+    ip -n west route add 10.2.0.0/16 dev wg-west
+    nothing_arrives || fail "traffic passes before the agent has started"
+    start_agent west
+    rekeyed
+}
+
+tour without_the_interface

@@ -70,6 +70,8 @@ start_agent() {
     PATH=$PWD/$1-bin:$PATH keybraid tunnel --config "$1.toml" 2>>"$1-agent.log" &
     agents[$1]=$!
 }
+# As at boot.
+guard() { at "$1" keybraid tunnel --guard --config "$1.toml"; }
 crash_agent() {
     kill -KILL "${agents[$1]}"
     wait "${agents[$1]}" 2>/dev/null || true

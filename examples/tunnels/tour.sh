@@ -52,6 +52,31 @@ END
     done
 }
 
+# shellcheck disable=SC2016
+echoes() { at "$1" awk '$1 == "Icmp:" && $10 != "InEchos" { print $10 }' /proc/net/snmp; }
+# Not even one way.
+nothing_arrives() {
+    local before
+    before="$(echoes west) $(echoes east)"
+    at west ping -c 3 -i 0.1 -W 0.3 -I 10.1.0.1 10.2.0.1 >/dev/null 2>&1 || true
+    at east ping -c 3 -i 0.1 -W 0.3 -I 10.2.0.1 10.1.0.1 >/dev/null 2>&1 || true
+    [[ $before == "$(echoes west) $(echoes east)" && $before != "0 0" ]]
+}
+
+without_agents() {
+    say "killing both agents, and leaving only west its firewall"
+    crash_agent west
+    crash_agent east
+    at east nft delete table inet keybraid_bob
+    # A key lasts 10 s here.
+    sleep 10
+    nothing_arrives || fail "traffic passes under a stale key"
+    say "the kernel has stopped the tunnel"
+    start_agent west
+    start_agent east
+    rekeyed
+}
+
 # Any arguments are a further step.
 tour() {
     begin
@@ -98,6 +123,7 @@ tour() {
     say "the tunnel has stopped"
     kill -CONT "${standbys[0]}"
     rekeyed
+    without_agents
     "$@"
     (($(in_clear) == 0)) || fail "$(in_clear) packets left in clear"
     # The watch does count what takes the wire.

@@ -23,7 +23,7 @@ So nobody else has checked those fixes. The trials used keys of 2 to 5 s, and ea
 ## What did not
 
 - Fixed: [L180](../bugs/L180.md), [K180](../bugs/K180.md), [K181](../bugs/K181.md), [S180](../bugs/S180.md), [S182](../bugs/S182.md) and [W180](../bugs/W180.md).
-- Open: [K182](../bugs/K182.md), [K183](../bugs/K183.md) and [S181](../bugs/S181.md).
+- Fixed later: [K182](../bugs/K182.md), [K183](../bugs/K183.md) and [S181](../bugs/S181.md).
 - The page's first command failed at both ends of a new pair, since `--peer` named an application that did not exist yet. It now has no `--peer`.
 - With 10% loss on the tunnel's own wire, a lost handshake paused traffic for 5 s on WireGuard, and once for 11 s on strongSwan. The page now says so.
 

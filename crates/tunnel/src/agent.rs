@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use crate::clock;
-use crate::config::{Config, Tunnel};
-use crate::devices::Device;
+use crate::config::Config;
+use crate::devices::{Absent, Device};
 use crate::devices::firewall::Firewall;
 use crate::devices::ipsec::{Charon, Handshakes, Ipsec};
 use crate::devices::wireguard::{Interface, WireGuard};
@@ -36,9 +36,11 @@ pub struct Agent {
     own: Credentials,
     peers_trust: Trust,
     client: Client,
+    firewall: Arc<Firewall>,
 }
 
 struct Shared {
+    firewall: Arc<Firewall>,
     client: Client,
     records: Records,
     metrics: Metrics,
@@ -51,7 +53,9 @@ impl Agent {
         ensure!(own.identity.role == Role::Application, "`cert` is for {}, not an application", own.identity);
         let client = Client::new(&config.url, &own, &Trust::load([&config.ca])?).context("`url`")?;
         let peers_trust = Trust::load([config.peer_ca.as_ref().unwrap_or(&config.ca)])?;
+        let mut guarded = Vec::new();
         for tunnel in &config.tunnels {
+            guarded.extend(tunnel.firewall_rules()?.map(|rules| (tunnel.name.clone(), rules)));
             ensure!(
                 tunnel.peer != *own.identity.name,
                 "tunnel {:?}: `peer` is this agent's own name",
@@ -61,24 +65,32 @@ impl Agent {
                 ipsec.with_files().with_context(|| format!("tunnel {:?}", tunnel.name))?;
             }
         }
-        Ok(Self { config, own, peers_trust, client })
+        let firewall = Firewall::new(&own.identity.name, guarded).into();
+        Ok(Self { config, own, peers_trust, client, firewall })
+    }
+
+    /// Has the kernel drop the tunnels' traffic until an agent runs.
+    pub async fn guard(&self) -> Result<()> {
+        self.firewall.shut().await
     }
 
     /// Returns only if it cannot start. Dropping it leaves the tunnels as they are, for the next run.
     pub async fn run(self) -> Result<std::convert::Infallible> {
-        let Self { config, own, peers_trust, client } = self;
+        let Self { config, own, peers_trust, client, firewall } = self;
         let shared =
-            Arc::new(Shared { client, records: Records::open(&config.state)?, metrics: Metrics::new()? });
+            Arc::new(Shared { firewall, client, records: Records::open(&config.state)?, metrics: Metrics::new()? });
         let (listener, monitor) =
             (config.listen.map(listen).transpose()?, config.monitor_listen.map(listen).transpose()?);
         let (charon, mut interfaces) = (Arc::new(Charon::new(config.vici.clone())), HashMap::new());
         let (mut called, mut callers, mut turns) =
             (HashMap::new(), HashMap::<String, Inboxes>::new(), HashMap::new());
         let (mut tasks, mut handshakes) = (JoinSet::new(), HashMap::new());
-        let rules = config.tunnels.iter().map(Tunnel::firewall_rules).collect::<Result<_>>()?;
-        if let Some(firewall) = Firewall::raise(&own.identity.name, rules).await? {
-            tasks.spawn(firewall.keep_up());
-        }
+        let expiry_of = |name: &str| {
+            let tunnel = config.tunnels.iter().find(|it| it.name == name)?;
+            shared.records.read(name, &tunnel.peer).expiry(config.times(tunnel)[1])
+        };
+        shared.firewall.raise(expiry_of).await?;
+        tasks.spawn(shared.firewall.clone().keep_up());
         for tunnel in &config.tunnels {
             let (name, peer, is_master) =
                 (tunnel.name.clone(), tunnel.peer.clone(), tunnel.connect.is_some());
@@ -105,7 +117,7 @@ impl Agent {
                 Keeper { name: name.clone(), peer, shielded: tunnel.shielded, turns, shared: shared.clone() };
             if let Some(settings) = tunnel.ipsec.clone() {
                 let handshakes = handshakes.entry(&tunnel.peer).or_insert_with(Handshakes::new).clone();
-                let device = Ipsec { charon: charon.clone(), handshakes, name, settings, max_age, is_master };
+                let device = Ipsec { charon: charon.clone(), handshakes, name, settings, max_age };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             } else if let Some(settings) = &tunnel.wireguard {
                 let new = || Arc::new(Interface::new(&settings.interface));
@@ -167,7 +179,7 @@ impl Keeper {
             let message = match end.next(now) {
                 Step::Send(message) => Some(message),
                 Step::Do(job) => {
-                    let outcome = self.carry_out(job, &device).await;
+                    let outcome = self.carry_out(job, &device, end.expiry()).await;
                     end.finish(
                         clock::now(),
                         outcome.unwrap_or_else(|cause| Outcome::Failed(format!("{cause:#}"))),
@@ -204,18 +216,24 @@ impl Keeper {
         }
     }
 
-    async fn carry_out(&self, job: Job, device: &impl Device) -> Result<Outcome> {
+    async fn carry_out(&self, job: Job, device: &impl Device, expiry: Option<Millis>) -> Result<Outcome> {
         let done = |()| Outcome::Done;
         match job {
             Job::Fetch { id, until } => by(until, self.fetch(id), "no key came in time").await,
             Job::Save(record) => self.shared.records.write(&self.name, &self.peer, record).await.map(done),
             Job::Load { trial, until } => {
+                self.shared.firewall.allow(&self.name, expiry).await?;
                 by(until, device.load(&trial), "the key was not loaded in time").await.map(done)
             }
             Job::Try(trial) => device.try_out(&trial).await.map(Outcome::Seen),
             Job::Settle { keep, withdrawn } => {
-                device.settle(keep.as_ref(), withdrawn.as_ref()).await.map(done)
+                let settled = device.settle(keep.as_ref(), withdrawn.as_ref()).await;
+                if settled.as_ref().err().is_none_or(|cause| cause.is::<Absent>()) {
+                    self.shared.firewall.allow(&self.name, expiry).await?;
+                }
+                settled.map(done)
             }
+            Job::IsStalled => device.is_stalled().await.map(Outcome::Seen),
             Job::Audit(keep) => device.audit(keep.as_ref()).await.map(Outcome::Seen),
         }
     }

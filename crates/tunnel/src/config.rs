@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hyper::http::uri::Authority;
 use serde::Deserialize;
 
+use crate::devices::rules::Rules;
 use crate::devices::{ipsec, wireguard};
 use crate::protocol::{Millis, SECOND};
 
@@ -47,7 +48,8 @@ pub struct Tunnel {
     pub connect: Option<String>,
     #[serde(default)]
     pub shielded: bool,
-    /// Turn it off only for rules of your own: without any, IPsec traffic leaves in clear while strongSwan is down.
+    /// Turn it off only for rules of your own. Traffic otherwise leaves in clear while the device is down, and only a
+    /// running agent stops a stale key.
     firewall: Option<bool>,
     interval_s: Option<u32>,
     max_age_s: Option<u32>,
@@ -56,9 +58,10 @@ pub struct Tunnel {
 }
 
 impl Tunnel {
-    pub(crate) fn firewall_rules(&self) -> Result<String> {
-        let guarded = self.ipsec.as_ref().filter(|_| self.firewall != Some(false));
-        guarded.map_or(Ok(String::new()), ipsec::Settings::firewall_rules)
+    pub(crate) fn firewall_rules(&self) -> Result<Option<Rules>> {
+        let of_wireguard = self.wireguard.as_ref().map(wireguard::Settings::firewall_rules);
+        let rules = of_wireguard.or(self.ipsec.as_ref().map(ipsec::Settings::firewall_rules));
+        rules.filter(|_| self.firewall != Some(false)).transpose()
     }
 }
 
@@ -92,7 +95,7 @@ impl Config {
         for tunnel in &config.tunnels {
             let mut check = || {
                 ensure!(names.insert(&tunnel.name), "another tunnel has that name");
-                let peer = tunnel.wireguard.as_ref();
+                let peer = tunnel.wireguard.as_ref().map(|it| (&it.interface, &it.peer));
                 ensure!(peer.is_none_or(|peer| peers.insert(peer)), "another tunnel has that WireGuard peer");
                 config.check(tunnel)
             };
@@ -132,11 +135,11 @@ impl Config {
             }
         }
         match (&tunnel.wireguard, &tunnel.ipsec) {
-            (Some(_), None) if tunnel.firewall.is_some() => bail!("`firewall` is only for `ipsec`"),
-            (Some(wireguard), None) => wireguard.check(),
-            (None, Some(ipsec)) => ipsec.check().and_then(|()| tunnel.firewall_rules().map(drop)),
+            (Some(wireguard), None) => wireguard.check()?,
+            (None, Some(ipsec)) => ipsec.check()?,
             _ => bail!("it needs either `wireguard` or `ipsec`"),
         }
+        tunnel.firewall_rules().map(drop)
     }
 }
 

@@ -45,8 +45,8 @@ tunnel() {
     printf '[[tunnel]]\nname = "t%d"\n' "$n"
     if ((here == 1)); then printf 'peer = "bob"\nconnect = "127.0.0.1:7400"\n'; else echo 'peer = "alice"'; fi
     case $kind$here in
-    wireguard1) echo "wireguard = { interface = \"hub\", peer = \"$(<"$n.pub")\" }" ;;
-    wireguard2) echo "wireguard = { interface = \"spoke$n\", peer = \"$(<hub.pub)\" }" ;;
+    wireguard1) echo "wireguard = { interface = \"hub\", peer = \"$(<"$n.pub")\", subnets = [\"$(address 2 "$n")\"] }" ;;
+    wireguard2) echo "wireguard = { interface = \"spoke$n\", peer = \"$(<hub.pub)\", subnets = [\"$(address 1 "$n")\"] }" ;;
     *)
         echo "ipsec.remote_addrs = [\"192.0.2.$there\"]"
         echo "ipsec.local = { auth = \"psk\", id = \"site$here-$n\" }"

@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keybraid_bugs::open_bug;
 use keybraid_client::{Secret, Uuid};
 use keybraid_tunnel::protocol::*;
 use rand::prelude::*;
@@ -206,7 +205,7 @@ impl World {
                 return Outcome::Fetched(id, self.issued.entry(id).or_insert_with(new).1.clone());
             }
             Job::Save(record) => site.record = record,
-            Job::Load { trial: Trial { held, .. }, .. } => {
+            Job::Load { trial: Trial { held, starts_session, .. }, .. } => {
                 let (mark, born) = (held.key.mark(), self.issued[&held.id].0);
                 assert!(
                     born > site.newest || born == site.newest && self.born.contains_key(&mark),
@@ -216,7 +215,7 @@ impl World {
                 site.newest = born;
                 if is_wireguard {
                     site.loaded.clear();
-                    site.sessions.retain(|_| at == SLAVE);
+                    site.sessions.retain(|_| !starts_session);
                 }
                 site.loaded.insert(mark);
             }
@@ -225,6 +224,9 @@ impl World {
                 let keep = keep.map(|key| key.mark());
                 site.loaded = keep.into_iter().filter(|_| is_wireguard).collect();
                 site.sessions.retain(|mark| Some(*mark) == keep);
+            }
+            Job::IsStalled => {
+                return Outcome::Seen(is_wireguard && self.sites[MASTER].loaded != self.sites[SLAVE].loaded);
             }
             Job::Audit(None) => return Outcome::Seen(site.sessions.is_empty()),
             Job::Audit(Some(key)) => {
@@ -261,7 +263,7 @@ fn name_of(step: &Step) -> &'static str {
         Step::Do(Job::Load { .. }) => "load",
         Step::Do(Job::Try(_)) => "try",
         Step::Do(Job::Settle { .. }) => "settle",
-        Step::Do(Job::Audit(_)) => "audit",
+        Step::Do(Job::Audit(_) | Job::IsStalled) => "audit",
         Step::Send(Message { says: Says::Probe, .. }) => "probe",
         Step::Send(_) => "send",
         Step::Report(_) => "report",
@@ -373,9 +375,8 @@ fn a_wireguard_slave_that_dies_in_a_rekey_leaves_one_key_in_both_devices() {
     world.in_flight.clear();
     (world.sites[SLAVE].agent, world.sites[SLAVE].starts_at) = (None, Millis::MAX);
     world.run(60 * SECOND, Faults::default());
-    open_bug("S181", "the next handshake would fail", || {
-        assert!(world.sites[MASTER].loaded == world.sites[SLAVE].loaded, "the next handshake would fail");
-    });
+    assert!(world.sites[MASTER].loaded == world.sites[SLAVE].loaded, "the next handshake would fail");
+    assert_eq!(world.longest_down, 0);
 }
 
 #[test]

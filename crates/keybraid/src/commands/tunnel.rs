@@ -21,6 +21,10 @@ pub struct Args {
     /// Only check the configuration
     #[arg(long)]
     check: bool,
+
+    /// Only have the firewall drop the tunnels' traffic until an agent runs. For use at boot
+    #[arg(long, conflicts_with = "check")]
+    guard: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -29,6 +33,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.check {
         println!("{} is valid", args.config.display());
         return Ok(ExitCode::SUCCESS);
+    }
+    if args.guard {
+        return agent.guard().await.map(|()| ExitCode::SUCCESS);
     }
     tokio::select! {
         _ = interruption()? => Ok(ExitCode::SUCCESS),

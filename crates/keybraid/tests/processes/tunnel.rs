@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::harness::*;
 
-const PEER: &str = "wireguard = { interface = 'wg0', peer = 'AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=' }";
+const PEER: &str = "wireguard = { interface = 'wg0', peer = 'AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=', subnets = ['10.2.0.0/16'] }";
 
 /// Keeps a peer's key in a file, and shows a handshake under any key.
 const WG: &str = r#"#!/bin/sh
@@ -34,7 +34,7 @@ struct Agent {
 impl Agent {
     fn start(net: &Net, app: &str, files: &Net, rest: &str) -> Self {
         let (config, wg) =
-            (write_config(net, app, files, &format!("{rest}\n{PEER}")), files.dir().join("wg"));
+            (write_config(net, app, files, &format!("{rest}\nfirewall = false\n{PEER}")), files.dir().join("wg"));
         if !wg.exists() {
             std::fs::write(&wg, WG).unwrap();
             std::fs::set_permissions(&wg, std::fs::Permissions::from_mode(0o700)).unwrap();
@@ -136,6 +136,8 @@ fn a_wrong_file_is_refused_with_its_cause() {
         (wireguard.replace(":7400", ""), "HOST:PORT"),
         (wireguard.replace("connect", "#"), "needs `listen`"),
         (wireguard.replace("AA=", "="), "public key"),
+        (wireguard.replace("'10.2.0.0/16'", ""), "needs `subnets`"),
+        (wireguard.replace("10.2.0.0/16", "0.0.0.0/0"), "would cut this machine off"),
         (format!("{ipsec}ipsec.ppk_required = false"), "sets `ppk_required` itself"),
         (ipsec.replace(" }", ", dpd_action = 'restart' }"), "`dpd_action` cannot be set"),
         (ipsec.replace("['10.2.0.0/16']", "'10.2.0.0/16'"), "needs `remote_ts`, a list"),

@@ -1,150 +1,216 @@
-//! An nftables table that drops the traffic of IPsec tunnels which is about to leave in clear.
+//! An nftables table, by which the kernel keeps the tunnels safe with no agent and no device running.
 //!
-//! strongSwan's own policies end with it, and at each reload. The table outlives it, and the agent too.
+//! It drops a tunnel's traffic that is about to leave in clear. And a device passes traffic only under a **lease**: a
+//! set's elements, which time out as its oldest key passes its greatest age. An agent that is running has replaced
+//! that key or stopped its tunnel by then, and has renewed the lease for the rest.
 
-use std::net::IpAddr;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use tokio::sync::Mutex;
 use tokio::time::sleep;
 use tracing::warn;
 
+use super::rules::{Gate, Rules};
 use super::run;
+use crate::clock;
+use crate::protocol::{Millis, SECOND};
 
-/// A reload of the machine's own rules removes every table.
-const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// That also restores the table, since a reload of the machine's own rules removes every one.
+const RENEW_EVERY: Millis = SECOND;
+/// While a running agent is stopping one tunnel, it keeps the lease this far ahead, for at most this long.
+const STOPPING_LEAD: Millis = 3 * SECOND;
+const LONGEST_STOP: Millis = 10 * SECOND;
+/// A kernel with a quick tick takes no timeout of months.
+const LONGEST_LEASE: Millis = 20 * 86_400 * SECOND;
+
 /// Address translation can move a packet into a tunnel's subnets or out of them, so it is judged on both sides.
-const CHAINS: &str = r#"
-    chain before_nat { type filter hook postrouting priority 0; jump guard; }
-    chain after_nat { type filter hook postrouting priority 200; jump guard; }
-    chain guard {
-        rt ipsec exists accept
-        oifname { "lo", "ipsec0" } accept
-        fib saddr type local meta l4proto esp accept
-        fib saddr type local udp sport { 500, 4500 } accept
-        icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert } accept
+const HOOKS: &str = "
+    chain before_nat { type filter hook postrouting priority 0; jump outward; }
+    chain after_nat { type filter hook postrouting priority 200; jump outward; }
+    chain arriving { type filter hook prerouting priority -300; jump inward; }
+";
+const SPARED_OUTWARD: &str = r#"
+    oifname "lo" return
+    fib saddr type local meta l4proto esp return
+    fib saddr type local udp sport { 500, 4500 } return
+    icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert } return
+"#;
+const SPARED_INWARD: &str = r#"
+    iifname "lo" return
+    fib daddr type local meta l4proto esp return
+    fib daddr type local udp dport { 500, 4500 } return
+    icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert } return
 "#;
 
-#[derive(Clone, Copy)]
-struct Subnet {
-    address: IpAddr,
-    bits: u8,
+#[derive(Default)]
+struct Lease {
+    /// When each tunnel's oldest key that may be in use passes its age.
+    expiries: HashMap<String, Millis>,
+    /// What the kernel was last given.
+    until: Millis,
 }
 
-impl Subnet {
-    fn parse(text: &str) -> Result<Self> {
-        let (address, bits) =
-            text.split_once('/').map_or((text, None), |(address, bits)| (address, Some(bits)));
-        let address: IpAddr = address.parse()?;
-        let most = if address.is_ipv4() { 32 } else { 128 };
-        let bits = bits.map_or(Ok(most), str::parse)?;
-        ensure!(bits <= most, "the prefix is too long");
-        Ok(Self { address, bits })
-    }
-
-    fn family(self) -> &'static str {
-        if self.address.is_ipv4() { "ip" } else { "ip6" }
+impl Lease {
+    fn due(&self, now: Millis) -> Millis {
+        let first = self.expiries.values().min();
+        first.map_or(0, |&first| (now + STOPPING_LEAD).clamp(first, first + LONGEST_STOP).min(now + LONGEST_LEASE))
     }
 }
 
-impl std::fmt::Display for Subnet {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}/{}", self.address, self.bits)
-    }
-}
-
-/// The rules for one child's selectors.
-pub(super) fn rules<'a>(
-    local: impl Iterator<Item = &'a str>,
-    remote: impl Iterator<Item = &'a str>,
-) -> Result<String> {
-    let parse = |text: &str| {
-        Subnet::parse(text).with_context(|| {
-            format!("{text:?} is no plain subnet. For ports or ranges, set `firewall = false` and write your own rules")
-        })
-    };
-    let local: Vec<Subnet> = local.map(parse).collect::<Result<_>>()?;
-    let mut rules = String::new();
-    for to in remote.map(parse) {
-        let (to, mut spared) = (to?, String::new());
-        let (ip, sources) = (to.family(), local.iter().filter(|from| from.family() == to.family()));
-        // The site's own subnets may lie inside the far one, as they do in 0.0.0.0/0.
-        spared.extend(
-            sources.clone().filter(|own| own.bits > to.bits).map(|own| format!("{ip} daddr != {own} ")),
-        );
-        rules.extend(sources.map(|from| format!("{ip} saddr {from} {ip} daddr {to} {spared}counter drop\n")));
-    }
-    Ok(rules)
-}
+type Leases = BTreeMap<Gate, Lease>;
 
 pub(crate) struct Firewall {
     table: String,
-    rules: String,
+    /// Its sets and chains.
+    contents: String,
+    gates: HashMap<String, Gate>,
+    leases: Mutex<Leases>,
 }
 
 impl Firewall {
-    /// Replaces what the last run of this agent left. With no rules, that is only removed.
-    pub async fn raise(agent: &str, rules: String) -> Result<Option<Self>> {
-        let table =
-            format!("keybraid_{}", agent.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_"));
-        if rules.is_empty() {
-            // There may be no such table, or no `nft` at all.
-            let _ = run("nft", &["delete", "table", "inet", &table], "").await;
-            return Ok(None);
+    /// With the tunnels that it guards, by name.
+    pub fn new(agent: &str, tunnels: Vec<(String, Rules)>) -> Self {
+        let agent = agent.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
+        let leases = Leases::from_iter(tunnels.iter().map(|(_, rules)| (rules.gate.clone(), Lease::default())));
+        Self {
+            table: format!("keybraid_{agent}"),
+            contents: contents(&leases, &tunnels),
+            gates: tunnels.into_iter().map(|(name, rules)| (name, rules.gate)).collect(),
+            leases: Mutex::new(leases),
         }
-        let firewall = Self { table, rules };
-        firewall.write().await.context("cannot keep IPsec traffic from leaving in clear")?;
-        Ok(Some(firewall))
     }
 
-    pub async fn keep_up(self) {
+    /// Keeps every tunnel shut until its agent runs. A table that is there already stays.
+    pub async fn shut(&self) -> Result<()> {
+        match run("nft", &["list", "chain", "inet", &self.table, "before_nat"], "").await {
+            Ok(_) => Ok(()),
+            Err(_) => self.raise(|_| None).await,
+        }
+    }
+
+    /// Replaces what the last run of this agent left. With nothing to guard, that is only removed.
+    pub async fn raise(&self, expiry_of: impl Fn(&str) -> Option<Millis>) -> Result<()> {
+        if self.gates.is_empty() {
+            // There may be no such table, or no `nft` at all.
+            let _ = run("nft", &["delete", "table", "inet", &self.table], "").await;
+            return Ok(());
+        }
+        let mut leases = self.leases.lock().await;
+        for (tunnel, gate) in &self.gates {
+            let expiries = &mut leases.get_mut(gate).expect("each has one").expiries;
+            expiries.extend(expiry_of(tunnel).map(|expiry| (tunnel.clone(), expiry)));
+        }
+        self.write(&mut leases, self.whole()).await
+    }
+
+    /// From now on the tunnel uses no key that passes its age before then, or none at all.
+    pub async fn allow(&self, tunnel: &str, expiry: Option<Millis>) -> Result<()> {
+        let mut leases = self.leases.lock().await;
+        let Some(lease) = self.gates.get(tunnel).and_then(|gate| leases.get_mut(gate)) else { return Ok(()) };
+        lease.expiries.remove(tunnel);
+        lease.expiries.extend(expiry.map(|expiry| (tunnel.into(), expiry)));
+        let now = clock::now();
+        // A longer lease can mostly wait for the next renewal.
+        if lease.until == lease.due(now) || (now + 2 * RENEW_EVERY..lease.due(now)).contains(&lease.until) {
+            return Ok(());
+        }
+        self.renew(&mut leases).await
+    }
+
+    pub async fn keep_up(self: Arc<Self>) {
         loop {
-            sleep(LOOK_EVERY).await;
-            if run("nft", &["list", "chain", "inet", &self.table, "before_nat"], "").await.is_err()
-                && let Err(cause) = self.write().await
+            sleep(Duration::from_millis(RENEW_EVERY)).await;
+            if !self.gates.is_empty()
+                && let Err(cause) = self.renew(&mut *self.leases.lock().await).await
             {
-                warn!("cannot restore the firewall: {cause:#}");
+                warn!("{cause:#}");
             }
         }
     }
 
-    /// In one transaction, so that no packet finds it missing.
-    async fn write(&self) -> Result<()> {
-        let Self { table, rules } = self;
-        let table = format!("table inet {table}");
-        run("nft", &["-f", "-"], &format!("add {table}\ndelete {table}\n{table} {{{CHAINS}{rules}}}\n}}\n"))
-            .await
-            .map(drop)
+    async fn renew(&self, leases: &mut Leases) -> Result<()> {
+        match self.write(leases, String::new()).await {
+            Ok(()) => Ok(()),
+            Err(_) => self.write(leases, self.whole()).await,
+        }
     }
+
+    fn whole(&self) -> String {
+        let table = format!("table inet {}", self.table);
+        format!("add {table}\ndelete {table}\n{table} {{{}}}\n", self.contents)
+    }
+
+    /// The leases follow `script` in one transaction, so that no packet finds anything missing.
+    async fn write(&self, leases: &mut Leases, mut script: String) -> Result<()> {
+        let now = clock::now();
+        for (nth, lease) in leases.values().enumerate() {
+            let (set, left) = (format!("inet {} lease_{nth}", self.table), lease.due(now).saturating_sub(now));
+            script += &format!("flush set {set}\n");
+            if left > 0 {
+                let timeout = format!("timeout {}s{}ms", left / SECOND, left % SECOND);
+                script += &format!("add element {set} {{ ipv4 {timeout}, ipv6 {timeout} }}\n");
+            }
+        }
+        run("nft", &["-f", "-"], &script).await.context("cannot write the tunnels' firewall")?;
+        leases.values_mut().for_each(|lease| lease.until = lease.due(now));
+        Ok(())
+    }
+}
+
+fn contents(leases: &Leases, tunnels: &[(String, Rules)]) -> String {
+    let [mut parts, mut leaving, mut arriving, mut ipsec, mut interfaces, mut wireguard] = [const { String::new() }; 6];
+    for (nth, gate) in leases.keys().enumerate() {
+        let own = || tunnels.iter().map(|(_, rules)| rules).filter(|rules| rules.gate == *gate);
+        let outward = String::from_iter(own().map(|rules| &*rules.outward));
+        let has_lapsed = format!("meta nfproto != @lease_{nth}");
+        parts += &format!("set lease_{nth} {{ type nf_proto; flags timeout; }}\n");
+        match gate {
+            Gate::Ipsec => {
+                let inward = String::from_iter(own().map(|rules| &*rules.inward));
+                parts += &format!("chain ipsec_outward {{{SPARED_OUTWARD}{outward}}}\n");
+                parts += &format!("chain ipsec_inward {{{SPARED_INWARD}{inward}}}\n");
+                leaving += &format!("{has_lapsed} jump ipsec_outward\n");
+                arriving += &format!("{has_lapsed} jump ipsec_inward\n");
+                ipsec += "jump ipsec_outward\n";
+            }
+            Gate::WireGuard(name) => {
+                leaving += &format!("oifname {name:?} {has_lapsed} counter drop\n");
+                arriving += &format!("iifname {name:?} {has_lapsed} counter drop\n");
+                interfaces += &format!(", {name:?}");
+                wireguard += &outward;
+            }
+        }
+    }
+    format!(
+        r#"{HOOKS}{parts}
+        chain inward {{
+            {arriving}
+        }}
+        chain outward {{
+            {leaving}
+            rt ipsec exists accept
+            oifname "ipsec0" accept
+            {ipsec}
+            oifname {{ "lo"{interfaces} }} accept
+            icmpv6 type {{ nd-neighbor-solicit, nd-neighbor-advert }} accept
+            {wireguard}
+        }}
+        "#
+    )
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn of(local: &[&str], remote: &[&str]) -> Result<String> {
-        rules(local.iter().copied(), remote.iter().copied())
-    }
-
     #[test]
-    fn a_site_inside_the_far_subnet_is_spared_and_one_around_it_is_not() {
-        assert_eq!(
-            of(&["10.1.0.0/16"], &["0.0.0.0/0"]).unwrap(),
-            "ip saddr 10.1.0.0/16 ip daddr 0.0.0.0/0 ip daddr != 10.1.0.0/16 counter drop\n"
-        );
-        assert_eq!(
-            of(&["10.0.0.0/8", "fd01::/64"], &["10.2.0.0/16", "fd02::1"]).unwrap(),
-            "ip saddr 10.0.0.0/8 ip daddr 10.2.0.0/16 counter drop\n\
-             ip6 saddr fd01::/64 ip6 daddr fd02::1/128 counter drop\n"
-        );
-    }
-
-    #[test]
-    fn only_plain_subnets_reach_the_rules() {
-        for text in
-            ["10.0.0.0/8[tcp/80]", "10.0.0.1-10.0.0.9", "10.0.0.0/33", "10.0.0.0/8; flush ruleset", ""]
-        {
-            assert!(of(&["10.1.0.0/16"], &[text]).is_err(), "{text}");
-        }
+    fn a_lease_ends_with_the_oldest_key_unless_a_running_agent_is_stopping_that() {
+        let expiries = [("office".into(), 100 * SECOND), ("plant".into(), 900 * SECOND)].into();
+        let lease = Lease { expiries, until: 0 };
+        assert_eq!([0, 97, 100, 500].map(|now| lease.due(now * SECOND) / SECOND), [100, 100, 103, 110]);
+        assert_eq!(Lease::default().due(SECOND), 0);
     }
 }

@@ -15,7 +15,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::vici::{self, Section, Value};
-use super::{Device, MAX_CALLS, SharedLook, TIMEOUT, firewall};
+use super::{Device, MAX_CALLS, SharedLook, TIMEOUT};
+use super::rules::{Gate, Rules};
 use crate::clock;
 use crate::protocol::{Key, Millis, Trial};
 
@@ -122,12 +123,11 @@ impl Settings {
         self.0.encode(&mut Vec::new())
     }
 
-    pub(crate) fn firewall_rules(&self) -> Result<String> {
+    pub(crate) fn firewall_rules(&self) -> Result<Rules> {
         let is_steered = |section: &Section| STEERING.iter().any(|name| section.get(name).is_some());
         self.children()
             .filter(|(_, child)| !is_steered(&self.0) && !is_steered(child))
-            .map(|(_, child)| firewall::rules(child.list("local_ts"), child.list("remote_ts")))
-            .collect()
+            .try_fold(Rules::new(Gate::Ipsec), |rules, (_, child)| rules.between(child.list("local_ts"), child.list("remote_ts")))
     }
 
     fn children(&self) -> impl Iterator<Item = (&str, &Section)> {
@@ -225,7 +225,6 @@ pub(crate) struct Ipsec {
     pub name: String,
     pub settings: Settings,
     pub max_age: Millis,
-    pub is_master: bool,
 }
 
 impl Ipsec {
@@ -283,7 +282,7 @@ impl Device for Ipsec {
         let connection =
             FIXED.iter().fold(connection, |connection, (name, value)| connection.with(name, value));
         self.charon.change("load-conn", Section::default().with_section(&name, connection)).await?;
-        if self.is_master {
+        if trial.starts_session {
             let children: Vec<&str> = self.settings.children().map(|(child, _)| child).collect();
             for child in children {
                 let start =
@@ -335,6 +334,11 @@ impl Device for Ipsec {
         } else {
             Ok(())
         }
+    }
+
+    /// A session goes on without its key.
+    async fn is_stalled(&self) -> Result<bool> {
+        Ok(false)
     }
 
     async fn audit(&self, keep: Option<&Key>) -> Result<bool> {

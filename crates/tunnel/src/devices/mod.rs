@@ -2,6 +2,7 @@
 
 pub(crate) mod firewall;
 pub mod ipsec;
+pub(crate) mod rules;
 pub mod vici;
 pub mod wireguard;
 
@@ -34,7 +35,13 @@ pub(crate) trait Device: Send + Sync + 'static {
     fn try_out(&self, trial: &Trial) -> impl Future<Output = Result<bool>> + Send;
     fn settle(&self, keep: Option<&Key>, withdrawn: Option<&Key>) -> impl Future<Output = Result<()>> + Send;
     fn audit(&self, keep: Option<&Key>) -> impl Future<Output = Result<bool>> + Send;
+    fn is_stalled(&self) -> impl Future<Output = Result<bool>> + Send;
 }
+
+/// The cause of a failure that shows the tunnel to be passing nothing.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Absent(String);
 
 /// Returns what the program prints. An error quotes its first two arguments.
 async fn run(program: &str, words: &[&str], input: &str) -> Result<Zeroizing<String>> {

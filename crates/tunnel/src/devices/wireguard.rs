@@ -7,30 +7,47 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use zeroize::Zeroizing;
 
-use super::{Device, MAX_CALLS, SharedLook, run};
+use super::rules::{Gate, Rules};
+use super::{Absent, Device, MAX_CALLS, SharedLook, run};
 use crate::clock;
 use crate::protocol::{Key, Trial};
 
 /// Only a peer with a keepalive shakes hands without waiting for traffic.
 const KEEPALIVE_S: &str = "25";
+/// A session is renewed after 120 s, with a try every 5 s, and ends after 180.
+const OVERDUE_S: u64 = 125;
 const NONE: &str = "(none)";
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
     pub interface: String,
     /// The other end's public key.
     pub peer: String,
+    /// What is reached only through the tunnel, but for `except`.
+    #[serde(default)]
+    subnets: Vec<String>,
+    #[serde(default)]
+    except: Vec<String>,
 }
 
 impl Settings {
+    pub(crate) fn firewall_rules(&self) -> Result<Rules> {
+        ensure!(
+            !self.subnets.is_empty(),
+            "`wireguard` needs `subnets`, a list of those at the far end, so that their traffic never leaves in clear"
+        );
+        let [subnets, except] = [&self.subnets, &self.except].map(|list| list.iter().map(String::as_str));
+        Rules::new(Gate::WireGuard(self.interface.clone())).to(subnets, except)
+    }
+
     pub(crate) fn check(&self) -> Result<()> {
         let is_plain =
             self.interface.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_=+.-".contains(&byte));
@@ -99,7 +116,7 @@ impl WireGuard {
     async fn look<T>(&self, read: impl FnOnce(&Peer) -> T) -> Result<T> {
         let Interface { name, peers, .. } = &*self.interface;
         let peers = peers.get(async { parse_dump(&self.interface.wg("show", &["dump"], "").await?) }).await?;
-        peers.get(&self.peer).map(read).with_context(|| format!("{name} has no peer {}", self.peer))
+        peers.get(&self.peer).map(read).ok_or_else(|| anyhow!(Absent(format!("{name} has no peer {}", self.peer))))
     }
 
     /// The session goes on.
@@ -132,7 +149,7 @@ impl Device for WireGuard {
     const MAX_ROUNDS: usize = 128;
 
     async fn load(&self, trial: &Trial) -> Result<()> {
-        if self.is_master {
+        if trial.starts_session {
             ensure!(
                 self.look(|peer| peer.endpoint != NONE).await?,
                 "the end with `connect` needs its peer's endpoint"
@@ -147,8 +164,8 @@ impl Device for WireGuard {
     }
 
     async fn try_out(&self, trial: &Trial) -> Result<bool> {
-        // The master's peer is as new as its key.
-        let after = if self.is_master { 0 } else { clock::unix(trial.began).as_secs() };
+        // Such a peer is as new as its key.
+        let after = if trial.starts_session { 0 } else { clock::unix(trial.began).as_secs() };
         self.look(|peer| peer.key == encoded(&trial.held.key) && peer.handshake > after).await
     }
 
@@ -162,6 +179,10 @@ impl Device for WireGuard {
             key if Some(&key) == withdrawn.map(encoded).as_ref() => self.set(keep).await,
             _ => self.reset(keep).await,
         }
+    }
+
+    async fn is_stalled(&self) -> Result<bool> {
+        self.look(|peer| clock::unix(clock::now()).as_secs() >= peer.handshake + OVERDUE_S).await
     }
 
     async fn audit(&self, keep: Option<&Key>) -> Result<bool> {

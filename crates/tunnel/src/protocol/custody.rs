@@ -26,6 +26,8 @@ pub struct Held {
 pub struct Trial {
     pub held: Held,
     pub began: Millis,
+    /// Otherwise it waits for one, and leaves the present session alone.
+    pub starts_session: bool,
 }
 
 /// A trial is saved before it is loaded, so the device never has a key of ours that is not in here.
@@ -33,6 +35,14 @@ pub struct Trial {
 pub struct Record {
     pub held: Option<Held>,
     pub trial: Option<Trial>,
+}
+
+impl Record {
+    /// When the oldest key that the device may have passes its age.
+    pub fn expiry(&self, max_age: Millis) -> Option<Millis> {
+        let trial = self.trial.as_ref().map(|trial| &trial.held);
+        self.held.as_ref().or(trial).map(|held| held.since + max_age)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,12 +108,11 @@ impl Custody {
 
     /// No wait may go past this.
     pub fn expiry(&self) -> Millis {
-        let trial = self.record.trial.as_ref().map(|trial| &trial.held);
-        self.held().or(trial).map_or(Millis::MAX, |held| held.since + self.max_age)
+        self.record.expiry(self.max_age).unwrap_or(Millis::MAX)
     }
 
-    pub fn begin(&mut self, now: Millis, held: Held) {
-        self.record.trial = Some(Trial { held, began: now });
+    pub fn begin(&mut self, now: Millis, held: Held, starts_session: bool) {
+        self.record.trial = Some(Trial { held, began: now, starts_session });
         (self.loading, self.is_cut_short, self.is_saved, self.not_before) = (Loading::Due, false, false, 0);
     }
 
@@ -184,7 +193,7 @@ impl Custody {
                     self.stop("its key or its session has gone from the device");
                 }
             }
-            (Job::Fetch { .. }, _) => unreachable!("only the master and the slave fetch"),
+            (Job::Fetch { .. } | Job::IsStalled, _) => unreachable!("those are the master's and the slave's"),
         }
     }
 

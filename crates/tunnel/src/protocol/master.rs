@@ -26,6 +26,8 @@ enum Phase {
         derived: Derived,
     },
     Trying(Mark),
+    /// Whether a silent slave has left its device on the key that it was last offered.
+    Wondering,
 }
 
 pub(super) struct Master {
@@ -37,17 +39,18 @@ pub(super) struct Master {
     /// However much the slave wants a round, none begins before this.
     not_before: Millis,
     pause: Millis,
+    offered: Option<Held>,
 }
 
 impl Master {
     /// It begins with a round, since the last run may have left one unfinished.
     pub fn new(rng: &mut StdRng) -> Self {
         let round = Nonce::random(rng);
-        Self { phase: Phase::Resting, round, until: 0, send_at: 0, not_before: 0, pause: REPEAT_EVERY }
+        Self { phase: Phase::Resting, round, until: 0, send_at: 0, not_before: 0, pause: REPEAT_EVERY, offered: None }
     }
 
     pub fn needs_turn(&self) -> bool {
-        !matches!(self.phase, Phase::Resting | Phase::Trying(_))
+        !matches!(self.phase, Phase::Resting | Phase::Trying(_) | Phase::Wondering)
     }
 
     pub fn take_turn(&mut self, now: Millis, rng: &mut StdRng) {
@@ -73,8 +76,12 @@ impl Master {
             Phase::Queued => (Says::Probe, PROBE_EVERY),
             Phase::Asking | Phase::Offering { .. } if now >= self.until => {
                 self.fail(now, custody, "the other agent does not answer".into());
+                if custody.held().zip(self.offered.as_ref()).is_some_and(|(held, offered)| held != offered) {
+                    self.phase = Phase::Wondering;
+                }
                 return Step::Wait(now);
             }
+            Phase::Wondering => return Step::Do(Job::IsStalled),
             Phase::Asking => (Says::Ask, REPEAT_EVERY),
             Phase::Fetching { .. } => {
                 return Step::Do(Job::Fetch { id: None, until: self.until.min(custody.expiry()) });
@@ -102,10 +109,19 @@ impl Master {
         match (&self.phase, outcome) {
             (&Phase::Fetching { nonce, since }, Outcome::Fetched(id, secret)) => {
                 let derived = Derived::new(terms, self.round, nonce, id, &secret);
+                self.offered = Some(Held { id, key: derived.key.clone(), since });
                 self.enter(Phase::Offering { nonce, since, derived }, now + PATIENCE);
             }
             (_, Outcome::Failed(cause)) => self.fail(now, custody, cause),
             _ => unreachable!("a fetch gives a key or fails"),
+        }
+    }
+
+    /// The device repeats its handshake, so it meets the two keys in turn for as long as the slave is silent.
+    pub fn wondered(&mut self, now: Millis, custody: &mut Custody, outcome: Outcome) {
+        self.phase = Phase::Resting;
+        if let (Outcome::Seen(true), true, Some(offered)) = (outcome, custody.is_idle(), &self.offered) {
+            custody.begin(now, offered.clone(), false);
         }
     }
 
@@ -120,7 +136,7 @@ impl Master {
             {
                 let (mark, since) = (derived.key.mark(), *since);
                 if custody.is_idle() && now < since + terms.max_age {
-                    custody.begin(now, Held { id: derived.id, key: derived.key.clone(), since });
+                    custody.begin(now, Held { id: derived.id, key: derived.key.clone(), since }, true);
                     self.enter(Phase::Trying(mark), Millis::MAX);
                 }
             }

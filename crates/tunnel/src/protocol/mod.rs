@@ -82,7 +82,7 @@ pub enum Job {
     Fetch { id: Option<Uuid>, until: Millis },
     /// Keep this for the next run.
     Save(Record),
-    /// Take this key for new sessions. The master also starts one. Fail at `until`.
+    /// Take this key for new sessions. Fail at `until`.
     Load { trial: Trial, until: Millis },
     /// Is there a session under this key, at this end?
     Try(Trial),
@@ -90,6 +90,8 @@ pub enum Job {
     Settle { keep: Option<Key>, withdrawn: Option<Key> },
     /// Is the device still as it was settled?
     Audit(Option<Key>),
+    /// Is the session's next handshake overdue, as it is if the other device has another key?
+    IsStalled,
 }
 
 #[derive(Debug)]
@@ -145,6 +147,11 @@ impl End {
         self.custody.held()
     }
 
+    /// When the oldest key that it holds or is trying passes its age.
+    pub fn expiry(&self) -> Option<Millis> {
+        Some(self.custody.expiry()).filter(|expiry| *expiry != Millis::MAX)
+    }
+
     /// A device can take only so many rounds at once. The master begins none until [`take_turn`](Self::take_turn),
     /// so it waits before it has spent a key, and needs its turn until it has loaded one.
     pub fn needs_turn(&self) -> bool {
@@ -178,6 +185,7 @@ impl End {
         match (job.take().expect("a job was given out"), part) {
             (Job::Fetch { .. }, Part::Master(master)) => master.fetched(now, terms, custody, outcome),
             (Job::Fetch { .. }, Part::Slave(slave)) => slave.fetched(terms, custody, outcome),
+            (Job::IsStalled, Part::Master(master)) => master.wondered(now, custody, outcome),
             (job, _) => custody.finish(now, job, outcome),
         }
     }
