@@ -1,7 +1,5 @@
 # T240: an earlier shortage excuses a bystander's needless refusals
 
-**Known issue.** While another link is short, the judge can shed refusals that stored key covers, if their pair of sites was truly short earlier in the run. Release 0.2.0's judge counts them as misses.
-
 **Found by** the independent check of [T210](T210.md)'s fix, with an edited history.
 
 **How it shows.** One link is short throughout. An unrelated one is cut for the first 150 s, then stores 80 s of its demand, and is cut for 70 s more. The nodes serve all 2,800 rekeys of that last cut.
@@ -9,6 +7,6 @@ When the history is edited to refuse them, the judge sheds every one. It counts 
 
 **Cause.** The judge's, not a node's. T210's fix compares all key with all demand since the run began. Demand that was refused long ago stays in that sum, and hides key that has been stored since.
 
-**Fix to try.** Before the window, count what each pair of sites got in place of what it asked for.
+**Fix.** A bystander must also be short if, before the window, each pair of sites counts with what it got.
 
-**Test.** `bugs/cases/t240_old_shortage_excuses_a_bystander.py`, which is expected to fail.
+**Test.** `nor_does_an_earlier_shortage_of_the_same_pairs` in `crates/lab/check/tests/shortage.rs`.

@@ -51,11 +51,12 @@ fn a_refusal_one_unread_key_short_of_that_is_caught() {
 }
 
 /// A copy runs from 2 s until `copy_ends_s`. The master has filled its quota, and is refused at 6 s.
-fn is_refusal_right(copy_ends_s: f64, issued_s: f64, started_s: f64) -> bool {
+fn is_refusal_right(copy_ends_s: f64, issued_s: f64, started_s: f64, at_copy: &[usize]) -> bool {
     let mut safety = Safety::new(Vec::new(), false);
     safety.limits.quota_keys = 1;
     safety.outages.copies.push((NodeId(0), 2.0..copy_ends_s));
     (0..2).for_each(|number| safety.asked((0, number), NodeId(0), &request()));
+    at_copy.iter().for_each(|number| safety.asked_at_copy((0, *number)));
     let keys = vec![(KeyId::default(), Secret::from(vec![0]))];
     safety.replied(issued_s, (0, 0), 1, &Ok(Served { keys, ..Served::default() }));
     safety.outages.starts.push((NodeId(0), started_s));
@@ -65,15 +66,16 @@ fn is_refusal_right(copy_ends_s: f64, issued_s: f64, started_s: f64) -> bool {
 
 #[test]
 fn a_copy_that_is_left_still_counts_its_own_keys_until_it_restarts() {
-    assert!(is_refusal_right(4.0, 3.0, 4.0));
-    assert!(!is_refusal_right(4.0, 1.0, 4.0));
-    assert!(!is_refusal_right(4.0, 3.0, 5.0));
+    assert!(is_refusal_right(4.0, 3.0, 4.0, &[]));
+    assert!(!is_refusal_right(4.0, 1.0, 4.0, &[]));
+    assert!(!is_refusal_right(4.0, 3.0, 5.0, &[]));
 }
 
 #[test]
 fn and_so_does_one_that_runs_on_while_the_original_reloads() {
-    assert!(is_refusal_right(7.0, 3.0, 1.0));
-    keybraid_bugs::open_bug("T220", "called false", || {
-        assert!(is_refusal_right(7.0, 3.0, 5.0), "the copy's refusal was called false");
-    });
+    assert!(is_refusal_right(7.0, 3.0, 1.0, &[]));
+    assert!(is_refusal_right(7.0, 3.0, 5.0, &[0, 1]), "the copy's refusal was called false");
+    for at_copy in [&[][..], &[0], &[1]] {
+        assert!(!is_refusal_right(7.0, 3.0, 5.0, at_copy), "{at_copy:?}");
+    }
 }

@@ -209,6 +209,19 @@ fn a_shortage_elsewhere_justifies_no_refusal_that_stored_key_covers() {
 }
 
 #[test]
+fn nor_does_an_earlier_shortage_of_the_same_pairs() {
+    // The link of pairs 12 to 15 gives nothing until 40 s, and then all that they will ask for.
+    let traffic = r#"{ from = "b", to = "far", pairs = 12 }, { from = "a", to = "b", pairs = 4 }"#;
+    let links = |second| [(0, 1, if second == 40 { 300 } else { 0 }), (1, 2, 400), (0, 2, 0), (1, 3, 6)];
+    let rekey = |pair, due_s| match pair {
+        0..6 => refused(pair, due_s),
+        12.. if !(41.0..70.0).contains(&due_s) => refused(pair, due_s),
+        _ => served(pair, due_s),
+    };
+    assert_eq!(run_on(traffic, "", links, rekey).rekeys.missed, 4 * 30);
+}
+
+#[test]
 fn an_overload_of_two_bottlenecks_may_not_shed_more_than_a_tenth_of_the_fair_total() {
     // `a` and `far` each have 100 keys a second, so 50 are due to each pair of sites, and 150 in all.
     let traffic = r#"{ from = "a", to = "far", pairs = 50 }, { from = "b", to = "far", pairs = 100 },

@@ -34,6 +34,8 @@ pub(super) struct Account {
     ends: Option<(NodeId, NodeId)>,
     /// While it is known to have no room for so many keys. A pair may be refused for an hour on end.
     full: Option<(u32, Range<f64>)>,
+    /// Its latest reply was a second copy's.
+    is_at_copy: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +53,8 @@ struct Keys {
     read_s: Option<f64>,
     /// The node saw that their reply never left.
     is_unsent: bool,
+    /// The call went to a second copy of the machine.
+    is_at_copy: bool,
 }
 
 impl Safety {
@@ -65,9 +69,15 @@ impl Safety {
             finished_s: None,
             read_s: None,
             is_unsent: false,
+            is_at_copy: false,
         };
         account.in_doubt.insert(number, keys);
         account.ends = Some((node, request.slave_node));
+    }
+
+    /// The call that was just [asked](Self::asked) goes to a second copy of the machine.
+    pub fn asked_at_copy(&mut self, (pair, number): Call) {
+        self.accounts.entry(pair).or_default().in_doubt.entry(number).and_modify(|keys| keys.is_at_copy = true);
     }
 
     /// The node has written its reply to an `enc_keys` for `wanted` keys.
@@ -79,7 +89,11 @@ impl Safety {
         if outlive_restarts && matches!(reply, Err(Denied::Refused(Refusal::Overloaded))) {
             return self.left_in_doubt(at_s, (pair, number));
         }
-        let ends = account.in_doubt.remove(&number).map_or(account.ends, |keys| keys.ends);
+        let call = account.in_doubt.remove(&number);
+        let (ends, is_at_copy) = call.map_or((account.ends, false), |keys| (keys.ends, keys.is_at_copy));
+        if std::mem::replace(&mut account.is_at_copy, is_at_copy) != is_at_copy {
+            account.full = None;
+        }
         for (id, _) in reply.iter().flat_map(|served| &served.keys) {
             let key = Keys {
                 count: 1,
@@ -89,6 +103,7 @@ impl Safety {
                 finished_s: None,
                 read_s: None,
                 is_unsent: false,
+                is_at_copy,
             };
             account.keys.entry(*id).or_insert(key);
         }
@@ -167,10 +182,11 @@ impl Safety {
     fn counted(&self, now_s: f64, pair: u32, view: fn(Keys) -> Keys) -> impl Iterator<Item = (f64, u32)> {
         let (account, lifetime_s) = (self.accounts.get(&pair), self.limits.key_lifetime_s as f64);
         let ends = account.and_then(|account| account.ends);
+        let is_at_copy = account.is_some_and(|account| account.is_at_copy);
         let all =
             account.into_iter().flat_map(|account| account.keys.values().chain(account.in_doubt.values()));
         let until_s = move |keys: &Keys| {
-            let keys = view(*keys);
+            let keys = view(Keys { is_at_copy: keys.is_at_copy && is_at_copy, ..*keys });
             let each = [keys.ends, ends].into_iter().flatten();
             each.map(|ends| keys.count_until_s(now_s, ends, lifetime_s, &self.outages)).reduce(f64::max)
         };
@@ -188,9 +204,10 @@ impl Keys {
     fn count_until_s(&self, now_s: f64, ends: (NodeId, NodeId), lifetime_s: f64, outages: &Outages) -> f64 {
         // A restart forgets the count, but for keys on the disk, which get a whole lifetime again.
         let restarted_s = outages.last_start_s(ends.0);
-        // A copy counts as starting when it is left in the original's place, but it remembers what it has issued.
+        // A copy remembers what it has issued, whatever the original does, and when it is left in the original's place.
         let is_from_copy = outages.copies.iter().any(|(node, time_s)| {
-            *node == ends.0 && time_s.end == restarted_s && time_s.contains(&self.issued_by_s)
+            let has_counted_on = time_s.end == restarted_s || self.is_at_copy && time_s.contains(&now_s);
+            *node == ends.0 && has_counted_on && time_s.contains(&self.issued_by_s)
         });
         if restarted_s > self.issued_by_s && !self.outlive_restarts && !is_from_copy {
             return 0.0;

@@ -57,10 +57,13 @@ fn shed_within(service: &mut Service, books: &Books, solver: &mut Solver, steps:
     };
     let shares = share_out(&books.available(&steps), &asked);
     // Those leave out stored key that the router did not spend, so a refusal would justify itself.
-    let ever_asked = books.asked(&(0..steps.end));
-    let ever_due = share_out(books.stored_by(steps.end), &ever_asked);
+    // Demand that was refused earlier took no key, so the sum is also made without it.
+    let still_asked = books.got(&(0..steps.start)).iter().zip(&asked).map(|(got, asked)| got + asked).collect();
+    let whole_runs = [books.asked(&(0..steps.end)), still_asked]
+        .map(|asked: Vec<f64>| (share_out(books.stored_by(steps.end), &asked), asked));
     let is_short = |at: usize| {
-        sites[at].grade.priority == class && shares[at] < asked[at] && ever_due[at] < ever_asked[at]
+        let lacks_stored_key = whole_runs.iter().all(|(due, asked)| due[at] < asked[at]);
+        sites[at].grade.priority == class && shares[at] < asked[at] && lacks_stored_key
     };
     let short = (0..asked.len()).filter(|&at| is_short(at));
     let mut owed: f64 = short.map(|at| (1.0 - SLACK) * shares[at] - got[at]).sum();

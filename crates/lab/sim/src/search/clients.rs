@@ -353,6 +353,9 @@ impl Clients {
             lab.world.steer(&request, pick(&mut self.rng, &[Side::First, Side::Second]));
         }
         let is_at_copy = self.calls_copies && lab.world.second_copy(node).is_some() && self.rng.random();
+        if is_at_copy && step == Step::Issue {
+            lab.safety.asked_at_copy((order.pair as u32, index));
+        }
         let id = match is_at_copy {
             true => lab.world.call_copy(node, request, delivery),
             // The call rests on the first machine's settings, so the other might not admit it.
