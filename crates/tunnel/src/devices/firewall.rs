@@ -54,6 +54,11 @@ struct Lease {
 }
 
 impl Lease {
+    fn set(&mut self, tunnel: &str, expiry: Option<Millis>) {
+        self.expiries.remove(tunnel);
+        self.expiries.extend(expiry.map(|expiry| (tunnel.into(), expiry)));
+    }
+
     fn due(&self, now: Millis) -> Millis {
         let first = self.expiries.values().min();
         first.map_or(0, |&first| (now + STOPPING_LEAD).clamp(first, first + LONGEST_STOP).min(now + LONGEST_LEASE))
@@ -100,19 +105,18 @@ impl Firewall {
         }
         let mut leases = self.leases.lock().await;
         for (tunnel, gate) in &self.gates {
-            let expiries = &mut leases.get_mut(gate).expect("each has one").expiries;
-            expiries.extend(expiry_of(tunnel).map(|expiry| (tunnel.clone(), expiry)));
+            leases.get_mut(gate).expect("each has one").set(tunnel, expiry_of(tunnel));
         }
         self.write(&mut leases, self.whole()).await
     }
 
     /// From now on the tunnel uses no key that passes its age before then, or none at all.
     pub async fn allow(&self, tunnel: &str, expiry: Option<Millis>) -> Result<()> {
+        let Some(gate) = self.gates.get(tunnel) else { return Ok(()) };
+        self.leases.lock().await.get_mut(gate).expect("each has one").set(tunnel, expiry);
+        // The lock is fair, so the tunnels that are waiting for it now share one renewal.
         let mut leases = self.leases.lock().await;
-        let Some(lease) = self.gates.get(tunnel).and_then(|gate| leases.get_mut(gate)) else { return Ok(()) };
-        lease.expiries.remove(tunnel);
-        lease.expiries.extend(expiry.map(|expiry| (tunnel.into(), expiry)));
-        let now = clock::now();
+        let (lease, now) = (&leases[gate], clock::now());
         // A longer lease can mostly wait for the next renewal.
         if lease.until == lease.due(now) || (now + 2 * RENEW_EVERY..lease.due(now)).contains(&lease.until) {
             return Ok(());
