@@ -4,7 +4,7 @@ use crate::facts::Ticket;
 use crate::journal::Pending;
 use crate::stock::Order;
 use crate::waiting::Wait;
-use crate::{CollectRequest, Denied, KeyId, Micros, Refusal, RequestId, Served, StockId, WaitingFor};
+use crate::{CollectRequest, Denied, KeyId, Micros, Refusal, RequestId, Served, WaitingFor};
 
 pub(super) struct Call {
     pub id: RequestId,
@@ -43,8 +43,8 @@ pub(super) enum Caller {
 pub(super) enum Backing {
     /// The node has no witnesses, and the destination has answered in its place.
     None,
-    /// There is none just now, so this stock's destination stores whose the keys are.
-    Destination(StockId),
+    /// There is none just now, so the destination stores whose the keys are.
+    Destination(Box<Order>),
     /// A confirmation since its keys were issued, which also shows that a recorder has their facts in memory. It waits
     /// behind the replies that hold tickets.
     Confirmed { order: Box<Order>, since: Micros, after: Ticket },

@@ -8,6 +8,7 @@ mod caps;
 mod collect;
 mod guesses;
 mod issue;
+mod queues;
 mod replies;
 mod table;
 
@@ -16,6 +17,7 @@ use std::collections::VecDeque;
 use call::{Backing, Call, Caller, Reply, Stage, Step};
 use caps::Caps;
 use guesses::Guesses;
+use queues::Queues;
 use table::Table;
 
 use crate::env::{Env, REQUEST_DEADLINE};
@@ -41,12 +43,13 @@ pub(crate) struct Service {
     pub caps: Caps,
     allowances: Allowances,
     guesses: Guesses,
+    queues: Queues,
 }
 
 impl Service {
     pub fn new() -> Self {
-        let (arrived, news, covered, caps, allowances, guesses) = Default::default();
-        Self { arrived, table: Table::new(), news, covered, caps, allowances, guesses }
+        let (arrived, news, covered, caps, allowances, guesses, queues) = Default::default();
+        Self { arrived, table: Table::new(), news, covered, caps, allowances, guesses, queues }
     }
 
     pub fn issue(&mut self, env: &mut Env, id: RequestId, mut request: IssueRequest) {
@@ -102,6 +105,7 @@ impl Service {
                     if env.tenure.has_standby() && request.slave_node == env.me() {
                         self.covered.push_back((served.hold(()), order.clone(), ids.clone()));
                     }
+                    self.queues.join(&order, env.tenure.lacks_second());
                     let reply = Reply { ids, served, to: Caller::Master(Backing::of(env, order)) };
                     self.look(env, stocks, Call::new(id, deadline, Stage::Reply(reply)));
                 }
@@ -122,8 +126,11 @@ impl Service {
             Stage::Collect(request, arrived) => {
                 collect::look(env, stocks, &mut self.guesses, request, arrived)
             }
-            Stage::Reply(reply) => reply.look(env, stocks, call.deadline),
+            Stage::Reply(reply) => reply.look(env, stocks, call.deadline, self.queues.is_behind(call.id)),
         });
+        if !matches!(step, Step::Wait(..)) {
+            self.queues.leave(call.id);
+        }
         if is_unordered && matches!(step, Step::Answer(_)) {
             self.allowances.refund(call.id);
         }
@@ -151,6 +158,7 @@ impl Service {
             return self.table.push(env, what, call, timer.min(last_look));
         }
         call.stage.withdraw(env, stocks);
+        self.queues.leave(call.id);
         let refusal = call.wait.give_up(&mut env.counters.waits, env.now, what);
         self.allowances.refund(call.id);
         env.refuse(call.id, refusal);
@@ -175,6 +183,7 @@ impl Service {
     /// It pauses first, so that its deadline ends one that keeps coming back.
     fn start_again(&mut self, env: &mut Env, stocks: &mut Stocks, mut order: Order) {
         order.wait.end(&mut env.counters.waits, env.now);
+        self.queues.leave(order.id);
         self.keep(env, stocks, order.into(), WaitingFor::Answer, env.now + MILLISECOND);
     }
 }

@@ -14,14 +14,14 @@ impl Backing {
     pub fn of(env: &mut Env, order: Order) -> Self {
         match order.request.rests_on_facts(env.me()) {
             true => Self::Stored(env.journal.facts.draw_ticket()),
-            false if env.tenure.lacks_second() => Self::Destination(order.request.stock_at(env.me())),
+            false if env.tenure.lacks_second() && !planted::has(Bug::SkipCheck) => Self::Destination(order.into()),
             false if env.tenure.is_alone() => Self::None,
-            false => Self::Confirmed {
-                order: order.into(),
-                since: env.now,
-                after: env.journal.facts.last_ticket(),
-            },
+            false => Self::confirmed(env, order.into()),
         }
+    }
+
+    fn confirmed(env: &Env, order: Box<Order>) -> Self {
+        Self::Confirmed { order, since: env.now, after: env.journal.facts.last_ticket() }
     }
 }
 
@@ -31,12 +31,15 @@ pub(super) fn for_second(env: &Env) -> WaitingFor {
 }
 
 impl Reply {
-    pub fn look(mut self, env: &mut Env, stocks: &mut Stocks, deadline: Micros) -> Step {
-        if matches!(self.to, Caller::Master(Backing::Destination(_))) && !env.tenure.lacks_second() {
-            self.to = Caller::Master(Backing::Stored(stocks.tell_facts_again(env, self.ids.iter().copied())));
+    pub fn look(mut self, env: &mut Env, stocks: &mut Stocks, deadline: Micros, is_behind: bool) -> Step {
+        if let (Caller::Master(Backing::Destination(order)), false) = (&self.to, env.tenure.is_alone()) {
+            stocks.common.ledger.tell_deeds_of(env, self.ids.iter().copied());
+            self.to = Caller::Master(Backing::confirmed(env, order.clone()));
         }
         let is_backed = match &mut self.to {
-            Caller::Master(Backing::Destination(stock)) if !stocks.are_owners_stored(env, *stock, &self.ids) => {
+            Caller::Master(Backing::Destination(order))
+                if !stocks.are_owners_stored(env, order.request.stock_at(env.me()), &self.ids) =>
+            {
                 return Step::Wait(WaitingFor::Answer, Stage::Reply(self));
             }
             Caller::UncheckedSlave(made_at) => {
@@ -67,6 +70,9 @@ impl Reply {
         }
         if !is_deposited {
             return Step::Wait(WaitingFor::Commit, Stage::Reply(self));
+        }
+        if is_behind {
+            return Step::Wait(WaitingFor::Answer, Stage::Reply(self));
         }
         let mut served = match env.journal.release(self.served) {
             Ok(served) => served,

@@ -91,6 +91,7 @@ impl Check {
         if !told.is_stored && env.reached(told.at + ASK_AGAIN_AFTER) {
             told.at = env.now;
             shared.channel.probe(env);
+            env.wake_at(env.now + ASK_AGAIN_AFTER);
         }
         told.is_stored
     }
