@@ -44,3 +44,9 @@ It would help only a slave that has not asked yet, after every other machine was
 3. A stopped copy that sends its ledger to its partner, which merges two lineages' owners, tokens, terms and wraps.
 
 Letting the copy lead instead fails for the first reason: its peers have bound higher IDs by then.
+
+## Independent check
+
+A model that did not write the proof found it sound **for today's IDs**, and agrees that it does not cover the remainder.
+Step 3 assumes that an ID shows nothing of its issue, which holds since its tag key went with the restore. An ID with a tag under a lasting secret would reveal the second history, and could get `catching_up`.
+No design can deliver the key during the cut.
