@@ -36,8 +36,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K30](K30.md): 
 - [K180](K180.md): IPsec traffic left in clear while strongSwan was down
 - [K181](K181.md): an IPsec session outlived its key once both agents were stopped
-- [K182](K182.md) (**open**): a WireGuard tunnel outlives its key once both agents are stopped
-- [K183](K183.md) (**open**): a tunnel's traffic leaves in clear while nothing claims it
+- [K182](K182.md): a WireGuard tunnel outlives its key once both agents are stopped
+- [K183](K183.md): a tunnel's traffic leaves in clear while nothing claims it
 - [K250](K250.md): a replaced machine's disk gave a retry the key that its heir had issued
 
 ## Saved data is lost
@@ -180,7 +180,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA
 - [A31](A31.md): a move wiped out a master's debt under its cap
 - [A33](A33.md): A saved removal that could not go ahead held up `revoke`
-- [A34](A34.md) (**open**): `revoke` did not erase keys whose owner the master's node had forgotten
+- [A34](A34.md): `revoke` did not erase keys whose owner the master's node had forgotten
 - [A35](A35.md): a name that was revoked at the upgrade left its keys to its next holder
 - [A36](A36.md): `install-cert` revived a certificate that was revoked by a hand edit
 - [A38](A38.md): A `retire-node` that lost a race to `renew` held up every later change
@@ -193,7 +193,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A45](A45.md): a node that was down serves a revoked application while a later edition is arriving
 - [A46](A46.md): a thief's key comes alive at the next revocation of its name
 - [A47](A47.md): a starting node serves a revoked application if its neighbours are starting too
-- [A48](A48.md) (**open**): a disk from before the upgrade gives a revoked holder's keys to the name's next holder
+- [A48](A48.md): a disk from before the upgrade gives a revoked holder's keys to the name's next holder
 - [A49](A49.md): a starting node serves under its old files while its neighbours fetch the new ones
 - [A50](A50.md): a starting node forgets an awaited edition while it fetches an earlier one
 - [A51](A51.md): every contact sends a starting node the whole edition, twice, so A45 needs no very slow line
@@ -370,7 +370,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S51](S51.md): While a removal was held back, `apply` made only the retiring half of a rewiring
 - [S52](S52.md): a revoked application's signing request failed a whole batch
 - [S53](S53.md): under a disk quota, a lower `[audit] megabytes` did not let a node start
-- [S54](S54.md) (**open**): calls that a slow disk refused filled the master's quota for an hour
+- [S54](S54.md): calls that a slow disk refused filled the master's quota for an hour
 - [S56](S56.md): after an empty disk, a spur blocked every local call with a token
 - [S57](S57.md): a busy site was never covered again by a machine with a slowish disk
 - [S58](S58.md): with a slowish standby, SIGTERM stopped the site
@@ -409,7 +409,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S110](S110.md): two copies of a machine took turns for ever if their witnesses were far off
 - [S140](S140.md): a first session was opened under a secret that was gone
 - [S180](S180.md): the first good key after failures still waited out their pause
-- [S181](S181.md) (**open**): a WireGuard slave that dies in a rekey leaves the devices on different keys
+- [S181](S181.md): a WireGuard slave that dies in a rekey leaves the devices on different keys
 - [S182](S182.md): an IPsec connection that named its certificates never loaded
 - [S191](S191.md): a revocation that loses a race of deltas leaves every node waiting
 - [S200](S200.md): the small example did not come back from a blackout with one relay missing
@@ -499,6 +499,6 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T10](T10.md): the search takes a long pause's backlog for a storm of packets
 - [T11](T11.md): the search expected a copy to forget the keys that it had issued
 - [T210](T210.md): any shortage excused a bystander's needless refusals
-- [T220](T220.md) (**open**): the search expects a copy to forget its keys when the original reloads
+- [T220](T220.md): the search expects a copy to forget its keys when the original reloads
 - [T230](T230.md): the search excused a lost deed only with its first recorder's disk
-- [T240](T240.md) (**open**): an earlier shortage excuses a bystander's needless refusals
+- [T240](T240.md): an earlier shortage excuses a bystander's needless refusals

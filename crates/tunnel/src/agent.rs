@@ -17,10 +17,10 @@ use tracing::{info, warn};
 
 use crate::clock;
 use crate::config::Config;
-use crate::devices::{Absent, Device};
 use crate::devices::firewall::Firewall;
 use crate::devices::ipsec::{Charon, Handshakes, Ipsec};
 use crate::devices::wireguard::{Interface, WireGuard};
+use crate::devices::{Absent, Device};
 use crate::lines::{self, Delivery, Inboxes, PROTOCOL, QUEUE};
 use crate::metrics::Metrics;
 use crate::protocol::{End, Event, Job, Message, Millis, Outcome, Step, Terms};
@@ -77,8 +77,12 @@ impl Agent {
     /// Returns only if it cannot start. Dropping it leaves the tunnels as they are, for the next run.
     pub async fn run(self) -> Result<std::convert::Infallible> {
         let Self { config, own, peers_trust, client, firewall } = self;
-        let shared =
-            Arc::new(Shared { firewall, client, records: Records::open(&config.state)?, metrics: Metrics::new()? });
+        let shared = Arc::new(Shared {
+            firewall,
+            client,
+            records: Records::open(&config.state)?,
+            metrics: Metrics::new()?,
+        });
         let (listener, monitor) =
             (config.listen.map(listen).transpose()?, config.monitor_listen.map(listen).transpose()?);
         let (charon, mut interfaces) = (Arc::new(Charon::new(config.vici.clone())), HashMap::new());

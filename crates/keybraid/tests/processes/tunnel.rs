@@ -33,8 +33,10 @@ struct Agent {
 
 impl Agent {
     fn start(net: &Net, app: &str, files: &Net, rest: &str) -> Self {
-        let (config, wg) =
-            (write_config(net, app, files, &format!("{rest}\nfirewall = false\n{PEER}")), files.dir().join("wg"));
+        let (config, wg) = (
+            write_config(net, app, files, &format!("{rest}\nfirewall = false\n{PEER}")),
+            files.dir().join("wg"),
+        );
         if !wg.exists() {
             std::fs::write(&wg, WG).unwrap();
             std::fs::set_permissions(&wg, std::fs::Permissions::from_mode(0o700)).unwrap();

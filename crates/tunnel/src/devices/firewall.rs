@@ -61,7 +61,9 @@ impl Lease {
 
     fn due(&self, now: Millis) -> Millis {
         let first = self.expiries.values().min();
-        first.map_or(0, |&first| (now + STOPPING_LEAD).clamp(first, first + LONGEST_STOP).min(now + LONGEST_LEASE))
+        first.map_or(0, |&first| {
+            (now + STOPPING_LEAD).clamp(first, first + LONGEST_STOP).min(now + LONGEST_LEASE)
+        })
     }
 }
 
@@ -79,7 +81,8 @@ impl Firewall {
     /// With the tunnels that it guards, by name.
     pub fn new(agent: &str, tunnels: Vec<(String, Rules)>) -> Self {
         let agent = agent.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
-        let leases = Leases::from_iter(tunnels.iter().map(|(_, rules)| (rules.gate.clone(), Lease::default())));
+        let leases =
+            Leases::from_iter(tunnels.iter().map(|(_, rules)| (rules.gate.clone(), Lease::default())));
         Self {
             table: format!("keybraid_{agent}"),
             contents: contents(&leases, &tunnels),
@@ -151,7 +154,8 @@ impl Firewall {
     async fn write(&self, leases: &mut Leases, mut script: String) -> Result<()> {
         let now = clock::now();
         for (nth, lease) in leases.values().enumerate() {
-            let (set, left) = (format!("inet {} lease_{nth}", self.table), lease.due(now).saturating_sub(now));
+            let (set, left) =
+                (format!("inet {} lease_{nth}", self.table), lease.due(now).saturating_sub(now));
             script += &format!("flush set {set}\n");
             if left > 0 {
                 let timeout = format!("timeout {}s{}ms", left / SECOND, left % SECOND);
@@ -165,7 +169,8 @@ impl Firewall {
 }
 
 fn contents(leases: &Leases, tunnels: &[(String, Rules)]) -> String {
-    let [mut parts, mut leaving, mut arriving, mut ipsec, mut interfaces, mut wireguard] = [const { String::new() }; 6];
+    let [mut parts, mut leaving, mut arriving, mut ipsec, mut interfaces, mut wireguard] =
+        [const { String::new() }; 6];
     for (nth, gate) in leases.keys().enumerate() {
         let own = || tunnels.iter().map(|(_, rules)| rules).filter(|rules| rules.gate == *gate);
         let outward = String::from_iter(own().map(|rules| &*rules.outward));

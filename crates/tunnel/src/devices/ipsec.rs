@@ -14,9 +14,9 @@ use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use super::rules::{Gate, Rules};
 use super::vici::{self, Section, Value};
 use super::{Device, MAX_CALLS, SharedLook, TIMEOUT};
-use super::rules::{Gate, Rules};
 use crate::clock;
 use crate::protocol::{Key, Millis, Trial};
 
@@ -127,7 +127,9 @@ impl Settings {
         let is_steered = |section: &Section| STEERING.iter().any(|name| section.get(name).is_some());
         self.children()
             .filter(|(_, child)| !is_steered(&self.0) && !is_steered(child))
-            .try_fold(Rules::new(Gate::Ipsec), |rules, (_, child)| rules.between(child.list("local_ts"), child.list("remote_ts")))
+            .try_fold(Rules::new(Gate::Ipsec), |rules, (_, child)| {
+                rules.between(child.list("local_ts"), child.list("remote_ts"))
+            })
     }
 
     fn children(&self) -> impl Iterator<Item = (&str, &Section)> {

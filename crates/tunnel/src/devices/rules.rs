@@ -48,7 +48,9 @@ impl std::fmt::Display for Subnet {
 
 fn parse_all<'a>(texts: impl Iterator<Item = &'a str>) -> Result<Vec<Subnet>> {
     let advice = "For ports or ranges, set `firewall = false` and write your own rules";
-    texts.map(|text| Subnet::parse(text).with_context(|| format!("{text:?} is no plain subnet. {advice}"))).collect()
+    texts
+        .map(|text| Subnet::parse(text).with_context(|| format!("{text:?} is no plain subnet. {advice}")))
+        .collect()
 }
 
 impl Rules {
@@ -65,11 +67,16 @@ impl Rules {
         let local = parse_all(local)?;
         for far in parse_all(remote)? {
             let (ip, own) = (far.family(), local.iter().filter(|own| own.family() == far.family()));
-            for (rules, here, there) in [(&mut self.outward, "saddr", "daddr"), (&mut self.inward, "daddr", "saddr")] {
+            for (rules, here, there) in
+                [(&mut self.outward, "saddr", "daddr"), (&mut self.inward, "daddr", "saddr")]
+            {
                 // The site's own subnets may lie inside the far one, as they do in 0.0.0.0/0.
                 let inside = own.clone().filter(|own| own.bits > far.bits);
                 let spared = String::from_iter(inside.map(|own| format!("{ip} {there} != {own} ")));
-                rules.extend(own.clone().map(|own| format!("{ip} {here} {own} {ip} {there} {far} {spared}counter drop\n")));
+                rules.extend(
+                    own.clone()
+                        .map(|own| format!("{ip} {here} {own} {ip} {there} {far} {spared}counter drop\n")),
+                );
             }
         }
         Ok(self)

@@ -116,7 +116,10 @@ impl WireGuard {
     async fn look<T>(&self, read: impl FnOnce(&Peer) -> T) -> Result<T> {
         let Interface { name, peers, .. } = &*self.interface;
         let peers = peers.get(async { parse_dump(&self.interface.wg("show", &["dump"], "").await?) }).await?;
-        peers.get(&self.peer).map(read).ok_or_else(|| anyhow!(Absent(format!("{name} has no peer {}", self.peer))))
+        peers
+            .get(&self.peer)
+            .map(read)
+            .ok_or_else(|| anyhow!(Absent(format!("{name} has no peer {}", self.peer))))
     }
 
     /// The session goes on.

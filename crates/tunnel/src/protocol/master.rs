@@ -46,7 +46,15 @@ impl Master {
     /// It begins with a round, since the last run may have left one unfinished.
     pub fn new(rng: &mut StdRng) -> Self {
         let round = Nonce::random(rng);
-        Self { phase: Phase::Resting, round, until: 0, send_at: 0, not_before: 0, pause: REPEAT_EVERY, offered: None }
+        Self {
+            phase: Phase::Resting,
+            round,
+            until: 0,
+            send_at: 0,
+            not_before: 0,
+            pause: REPEAT_EVERY,
+            offered: None,
+        }
     }
 
     pub fn needs_turn(&self) -> bool {

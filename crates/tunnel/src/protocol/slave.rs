@@ -43,7 +43,11 @@ impl Slave {
                 return Step::Do(Job::Fetch { id: Some(id), until: custody.expiry().min(now + PATIENCE) });
             }
             Phase::Collected(derived) if custody.is_idle() => {
-                custody.begin(now, Held { id: derived.id, key: derived.key.clone(), since: round.since }, false);
+                custody.begin(
+                    now,
+                    Held { id: derived.id, key: derived.key.clone(), since: round.since },
+                    false,
+                );
                 round.phase = Phase::Loading(derived);
                 return Step::Wait(now);
             }

@@ -77,7 +77,12 @@ impl Safety {
 
     /// The call that was just [asked](Self::asked) goes to a second copy of the machine.
     pub fn asked_at_copy(&mut self, (pair, number): Call) {
-        self.accounts.entry(pair).or_default().in_doubt.entry(number).and_modify(|keys| keys.is_at_copy = true);
+        self.accounts
+            .entry(pair)
+            .or_default()
+            .in_doubt
+            .entry(number)
+            .and_modify(|keys| keys.is_at_copy = true);
     }
 
     /// The node has written its reply to an `enc_keys` for `wanted` keys.

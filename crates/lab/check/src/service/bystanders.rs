@@ -58,7 +58,8 @@ fn shed_within(service: &mut Service, books: &Books, solver: &mut Solver, steps:
     let shares = share_out(&books.available(&steps), &asked);
     // Those leave out stored key that the router did not spend, so a refusal would justify itself.
     // Demand that was refused earlier took no key, so the sum is also made without it.
-    let still_asked = books.got(&(0..steps.start)).iter().zip(&asked).map(|(got, asked)| got + asked).collect();
+    let still_asked =
+        books.got(&(0..steps.start)).iter().zip(&asked).map(|(got, asked)| got + asked).collect();
     let whole_runs = [books.asked(&(0..steps.end)), still_asked]
         .map(|asked: Vec<f64>| (share_out(books.stored_by(steps.end), &asked), asked));
     let is_short = |at: usize| {

@@ -34,7 +34,8 @@ pub(super) fn look(
         Replay::Same(served, stored, after) => (Ok(served), stored, after),
         Replay::Gone => (Err(Denied::NotFound), Pending::default(), Ticket::default()),
     };
-    let begun = begun.filter(|(_, ticket)| *ticket > after && env.tenure.fate(&env.journal, *ticket) != Fate::Lost);
+    let begun =
+        begun.filter(|(_, ticket)| *ticket > after && env.tenure.fate(&env.journal, *ticket) != Fate::Lost);
     let (commit, ticket) = begun.unwrap_or_else(|| {
         let ids = answer.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
         (env.journal.once_durable(()), stocks.tell_facts_again(env, ids))

@@ -14,7 +14,9 @@ impl Backing {
     pub fn of(env: &mut Env, order: Order) -> Self {
         match order.request.rests_on_facts(env.me()) {
             true => Self::Stored(env.journal.facts.draw_ticket()),
-            false if env.tenure.lacks_second() && !planted::has(Bug::SkipCheck) => Self::Destination(order.into()),
+            false if env.tenure.lacks_second() && !planted::has(Bug::SkipCheck) => {
+                Self::Destination(order.into())
+            }
             false if env.tenure.is_alone() => Self::None,
             false => Self::confirmed(env, order.into()),
         }

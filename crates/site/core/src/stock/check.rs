@@ -77,14 +77,22 @@ impl Check {
     }
 
     /// Whether the destination has stored whose these keys are. If not, it is asked to.
-    pub fn are_owners_stored(&mut self, env: &mut Env, shared: &mut Shared, ledger: &Ledger, ids: &[KeyId]) -> bool {
+    pub fn are_owners_stored(
+        &mut self,
+        env: &mut Env,
+        shared: &mut Shared,
+        ledger: &Ledger,
+        ids: &[KeyId],
+    ) -> bool {
         let Some(&last) = ids.last().filter(|_| shared.channel.is_open()) else { return false };
         while self.owners.first_key_value().is_some_and(|(_, told)| env.now > told.at + REQUEST_DEADLINE) {
             self.owners.pop_first();
         }
         let told = self.owners.entry(last).or_insert_with(|| {
             let owners = Vec::from_iter(ids.iter().filter_map(|id| ledger.owner(shared.id, *id)));
-            owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(LedgerMessage::Owners(part.to_vec())));
+            owners
+                .chunks(CLAIMS_PER_MESSAGE)
+                .for_each(|part| shared.send(LedgerMessage::Owners(part.to_vec())));
             shared.send(CheckMessage::StoreOwners(last));
             Told { at: env.now, is_stored: false }
         });

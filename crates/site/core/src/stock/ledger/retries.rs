@@ -153,7 +153,14 @@ impl Retries {
     }
 
     fn reply(&mut self, stock: StockId, call: Call) -> &mut Reply {
-        let new = || Reply { stock, ids: Vec::new(), left: 0, stored: Pending::default(), renewed_after: Ticket::default(), is_seen: false };
+        let new = || Reply {
+            stock,
+            ids: Vec::new(),
+            left: 0,
+            stored: Pending::default(),
+            renewed_after: Ticket::default(),
+            is_seen: false,
+        };
         self.replies.entry(call).or_insert_with(new)
     }
 
@@ -271,8 +278,9 @@ impl Ledger {
 
     fn store_unseen(&mut self, env: &mut Env, untagged: KeyId) {
         if let Some(stock) = self.locate(env.me(), untagged)
-            && let Some(held) =
-                self.get_mut(stock, untagged).filter(|it| matches!(it.stored.promise, Promise::AsIssued | Promise::Renewed))
+            && let Some(held) = self
+                .get_mut(stock, untagged)
+                .filter(|it| matches!(it.stored.promise, Promise::AsIssued | Promise::Renewed))
         {
             held.stored.promise = Promise::Unseen;
             self.store_alone(env, stock, untagged);
