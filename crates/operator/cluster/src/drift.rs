@@ -50,7 +50,7 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
         if let Some(stay) = app.moved_from.iter().find(|stay| !app.revoked && stay.ceiling.is_none()) {
             let cause = if silent.contains(&stay.node) {
                 "its move is unfinished, so it gets no key as a master. Its old node does not answer: make sure that it \
-                 has stopped, and run `keybraid admin move` or `evacuate` with --stopped, or `retire-node` if it is gone for good"
+                 has stopped, and run `keybraid admin move` or `evacuate` again with --stopped, or `retire-node` if it is gone for good"
             } else {
                 "its move is unfinished, so it gets no key as a master; run `keybraid admin sync`"
             };
