@@ -1,3 +1,4 @@
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
@@ -26,6 +27,9 @@ pub struct Args {
     /// Charge each turn of a node the CPU time that it really takes. The seed then no longer fixes the run
     #[arg(long)]
     timed_turns: bool,
+    /// How many threads take the nodes' turns. The run is the same for any number, and only a large network gains
+    #[arg(long, default_value = "1", value_name = "N")]
+    jobs: NonZeroUsize,
     /// Give every call an Idempotency-Key
     #[arg(long)]
     idempotent: bool,
@@ -96,6 +100,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         isolation_spreads: micros(args.spread_ms / 1000.0),
         turn_cost: if args.timed_turns { TurnCost::Timed } else { TurnCost::Counted },
         idempotent: args.idempotent,
+        threads: args.jobs,
         history: args.run.history,
         levels_every: files.levels.is_some().then(|| micros(files.levels_every)),
         itemise_traffic: files.traffic.is_some(),

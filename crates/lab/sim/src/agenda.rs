@@ -1,13 +1,17 @@
 //! Things to do later, in order of time and then of arrival.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 use keybraid_core::Micros;
 
+/// Time, order of arrival, and place in `items`. Sifting these is cheaper than moving items.
+type Entry = (Micros, u64, usize);
+
 pub(crate) struct Agenda<T> {
-    /// Time, order of arrival, and place in `items`. Sifting these is cheaper than moving items.
-    order: BinaryHeap<Reverse<(Micros, u64, usize)>>,
+    order: BinaryHeap<Reverse<Entry>>,
+    /// What has left `order` to be previewed, earliest first.
+    previewed: VecDeque<Entry>,
     items: Vec<Option<T>>,
     free: Vec<usize>,
     added: u64,
@@ -15,7 +19,13 @@ pub(crate) struct Agenda<T> {
 
 impl<T> Agenda<T> {
     pub fn new() -> Self {
-        Self { order: BinaryHeap::new(), items: Vec::new(), free: Vec::new(), added: 0 }
+        Self {
+            order: BinaryHeap::new(),
+            previewed: VecDeque::new(),
+            items: Vec::new(),
+            free: Vec::new(),
+            added: 0,
+        }
     }
 
     pub fn add(&mut self, at: Micros, item: T) {
@@ -30,15 +40,30 @@ impl<T> Agenda<T> {
 
     /// The end of time if there is nothing to do.
     pub fn next_at(&self) -> Micros {
-        self.order.peek().map_or(Micros::MAX, |next| next.0.0)
+        let firsts = self.order.peek().map(|next| &next.0).into_iter().chain(self.previewed.front());
+        firsts.map(|entry| entry.0).min().unwrap_or(Micros::MAX)
     }
 
     pub fn take_due(&mut self, until: Micros) -> Option<(Micros, T)> {
         if self.next_at() > until {
             return None;
         }
-        let Reverse((at, _, place)) = self.order.pop()?;
+        let is_first = |entry: &mut Entry| self.order.peek().is_none_or(|other| *entry < other.0);
+        let (at, _, place) = self.previewed.pop_front_if(is_first).or_else(|| Some(self.order.pop()?.0))?;
         self.free.push(place);
         Some((at, self.items[place].take()?))
+    }
+
+    /// The time and place of the next item that is due `before` then and has not been previewed. It keeps its turn.
+    pub fn preview(&mut self, before: Micros) -> Option<(Micros, usize)> {
+        self.order.peek().filter(|next| next.0.0 < before)?;
+        let Reverse(entry) = self.order.pop()?;
+        assert!(self.previewed.back() < Some(&entry), "previews overlap");
+        self.previewed.push_back(entry);
+        Some((entry.0, entry.2))
+    }
+
+    pub fn item_mut(&mut self, place: usize) -> &mut T {
+        self.items[place].as_mut().expect("a previewed item is still to come")
     }
 }

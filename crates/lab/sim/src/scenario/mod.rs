@@ -5,18 +5,21 @@ mod pairs;
 mod traffic;
 
 use std::fmt;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use keybraid_check::{Checker, LATE_MS, Options, Report, ViolationKind};
 use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND};
 use keybraid_model::{Disk, FaultKind, Scenario, Target};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::Serialize;
 
 pub use self::levels::Levels;
 use self::pairs::Pairs;
 pub use self::traffic::{Traffic, TrafficSummary};
 use crate::world::{
-    Crash, Cut, DEFAULT_SYNC, DiskFate, Fault, Noise, Notice, Partition, Trace, TurnCost, Which, World,
+    Crash, Cut, DEFAULT_SYNC, DiskFate, Fault, Noise, Notice, Partition, Trace, TurnCost, TurnCounts, Which,
+    World,
 };
 use crate::{micros, seconds};
 
@@ -44,6 +47,8 @@ pub struct Settings {
     /// Sort traffic by kind of message, which takes longer.
     pub itemise_traffic: bool,
     pub trace: Option<Trace>,
+    /// The run is the same for any number.
+    pub threads: NonZeroUsize,
 }
 
 impl Default for Settings {
@@ -60,6 +65,7 @@ impl Default for Settings {
             levels_every,
             itemise_traffic: false,
             trace,
+            threads: NonZeroUsize::MIN,
         }
     }
 }
@@ -76,6 +82,8 @@ pub struct Run {
     pub traffic: Traffic,
     #[serde(skip)]
     pub levels: Levels,
+    #[serde(skip)]
+    pub turns: TurnCounts,
 }
 
 impl fmt::Display for Run {
@@ -122,10 +130,12 @@ pub fn simulate(
         next_reading: origin,
     };
 
+    let threads = settings.threads.get();
+    let pool = (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build()).transpose()?;
     let mut levels = Levels::new(&scenario.network);
     let step = settings.levels_every.unwrap_or(SECOND);
     for until in (0..end).step_by(step as usize).chain([end]) {
-        run.until(until);
+        run.until_on(pool.as_ref(), until);
         if settings.levels_every.is_some() {
             levels.sample(seconds(until) - scenario.head_start_s, &run.world);
         }
@@ -142,7 +152,14 @@ pub fn simulate(
     let report = checker.finish(seconds(world.now() - origin))?;
     let running = scenario.network.node_ids().filter_map(|id| world.node(id));
     let spread_keys = running.map(|node| node.status().counters.spread_keys).sum();
-    Ok(Run { report, spread_keys, traffic_per_node: traffic.summary(), traffic, levels })
+    Ok(Run {
+        report,
+        spread_keys,
+        traffic_per_node: traffic.summary(),
+        traffic,
+        levels,
+        turns: world.turn_counts(),
+    })
 }
 
 /// Every fault ends by `healed`, so that slaves can collect what they are owed.
@@ -187,6 +204,12 @@ struct Runner {
 }
 
 impl Runner {
+    fn until_on(&mut self, pool: Option<&ThreadPool>, until: Micros) {
+        let Some(pool) = pool else { return self.until(until) };
+        self.world.allow_turns_ahead(until);
+        pool.install(|| self.until(until));
+    }
+
     fn until(&mut self, until: Micros) {
         loop {
             match self.world.run_until(until.min(self.pairs.next_at()).min(self.next_reading)) {

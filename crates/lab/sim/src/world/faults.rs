@@ -331,6 +331,13 @@ impl World {
         machines.filter(|machine| fault.strikes(*machine)).map(|machine| self.host_of(machine)).collect()
     }
 
+    /// Whether [`write_fails`](Self::write_fails) could do anything.
+    pub(super) fn may_fail_a_write(&self) -> bool {
+        self.faults
+            .values()
+            .any(|fault| matches!(fault.kind(), Fault::DiskFull(_) | Fault::KillAtWrite { .. }))
+    }
+
     /// Called as a sync ends. If a fault takes this write, the machine is dead on return.
     pub(super) fn write_fails(&mut self, host: HostId) -> bool {
         let (writer, is_spare) = (self.hosts[host].machine, self.hosts[host].is_spare);
@@ -383,6 +390,7 @@ impl World {
 
     /// Brings whatever `changed` touches into line with the faults now active.
     fn refresh(&mut self, changed: &Fault) {
+        assert!(!self.hosts.iter().any(|host| host.is_ahead), "a fault came while hosts were ahead");
         self.disturbed_at = self.now;
         let mut killed = vec![false; self.hosts.len()];
         let was_paused: Vec<_> = self.hosts.iter().map(|host| host.paused).collect();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_core::{MAX_MESSAGE_BYTES, Micros, SECOND};
+use keybraid_core::{MAX_MESSAGE_BYTES, Micros, NodeId, SECOND};
 use keybraid_model::{Flow, Line, Target};
 
 use super::network::Connection;
@@ -48,6 +48,12 @@ impl World {
             flow.write(bytes.len(), bytes);
             self.wake_flow_at(leaves_at, id);
         }
+    }
+
+    /// The nodes that the flow's next wake-up may tell of something at once.
+    pub(super) fn ends_of_flow(&self, id: FlowId) -> impl Iterator<Item = NodeId> + use<> {
+        let ends = self.network.flows.get(&id).map(|sending| sending.connection.ends);
+        ends.into_iter().flatten().map(|end| end.node)
     }
 
     pub(super) fn wake_flow(&mut self, id: FlowId) {

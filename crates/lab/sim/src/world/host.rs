@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use super::machines::HOSTS_PER_NODE;
 use super::settings::Settings;
 use super::turns::{Turns, action_nanos, event_nanos};
-use super::{Crash, DiskFate, Event, HostId, Notice, Process, World};
+use super::{Crash, DiskFate, Event, HostId, Notice, Process, Trace, TurnCost, World};
 
 /// What every wall clock reads when the cluster starts.
 const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -27,6 +27,21 @@ const STOP_GRACE: Micros = 100 * MILLISECOND;
 const HELD_WITHIN: Micros = 250 * MILLISECOND;
 
 pub type Records = HashMap<RecordKey, Secret>;
+
+/// Why a host takes a turn. What is meant for one run of its process dies with that run.
+pub(super) enum Cause {
+    Told { run: u32, event: MachineEvent },
+    SyncEnds { run: u32 },
+    Wake,
+}
+
+/// All that a host knows of the world during a turn.
+#[derive(Clone, Copy)]
+pub(super) struct Turn<'a> {
+    pub now: Micros,
+    pub cost: TurnCost,
+    pub trace: Option<&'a Trace>,
+}
 
 pub(super) struct Host {
     pub machine: MachineId,
@@ -41,6 +56,8 @@ pub(super) struct Host {
     records: Option<Records>,
     /// The audit entries on its disk, once a test has asked for them.
     pub trail: Option<Vec<AuditEntry>>,
+    /// It has taken a turn whose time has yet to come.
+    pub is_ahead: bool,
     pub paused: bool,
     pub is_disk_hung: bool,
     pub resumed_at: Micros,
@@ -116,6 +133,7 @@ impl Host {
             settings,
             records: Some(Records::default()),
             trail: None,
+            is_ahead: false,
             paused: false,
             is_disk_hung: false,
             resumed_at: 0,
@@ -160,6 +178,67 @@ impl Host {
                 None => records.remove(&key),
             };
         }
+    }
+}
+
+/// The part of a turn that touches nothing but the host, and so may run on any thread.
+impl Host {
+    /// Returns what the machine gave out, if it was polled.
+    pub fn take_turn(&mut self, turn: Turn, cause: Cause) -> Option<Vec<Action>> {
+        let running = self.running.as_mut()?;
+        match cause {
+            Cause::Told { run, .. } | Cause::SyncEnds { run } if run != self.runs => return None,
+            Cause::Told { event, .. } => self.handle(turn, event),
+            Cause::SyncEnds { .. } if self.is_disk_hung => {
+                running.is_sync_overdue = true;
+                return None;
+            }
+            Cause::SyncEnds { .. } => {
+                running.unsynced.take().into_iter().for_each(|batch| self.write(batch));
+                self.handle(turn, MachineEvent::Node(Input::Synced));
+            }
+            Cause::Wake if running.wake_at != turn.now => return None,
+            Cause::Wake => running.wake_at = Micros::MAX,
+        }
+        self.poll(turn)
+    }
+
+    fn handle(&mut self, Turn { now, cost, trace }: Turn, event: MachineEvent) {
+        assert!(!self.is_ahead, "a host was told of something that came before its last turn");
+        let clock = self.clock(now);
+        let Some(running) = &mut self.running else { return };
+        if self.paused || running.turns.held.is_some() {
+            return running.backlog.push(event);
+        }
+        if let Some(trace) = trace {
+            trace.event(now, self.machine, &event);
+        }
+        if matches!(&event, MachineEvent::Message { from, .. } if from.machine == self.machine.partner()) {
+            (running.confirmed_at, running.seconded_at) = (now, now);
+        }
+        if matches!(&event, MachineEvent::Message { bytes, .. } if is_from_recorder(bytes)) {
+            running.seconded_at = now;
+        }
+        if matches!(event, MachineEvent::Rearrange(_)) {
+            running.has_old_map = self.has_old_map;
+        }
+        running.turns.charge(cost, now, || {
+            let nanos = event_nanos(self.machine.node, &event);
+            running.machine.handle(clock, event);
+            nanos
+        });
+    }
+
+    fn poll(&mut self, Turn { now, cost, .. }: Turn) -> Option<Vec<Action>> {
+        assert!(!self.is_ahead, "a host was polled before its last turn");
+        let clock = self.clock(now);
+        let running = self.running.as_mut().filter(|it| !self.paused && it.turns.held.is_none())?;
+        let mut actions = Vec::new();
+        running.turns.charge(cost, now, || {
+            running.machine.poll(clock, &mut actions);
+            actions.iter().map(action_nanos).sum()
+        });
+        Some(actions)
     }
 }
 
@@ -238,7 +317,7 @@ impl World {
                     turns: Turns::default(),
                 });
                 (host.runs, host.is_powerless) = (host.runs + 1, false);
-                self.agenda.add(self.now, Event::Wake(id));
+                self.agenda.add(self.now, Event::Turn(id, Cause::Wake));
                 self.note_incarnation(id);
                 self.note_contest(self.hosts[id].machine.node, Some(id));
             }
@@ -396,19 +475,22 @@ impl World {
         }
     }
 
-    pub(super) fn deliver(&mut self, process: Process, event: MachineEvent) {
-        if self.is_alive(process) {
-            self.handle(process.host, event);
-            self.poll(process.host);
+    pub(super) fn take_turn(&mut self, id: HostId, cause: Cause) {
+        self.ahead.counts.in_order += 1;
+        let host = &self.hosts[id];
+        let writes =
+            matches!(cause, Cause::SyncEnds { run } if self.process(id).is_some_and(|it| it.run == run));
+        if writes && !host.is_disk_hung && self.write_fails(id) {
+            return;
+        }
+        let (host, turn) = self.turn_of(id);
+        if let Some(actions) = host.take_turn(turn, cause) {
+            self.finish_turn(id, actions);
         }
     }
 
-    pub(super) fn wake(&mut self, id: HostId) {
-        let Some(running) = &mut self.hosts[id].running else { return };
-        if running.wake_at == self.now {
-            running.wake_at = Micros::MAX;
-            self.poll(id);
-        }
+    fn turn_of(&mut self, id: HostId) -> (&mut Host, Turn<'_>) {
+        (&mut self.hosts[id], Turn { now: self.now, cost: self.turn_cost, trace: self.trace.as_ref() })
     }
 
     pub(super) fn resume(&mut self, id: HostId) {
@@ -430,74 +512,29 @@ impl World {
     fn take_backlog(&mut self, id: HostId) {
         let Some(running) = &mut self.hosts[id].running else { return };
         let backlog = without_stale_connections(take(&mut running.backlog));
-        backlog.into_iter().for_each(|event| self.handle(id, event));
+        let (host, turn) = self.turn_of(id);
+        backlog.into_iter().for_each(|event| host.handle(turn, event));
         self.poll(id);
     }
 
     pub(super) fn resume_sync(&mut self, id: HostId) {
         if self.hosts[id].running.as_mut().is_some_and(|running| take(&mut running.is_sync_overdue)) {
-            self.process(id)
-                .into_iter()
-                .for_each(|process| self.agenda.add(self.now, Event::SyncEnds(process)));
+            self.process(id).into_iter().for_each(|process| self.agenda.add(self.now, process.sync_ends()));
         }
-    }
-
-    pub(super) fn end_sync(&mut self, process: Process) {
-        if !self.is_alive(process) {
-            return;
-        }
-        if let Host { is_disk_hung: true, running: Some(running), .. } = &mut self.hosts[process.host] {
-            running.is_sync_overdue = true;
-            return;
-        }
-        if self.write_fails(process.host) {
-            return;
-        }
-        let host = &mut self.hosts[process.host];
-        if let Some(batch) = host.running.as_mut().and_then(|running| running.unsynced.take()) {
-            host.write(batch);
-        }
-        self.deliver(process, MachineEvent::Node(Input::Synced));
-    }
-
-    fn handle(&mut self, id: HostId, event: MachineEvent) {
-        let host = &mut self.hosts[id];
-        let clock = host.clock(self.now);
-        let Some(running) = &mut host.running else { return };
-        if host.paused || running.turns.held.is_some() {
-            return running.backlog.push(event);
-        }
-        if let Some(trace) = &self.trace {
-            trace.event(self.now, host.machine, &event);
-        }
-        if matches!(&event, MachineEvent::Message { from, .. } if from.machine == host.machine.partner()) {
-            (running.confirmed_at, running.seconded_at) = (self.now, self.now);
-        }
-        if matches!(&event, MachineEvent::Message { bytes, .. } if is_from_recorder(bytes)) {
-            running.seconded_at = self.now;
-        }
-        if matches!(event, MachineEvent::Rearrange(_)) {
-            running.has_old_map = host.has_old_map;
-        }
-        running.turns.charge(self.turn_cost, self.now, || {
-            let nanos = event_nanos(host.machine.node, &event);
-            running.machine.handle(clock, event);
-            nanos
-        });
     }
 
     fn poll(&mut self, id: HostId) {
+        let (host, turn) = self.turn_of(id);
+        if let Some(actions) = host.poll(turn) {
+            self.finish_turn(id, actions);
+        }
+    }
+
+    /// The part of a turn that touches the rest of the world.
+    pub(super) fn finish_turn(&mut self, id: HostId, mut actions: Vec<Action>) {
         let host = &mut self.hosts[id];
-        let (clock, process) =
-            (host.clock(self.now), Process { node: host.machine.node, host: id, run: host.runs });
-        let Some(running) = host.running.as_mut().filter(|it| !host.paused && it.turns.held.is_none()) else {
-            return;
-        };
-        let mut actions = take(&mut self.actions);
-        running.turns.charge(self.turn_cost, self.now, || {
-            running.machine.poll(clock, &mut actions);
-            actions.iter().map(action_nanos).sum()
-        });
+        let process = Process { node: host.machine.node, host: id, run: host.runs };
+        let running = host.running.as_mut().expect("it has just been polled");
         if let Some(at) = running.turns.end(self.now, &mut actions) {
             self.agenda.add(at, Event::TurnEnds(process));
         }
@@ -505,7 +542,7 @@ impl World {
             running.machine.wake_at().saturating_add(running.started).max(self.now + SHORTEST_SLEEP);
         if wake_at < running.wake_at {
             running.wake_at = wake_at;
-            self.agenda.add(wake_at, Event::Wake(id));
+            self.agenda.add(wake_at, Event::Turn(id, Cause::Wake));
         }
         let is_alone = running.machine.is_alone();
         if is_alone || running.is_alone {
@@ -518,8 +555,7 @@ impl World {
         }
         self.note_incarnation(id);
         self.note_contest(process.node, None);
-        actions.drain(..).for_each(|action| self.act(process, action));
-        self.actions = actions;
+        actions.into_iter().for_each(|action| self.act(process, action));
     }
 
     fn act(&mut self, process: Process, action: Action) {
@@ -554,7 +590,7 @@ impl World {
 
     fn commit(&mut self, process: Process, batch: Batch) {
         let host = &mut self.hosts[process.host];
-        self.agenda.add(self.now + host.sync_time.unwrap_or(self.sync_time), Event::SyncEnds(process));
+        self.agenda.add(self.now + host.sync_time.unwrap_or(self.sync_time), process.sync_ends());
         if host.running.as_mut().is_some_and(|running| running.unsynced.replace(batch).is_some()) {
             self.misbehaved(process.node, "it committed before its last commit was synced".into());
         }

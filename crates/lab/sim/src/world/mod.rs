@@ -1,5 +1,6 @@
 //! Nodes on modelled machines, and the loop that moves virtual time.
 
+mod ahead;
 mod calls;
 mod device;
 mod faults;
@@ -23,14 +24,16 @@ use keybraid_model::Scenario;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::ahead::TurnCounts;
 pub use self::calls::{Answer, COLLECT_AT_BOTH_AFTER, Delivery, Request};
 pub use self::device::LinkKey;
 pub use self::faults::{Crash, Cut, DiskFate, Fault, FaultId, Noise, Partition};
 pub use self::host::Records;
+use self::host::{Cause, Host, Turn};
 pub use self::machines::Which;
 pub use self::trace::Trace;
 pub use self::turns::TurnCost;
-use self::{calls::Calls, device::Device, host::Host, network::Network};
+use self::{ahead::Ahead, calls::Calls, device::Device, network::Network};
 use crate::agenda::Agenda;
 
 /// What a message takes over no distance, as between a node and its applications or devices.
@@ -102,13 +105,23 @@ struct Process {
     run: u32,
 }
 
+impl Process {
+    fn told(self, event: MachineEvent) -> Event {
+        Event::Turn(self.host, Cause::Told { run: self.run, event })
+    }
+
+    fn sync_ends(self) -> Event {
+        Event::Turn(self.host, Cause::SyncEnds { run: self.run })
+    }
+}
+
 enum Event {
-    Tell(Process, MachineEvent),
-    Wake(HostId),
+    Turn(HostId, Cause),
+    /// A turn that the host has taken ahead of time, with what it gave out if it was polled.
+    Turned(HostId, Option<Vec<Action>>),
     WakeFlow(flows::FlowId),
     TurnEnds(Process),
     AskOtherMachine(RequestId),
-    SyncEnds(Process),
     Exit(Process),
     CopyDisk(NodeId),
     Begin(FaultId, Fault),
@@ -137,7 +150,7 @@ pub struct World {
     /// When a fault last began or ended.
     disturbed_at: Micros,
     calls: Calls,
-    actions: Vec<Action>,
+    ahead: Ahead,
     pub sync_time: Micros,
     pub turn_cost: TurnCost,
     pub trace: Option<Trace>,
@@ -176,7 +189,7 @@ impl World {
             faults_planned: 0,
             disturbed_at: 0,
             calls: Calls::default(),
-            actions: Vec::new(),
+            ahead: Ahead::default(),
             sync_time: DEFAULT_SYNC,
             turn_cost: TurnCost::default(),
             trace: None,
@@ -197,18 +210,18 @@ impl World {
     /// Runs until there is something to see, or else to `until`.
     pub fn run_until(&mut self, until: Micros) -> Option<Notice> {
         while self.notices.is_empty() {
+            self.run_ahead(until);
             let Some((at, event)) = self.agenda.take_due(until) else {
                 self.now = self.now.max(until);
                 break;
             };
             self.now = at;
             match event {
-                Event::Tell(process, event) => self.deliver(process, event),
-                Event::Wake(host) => self.wake(host),
+                Event::Turn(host, cause) => self.take_turn(host, cause),
+                Event::Turned(host, actions) => self.catch_up_with(host, actions),
                 Event::WakeFlow(id) => self.wake_flow(id),
                 Event::TurnEnds(process) => self.end_turn(process),
                 Event::AskOtherMachine(id) => self.ask_other_machine(id),
-                Event::SyncEnds(process) => self.end_sync(process),
                 Event::Exit(process) => self.exit(process),
                 Event::CopyDisk(node) => self.copy_disk(node),
                 Event::Begin(id, fault) => self.begin_planned(id, fault),
@@ -249,7 +262,7 @@ impl World {
     }
 
     fn tell(&mut self, delay: Micros, process: Process, event: MachineEvent) {
-        self.agenda.add(self.now + delay, Event::Tell(process, event));
+        self.agenda.add(self.now + delay, process.told(event));
     }
 
     fn misbehaved(&mut self, node: NodeId, what: String) {

@@ -13,7 +13,7 @@ use keybraid_model::{Lines, Route, Scenario};
 use rand::Rng;
 
 use super::flows::{FlowId, Sending};
-use super::{Cut, Event, HostId, LOCAL_DELAY, Noise, Notice, Partition, Process, Which, World, tamper};
+use super::{Cut, HostId, LOCAL_DELAY, Noise, Notice, Partition, Process, Which, World, tamper};
 
 /// TCP's handshake and TLS's.
 const TRIPS_TO_CONNECT: Micros = 4;
@@ -242,7 +242,7 @@ impl World {
         let from = self.hosts[sender.host].machine;
         let (receiver, line) =
             (connection.far_from(sender.host), Line { machine: from, serial: connection.serial });
-        let arrival = |bytes| Event::Tell(receiver, MachineEvent::Message { from: line, bytes });
+        let arrival = |bytes| receiver.told(MachineEvent::Message { from: line, bytes });
         if let Some(noise) = self.network.noise.filter(|_| from.node != receiver.node) {
             self.attack(noise);
             if self.rng.random_bool(noise.duplicate) {

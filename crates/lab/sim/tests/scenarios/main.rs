@@ -13,4 +13,5 @@ mod scarcity;
 mod shortages;
 mod slow_links;
 mod thin_supply;
+mod threads;
 mod tidewater;
