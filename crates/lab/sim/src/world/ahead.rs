@@ -107,7 +107,7 @@ impl World {
                 }
                 Event::TurnEnds(process) => _ = self.ahead.busy.insert(process.node),
                 Event::WakeFlow(id) => {
-                    let ends = self.ends_of_flow(id);
+                    let ends = self.ends_giving_up(id, at);
                     self.ahead.busy.extend(ends);
                 }
                 Event::AskOtherMachine(_) => {}

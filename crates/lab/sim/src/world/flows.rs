@@ -6,7 +6,7 @@ use keybraid_core::{MAX_MESSAGE_BYTES, Micros, NodeId, SECOND};
 use keybraid_model::{Flow, Line, Target};
 
 use super::network::Connection;
-use super::{Event, HostId, Process, Which, World};
+use super::{Event, HostId, LOCAL_DELAY, Process, Which, World};
 
 /// The daemon drops what it is given for a connection that has this much waiting.
 const OUTBOX_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
@@ -50,9 +50,10 @@ impl World {
         }
     }
 
-    /// The nodes that the flow's next wake-up may tell of something at once.
-    pub(super) fn ends_of_flow(&self, id: FlowId) -> impl Iterator<Item = NodeId> + use<> {
-        let ends = self.network.flows.get(&id).map(|sending| sending.connection.ends);
+    /// The nodes that a wake-up `at` that time may tell at once that their connection has closed.
+    pub(super) fn ends_giving_up(&self, id: FlowId, at: Micros) -> impl Iterator<Item = NodeId> + use<> {
+        let sending = self.network.flows.get(&id).filter(|it| gives_up_at(&it.flow) <= at);
+        let ends = sending.map(|sending| sending.connection.ends);
         ends.into_iter().flatten().map(|end| end.node)
     }
 
@@ -63,9 +64,12 @@ impl World {
         sending.wake_at = Micros::MAX;
         let Sending { sender, connection, ref mut flow, .. } = *sending;
         let arrived = flow.poll(self.now, &mut self.network.lines);
-        let gives_up_at = flow.waits_since().map_or(Micros::MAX, |since| since + UNACKNOWLEDGED_LIMIT);
-        let wake_at = flow.wake_at();
-        arrived.into_iter().for_each(|bytes| self.arrive(self.now, sender, connection, bytes));
+        assert!(arrived.is_empty(), "a message was not foreseen");
+        // Each arrival goes on the agenda in time for its turn to be taken ahead.
+        let arriving = flow.foresee(self.now + LOCAL_DELAY);
+        let wake_at = flow.wake_at().into_iter().chain(flow.next_arrival().map(|at| at - LOCAL_DELAY)).min();
+        let gives_up_at = gives_up_at(flow);
+        arriving.into_iter().for_each(|(at, bytes)| self.arrive(at, sender, connection, bytes));
         if gives_up_at <= self.now {
             self.give_up(connection);
         } else if let Some(at) = wake_at {
@@ -77,8 +81,8 @@ impl World {
     pub(super) fn abandon_flows(&mut self, host: HostId) -> BTreeMap<u64, Micros> {
         let own: Vec<_> = self.network.flows.extract_if((host, 0)..=(host, u64::MAX), |_, _| true).collect();
         let mut arrivals = BTreeMap::new();
-        for (_, Sending { sender, connection, flow, .. }) in own {
-            let arriving = flow.abandon();
+        for (_, Sending { sender, connection, mut flow, .. }) in own {
+            let arriving = flow.foresee(Micros::MAX);
             arrivals.extend(arriving.last().map(|(at, _)| (connection.serial, *at)));
             arriving.into_iter().for_each(|(at, bytes)| self.arrive(at, sender, connection, bytes));
         }
@@ -92,4 +96,8 @@ impl World {
             self.agenda.add(at, Event::WakeFlow(id));
         }
     }
+}
+
+fn gives_up_at(flow: &Flow<Vec<u8>>) -> Micros {
+    flow.waits_since().map_or(Micros::MAX, |since| since + UNACKNOWLEDGED_LIMIT)
 }

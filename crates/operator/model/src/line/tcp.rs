@@ -40,6 +40,8 @@ pub struct Flow<T> {
     /// Each with when it arrives. An acknowledgement settles every packet up to its number.
     under_way: VecDeque<(Micros, Packet)>,
     acknowledgements: VecDeque<(Micros, u64)>,
+    /// How many of the packets under way have been [foreseen](Self::foresee).
+    foreseen: usize,
     window: f64,
     /// Below this, the window doubles in each round trip.
     threshold: f64,
@@ -74,6 +76,7 @@ impl<T> Flow<T> {
             packets: 0,
             under_way: VecDeque::new(),
             acknowledgements: VecDeque::new(),
+            foreseen: 0,
             window: FIRST_WINDOW,
             threshold: LARGEST_WINDOW,
             shrunk_for: 0,
@@ -116,6 +119,7 @@ impl<T> Flow<T> {
         let mut arrived = Vec::new();
         while let Some((_, packet)) = self.under_way.pop_front_if(|(at, _)| *at <= now) {
             arrived.extend(self.receive(packet.bytes));
+            self.foreseen = self.foreseen.saturating_sub(1);
             let answered_at = lines.carry(now, self.route.back(), HEADER_BYTES);
             self.acknowledgements.extend(answered_at.map(|at| (at, packet.number)));
         }
@@ -133,14 +137,20 @@ impl<T> Flow<T> {
         arrived
     }
 
-    /// The sender has gone. Returns the messages that will arrive all the same, and when.
-    pub fn abandon(mut self) -> Vec<(Micros, T)> {
-        let (mut arriving, mut latest) = (Vec::new(), 0);
-        while let Some((at, packet)) = self.under_way.pop_front() {
-            latest = at.max(latest);
+    /// Returns the messages that are sure to arrive by `until`, and when. No poll returns them again.
+    pub fn foresee(&mut self, until: Micros) -> Vec<(Micros, T)> {
+        let mut arriving = Vec::new();
+        let mut latest = self.under_way.range(..self.foreseen).map(|(at, _)| *at).max().unwrap_or(0);
+        while let Some((at, packet)) = self.under_way.get(self.foreseen).filter(|it| it.0 <= until).cloned() {
+            (latest, self.foreseen) = (at.max(latest), self.foreseen + 1);
             arriving.extend(self.receive(packet.bytes).map(|message| (latest, message)));
         }
         arriving
+    }
+
+    /// When the first packet arrives that has not been foreseen.
+    pub fn next_arrival(&self) -> Option<Micros> {
+        Some(self.under_way.get(self.foreseen)?.0)
     }
 
     fn receive(&mut self, bytes: Range<usize>) -> impl Iterator<Item = T> {
