@@ -7,7 +7,7 @@ use std::thread::available_parallelism;
 use keybraid_bugs::open_bug_seed;
 use keybraid_check::Excuse;
 use keybraid_sim::search::{
-    BUDGET_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, Trial, VIEW_SEEDS, WITNESS_SEEDS, search,
+    AREA_SEEDS, BUDGET_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, Trial, VIEW_SEEDS, WITNESS_SEEDS, search,
 };
 
 /// Only the seeds that aim at roles draw these.
@@ -158,6 +158,12 @@ fn three_hundred_seeds_with_one_bad_machine_need_no_excuse_for_it() {
 #[test]
 fn a_hundred_seeds_that_aim_at_views_break_no_promise() {
     let summary = search(VIEW_SEEDS..VIEW_SEEDS + 100, available_parallelism().unwrap(), || {});
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn a_hundred_seeds_with_areas_break_no_promise() {
+    let summary = search(AREA_SEEDS..AREA_SEEDS + 100, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

@@ -103,6 +103,6 @@ pub use node::Node;
 pub use policy::{BOOKABLE, CRITICAL_HELD_S, book};
 pub use revocations::Revocations;
 pub use status::*;
-pub use topology::{LinkSpec, Topology};
+pub use topology::{Area, Areas, LinkSpec, Topology};
 pub use tuning::Tuning;
 pub use waiting::{WaitTotals, WaitingFor, Waits};

@@ -1,6 +1,10 @@
 //! The map of nodes and links that every node is given.
 
+pub(crate) mod areas;
+
 use std::collections::{BTreeSet, VecDeque};
+
+pub use areas::{Area, Areas};
 
 use crate::{Guarantees, LinkEnds, NodeId};
 
@@ -20,12 +24,14 @@ pub struct Topology {
     adjacent: Vec<Vec<(NodeId, usize)>>,
     /// For each link, whether another path joins its ends.
     has_detour: Vec<bool>,
+    typical_bytes_per_s: u32,
     drained: BTreeSet<NodeId>,
     /// The nodes that an operator has removed for good. One that only has no links may still hold keys.
     pub retired: BTreeSet<NodeId>,
     /// The links that earlier maps had. Either end may still keep pads of the other's keys.
     pub former_links: BTreeSet<LinkEnds>,
     pub guarantees: Guarantees,
+    pub areas: Areas,
 }
 
 impl Topology {
@@ -39,7 +45,23 @@ impl Topology {
         }
         let has_detour =
             links.iter().enumerate().map(|(link, it)| has_detour(&adjacent, link, it.ends)).collect();
-        Self { links, adjacent, has_detour, drained, ..Self::default() }
+        let areas = Areas::find(&adjacent);
+        let mut rates = Vec::from_iter(links.iter().map(|link| link.bytes_per_s));
+        rates.sort_unstable();
+        let typical_bytes_per_s = rates.get(rates.len() / 2).copied().unwrap_or(0);
+        Self { links, adjacent, has_detour, typical_bytes_per_s, drained, areas, ..Self::default() }
+    }
+
+    /// Replaces the areas, so that a test can have them on a small map. Nodes with the same label make one.
+    pub fn divide(&mut self, label: impl Fn(NodeId) -> u16) {
+        let nodes = || (0..self.node_slots() as u16).map(NodeId);
+        let lowest = |node| nodes().find(|other| label(*other) == label(node)).unwrap_or(node);
+        self.areas = Areas::new(nodes().map(lowest).map(Area).collect(), &self.adjacent);
+    }
+
+    /// The median rate of all links.
+    pub(crate) fn typical_bytes_per_s(&self) -> u32 {
+        self.typical_bytes_per_s.max(1)
     }
 
     pub fn links(&self) -> &[LinkSpec] {

@@ -87,6 +87,7 @@ impl Trial {
             return roles::redraw(Self::draw(seed - ROLE_SEEDS), seed);
         }
         match seed {
+            _ if super::areas::has(seed) => super::areas::draw(seed),
             super::VIEW_SEEDS.. => super::views::draw(seed),
             LINE_SEEDS.. => lines::draw(seed),
             BUDGET_SEEDS.. => budget::draw(seed),
@@ -295,6 +296,7 @@ impl fmt::Display for Trial {
             writeln!(f, "link {index}: {}, {:.1} kbit/s", network.link_names(link).join("-"), link.kbps)?;
         }
         writeln!(f, "standbys: {:?}", standbys::of(network))?;
+        super::areas::of(&self.scenario).iter().try_for_each(|areas| writeln!(f, "areas: {areas:?}"))?;
         for (index, pair) in self.pairs.iter().enumerate() {
             writeln!(f, "pair {index}: {pair:?}")?;
         }

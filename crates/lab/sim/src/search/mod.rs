@@ -1,6 +1,7 @@
 //! The fault search. Each seed draws a network, its traffic and several overlapping faults. Safety is
 //! checked throughout. Then the faults end, and the network must recover by itself.
 
+mod areas;
 mod budget;
 mod changes;
 mod clients;
@@ -34,6 +35,7 @@ use keybraid_check::{Excuse, Violation};
 use serde::Serialize;
 use strum::IntoEnumIterator;
 
+pub use self::areas::AREA_SEEDS;
 pub use self::budget::BUDGET_SEEDS;
 pub use self::coverage::Reached;
 pub use self::disks::key_on_disk;

@@ -54,6 +54,7 @@ impl Trial {
         // The lower seeds keep their runs.
         lab.world.turn_cost =
             if self.scenario.seed < LINE_SEEDS { TurnCost::Free } else { TurnCost::Counted };
+        super::areas::of(&self.scenario).into_iter().for_each(|areas| lab.world.divide(areas));
         let is_within_budget = self.is_within_budget();
         lab.safety.is_within_budget = is_within_budget;
         let standbys = standbys::of(&self.scenario.network);

@@ -144,6 +144,8 @@ pub struct World {
     devices: Vec<Device>,
     /// Every link that has a device, whatever the nodes have been told.
     topology: Arc<Topology>,
+    /// By node, its area, if the map has been [divided](Self::divide).
+    areas: Option<Vec<u16>>,
     network: Network,
     faults: BTreeMap<FaultId, Fault>,
     faults_planned: u64,
@@ -184,6 +186,7 @@ impl World {
             last_active: vec![Side::First; network.nodes.len()],
             devices: (0..network.links.len()).map(|link| Device::new(scenario, link)).collect(),
             topology,
+            areas: None,
             network: Network::new(scenario),
             faults: BTreeMap::new(),
             faults_planned: 0,

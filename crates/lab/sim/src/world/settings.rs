@@ -1,6 +1,7 @@
 //! What each machine has been told, and the earlier settings that a restore brings back.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use keybraid_core::{Config, Input, MachineId, Micros, NodeId};
 
@@ -77,9 +78,19 @@ impl World {
         self.change_settings(host, |settings| settings.give(now, config));
     }
 
+    /// Puts each node in the area that is listed for it, on every map from now on.
+    pub fn divide(&mut self, areas: Vec<u16>) {
+        let nodes = (0..areas.len() as u16).map(NodeId);
+        self.areas = Some(areas);
+        nodes.for_each(|node| self.reconfigure(node, |_| {}));
+    }
+
     /// Replaces the configuration of one machine, and of any copy of it.
     pub fn configure(&mut self, machine: MachineId, config: &Config) {
-        let now = self.now;
+        let (now, mut config) = (self.now, config.clone());
+        if let Some(areas) = &self.areas {
+            Arc::make_mut(&mut config.topology).divide(|node| areas[node.index()]);
+        }
         for host in self.hosts_of(machine.node) {
             if self.hosts[host].machine == machine {
                 self.change_settings(host, |settings| settings.give(now, config.clone()));

@@ -44,7 +44,7 @@ pub(crate) struct Carrier {
 
 impl Carrier {
     pub fn new(env: &mut Env) -> Self {
-        let levels = Levels::new(env.config.topology.clone(), env.now);
+        let levels = Levels::new(env.config.topology.clone(), env.me(), env.now);
         let (links, spent, far_news, events) = Default::default();
         let mut carrier = Self { links, spent, levels, far_news, events };
         carrier.reconfigure(env);
@@ -214,10 +214,7 @@ impl Carrier {
         match before(env.me(), &path) {
             Some(previous) => self.send(previous, RelayMessage::Declined { ticket, path, levels, is_down }),
             None => {
-                match is_down {
-                    true => self.levels.sight_down(&path, &levels, env.now),
-                    false => self.levels.sight_path(&path, &levels, env.now),
-                }
+                self.levels.sight_decline(&path, &levels, is_down, env.now);
                 self.events.push(CarrierEvent::Declined { ticket, is_down });
             }
         }

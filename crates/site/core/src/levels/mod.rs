@@ -1,18 +1,23 @@
 //! What this node knows of every link's level, from gossip and from its own shipments.
 
+mod corridors;
 mod far_news;
 mod gossip;
+mod known;
+mod unheard;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub(crate) use corridors::Corridors;
 pub(crate) use far_news::FarNews;
 use gossip::Gossip;
 pub(crate) use gossip::{News, Reading};
+use known::{Known, Notes, Sighting};
+use unheard::Setback;
 
 use crate::env::Env;
 use crate::wire::{Burst, LinkReport, Terms};
-use crate::{LinkEnds, LinkSpec, MILLISECOND, Micros, NodeId, SECOND, Topology};
+use crate::{LinkSpec, MILLISECOND, Micros, NodeId, SECOND, Topology};
 
 /// A level that a shipment saw gives way to the last report after this long.
 const SIGHTING_LASTS: Micros = 5 * SECOND;
@@ -39,77 +44,54 @@ pub(crate) struct Quote<'a> {
     pub uptime: Micros,
 }
 
-/// A level that this node has seen for itself.
-#[derive(Clone, Copy)]
-struct Sighting {
-    level: u32,
-    at: Micros,
-    /// When the link itself last showed its level.
-    as_of: Micros,
-}
-
-#[derive(Clone, Copy)]
-struct Known {
-    gossip: Gossip,
-    sighting: Option<Sighting>,
-    seen_down_until: Micros,
-    reopening_until: Micros,
-}
-
-impl Known {
-    fn nothing(ends: LinkEnds) -> Self {
-        Self { gossip: Gossip::new(ends), sighting: None, seen_down_until: 0, reopening_until: 0 }
-    }
-}
-
 pub(crate) struct Levels {
     pub topology: Arc<Topology>,
-    /// In the order of the topology's links.
-    links: Vec<Known>,
-    /// Each one's [`Gossip::period`]. They are kept together, since a new link asks for the longest at every message.
+    pub corridors: Corridors,
+    me: NodeId,
+    links: Notes,
+    /// The [`Gossip::period`] of each link that is reported. They are kept together, since a new link asks for the
+    /// longest at every message.
     periods: Vec<Micros>,
-    typical_bytes_per_s: u32,
     /// The latest of any link's.
     reopening_until: Micros,
     started_at: Micros,
 }
 
 impl Levels {
-    pub fn new(topology: Arc<Topology>, started_at: Micros) -> Self {
-        let (links, periods, reopening_until) = Default::default();
-        let mut levels = Self {
-            topology: topology.clone(),
-            links,
-            periods,
-            typical_bytes_per_s: 1,
-            reopening_until,
-            started_at,
-        };
-        levels.reconfigure(topology);
-        levels
+    pub fn new(topology: Arc<Topology>, me: NodeId, started_at: Micros) -> Self {
+        let links = Notes::new(&topology, me, &[]);
+        let (periods, corridors) = (vec![0; links.all.len()], Corridors::default());
+        Self { topology, corridors, me, links, periods, reopening_until: 0, started_at }
     }
 
     pub fn reconfigure(&mut self, topology: Arc<Topology>) {
-        let mut old: BTreeMap<_, _> = self.links.iter().map(|known| (known.gossip.ends, *known)).collect();
-        let keep = |link: &LinkSpec| old.remove(&link.ends).unwrap_or_else(|| Known::nothing(link.ends));
-        self.links = topology.links().iter().map(keep).collect();
-        self.periods =
-            self.links.iter().zip(topology.links()).map(|(it, spec)| it.gossip.period(spec)).collect();
-        let mut rates: Vec<_> = topology.links().iter().map(|link| link.bytes_per_s.max(1)).collect();
-        rates.sort_unstable();
-        self.typical_bytes_per_s = rates.get(rates.len() / 2).copied().unwrap_or(1);
+        let is_same = Arc::ptr_eq(&topology, &self.topology)
+            || topology.links() == self.topology.links() && topology.areas == self.topology.areas;
+        if !is_same {
+            self.links = Notes::new(&topology, self.me, &self.links.all);
+            let period = |(link, spec)| Some(self.links.get(link)?.gossip.period(spec));
+            self.periods = topology.links().iter().enumerate().filter_map(period).collect();
+            self.corridors = Corridors::default();
+        }
         self.topology = topology;
     }
 
     /// `None` if the link cannot be used.
     pub fn quote(&self, link: usize, now: Micros) -> Option<Quote<'_>> {
-        let Known { gossip, seen_down_until, .. } = &self.links[link];
-        (gossip.is_usable() && now >= *seen_down_until).then(|| self.last_word(link, now))
+        let heard = self.heard(link);
+        (heard.is_none_or(Gossip::is_usable) && self.links.get(link).is_none_or(|it| now >= it.seen_down_until))
+            .then(|| self.last_word(link, heard, now))
     }
 
     /// Whether it has just gone down or come up, so that its lack of key may be over in a moment.
     pub fn is_reopening(&self, link: usize, now: Micros) -> bool {
-        now < self.links[link].reopening_until
+        self.links.get(link).is_some_and(|it| now < it.reopening_until)
+    }
+
+    /// Whether it has lately turned a booking back, and no report will say that it is well again.
+    pub fn is_suspect(&self, link: usize, now: Micros) -> bool {
+        let setback = self.links.get(link).and_then(|it| it.setback);
+        setback.is_some_and(|it| it.is_recent(now)) && self.heard(link).is_none()
     }
 
     pub fn is_any_reopening(&self, now: Micros) -> bool {
@@ -118,26 +100,24 @@ impl Levels {
 
     /// This node's link to `peer`, whether or not it can be used.
     pub fn own(&self, env: &Env, peer: NodeId) -> Option<Quote<'_>> {
-        Some(self.last_word(self.topology.link_index(env.me(), peer)?, env.now))
+        let link = self.topology.link_index(env.me(), peer)?;
+        Some(self.last_word(link, Some(&self.links.get(link)?.gossip), env.now))
     }
 
-    fn last_word(&self, link: usize, now: Micros) -> Quote<'_> {
-        let Known { gossip, sighting, .. } = &self.links[link];
-        let reported = Sighting { level: gossip.level, at: gossip.reported_at, as_of: gossip.reported_at };
-        let Sighting { level, as_of, .. } =
-            sighting.filter(|seen| now < seen.at + SIGHTING_LASTS).unwrap_or(reported);
-        let (spec, typical_bytes_per_s) = (&self.topology.links()[link], self.typical_bytes_per_s);
+    fn heard(&self, link: usize) -> Option<&Gossip> {
+        self.links.get(link).filter(|it| self.links.is_heard(&self.topology, it)).map(|it| &it.gossip)
+    }
+
+    fn last_word(&self, link: usize, heard: Option<&Gossip>, now: Micros) -> Quote<'_> {
+        let (spec, typical_bytes_per_s) = (&self.topology.links()[link], self.topology.typical_bytes_per_s());
+        let (reported, burst, terms) = match heard {
+            Some(gossip) => ((gossip.level, gossip.reported_at), gossip.burst, gossip.terms),
+            None => ((unheard::level(spec), 0), Burst::default(), unheard::terms()),
+        };
+        let sighting = self.links.get(link).and_then(|it| it.sighting).filter(|seen| now < seen.until);
+        let (level, as_of) = sighting.map_or(reported, |seen| (seen.level, seen.as_of));
         let (age, uptime) = (now - as_of, now - self.started_at);
-        Quote {
-            spec,
-            level,
-            hidden: 0,
-            burst: gossip.burst,
-            terms: gossip.terms,
-            age,
-            typical_bytes_per_s,
-            uptime,
-        }
+        Quote { spec, level, hidden: 0, burst, terms, age, typical_bytes_per_s, uptime }
     }
 
     /// The longest time between bursts of any link that expects one.
@@ -154,14 +134,22 @@ impl Levels {
         }
     }
 
-    /// The same for a booking whose last level is of a link that was down.
-    pub fn sight_down(&mut self, path: &[NodeId], levels: &[u32], now: Micros) {
-        let Some((_, passed)) = levels.split_last() else { return };
+    /// The same for a booking whose last level is of the link that declined it.
+    pub fn sight_decline(&mut self, path: &[NodeId], levels: &[u32], is_down: bool, now: Micros) {
+        let Some((&level, passed)) = levels.split_last() else { return };
         self.sight_path(path, passed, now);
-        if let Some(&[near, far, ..]) = path.get(passed.len()..)
-            && let Some(link) = self.topology.link_index(near, far)
-        {
-            self.links[link].seen_down_until = now + SEEN_DOWN_FOR;
+        let Some(&[near, far, ..]) = path.get(passed.len()..) else { return };
+        let Some(link) = self.topology.link_index(near, far) else { return };
+        let is_unheard = self.heard(link).is_none();
+        let known = self.known(link);
+        known.setback = is_unheard.then(|| Setback::after(known.setback, now));
+        let until = |usually| known.setback.map_or(now + usually, Setback::believed_until);
+        match is_down {
+            true => known.seen_down_until = until(SEEN_DOWN_FOR),
+            false => known.sighting = Some(Sighting { level, until: until(SIGHTING_LASTS), as_of: now }),
+        }
+        // An unheard link that is empty may have just come up.
+        if known.setback.map_or(is_down, |it| (is_down || level == 0) && it.has_lasted() < REOPENS_WITHIN) {
             self.expect_reopening(link, now);
         }
     }
@@ -174,7 +162,7 @@ impl Levels {
             {
                 let as_of = if place < NEAR_HOPS { now } else { now - quote.age };
                 let level = quote.level.saturating_sub(bytes);
-                self.links[link].sighting = Some(Sighting { level, at: now, as_of });
+                self.known(link).sighting = Some(Sighting { level, until: now + SIGHTING_LASTS, as_of });
             }
         }
     }
@@ -189,10 +177,8 @@ impl Levels {
     /// Takes a report from a neighbour.
     pub fn learn(&mut self, env: &Env, report: LinkReport) -> Option<News> {
         let link = self.topology.link_index(report.reporter, report.peer)?;
-        let Known { gossip, sighting, .. } = &mut self.links[link];
-        if !gossip.is_news(&report, env.now) {
-            return None;
-        }
+        self.links.get(link).filter(|it| !it.is_foreign && it.gossip.is_news(&report, env.now))?;
+        let Known { gossip, sighting, .. } = self.known(link);
         if report.reporter == env.me() {
             return Some(gossip.overrule(report, env.now));
         }
@@ -202,17 +188,20 @@ impl Levels {
         self.update(link, env.now, |gossip, spec| gossip.hear(spec, report, env.now))
     }
 
+    /// Only for a link that is reported.
     fn update(
         &mut self,
         link: usize,
         now: Micros,
         change: impl FnOnce(&mut Gossip, &LinkSpec) -> Option<News>,
     ) -> Option<News> {
-        let (gossip, spec) = (&mut self.links[link].gossip, &self.topology.links()[link]);
+        let place = self.links.place(link);
+        let (gossip, spec) = (&mut self.links.all[place].gossip, &self.topology.links()[link]);
         let was_usable = gossip.is_usable();
         let news = change(gossip, spec);
-        self.periods[link] = gossip.period(spec);
+        self.periods[place] = gossip.period(spec);
         if gossip.is_usable() != was_usable {
+            self.links.on_link_up_or_down();
             self.expect_reopening(link, now);
         }
         news
@@ -220,15 +209,20 @@ impl Levels {
 
     fn expect_reopening(&mut self, link: usize, now: Micros) {
         self.reopening_until = now + REOPENS_WITHIN;
-        self.links[link].reopening_until = self.reopening_until;
+        self.known(link).reopening_until = self.reopening_until;
     }
 
     /// Everything known, for a neighbour that may have missed some of it.
     pub fn all_reports(&self, now: Micros) -> Vec<LinkReport> {
-        self.links.iter().flat_map(|known| known.gossip.reports(now)).collect()
+        self.links.all.iter().flat_map(|known| known.gossip.reports(now)).collect()
     }
 
     fn sight(&mut self, link: usize, level: u32, now: Micros) {
-        self.links[link].sighting = Some(Sighting { level, at: now, as_of: now });
+        let known = self.known(link);
+        (known.sighting, known.setback) = (Some(Sighting { level, until: now + SIGHTING_LASTS, as_of: now }), None);
+    }
+
+    fn known(&mut self, link: usize) -> &mut Known {
+        self.links.get_or_add(&self.topology, link)
     }
 }

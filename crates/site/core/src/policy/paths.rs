@@ -1,41 +1,36 @@
 //! Cheapest paths, and pairs of paths that share no link or no relay.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+mod dijkstra;
+mod map;
 
-use crate::{NodeId, Topology};
+use dijkstra::Next;
+pub(super) use map::Map;
 
-/// One link, in one direction.
-#[derive(Clone, Copy)]
-pub(super) struct Hop {
-    pub from: NodeId,
-    pub to: NodeId,
-    /// Its index in the topology.
-    pub link: usize,
-}
+use crate::NodeId;
+pub(super) use crate::topology::areas::Hop;
 
 /// A hop's cost, or `None` if it must not be used. Its whole part is a penalty and the rest a price.
 pub(super) trait Cost: Fn(Hop) -> Option<f64> {}
 impl<F: Fn(Hop) -> Option<f64>> Cost for F {}
 
-pub(super) fn cheapest(
-    topology: &Topology,
+pub(super) fn cheapest<'a>(
+    map: impl Into<Map<'a>>,
     from: NodeId,
     to: NodeId,
     cost: impl Cost,
 ) -> Option<Vec<NodeId>> {
-    search(topology, from, to, |hop, _| Some((cost(hop)?, Next::Anywhere)))
+    map.into().search(from, to, |hop, _| Some((cost(hop)?, Next::Anywhere)))
 }
 
 /// The cheapest path that shares no link with `first`, where each relay in common costs `shared_relay` more.
-pub(super) fn beside(
-    topology: &Topology,
+pub(super) fn beside<'a>(
+    map: impl Into<Map<'a>>,
     first: &[NodeId],
     shared_relay: f64,
     cost: impl Cost,
 ) -> Option<Vec<NodeId>> {
     let (from, to) = (first[0], first[first.len() - 1]);
-    cheapest(topology, from, to, |hop: Hop| {
+    cheapest(map, from, to, |hop: Hop| {
         if !first.contains(&hop.to) {
             return cost(hop);
         }
@@ -48,14 +43,14 @@ pub(super) fn beside(
 
 /// Two paths with no link in common, to replace `first`, which may block any other or make it dear. As in a
 /// maximum flow, the search may undo hops of `first` by walking them backwards.
-pub(super) fn disjoint_pair(
-    topology: &Topology,
+pub(super) fn disjoint_pair<'a>(
+    map: impl Into<Map<'a>>,
     first: &[NodeId],
     may_share_relays: bool,
     cost: impl Cost,
 ) -> Option<[Vec<NodeId>; 2]> {
     let (from, to) = (first[0], first[first.len() - 1]);
-    let second = search(topology, from, to, |hop, allowed| {
+    let second = map.into().search(from, to, |hop, allowed| {
         if has_hop(first, hop.to, hop.from) {
             return Some((0.0, Next::Anywhere));
         }
@@ -92,100 +87,10 @@ fn take_path(hops: &mut Vec<&[NodeId]>, from: NodeId, to: NodeId) -> Option<Vec<
     Some(path)
 }
 
-/// Where a search may go from the node that it has reached.
-#[derive(Clone, Copy, PartialEq)]
-enum Next {
-    Anywhere,
-    /// It has met the first path at a relay that cannot be shared.
-    OnlyBack,
-}
-
-/// A node and a [`Next`], packed as an index.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct State(u32);
-
-impl State {
-    fn new(node: NodeId, next: Next) -> Self {
-        Self(2 * u32::from(node.0) + next as u32)
-    }
-
-    fn node(self) -> NodeId {
-        NodeId((self.0 / 2) as u16)
-    }
-
-    fn next(self) -> Next {
-        if self.0.is_multiple_of(2) { Next::Anywhere } else { Next::OnlyBack }
-    }
-
-    fn index(self) -> usize {
-        self.0 as usize
-    }
-}
-
-/// Penalties are summed apart from prices, or one would round away all the prices after it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Total {
-    penalty: u32,
-    /// Prices are never negative, so their bits sort as they do.
-    price_bits: u64,
-}
-
-impl Total {
-    fn plus(self, cost: f64) -> Self {
-        let penalty = cost as u32;
-        let price = f64::from_bits(self.price_bits) + (cost - f64::from(penalty));
-        Self { penalty: self.penalty.saturating_add(penalty), price_bits: price.to_bits() }
-    }
-}
-
-#[derive(Clone, Copy)]
-struct BestWay {
-    cost: Total,
-    previous: State,
-}
-
-/// Dijkstra's search. `step` gives a hop's cost, and where the search may go after it.
-fn search(
-    topology: &Topology,
-    from: NodeId,
-    to: NodeId,
-    step: impl Fn(Hop, Next) -> Option<(f64, Next)>,
-) -> Option<Vec<NodeId>> {
-    let start = State::new(from, Next::Anywhere);
-    let unreached = Total { penalty: u32::MAX, price_bits: u64::MAX };
-    let mut best = vec![BestWay { cost: unreached, previous: start }; 2 * topology.node_slots()];
-    best.get_mut(start.index())?.cost = Total::default();
-    let mut frontier = BinaryHeap::with_capacity(64);
-    frontier.push(Reverse((Total::default(), start)));
-    while let Some(Reverse((cost_so_far, state))) = frontier.pop() {
-        let at = state.node();
-        if at == to {
-            let previous = |&state: &State| (state != start).then(|| best[state.index()].previous);
-            let mut path: Vec<_> = std::iter::successors(Some(state), previous).map(State::node).collect();
-            path.reverse();
-            return Some(path);
-        }
-        if cost_so_far > best[state.index()].cost {
-            continue;
-        }
-        for &(neighbour, link) in topology.neighbours(at) {
-            let Some((extra, next)) = step(Hop { from: at, to: neighbour, link }, state.next()) else {
-                continue;
-            };
-            let (reached, cost) = (State::new(neighbour, next), cost_so_far.plus(extra));
-            if cost < best[reached.index()].cost {
-                best[reached.index()] = BestWay { cost, previous: state };
-                frontier.push(Reverse((cost, reached)));
-            }
-        }
-    }
-    None
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{LinkEnds, LinkSpec};
+    use crate::{LinkEnds, LinkSpec, Topology};
     use proptest::prelude::*;
     use std::collections::BTreeSet;
 

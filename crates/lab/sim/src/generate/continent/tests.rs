@@ -103,4 +103,9 @@ fn the_whole_continent_has_its_stated_figures() {
     );
     // The most that a file may have.
     assert!(scenario.to_toml("network").len() < 32 << 20);
+
+    let areas = BTreeSet::from_iter(city.keys().map(|node| topology.areas.of(*node)));
+    let backbone = topology.links().iter().filter(|link| topology.areas.is_backbone(link.ends));
+    assert_eq!((areas.len(), backbone.count()), (100, layout.trunks.len()));
+    println!("trunk links: {}", layout.trunks.len());
 }
