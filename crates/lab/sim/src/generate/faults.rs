@@ -1,8 +1,10 @@
 //! Faults aimed at the busiest parts of a generated network.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use clap::ValueEnum;
 use keybraid_core::NodeId;
-use keybraid_model::{Disk, Fault, FaultKind, LinkFault};
+use keybraid_model::{Disk, Fault, FaultKind, LinkFault, Scenario, Target};
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
@@ -18,6 +20,8 @@ pub enum Trouble {
     Kill,
     /// Cut a city or half off from the rest, or else a few neighbouring nodes
     Isolate,
+    /// Kill the active machine of the site that has the most destinations, which gets a standby
+    Takeover,
 }
 
 /// Gives each trouble an equal part of the run after the first sixth. It lasts for half of that.
@@ -25,15 +29,15 @@ pub(crate) fn schedule(
     troubles: &[Trouble],
     layout: &Layout,
     loads: &[f64],
-    duration_s: f64,
+    scenario: &mut Scenario,
     rng: &mut ChaCha8Rng,
-) -> Vec<Fault> {
+) {
+    let duration_s = scenario.duration_s;
     let busiest =
         |links: &mut dyn Iterator<Item = usize>| links.max_by(|a, b| loads[*a].total_cmp(&loads[*b]));
     let link = busiest(&mut (0..loads.len())).expect("every shape has links");
     let trunk = busiest(&mut layout.trunks.iter().copied()).unwrap_or(link);
     let part_s = duration_s * 5.0 / 6.0 / troubles.len() as f64;
-    let mut faults = Vec::new();
     for (index, trouble) in troubles.iter().enumerate() {
         let kinds = match trouble {
             Trouble::Cut => vec![FaultKind::Link { link: trunk, fault: LinkFault::Cut }],
@@ -42,11 +46,21 @@ pub(crate) fn schedule(
                 .map(|node| FaultKind::NodeKill { node, disk: Disk::Kept, machine: Default::default() })
                 .collect(),
             Trouble::Isolate => vec![FaultKind::Partition { nodes: island(layout, rng) }],
+            Trouble::Takeover => {
+                let node = hub(scenario);
+                scenario.network.nodes[node.index()].standby = true;
+                vec![FaultKind::NodeKill { node, disk: Disk::Kept, machine: Target::Active }]
+            }
         };
         let (at_s, for_s) = ((duration_s / 6.0 + index as f64 * part_s).round(), Some((part_s / 2.0).ceil()));
-        faults.extend(kinds.into_iter().map(|kind| Fault { at_s, for_s, kind }));
+        scenario.faults.extend(kinds.into_iter().map(|kind| Fault { at_s, for_s, kind }));
     }
-    faults
+}
+
+fn hub(scenario: &Scenario) -> NodeId {
+    let mut destinations = BTreeMap::<_, BTreeSet<_>>::new();
+    scenario.traffic.iter().for_each(|it| _ = destinations.entry(it.from).or_default().insert(it.to));
+    destinations.into_iter().max_by_key(|(_, all)| all.len()).expect("there is traffic").0
 }
 
 /// Sites stand in where a shape has no nodes that only relay.

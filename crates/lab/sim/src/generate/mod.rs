@@ -106,7 +106,7 @@ impl Recipe {
             calibrate::set_supply(&mut scenario, self.supply)?;
         }
         floods.into_iter().for_each(|kind: Pattern| kind.apply(&mut scenario, &mut rng));
-        scenario.faults = faults::schedule(&self.faults, &layout, &loads, self.duration_s, &mut rng);
+        faults::schedule(&self.faults, &layout, &loads, &mut scenario, &mut rng);
         Ok(scenario)
     }
 }

@@ -24,7 +24,7 @@ fn least_supply(scenario: &Scenario) -> f64 {
 
 fn recipes() -> impl Strategy<Value = Recipe> {
     let traffic = subsequence(Pattern::value_variants(), 0..4);
-    let faults = subsequence(Trouble::value_variants(), 0..=4);
+    let faults = subsequence(Trouble::value_variants(), 0..=5);
     // A continent has faster links, and sites with only one. Its own tests are beside its code.
     let shapes = Shape::value_variants().iter().copied().filter(|shape| *shape != Shape::Continent);
     (select(Vec::from_iter(shapes)), 12..70usize, 10..2000u32, 0.5..3.0, traffic, faults, any::<u32>())
