@@ -113,6 +113,7 @@ pub fn simulate(
     let mut world = World::new(scenario, settings.limits);
     (world.sync_time, world.turn_cost, world.trace) =
         (settings.sync_time, settings.turn_cost, settings.trace);
+    world.foresee_arrivals();
     if settings.noise != Noise::default() {
         world.begin(Fault::Noise(settings.noise));
     }

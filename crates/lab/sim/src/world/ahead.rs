@@ -29,6 +29,8 @@ pub(super) struct Ahead {
     previewed_until: Micros,
     /// The nodes at which something happens earlier in the batch.
     busy: HashSet<NodeId>,
+    /// How long before a message comes off a line it is put on the agenda.
+    pub notice: Micros,
     pub counts: TurnCounts,
 }
 
@@ -45,6 +47,11 @@ impl World {
     /// look at a machine or a disk nor change anything, but it may make calls, hang up and flush the devices.
     pub(crate) fn allow_turns_ahead(&mut self, horizon: Micros) {
         self.ahead.horizon = horizon;
+    }
+
+    /// Lets messages over lines be taken early too. That changes the order of ties, so it is for every run of a scenario.
+    pub(crate) fn foresee_arrivals(&mut self) {
+        self.ahead.notice = LOCAL_DELAY;
     }
 
     pub fn turn_counts(&self) -> TurnCounts {

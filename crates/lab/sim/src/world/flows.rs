@@ -6,7 +6,7 @@ use keybraid_core::{MAX_MESSAGE_BYTES, Micros, NodeId, SECOND};
 use keybraid_model::{Flow, Line, Target};
 
 use super::network::Connection;
-use super::{Event, HostId, LOCAL_DELAY, Process, Which, World};
+use super::{Event, HostId, Process, Which, World};
 
 /// The daemon drops what it is given for a connection that has this much waiting.
 const OUTBOX_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
@@ -63,11 +63,11 @@ impl World {
         };
         sending.wake_at = Micros::MAX;
         let Sending { sender, connection, ref mut flow, .. } = *sending;
-        let arrived = flow.poll(self.now, &mut self.network.lines);
-        assert!(arrived.is_empty(), "a message was not foreseen");
-        // Each arrival goes on the agenda in time for its turn to be taken ahead.
-        let arriving = flow.foresee(self.now + LOCAL_DELAY);
-        let wake_at = flow.wake_at().into_iter().chain(flow.next_arrival().map(|at| at - LOCAL_DELAY)).min();
+        let mut arriving = flow.foresee(self.now);
+        flow.poll(self.now, &mut self.network.lines);
+        arriving.extend(flow.foresee(self.now + self.ahead.notice));
+        let next_arrival = flow.next_arrival().map(|at| at - self.ahead.notice);
+        let wake_at = flow.wake_at().into_iter().chain(next_arrival).min();
         let gives_up_at = gives_up_at(flow);
         arriving.into_iter().for_each(|(at, bytes)| self.arrive(at, sender, connection, bytes));
         if gives_up_at <= self.now {
