@@ -70,7 +70,7 @@ struct NoiseArgs {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Files to write")]
 struct FileArgs {
-    /// What each node sent to other nodes, by kind of message, as CSV
+    /// What each node sent to other nodes, by kind of message, and the CPU time of its turns, as CSV
     #[arg(long, value_name = "FILE")]
     traffic: Option<PathBuf>,
     /// Every link's pool over time, as CSV
@@ -104,6 +104,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         history: args.run.history,
         levels_every: files.levels.is_some().then(|| micros(files.levels_every)),
         itemise_traffic: files.traffic.is_some(),
+        measure_cpu: files.traffic.is_some(),
         trace: args.trace.resolve(&scenario.network, scenario.head_start_s)?,
     };
 

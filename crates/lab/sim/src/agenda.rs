@@ -1,7 +1,8 @@
 //! Things to do later, in order of time and then of arrival.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
+use std::ops::{Index, IndexMut};
 
 use keybraid_core::Micros;
 
@@ -10,8 +11,8 @@ type Entry = (Micros, u64, usize);
 
 pub(crate) struct Agenda<T> {
     order: BinaryHeap<Reverse<Entry>>,
-    /// What has left `order` to be previewed, earliest first.
-    previewed: VecDeque<Entry>,
+    /// What has left `order` to be previewed.
+    previewed: BinaryHeap<Reverse<Entry>>,
     items: Vec<Option<T>>,
     free: Vec<usize>,
     added: u64,
@@ -21,7 +22,7 @@ impl<T> Agenda<T> {
     pub fn new() -> Self {
         Self {
             order: BinaryHeap::new(),
-            previewed: VecDeque::new(),
+            previewed: BinaryHeap::new(),
             items: Vec::new(),
             free: Vec::new(),
             added: 0,
@@ -40,16 +41,15 @@ impl<T> Agenda<T> {
 
     /// The end of time if there is nothing to do.
     pub fn next_at(&self) -> Micros {
-        let firsts = self.order.peek().map(|next| &next.0).into_iter().chain(self.previewed.front());
-        firsts.map(|entry| entry.0).min().unwrap_or(Micros::MAX)
+        self.order.peek().max(self.previewed.peek()).map_or(Micros::MAX, |next| next.0.0)
     }
 
     pub fn take_due(&mut self, until: Micros) -> Option<(Micros, T)> {
         if self.next_at() > until {
             return None;
         }
-        let is_first = |entry: &mut Entry| self.order.peek().is_none_or(|other| *entry < other.0);
-        let (at, _, place) = self.previewed.pop_front_if(is_first).or_else(|| Some(self.order.pop()?.0))?;
+        let first = if self.order.peek() > self.previewed.peek() { &mut self.order } else { &mut self.previewed };
+        let Reverse((at, _, place)) = first.pop()?;
         self.free.push(place);
         Some((at, self.items[place].take()?))
     }
@@ -58,12 +58,22 @@ impl<T> Agenda<T> {
     pub fn preview(&mut self, before: Micros) -> Option<(Micros, usize)> {
         self.order.peek().filter(|next| next.0.0 < before)?;
         let Reverse(entry) = self.order.pop()?;
-        assert!(self.previewed.back() < Some(&entry), "previews overlap");
-        self.previewed.push_back(entry);
+        self.previewed.push(Reverse(entry));
         Some((entry.0, entry.2))
     }
+}
 
-    pub fn item_mut(&mut self, place: usize) -> &mut T {
+/// By the place that a preview gave.
+impl<T> Index<usize> for Agenda<T> {
+    type Output = T;
+
+    fn index(&self, place: usize) -> &T {
+        self.items[place].as_ref().expect("a previewed item is still to come")
+    }
+}
+
+impl<T> IndexMut<usize> for Agenda<T> {
+    fn index_mut(&mut self, place: usize) -> &mut T {
         self.items[place].as_mut().expect("a previewed item is still to come")
     }
 }

@@ -1,6 +1,7 @@
 //! Runs a scenario, and shows the checker all that can be seen from outside the nodes.
 
 mod levels;
+mod observer;
 mod pairs;
 mod traffic;
 
@@ -8,13 +9,14 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use keybraid_check::{Checker, LATE_MS, Options, Report, ViolationKind};
+use keybraid_check::{Checker, LATE_MS, Options, Report};
 use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND};
 use keybraid_model::{Disk, FaultKind, Scenario, Target};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::Serialize;
 
 pub use self::levels::Levels;
+use self::observer::{Observer, Seen};
 use self::pairs::Pairs;
 pub use self::traffic::{Traffic, TrafficSummary};
 use crate::world::{
@@ -46,6 +48,8 @@ pub struct Settings {
     pub levels_every: Option<Micros>,
     /// Sort traffic by kind of message, which takes longer.
     pub itemise_traffic: bool,
+    /// Time each node's turns after the head start, which takes longer and differs from run to run.
+    pub measure_cpu: bool,
     pub trace: Option<Trace>,
     /// The run is the same for any number.
     pub threads: NonZeroUsize,
@@ -64,6 +68,7 @@ impl Default for Settings {
             history,
             levels_every,
             itemise_traffic: false,
+            measure_cpu: false,
             trace,
             threads: NonZeroUsize::MIN,
         }
@@ -123,11 +128,8 @@ pub fn simulate(
     scenario.network.node_ids().filter(is_spared).for_each(|id| world.never_read_disk(id));
     let mut run = Runner {
         world,
-        checker,
+        observer: Observer::start(checker, Traffic::new(&scenario.network, settings.itemise_traffic), origin..end),
         pairs: Pairs::new(scenario, origin, settings.idempotent),
-        traffic: Traffic::new(&scenario.network, settings.itemise_traffic),
-        origin,
-        end,
         next_reading: origin,
     };
 
@@ -137,6 +139,7 @@ pub fn simulate(
     let step = settings.levels_every.unwrap_or(SECOND);
     for until in (0..end).step_by(step as usize).chain([end]) {
         run.until_on(pool.as_ref(), until);
+        run.world.measures_cpu = settings.measure_cpu && (origin..end).contains(&until);
         if settings.levels_every.is_some() {
             levels.sample(seconds(until) - scenario.head_start_s, &run.world);
         }
@@ -148,8 +151,9 @@ pub fn simulate(
         run.until(run.world.now() + SECOND / 100);
     }
 
-    let Runner { world, checker, traffic, .. } = run;
-    let traffic = traffic.over(scenario.duration_s);
+    let Runner { world, observer, .. } = run;
+    let (checker, traffic) = observer.finish();
+    let traffic = traffic.over(scenario.duration_s, |node| world.cpu_used(node));
     let report = checker.finish(seconds(world.now() - origin))?;
     let running = scenario.network.node_ids().filter_map(|id| world.node(id));
     let spread_keys = running.map(|node| node.status().counters.spread_keys).sum();
@@ -195,12 +199,8 @@ fn plan_faults(scenario: &Scenario, world: &mut World, origin: Micros, healed: M
 
 struct Runner {
     world: World,
-    checker: Checker,
+    observer: Observer,
     pairs: Pairs,
-    traffic: Traffic,
-    /// The scenario's time 0.
-    origin: Micros,
-    end: Micros,
     next_reading: Micros,
 }
 
@@ -214,40 +214,15 @@ impl Runner {
     fn until(&mut self, until: Micros) {
         loop {
             match self.world.run_until(until.min(self.pairs.next_at()).min(self.next_reading)) {
-                Some(notice) => self.observe(notice),
+                Some(Notice::Answered(call, answer)) => self.pairs.answered(call, answer, &mut self.world, &mut self.observer),
+                Some(notice) => self.observer.show(Seen::Notice(self.world.now(), notice)),
                 None if self.next_reading <= self.world.now() => {
                     self.world.flush_devices();
                     self.next_reading += READ_DEVICES_EVERY;
                 }
-                None if self.pairs.next_at() <= until => self.pairs.act(&mut self.world, &mut self.checker),
+                None if self.pairs.next_at() <= until => self.pairs.act(&mut self.world, &mut self.observer),
                 None => return,
             }
-        }
-    }
-
-    fn observe(&mut self, notice: Notice) {
-        let (checker, now) = (&mut self.checker, self.world.now());
-        let at_s = seconds(now) - seconds(self.origin);
-        match notice {
-            Notice::Sent { from, to, bytes } => {
-                checker.packet(at_s, from, to, &bytes);
-                if (self.origin..self.end).contains(&now) {
-                    self.traffic.count(from, &bytes);
-                }
-            }
-            Notice::Generated { link, bytes } if now <= self.end => checker.link_generated(at_s, link, bytes),
-            Notice::Dropped { link, bytes } => checker.link_dropped(at_s, link, bytes),
-            Notice::Drawn { link, key, diverged } => {
-                checker.link_key(link, key.id, key.bytes.expose(), diverged)
-            }
-            Notice::Answered(call, answer) => self.pairs.answered(call, answer, &mut self.world, checker),
-            Notice::Alarm { node, alarm, raised: true } if now <= self.end => {
-                checker.alarm(at_s, node, alarm)
-            }
-            Notice::Misbehaved(node, what) => {
-                checker.violation(at_s, ViolationKind::Driver, format!("node {}: {what}", node.0));
-            }
-            _ => {}
         }
     }
 }

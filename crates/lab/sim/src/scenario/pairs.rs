@@ -2,10 +2,11 @@
 
 use foldhash::HashMap;
 use keybraid_check::script::{self, Call, Script, Step};
-use keybraid_check::{Checker, Digest};
+use keybraid_check::Digest;
 use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, Micros, RequestId, Served};
 use keybraid_model::{Pair, Scenario};
 
+use super::observer::{Observer, Seen};
 use crate::agenda::Agenda;
 use crate::world::{Answer, Delivery, Request, World};
 
@@ -59,15 +60,15 @@ impl Pairs {
     }
 
     /// Runs the timer that is due.
-    pub fn act(&mut self, world: &mut World, checker: &mut Checker) {
+    pub fn act(&mut self, world: &mut World, observer: &mut Observer) {
         let due = self.timers.take_due(world.now());
         if let Some((_, (pair, _))) = due.filter(|&(_, (pair, timer))| self.pairs[pair].timer == timer) {
             self.pairs[pair].script.wake(world.now() - self.origin);
-            self.take_steps(pair, world, checker);
+            self.take_steps(pair, world, observer);
         }
     }
 
-    pub fn answered(&mut self, id: RequestId, answer: Answer, world: &mut World, checker: &mut Checker) {
+    pub fn answered(&mut self, id: RequestId, answer: Answer, world: &mut World, observer: &mut Observer) {
         let Some((pair, call)) = self.calls.remove(&id) else { return };
         let answer = match answer {
             Some(Ok(Served { keys, single_path, possible_repeat, .. })) if !keys.is_empty() => {
@@ -82,10 +83,10 @@ impl Pairs {
             _ => script::Answer::Failed("no key".into()),
         };
         self.pairs[pair].script.answered(world.now() - self.origin, call, answer);
-        self.take_steps(pair, world, checker);
+        self.take_steps(pair, world, observer);
     }
 
-    fn take_steps(&mut self, pair: usize, world: &mut World, checker: &mut Checker) {
+    fn take_steps(&mut self, pair: usize, world: &mut World, observer: &mut Observer) {
         let state = &mut self.pairs[pair];
         while let Some(step) = state.script.take_step() {
             match step {
@@ -94,7 +95,7 @@ impl Pairs {
                     self.calls.remove(&id);
                     world.hang_up(id);
                 }),
-                Step::Tell(news) => checker.tell(&news),
+                Step::Tell(news) => observer.show(Seen::News(news)),
             }
         }
         self.set_timer(pair);

@@ -1,6 +1,7 @@
-//! What each node sends to other nodes after time 0, without TLS or TCP overhead.
+//! What each node sends to other nodes after time 0, without TLS or TCP overhead, and the CPU time that it takes.
 
 use std::path::Path;
+use std::time::Duration;
 
 use keybraid_core::NodeId;
 use keybraid_core::wire::{LinkMessage, Message, Packet, RelayMessage};
@@ -35,6 +36,7 @@ struct NodeTraffic {
     packets: usize,
     bytes: usize,
     bytes_by_kind: [usize; KINDS.len()],
+    cpu: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -56,7 +58,8 @@ impl Traffic {
         Self { nodes: nodes.collect(), itemise, duration_s: 1.0 }
     }
 
-    pub(super) fn over(self, duration_s: f64) -> Self {
+    pub(super) fn over(mut self, duration_s: f64, cpu: impl Fn(NodeId) -> Duration) -> Self {
+        self.nodes.iter_mut().zip(0..).for_each(|(node, id)| node.cpu = cpu(NodeId(id)));
         Self { duration_s, ..self }
     }
 
@@ -83,10 +86,10 @@ impl Traffic {
         TrafficSummary { packets_per_s: spread(|node| node.packets), bytes_per_s: spread(|node| node.bytes) }
     }
 
-    /// One row for each node: packets and bytes a second, then the bytes a second of each kind.
+    /// One row for each node: packets and bytes a second, then the bytes a second of each kind, then its CPU time.
     pub fn write_csv(&self, path: &Path) -> csv::Result<()> {
         let mut csv = csv::Writer::from_path(path)?;
-        csv.write_record(["node", "packets_per_s", "bytes_per_s"].iter().chain(&KINDS))?;
+        csv.write_record(["node", "packets_per_s", "bytes_per_s"].iter().chain(&KINDS).chain(&["cpu_us_per_s"]))?;
         for node in &self.nodes {
             let by_kind = node.bytes_by_kind.map(|bytes| self.rate(bytes));
             csv.serialize((
@@ -94,6 +97,7 @@ impl Traffic {
                 self.rate(node.packets),
                 self.rate(node.bytes),
                 by_kind,
+                self.rate(node.cpu.as_micros() as usize),
             ))?;
         }
         Ok(csv.flush()?)

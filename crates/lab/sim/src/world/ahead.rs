@@ -1,45 +1,64 @@
-//! Lets many hosts take their next turns at once, on several threads, without changing the run.
+//! Lets hosts take their next turns early, on other threads, without changing the run.
 //!
-//! Whatever a node or an application does takes at least [`LOCAL_DELAY`] to reach another node. So within that long of
-//! the next event, the first thing to happen at each node is already on the agenda. Those turns are taken early. What
-//! they give out waits at their places on the agenda, so the network, the devices and all chance see the usual order.
+//! Whatever a node or an application does takes at least [`LOCAL_DELAY`] to reach another node. So within that long from
+//! now, the first thing to happen at each node is already on the agenda. Those turns are begun at once. What they give
+//! out waits at their places on the agenda, so the network, the devices and all chance see the usual order.
 
 use std::mem::replace;
+use std::sync::{Arc, Mutex};
 
-use foldhash::HashSet;
-use keybraid_core::{Action, Micros, NodeId};
-use rayon::prelude::*;
+use keybraid_core::{Micros, NodeId};
+use rayon::Yield;
 
-use super::{Cause, Event, HostId, LOCAL_DELAY, Turn, World};
+use super::engine::{Taken, Turn};
+use super::{Event, LOCAL_DELAY, World};
 
-/// How many turns were taken each way. Unlike the run, this depends on the number of threads.
+/// How many turns were taken each way. Unlike the run, this depends on whether there are threads.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TurnCounts {
     pub in_order: u64,
     pub ahead: u64,
-    /// How many times the threads were given work.
-    pub batches: u64,
+    /// Of those, the ones that were begun while another was out.
+    pub overlapping: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Ahead {
     /// No turn at or after this time is taken early.
     horizon: Micros,
-    /// Events before this time have had their chance.
-    previewed_until: Micros,
-    /// The nodes at which something happens earlier in the batch.
-    busy: HashSet<NodeId>,
-    /// How long before a message comes off a line it is put on the agenda.
+    /// The time of a previewed event that may touch any host. Nothing is previewed beyond it.
+    barrier: Option<Micros>,
+    /// By node, the time and place on the agenda of each previewed event, in order. A node's machines count as one,
+    /// since the end of a turn looks at the others.
+    queues: Vec<Vec<(Micros, usize)>>,
+    /// The nodes whose queues have a new head.
+    changed: Vec<NodeId>,
+    out: u64,
+    /// How long before a line delivers a message, or reports that it has closed, that is put on the agenda.
     pub notice: Micros,
     pub counts: TurnCounts,
 }
 
-struct Early {
-    host: HostId,
-    at: Micros,
-    /// On the agenda.
-    place: usize,
-    cause: Cause,
+/// A turn for whichever thread comes to it first.
+pub(super) struct Early(Arc<Mutex<(Option<Turn>, Option<Taken>)>>);
+
+impl Early {
+    fn begin(turn: Turn) -> Self {
+        let shared = Arc::new(Mutex::new((Some(turn), None)));
+        let early = Self(shared.clone());
+        rayon::spawn_fifo(move || {
+            if let Ok(mut state) = shared.try_lock() {
+                state.1 = state.0.take().map(Turn::take);
+            }
+        });
+        early
+    }
+
+    fn finish(self) -> Taken {
+        while self.0.try_lock().is_err() && rayon::yield_now() == Some(Yield::Executed) {}
+        let (turn, taken) = std::mem::take(&mut *self.0.lock().expect("a turn has panicked"));
+        taken.or_else(|| turn.map(Turn::take)).expect("a turn is finished once")
+    }
 }
 
 impl World {
@@ -47,6 +66,7 @@ impl World {
     /// look at a machine or a disk nor change anything, but it may make calls, hang up and flush the devices.
     pub(crate) fn allow_turns_ahead(&mut self, horizon: Micros) {
         self.ahead.horizon = horizon;
+        self.ahead.queues.resize(self.last_active.len(), Vec::new());
     }
 
     /// Lets messages over lines be taken early too. That changes the order of ties, so it is for every run of a scenario.
@@ -58,74 +78,74 @@ impl World {
         self.ahead.counts
     }
 
-    /// If the next event is due by `until` and begins a batch, takes that batch's turns.
-    pub(super) fn run_ahead(&mut self, until: Micros) {
-        let next = self.agenda.next_at();
-        let begins_batch = (self.ahead.previewed_until..self.ahead.horizon).contains(&next) && next <= until;
+    /// The event's time has come.
+    pub(super) fn leave_queue(&mut self, event: &Event) {
+        if event.may_touch_any_host() {
+            self.ahead.barrier = None;
+        } else if let Some(node) = self.node_of(event)
+            && let Some(queue) = self.ahead.queues.get_mut(node.index()).filter(|queue| !queue.is_empty())
+        {
+            queue.remove(0);
+            self.ahead.changed.extend((!queue.is_empty()).then_some(node));
+        }
+    }
+
+    pub(super) fn catch_up_with(&mut self, early: Early) -> Taken {
+        self.ahead.out -= 1;
+        early.finish()
+    }
+
+    /// Begins each turn that is now sure to be its node's next.
+    pub(super) fn run_ahead(&mut self) {
         // A trace is printed during turns, and a write that fails begins a fault.
-        if !begins_batch || self.trace.is_some() || self.may_fail_a_write() {
+        if self.now >= self.ahead.horizon || self.trace.is_some() || self.may_fail_a_write() {
             return;
         }
-        let mut batch = self.take_batch(self.ahead.horizon.min(next + LOCAL_DELAY));
-        if batch.is_empty() {
-            return;
-        }
-        self.ahead.counts.ahead += batch.len() as u64;
-        self.ahead.counts.batches += 1;
-
-        batch.sort_unstable_by_key(|early| early.host);
-        let (cost, mut hosts, mut passed) = (self.turn_cost, self.hosts.iter_mut(), 0);
-        let with_host = |early: Early| {
-            let skipped = early.host - replace(&mut passed, early.host + 1);
-            (hosts.nth(skipped).expect("a batch has each host once"), early)
-        };
-        let batch: Vec<_> = batch.into_iter().map(with_host).collect();
-        let taken = batch.into_par_iter().map(|(host, early)| {
-            let actions = host.take_turn(Turn { now: early.at, cost, trace: None }, early.cause);
-            host.is_ahead = true;
-            (early.place, Event::Turned(early.host, actions))
-        });
-        for (place, turned) in taken.collect::<Vec<_>>() {
-            *self.agenda.item_mut(place) = turned;
-        }
-    }
-
-    /// The time has come for a turn that was taken early.
-    pub(super) fn catch_up_with(&mut self, host: HostId, actions: Option<Vec<Action>>) {
-        self.hosts[host].is_ahead = false;
-        actions.into_iter().for_each(|actions| self.finish_turn(host, actions));
-    }
-
-    /// The turns before `end` that are the first thing to happen at their nodes. A node's machines count as one, since
-    /// the end of a turn looks at the others.
-    fn take_batch(&mut self, end: Micros) -> Vec<Early> {
-        let mut batch = Vec::new();
-        self.ahead.busy.clear();
-        self.ahead.previewed_until = end;
-        while let Some((at, place)) = self.agenda.preview(end) {
-            let event = self.agenda.item_mut(place);
-            match *event {
-                Event::Turn(host, _) => {
-                    if self.ahead.busy.insert(self.hosts[host].machine.node)
-                        && let Event::Turn(_, cause) = replace(event, Event::Turned(host, None))
-                    {
-                        batch.push(Early { host, at, place, cause });
-                    }
+        self.preview();
+        while let Some(node) = self.ahead.changed.pop() {
+            let Some(&(at, place)) = self.ahead.queues[node.index()].first() else { continue };
+            if let Event::Turn(host, _) = self.agenda[place]
+                && let Event::Turn(_, cause) = replace(&mut self.agenda[place], Event::Begun(host, None))
+            {
+                self.ahead.counts.ahead += 1;
+                if let Some(turn) = self.begin_turn(host, at, cause) {
+                    self.ahead.counts.overlapping += u64::from(self.ahead.out > 0);
+                    self.ahead.out += 1;
+                    self.agenda[place] = Event::Begun(host, Some(Early::begin(turn)));
                 }
-                Event::TurnEnds(process) => _ = self.ahead.busy.insert(process.node),
-                Event::WakeFlow(id) => {
-                    let ends = self.ends_giving_up(id, at);
-                    self.ahead.busy.extend(ends);
-                }
-                Event::AskOtherMachine(_) => {}
-                // These may touch any host at once.
-                Event::Exit(_) | Event::CopyDisk(_) | Event::Begin(..) | Event::End(_) => {
-                    self.ahead.previewed_until = at + 1;
-                    break;
-                }
-                Event::Turned(..) => unreachable!("an event is previewed once"),
             }
         }
-        batch
+    }
+
+    fn preview(&mut self) {
+        let end = self.ahead.horizon.min(self.now + LOCAL_DELAY);
+        while let Some((at, place)) = self.agenda.preview(self.ahead.barrier.unwrap_or(end)) {
+            if self.agenda[place].may_touch_any_host() {
+                self.ahead.barrier = Some(at);
+            } else if let Some(node) = self.node_of(&self.agenda[place]) {
+                let queue = &mut self.ahead.queues[node.index()];
+                let rank = queue.partition_point(|(other, _)| *other <= at);
+                queue.insert(rank, (at, place));
+                self.ahead.changed.extend((rank == 0).then_some(node));
+            }
+        }
+    }
+
+    /// The node whose machine the event touches at once.
+    fn node_of(&self, event: &Event) -> Option<NodeId> {
+        match *event {
+            Event::Turn(host, _) | Event::Begun(host, _) => Some(self.hosts[host].machine.node),
+            Event::TurnEnds(process) => Some(process.node),
+            _ => None,
+        }
+    }
+}
+
+impl Event {
+    fn may_touch_any_host(&self) -> bool {
+        !matches!(
+            self,
+            Self::Turn(..) | Self::Begun(..) | Self::TurnEnds(_) | Self::WakeFlow(_) | Self::AskOtherMachine(_)
+        )
     }
 }

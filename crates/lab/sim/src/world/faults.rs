@@ -390,7 +390,7 @@ impl World {
 
     /// Brings whatever `changed` touches into line with the faults now active.
     fn refresh(&mut self, changed: &Fault) {
-        assert!(!self.hosts.iter().any(|host| host.is_ahead), "a fault came while hosts were ahead");
+        assert!(!self.hosts.iter().any(|host| host.is_in_turn()), "a fault came while hosts were ahead");
         self.disturbed_at = self.now;
         let mut killed = vec![false; self.hosts.len()];
         let was_paused: Vec<_> = self.hosts.iter().map(|host| host.paused).collect();

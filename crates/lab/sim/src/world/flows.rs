@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_core::{MAX_MESSAGE_BYTES, Micros, NodeId, SECOND};
+use keybraid_core::{MAX_MESSAGE_BYTES, Micros, SECOND};
 use keybraid_model::{Flow, Line, Target};
 
 use super::network::Connection;
@@ -50,13 +50,6 @@ impl World {
         }
     }
 
-    /// The nodes that a wake-up `at` that time may tell at once that their connection has closed.
-    pub(super) fn ends_giving_up(&self, id: FlowId, at: Micros) -> impl Iterator<Item = NodeId> + use<> {
-        let sending = self.network.flows.get(&id).filter(|it| gives_up_at(&it.flow) <= at);
-        let ends = sending.map(|sending| sending.connection.ends);
-        ends.into_iter().flatten().map(|end| end.node)
-    }
-
     pub(super) fn wake_flow(&mut self, id: FlowId) {
         let Some(sending) = self.network.flows.get_mut(&id).filter(|it| it.wake_at == self.now) else {
             return;
@@ -68,7 +61,7 @@ impl World {
         arriving.extend(flow.foresee(self.now + self.ahead.notice));
         let next_arrival = flow.next_arrival().map(|at| at - self.ahead.notice);
         let wake_at = flow.wake_at().into_iter().chain(next_arrival).min();
-        let gives_up_at = gives_up_at(flow);
+        let gives_up_at = flow.waits_since().map_or(Micros::MAX, |since| since + UNACKNOWLEDGED_LIMIT);
         arriving.into_iter().for_each(|(at, bytes)| self.arrive(at, sender, connection, bytes));
         if gives_up_at <= self.now {
             self.give_up(connection);
@@ -96,8 +89,4 @@ impl World {
             self.agenda.add(at, Event::WakeFlow(id));
         }
     }
-}
-
-fn gives_up_at(flow: &Flow<Vec<u8>>) -> Micros {
-    flow.waits_since().map_or(Micros::MAX, |since| since + UNACKNOWLEDGED_LIMIT)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use keybraid_core::wire::{Incarnation, MachineMessage, Packet, RecorderMessage};
@@ -12,10 +13,11 @@ use keybraid_core::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use super::engine::{Taken, Turn};
 use super::machines::HOSTS_PER_NODE;
 use super::settings::Settings;
-use super::turns::{Turns, action_nanos, event_nanos};
-use super::{Crash, DiskFate, Event, HostId, Notice, Process, Trace, TurnCost, World};
+use super::turns::Turns;
+use super::{Crash, DiskFate, Event, HostId, Notice, Process, World};
 
 /// What every wall clock reads when the cluster starts.
 const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -35,14 +37,6 @@ pub(super) enum Cause {
     Wake,
 }
 
-/// All that a host knows of the world during a turn.
-#[derive(Clone, Copy)]
-pub(super) struct Turn<'a> {
-    pub now: Micros,
-    pub cost: TurnCost,
-    pub trace: Option<&'a Trace>,
-}
-
 pub(super) struct Host {
     pub machine: MachineId,
     /// Nothing dials it, and it runs only as a second copy.
@@ -56,8 +50,7 @@ pub(super) struct Host {
     records: Option<Records>,
     /// The audit entries on its disk, once a test has asked for them.
     pub trail: Option<Vec<AuditEntry>>,
-    /// It has taken a turn whose time has yet to come.
-    pub is_ahead: bool,
+    cpu_used: Duration,
     pub paused: bool,
     pub is_disk_hung: bool,
     pub resumed_at: Micros,
@@ -73,7 +66,8 @@ pub(super) struct Host {
 }
 
 struct Running {
-    machine: Machine,
+    /// `None` during a turn.
+    machine: Option<Box<Machine>>,
     incarnation: Option<Incarnation>,
     is_alone: bool,
     /// As of the last map that it has read, which a pause holds up.
@@ -96,14 +90,26 @@ struct Running {
     turns: Turns,
 }
 
+const IN_TURN: &str = "something came before a turn that was begun early";
+
+impl Running {
+    fn machine(&self) -> &Machine {
+        self.machine.as_ref().expect(IN_TURN)
+    }
+}
+
 impl Host {
+    pub fn is_in_turn(&self) -> bool {
+        self.running.as_ref().is_some_and(|running| running.machine.is_none())
+    }
+
     pub fn is_confirmed_since(&self, time: Micros) -> bool {
         self.running.as_ref().is_some_and(|running| running.confirmed_at >= time)
     }
 
     /// Whether its partner or a recorder has answered it since then, or its node has no witnesses.
     pub fn is_seconded_since(&self, time: Micros) -> bool {
-        self.running.as_ref().is_some_and(|it| it.seconded_at >= time || it.machine.witnesses().is_empty())
+        self.running.as_ref().is_some_and(|it| it.seconded_at >= time || it.machine().witnesses().is_empty())
     }
 
     pub fn goes_by_old_map(&self) -> bool {
@@ -133,7 +139,7 @@ impl Host {
             settings,
             records: Some(Records::default()),
             trail: None,
-            is_ahead: false,
+            cpu_used: Duration::ZERO,
             paused: false,
             is_disk_hung: false,
             resumed_at: 0,
@@ -148,7 +154,7 @@ impl Host {
     }
 
     pub fn running_machine(&self) -> Option<&Machine> {
-        self.running.as_ref().map(|running| &running.machine)
+        self.running.as_ref().map(Running::machine)
     }
 
     pub fn records(&self) -> &Records {
@@ -178,67 +184,6 @@ impl Host {
                 None => records.remove(&key),
             };
         }
-    }
-}
-
-/// The part of a turn that touches nothing but the host, and so may run on any thread.
-impl Host {
-    /// Returns what the machine gave out, if it was polled.
-    pub fn take_turn(&mut self, turn: Turn, cause: Cause) -> Option<Vec<Action>> {
-        let running = self.running.as_mut()?;
-        match cause {
-            Cause::Told { run, .. } | Cause::SyncEnds { run } if run != self.runs => return None,
-            Cause::Told { event, .. } => self.handle(turn, event),
-            Cause::SyncEnds { .. } if self.is_disk_hung => {
-                running.is_sync_overdue = true;
-                return None;
-            }
-            Cause::SyncEnds { .. } => {
-                running.unsynced.take().into_iter().for_each(|batch| self.write(batch));
-                self.handle(turn, MachineEvent::Node(Input::Synced));
-            }
-            Cause::Wake if running.wake_at != turn.now => return None,
-            Cause::Wake => running.wake_at = Micros::MAX,
-        }
-        self.poll(turn)
-    }
-
-    fn handle(&mut self, Turn { now, cost, trace }: Turn, event: MachineEvent) {
-        assert!(!self.is_ahead, "a host was told of something that came before its last turn");
-        let clock = self.clock(now);
-        let Some(running) = &mut self.running else { return };
-        if self.paused || running.turns.held.is_some() {
-            return running.backlog.push(event);
-        }
-        if let Some(trace) = trace {
-            trace.event(now, self.machine, &event);
-        }
-        if matches!(&event, MachineEvent::Message { from, .. } if from.machine == self.machine.partner()) {
-            (running.confirmed_at, running.seconded_at) = (now, now);
-        }
-        if matches!(&event, MachineEvent::Message { bytes, .. } if is_from_recorder(bytes)) {
-            running.seconded_at = now;
-        }
-        if matches!(event, MachineEvent::Rearrange(_)) {
-            running.has_old_map = self.has_old_map;
-        }
-        running.turns.charge(cost, now, || {
-            let nanos = event_nanos(self.machine.node, &event);
-            running.machine.handle(clock, event);
-            nanos
-        });
-    }
-
-    fn poll(&mut self, Turn { now, cost, .. }: Turn) -> Option<Vec<Action>> {
-        assert!(!self.is_ahead, "a host was polled before its last turn");
-        let clock = self.clock(now);
-        let running = self.running.as_mut().filter(|it| !self.paused && it.turns.held.is_none())?;
-        let mut actions = Vec::new();
-        running.turns.charge(cost, now, || {
-            running.machine.poll(clock, &mut actions);
-            actions.iter().map(action_nanos).sum()
-        });
-        Some(actions)
     }
 }
 
@@ -301,7 +246,7 @@ impl World {
             Ok(machine) => {
                 let (started, wake_at, backlog) = (self.now, self.now, Vec::new());
                 host.running = Some(Running {
-                    machine,
+                    machine: Some(Box::new(machine)),
                     incarnation: None,
                     is_alone: false,
                     has_old_map: host.has_old_map,
@@ -336,8 +281,11 @@ impl World {
     }
 
     pub(super) fn note_incarnation(&mut self, id: HostId) {
+        self.set_incarnation(id, self.hosts[id].running_machine().and_then(Machine::incarnation));
+    }
+
+    fn set_incarnation(&mut self, id: HostId, incarnation: Option<Incarnation>) {
         let Host { machine, is_spare, running: Some(running), .. } = &mut self.hosts[id] else { return };
-        let incarnation = running.machine.incarnation();
         if !*is_spare
             && std::mem::replace(&mut running.incarnation, incarnation) != incarnation
             && incarnation.is_some()
@@ -389,7 +337,7 @@ impl World {
         let Some(running) = host.running.take_if(|running| is_idle(running) && !host.paused) else {
             return self.agenda.add(self.now + MILLISECOND, Event::Exit(process));
         };
-        host.write(running.machine.stop());
+        host.write(running.machine.expect(IN_TURN).stop());
         self.stop(process.host, Crash::default());
         if !self.is_terminated(process.host) {
             self.start(process.host);
@@ -429,7 +377,7 @@ impl World {
     pub fn restart_replaced(&mut self) {
         for id in 0..self.hosts.len() {
             let Host { machine, paused, .. } = self.hosts[id];
-            let has_lost = |running: &Running| running.may_lose && running.machine.role() == Role::Replaced;
+            let has_lost = |running: &Running| running.may_lose && running.machine().role() == Role::Replaced;
             if !paused
                 && self.hosts[id].running.as_ref().is_some_and(has_lost)
                 && self.second_copy(machine.node).is_none()
@@ -483,20 +431,72 @@ impl World {
         if writes && !host.is_disk_hung && self.write_fails(id) {
             return;
         }
-        let (host, turn) = self.turn_of(id);
-        if let Some(actions) = host.take_turn(turn, cause) {
-            self.finish_turn(id, actions);
+        if let Some(turn) = self.begin_turn(id, self.now, cause) {
+            self.finish_turn(id, turn.take());
         }
     }
 
-    fn turn_of(&mut self, id: HostId) -> (&mut Host, Turn<'_>) {
-        (&mut self.hosts[id], Turn { now: self.now, cost: self.turn_cost, trace: self.trace.as_ref() })
+    /// Touches only that host, so `at` may be still to come.
+    pub(super) fn begin_turn(&mut self, id: HostId, at: Micros, cause: Cause) -> Option<Turn> {
+        let host = &mut self.hosts[id];
+        assert!(!host.is_in_turn(), "{IN_TURN}");
+        let running = host.running.as_mut()?;
+        let events = match cause {
+            Cause::Told { run, .. } | Cause::SyncEnds { run } if run != host.runs => return None,
+            Cause::Told { event, .. } => vec![event],
+            Cause::SyncEnds { .. } if host.is_disk_hung => {
+                running.is_sync_overdue = true;
+                return None;
+            }
+            Cause::SyncEnds { .. } => {
+                running.unsynced.take().into_iter().for_each(|batch| host.write(batch));
+                vec![MachineEvent::Node(Input::Synced)]
+            }
+            Cause::Wake if running.wake_at != at => return None,
+            Cause::Wake => {
+                running.wake_at = Micros::MAX;
+                Vec::new()
+            }
+        };
+        self.lend(id, at, events)
+    }
+
+    /// `None` if the events must wait in the backlog.
+    fn lend(&mut self, id: HostId, at: Micros, events: Vec<MachineEvent>) -> Option<Turn> {
+        let host = &mut self.hosts[id];
+        let clock = host.clock(at);
+        let running = host.running.as_mut()?;
+        if host.paused || running.turns.held.is_some() {
+            running.backlog.extend(events);
+            return None;
+        }
+        for event in &events {
+            if let Some(trace) = &self.trace {
+                trace.event(at, host.machine, event);
+            }
+            if matches!(event, MachineEvent::Message { from, .. } if from.machine == host.machine.partner()) {
+                (running.confirmed_at, running.seconded_at) = (at, at);
+            }
+            if matches!(event, MachineEvent::Message { bytes, .. } if is_from_recorder(bytes)) {
+                running.seconded_at = at;
+            }
+            if matches!(event, MachineEvent::Rearrange(_)) {
+                running.has_old_map = host.has_old_map;
+            }
+        }
+        let (machine, node) = (running.machine.take().expect(IN_TURN), host.machine.node);
+        Some(Turn { machine, node, events, clock, cost: self.turn_cost, measures_cpu: self.measures_cpu })
+    }
+
+    /// What the node's turns have really taken, on both its machines, while that was measured.
+    pub fn cpu_used(&self, node: NodeId) -> Duration {
+        self.hosts_of(node).map(|host| self.hosts[host].cpu_used).sum()
     }
 
     pub(super) fn resume(&mut self, id: HostId) {
         self.hosts[id].resumed_at = self.now;
         // A real process may well see its timers before its sockets.
-        self.poll(id);
+        self.poll(id, Vec::new());
         self.take_backlog(id);
     }
 
@@ -512,9 +512,7 @@ impl World {
     fn take_backlog(&mut self, id: HostId) {
         let Some(running) = &mut self.hosts[id].running else { return };
         let backlog = without_stale_connections(take(&mut running.backlog));
-        let (host, turn) = self.turn_of(id);
-        backlog.into_iter().for_each(|event| host.handle(turn, event));
-        self.poll(id);
+        self.poll(id, backlog);
     }
 
     pub(super) fn resume_sync(&mut self, id: HostId) {
@@ -523,28 +521,29 @@ impl World {
         }
     }
 
-    fn poll(&mut self, id: HostId) {
-        let (host, turn) = self.turn_of(id);
-        if let Some(actions) = host.poll(turn) {
-            self.finish_turn(id, actions);
+    fn poll(&mut self, id: HostId, events: Vec<MachineEvent>) {
+        if let Some(turn) = self.lend(id, self.now, events) {
+            self.finish_turn(id, turn.take());
         }
     }
 
     /// The part of a turn that touches the rest of the world.
-    pub(super) fn finish_turn(&mut self, id: HostId, mut actions: Vec<Action>) {
+    pub(super) fn finish_turn(&mut self, id: HostId, taken: Taken) {
+        let Taken { machine, mut actions, nanos, cpu, wake_at, is_alone, incarnation } = taken;
         let host = &mut self.hosts[id];
         let process = Process { node: host.machine.node, host: id, run: host.runs };
         let running = host.running.as_mut().expect("it has just been polled");
+        (running.machine, host.cpu_used) = (Some(machine), host.cpu_used + cpu);
+        running.turns.charge(self.now, nanos);
         if let Some(at) = running.turns.end(self.now, &mut actions) {
             self.agenda.add(at, Event::TurnEnds(process));
         }
         let wake_at =
-            running.machine.wake_at().saturating_add(running.started).max(self.now + SHORTEST_SLEEP);
+            wake_at.saturating_add(running.started).max(self.now + SHORTEST_SLEEP);
         if wake_at < running.wake_at {
             running.wake_at = wake_at;
             self.agenda.add(wake_at, Event::Turn(id, Cause::Wake));
         }
-        let is_alone = running.machine.is_alone();
         if is_alone || running.is_alone {
             running.confirmed_at = self.now;
         }
@@ -553,7 +552,7 @@ impl World {
             running.seconded_at = self.now;
             self.note_alone(id);
         }
-        self.note_incarnation(id);
+        self.set_incarnation(id, incarnation);
         self.note_contest(process.node, None);
         actions.into_iter().for_each(|action| self.act(process, action));
     }

@@ -3,6 +3,7 @@
 mod ahead;
 mod calls;
 mod device;
+mod engine;
 mod faults;
 mod flows;
 mod host;
@@ -17,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use keybraid_core::{
-    Action, Alarm, Config, Denied, Event as MachineEvent, Input, Limits, LinkEnds, Machine, MachineId,
+    Alarm, Config, Denied, Event as MachineEvent, Input, Limits, LinkEnds, Machine, MachineId,
     Micros, NodeId, RequestId, Served, Side, Topology,
 };
 use keybraid_model::Scenario;
@@ -29,7 +30,7 @@ pub use self::calls::{Answer, COLLECT_AT_BOTH_AFTER, Delivery, Request};
 pub use self::device::LinkKey;
 pub use self::faults::{Crash, Cut, DiskFate, Fault, FaultId, Noise, Partition};
 pub use self::host::Records;
-use self::host::{Cause, Host, Turn};
+use self::host::{Cause, Host};
 pub use self::machines::Which;
 pub use self::trace::Trace;
 pub use self::turns::TurnCost;
@@ -117,8 +118,8 @@ impl Process {
 
 enum Event {
     Turn(HostId, Cause),
-    /// A turn that the host has taken ahead of time, with what it gave out if it was polled.
-    Turned(HostId, Option<Vec<Action>>),
+    /// A turn that was begun ahead of its time. `None` if it gave the machine nothing to do.
+    Begun(HostId, Option<ahead::Early>),
     WakeFlow(flows::FlowId),
     TurnEnds(Process),
     AskOtherMachine(RequestId),
@@ -155,6 +156,8 @@ pub struct World {
     ahead: Ahead,
     pub sync_time: Micros,
     pub turn_cost: TurnCost,
+    /// For [`cpu_used`](Self::cpu_used).
+    pub measures_cpu: bool,
     pub trace: Option<Trace>,
 }
 
@@ -195,6 +198,7 @@ impl World {
             ahead: Ahead::default(),
             sync_time: DEFAULT_SYNC,
             turn_cost: TurnCost::default(),
+            measures_cpu: false,
             trace: None,
         };
         for line in &scenario.lines {
@@ -213,15 +217,19 @@ impl World {
     /// Runs until there is something to see, or else to `until`.
     pub fn run_until(&mut self, until: Micros) -> Option<Notice> {
         while self.notices.is_empty() {
-            self.run_ahead(until);
             let Some((at, event)) = self.agenda.take_due(until) else {
                 self.now = self.now.max(until);
                 break;
             };
             self.now = at;
+            self.leave_queue(&event);
             match event {
                 Event::Turn(host, cause) => self.take_turn(host, cause),
-                Event::Turned(host, actions) => self.catch_up_with(host, actions),
+                Event::Begun(host, Some(early)) => {
+                    let taken = self.catch_up_with(early);
+                    self.finish_turn(host, taken);
+                }
+                Event::Begun(_, None) => {}
                 Event::WakeFlow(id) => self.wake_flow(id),
                 Event::TurnEnds(process) => self.end_turn(process),
                 Event::AskOtherMachine(id) => self.ask_other_machine(id),
@@ -230,6 +238,7 @@ impl World {
                 Event::Begin(id, fault) => self.begin_planned(id, fault),
                 Event::End(id) => self.end(id),
             }
+            self.run_ahead();
         }
         self.notices.pop_front()
     }

@@ -197,7 +197,7 @@ impl World {
         self.network.connections.remove(&between(a.host, b.host));
         for (near, far) in [(a, b), (b, a)] {
             self.network.flows.remove(&(near.host, serial));
-            self.report_closed(0, near, self.hosts[far.host].machine);
+            self.report_closed(self.ahead.notice, near, self.hosts[far.host].machine);
         }
     }
 

@@ -1,6 +1,5 @@
 //! What a turn of the engine costs.
 
-use cpu_time::ThreadTime;
 use keybraid_core::{Action, Event, MILLISECOND, Micros, NodeId, Output};
 
 /// A machine that is less far behind than this acts at once.
@@ -39,20 +38,7 @@ impl Turns {
         })
     }
 
-    /// `work` returns its counted cost.
-    pub fn charge(&mut self, cost: TurnCost, now: Micros, work: impl FnOnce() -> usize) {
-        let nanos = match cost {
-            TurnCost::Free => {
-                work();
-                0
-            }
-            TurnCost::Counted => work() as u64,
-            TurnCost::Timed => {
-                let began = ThreadTime::now();
-                work();
-                began.elapsed().as_nanos() as u64
-            }
-        };
+    pub fn charge(&mut self, now: Micros, nanos: u64) {
         self.done_at_nanos = self.done_at_nanos.max(1000 * now) + nanos;
     }
 }

@@ -37,7 +37,7 @@ fn assert_same_on_any_threads(scenario: &Scenario, settings: Settings) {
     });
     for turns in counts {
         assert_eq!(turns.ahead + turns.in_order, alone.turns.in_order);
-        assert!(turns.ahead > turns.in_order && turns.ahead > turns.batches, "little ran at once: {turns:?}");
+        assert!(turns.ahead > turns.in_order && turns.overlapping > 0, "little ran at once: {turns:?}");
     }
 }
 
