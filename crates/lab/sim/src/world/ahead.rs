@@ -1,7 +1,7 @@
 //! Lets hosts take their next turns early, on other threads, without changing the run.
 //!
-//! Whatever a node or an application does takes at least [`LOCAL_DELAY`] to reach another node. So within that long from
-//! now, the first thing to happen at each node is already on the agenda. Those turns are begun at once. What they give
+//! Whatever a node or an application does takes at least [`LOCAL_DELAY`] to reach another node. So within that long of
+//! the next event, the first thing to happen at each node is already on the agenda. Those turns are begun at once. What they give
 //! out waits at their places on the agenda, so the network, the devices and all chance see the usual order.
 
 use std::mem::replace;
@@ -95,13 +95,14 @@ impl World {
         early.finish()
     }
 
-    /// Begins each turn that is now sure to be its node's next.
-    pub(super) fn run_ahead(&mut self) {
+    /// If the next event is due by `until`, begins each turn that is now sure to be its node's next.
+    pub(super) fn run_ahead(&mut self, until: Micros) {
+        let next = self.agenda.next_at();
         // A trace is printed during turns, and a write that fails begins a fault.
-        if self.now >= self.ahead.horizon || self.trace.is_some() || self.may_fail_a_write() {
+        if next >= self.ahead.horizon || next > until || self.trace.is_some() || self.may_fail_a_write() {
             return;
         }
-        self.preview();
+        self.preview(self.ahead.horizon.min(next + LOCAL_DELAY));
         while let Some(node) = self.ahead.changed.pop() {
             let Some(&(at, place)) = self.ahead.queues[node.index()].first() else { continue };
             if let Event::Turn(host, _) = self.agenda[place]
@@ -117,8 +118,7 @@ impl World {
         }
     }
 
-    fn preview(&mut self) {
-        let end = self.ahead.horizon.min(self.now + LOCAL_DELAY);
+    fn preview(&mut self, end: Micros) {
         while let Some((at, place)) = self.agenda.preview(self.ahead.barrier.unwrap_or(end)) {
             if self.agenda[place].may_touch_any_host() {
                 self.ahead.barrier = Some(at);

@@ -217,6 +217,7 @@ impl World {
     /// Runs until there is something to see, or else to `until`.
     pub fn run_until(&mut self, until: Micros) -> Option<Notice> {
         while self.notices.is_empty() {
+            self.run_ahead(until);
             let Some((at, event)) = self.agenda.take_due(until) else {
                 self.now = self.now.max(until);
                 break;
@@ -238,7 +239,6 @@ impl World {
                 Event::Begin(id, fault) => self.begin_planned(id, fault),
                 Event::End(id) => self.end(id),
             }
-            self.run_ahead();
         }
         self.notices.pop_front()
     }

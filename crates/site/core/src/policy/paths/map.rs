@@ -90,8 +90,6 @@ fn may_beat(topology: &Topology, ends: [NodeId; 2], to_beat: u32, penalty: impl 
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
     use proptest::prelude::*;
 
     use super::*;
@@ -104,16 +102,15 @@ mod tests {
         let blocks: [&dyn Fn(Hop) -> bool; 3] =
             [&|hop| hop.from == from, &|hop| hop.to == to, &|hop| [10, 30].map(|it| it * BLOCK + 27).contains(&hop.to.0)];
         for (is_blocked, cost) in blocks.into_iter().flat_map(|it| [(it, None), (it, Some(2.0))]) {
-            let (corridors, judged) = (Corridors::default(), Cell::new(0));
+            let corridors = Corridors::default();
             let map = Map { topology: &topology, corridors: Some((&corridors, 0)) };
-            cheapest(map, from, to, |_| Some(0.001)).unwrap();
+            let earlier = cheapest(map, from, to, |_| Some(0.001)).unwrap();
             let path = cheapest(map, from, to, |hop| {
-                judged.update(|it| it + 1);
+                let [near, far, source, destination] = [hop.from, hop.to, from, to].map(|it| topology.areas.of(it));
+                assert!(near != far || [source, destination].contains(&far) || earlier.contains(&hop.to), "{hop:?}");
                 if is_blocked(hop) { cost } else { Some(0.001) }
             });
             assert_eq!(path.is_some(), cost.is_some());
-            // A search of the whole map judges each link twice.
-            assert!(judged.get() < topology.links().len() / 2, "{judged:?}");
         }
     }
 
