@@ -48,7 +48,8 @@ impl<T> Agenda<T> {
         if self.next_at() > until {
             return None;
         }
-        let first = if self.order.peek() > self.previewed.peek() { &mut self.order } else { &mut self.previewed };
+        let first =
+            if self.order.peek() > self.previewed.peek() { &mut self.order } else { &mut self.previewed };
         let Reverse((at, _, place)) = first.pop()?;
         self.free.push(place);
         Some((at, self.items[place].take()?))

@@ -128,7 +128,11 @@ pub fn simulate(
     scenario.network.node_ids().filter(is_spared).for_each(|id| world.never_read_disk(id));
     let mut run = Runner {
         world,
-        observer: Observer::start(checker, Traffic::new(&scenario.network, settings.itemise_traffic), origin..end),
+        observer: Observer::start(
+            checker,
+            Traffic::new(&scenario.network, settings.itemise_traffic),
+            origin..end,
+        ),
         pairs: Pairs::new(scenario, origin, settings.idempotent),
         next_reading: origin,
     };
@@ -214,7 +218,9 @@ impl Runner {
     fn until(&mut self, until: Micros) {
         loop {
             match self.world.run_until(until.min(self.pairs.next_at()).min(self.next_reading)) {
-                Some(Notice::Answered(call, answer)) => self.pairs.answered(call, answer, &mut self.world, &mut self.observer),
+                Some(Notice::Answered(call, answer)) => {
+                    self.pairs.answered(call, answer, &mut self.world, &mut self.observer)
+                }
                 Some(notice) => self.observer.show(Seen::Notice(self.world.now(), notice)),
                 None if self.next_reading <= self.world.now() => {
                     self.world.flush_devices();

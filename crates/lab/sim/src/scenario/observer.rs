@@ -60,24 +60,20 @@ impl Observer {
 
 fn observe(checker: &mut Checker, traffic: &mut Traffic, run: &Range<Micros>, now: Micros, notice: Notice) {
     let at_s = seconds(now) - seconds(run.start);
-        match notice {
-            Notice::Sent { from, to, bytes } => {
-                checker.packet(at_s, from, to, &bytes);
-                if run.contains(&now) {
-                    traffic.count(from, &bytes);
-                }
+    match notice {
+        Notice::Sent { from, to, bytes } => {
+            checker.packet(at_s, from, to, &bytes);
+            if run.contains(&now) {
+                traffic.count(from, &bytes);
             }
-            Notice::Generated { link, bytes } if now <= run.end => checker.link_generated(at_s, link, bytes),
-            Notice::Dropped { link, bytes } => checker.link_dropped(at_s, link, bytes),
-            Notice::Drawn { link, key, diverged } => {
-                checker.link_key(link, key.id, key.bytes.expose(), diverged)
-            }
-            Notice::Alarm { node, alarm, raised: true } if now <= run.end => {
-                checker.alarm(at_s, node, alarm)
-            }
-            Notice::Misbehaved(node, what) => {
-                checker.violation(at_s, ViolationKind::Driver, format!("node {}: {what}", node.0));
-            }
-            _ => {}
         }
+        Notice::Generated { link, bytes } if now <= run.end => checker.link_generated(at_s, link, bytes),
+        Notice::Dropped { link, bytes } => checker.link_dropped(at_s, link, bytes),
+        Notice::Drawn { link, key, diverged } => checker.link_key(link, key.id, key.bytes.expose(), diverged),
+        Notice::Alarm { node, alarm, raised: true } if now <= run.end => checker.alarm(at_s, node, alarm),
+        Notice::Misbehaved(node, what) => {
+            checker.violation(at_s, ViolationKind::Driver, format!("node {}: {what}", node.0));
+        }
+        _ => {}
     }
+}

@@ -1,8 +1,8 @@
 //! Makes the calls of a scenario's applications, in virtual time.
 
 use foldhash::HashMap;
-use keybraid_check::script::{self, Call, Script, Step};
 use keybraid_check::Digest;
+use keybraid_check::script::{self, Call, Script, Step};
 use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, Micros, RequestId, Served};
 use keybraid_model::{Pair, Scenario};
 

@@ -89,7 +89,9 @@ impl Traffic {
     /// One row for each node: packets and bytes a second, then the bytes a second of each kind, then its CPU time.
     pub fn write_csv(&self, path: &Path) -> csv::Result<()> {
         let mut csv = csv::Writer::from_path(path)?;
-        csv.write_record(["node", "packets_per_s", "bytes_per_s"].iter().chain(&KINDS).chain(&["cpu_us_per_s"]))?;
+        csv.write_record(
+            ["node", "packets_per_s", "bytes_per_s"].iter().chain(&KINDS).chain(&["cpu_us_per_s"]),
+        )?;
         for node in &self.nodes {
             let by_kind = node.bytes_by_kind.map(|bytes| self.rate(bytes));
             csv.serialize((

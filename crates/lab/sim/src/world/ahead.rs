@@ -145,7 +145,11 @@ impl Event {
     fn may_touch_any_host(&self) -> bool {
         !matches!(
             self,
-            Self::Turn(..) | Self::Begun(..) | Self::TurnEnds(_) | Self::WakeFlow(_) | Self::AskOtherMachine(_)
+            Self::Turn(..)
+                | Self::Begun(..)
+                | Self::TurnEnds(_)
+                | Self::WakeFlow(_)
+                | Self::AskOtherMachine(_)
         )
     }
 }

@@ -538,8 +538,7 @@ impl World {
         if let Some(at) = running.turns.end(self.now, &mut actions) {
             self.agenda.add(at, Event::TurnEnds(process));
         }
-        let wake_at =
-            wake_at.saturating_add(running.started).max(self.now + SHORTEST_SLEEP);
+        let wake_at = wake_at.saturating_add(running.started).max(self.now + SHORTEST_SLEEP);
         if wake_at < running.wake_at {
             running.wake_at = wake_at;
             self.agenda.add(wake_at, Event::Turn(id, Cause::Wake));

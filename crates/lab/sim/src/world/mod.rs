@@ -18,8 +18,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use keybraid_core::{
-    Alarm, Config, Denied, Event as MachineEvent, Input, Limits, LinkEnds, Machine, MachineId,
-    Micros, NodeId, RequestId, Served, Side, Topology,
+    Alarm, Config, Denied, Event as MachineEvent, Input, Limits, LinkEnds, Machine, MachineId, Micros,
+    NodeId, RequestId, Served, Side, Topology,
 };
 use keybraid_model::Scenario;
 use rand::SeedableRng;

@@ -97,7 +97,8 @@ impl Notes {
         let carries = |it: &Known| it.gossip.is_usable() && !topology.areas.is_backbone(it.gossip.ends);
         let (mut reached, mut frontier) = (HashSet::from_iter([self.me]), vec![self.me]);
         while let Some(node) = frontier.pop() {
-            let open = topology.neighbours(node).iter().filter(|(_, link)| self.get(*link).is_some_and(carries));
+            let open =
+                topology.neighbours(node).iter().filter(|(_, link)| self.get(*link).is_some_and(carries));
             frontier.extend(open.map(|(next, _)| *next).filter(|next| reached.insert(*next)));
         }
         reached

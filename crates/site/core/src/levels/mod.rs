@@ -79,8 +79,9 @@ impl Levels {
     /// `None` if the link cannot be used.
     pub fn quote(&self, link: usize, now: Micros) -> Option<Quote<'_>> {
         let heard = self.heard(link);
-        (heard.is_none_or(Gossip::is_usable) && self.links.get(link).is_none_or(|it| now >= it.seen_down_until))
-            .then(|| self.last_word(link, heard, now))
+        (heard.is_none_or(Gossip::is_usable)
+            && self.links.get(link).is_none_or(|it| now >= it.seen_down_until))
+        .then(|| self.last_word(link, heard, now))
     }
 
     /// Whether it has just gone down or come up, so that its lack of key may be over in a moment.
@@ -219,7 +220,8 @@ impl Levels {
 
     fn sight(&mut self, link: usize, level: u32, now: Micros) {
         let known = self.known(link);
-        (known.sighting, known.setback) = (Some(Sighting { level, until: now + SIGHTING_LASTS, as_of: now }), None);
+        (known.sighting, known.setback) =
+            (Some(Sighting { level, until: now + SIGHTING_LASTS, as_of: now }), None);
     }
 
     fn known(&mut self, link: usize) -> &mut Known {

@@ -122,4 +122,3 @@ fn explore(
     }
     None
 }
-

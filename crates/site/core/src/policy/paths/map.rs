@@ -57,7 +57,12 @@ struct Flood {
 /// Whether some path would have a lower penalty, if the areas between the two ends were free to cross.
 ///
 /// It spreads from both ends by turns, so it stops as soon as the smaller side of an obstacle has been seen.
-fn may_beat(topology: &Topology, ends: [NodeId; 2], to_beat: u32, penalty: impl Fn(Hop) -> Option<u32>) -> bool {
+fn may_beat(
+    topology: &Topology,
+    ends: [NodeId; 2],
+    to_beat: u32,
+    penalty: impl Fn(Hop) -> Option<u32>,
+) -> bool {
     let (areas, end_areas) = (&topology.areas, ends.map(|end| topology.areas.of(end)));
     let between = |node| Some(areas.of(node)).filter(|area| !end_areas.contains(area));
     let [mut this, mut other] = ends.map(|end| Flood {
@@ -99,15 +104,20 @@ mod tests {
     #[test]
     fn an_obstacle_at_either_end_or_across_the_trunks_brings_no_search_of_other_cities() {
         let (topology, from, to) = (ring_of_cities(40), NodeId(6), NodeId(20 * BLOCK + 7));
-        let blocks: [&dyn Fn(Hop) -> bool; 3] =
-            [&|hop| hop.from == from, &|hop| hop.to == to, &|hop| [10, 30].map(|it| it * BLOCK + 27).contains(&hop.to.0)];
+        let blocks: [&dyn Fn(Hop) -> bool; 3] = [&|hop| hop.from == from, &|hop| hop.to == to, &|hop| {
+            [10, 30].map(|it| it * BLOCK + 27).contains(&hop.to.0)
+        }];
         for (is_blocked, cost) in blocks.into_iter().flat_map(|it| [(it, None), (it, Some(2.0))]) {
             let corridors = Corridors::default();
             let map = Map { topology: &topology, corridors: Some((&corridors, 0)) };
             let earlier = cheapest(map, from, to, |_| Some(0.001)).unwrap();
             let path = cheapest(map, from, to, |hop| {
-                let [near, far, source, destination] = [hop.from, hop.to, from, to].map(|it| topology.areas.of(it));
-                assert!(near != far || [source, destination].contains(&far) || earlier.contains(&hop.to), "{hop:?}");
+                let [near, far, source, destination] =
+                    [hop.from, hop.to, from, to].map(|it| topology.areas.of(it));
+                assert!(
+                    near != far || [source, destination].contains(&far) || earlier.contains(&hop.to),
+                    "{hop:?}"
+                );
                 if is_blocked(hop) { cost } else { Some(0.001) }
             });
             assert_eq!(path.is_some(), cost.is_some());

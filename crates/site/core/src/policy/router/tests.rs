@@ -115,10 +115,7 @@ fn routes_to_one_city_keep_to_the_first_ones_relays_for_a_while() {
     let mut source = Source::new();
     assert!(!source.is_in_corridor(FAR, BLOCK));
     let first = source.route(FAR, &[]).unwrap();
-    assert_eq!(
-        [BLOCK, BLOCK + 25].map(|node| source.is_in_corridor(FAR + 1, node)),
-        [true, false]
-    );
+    assert_eq!([BLOCK, BLOCK + 25].map(|node| source.is_in_corridor(FAR + 1, node)), [true, false]);
 
     // A search of the whole map would now go round this link in the second city.
     let place = first.first.iter().position(|node| node.0 == BLOCK).unwrap();
