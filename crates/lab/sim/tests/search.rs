@@ -168,7 +168,9 @@ fn a_hundred_seeds_with_areas_break_no_promise() {
     // This is the trial of `LINE_SEEDS + 64`, and all its links fall in one area.
     let behind_backlog = summary.failures.remove(&(AREA_SEEDS + 64)).unwrap_or_default();
     assert!(behind_backlog.iter().all(|it| it.detail.ends_with("pair 1 gets no keys")), "{behind_backlog:?}");
-    keybraid_bugs::timing_bug("P140", "starved by a backlog", || assert!(behind_backlog.is_empty(), "starved by a backlog"));
+    keybraid_bugs::timing_bug("P140", "starved by a backlog", || {
+        assert!(behind_backlog.is_empty(), "starved by a backlog")
+    });
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
