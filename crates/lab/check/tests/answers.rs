@@ -17,7 +17,6 @@ const AT_10_S: Exchange = Exchange {
     has_token: false,
     collected_s: None,
     went_with_disks: true,
-    went_with_recorder: false,
 };
 
 fn crash(node: NodeId, at_s: f64, loses_from_s: f64) -> Crash {

@@ -28,6 +28,10 @@ pub(crate) enum Fate {
 pub(crate) struct Facts {
     /// `None` while no recorder is to be sent them.
     unsent: Option<BTreeMap<RecordKey, Option<Vec<u8>>>>,
+    /// What this recorder has been sent once more than it changed. Retries must not fill its line with the same again.
+    repeated: BTreeMap<RecordKey, Option<Vec<u8>>>,
+    /// Set it while telling facts that may not have changed.
+    pub is_repeating: bool,
     drawn: Ticket,
     stored: Ticket,
     lost: Ticket,
@@ -37,8 +41,14 @@ pub(crate) struct Facts {
 impl Facts {
     /// No value deletes it.
     pub fn change(&mut self, change: impl FnOnce() -> (RecordKey, Option<Vec<u8>>)) {
-        if let Some(unsent) = &mut self.unsent {
-            unsent.extend([change()]);
+        let Some(unsent) = &mut self.unsent else { return };
+        let (name, value) = change();
+        if self.repeated.get(&name) != Some(&value) {
+            match self.is_repeating {
+                true => self.repeated.insert(name.clone(), value.clone()),
+                false => self.repeated.remove(&name),
+            };
+            unsent.insert(name, value);
         }
     }
 
@@ -71,7 +81,7 @@ impl Facts {
 
     /// A session with a recorder has begun, or the last has ended.
     pub fn set_recorded(&mut self, is_recorded: bool) {
-        self.unsent = is_recorded.then(BTreeMap::new);
+        (self.unsent, self.repeated) = (is_recorded.then(BTreeMap::new), BTreeMap::new());
         if is_recorded {
             self.lost = self.drawn;
         }

@@ -33,8 +33,6 @@ pub struct Exchange {
     pub has_token: bool,
     /// For all that the driver has seen, one of the keys went with lost disks, and no node erased it.
     pub went_with_disks: bool,
-    /// It saw a wrapped key go with its node's disk, and the last copy of its deed with a recorder's.
-    pub went_with_recorder: bool,
 }
 
 impl Safety {
@@ -206,9 +204,7 @@ impl Safety {
 
     /// Why these acknowledged keys may never be collected.
     pub fn excuse(&self, now_s: f64, exchange: &Exchange) -> Option<Excuse> {
-        if exchange.went_with_disks && self.lost_both_copies(exchange)
-            || exchange.went_with_recorder && !self.is_within_budget
-        {
+        if exchange.went_with_disks && self.lost_both_copies(exchange) {
             Some(Excuse::LostWithBothDisks)
         } else if now_s >= self.may_expire_s(exchange) {
             Some(Excuse::Expired)
@@ -223,7 +219,6 @@ impl Safety {
             true => Vec::from_iter(self.pads(id).iter().map(|(stock, _)| stock.destination)),
             false => vec![ends.1],
         };
-        others.extend(self.recorder(id).filter(|_| ends.0 == ends.1 && !self.pads(id).is_empty()));
         if ends.0 == ends.1 && self.outages.standbys.contains(&ends.0) {
             others.push(ends.0);
         }
@@ -250,7 +245,6 @@ impl Safety {
             is_unconfirmed: false,
             has_token: false,
             went_with_disks: true,
-            went_with_recorder: false,
         };
         let held_up = self.outages.holds_up_key(ends, at_s, end_s).then_some(Excuse::HeldUp);
         // A slave goes on asking, so a key expires only if it could never be had.

@@ -457,7 +457,7 @@ impl Clients {
         let ends = order.ends.expect("it has been asked for");
         order.watches = ids
             .iter()
-            .map(|id| Watch::new(ends, *id, lab.safety.pads(*id), lab.safety.recorder(*id)))
+            .map(|id| Watch::new(ends, *id, lab.safety.pads(*id)))
             .collect();
         order.ids = ids;
         order.look_at_disks(&lab.world, None);

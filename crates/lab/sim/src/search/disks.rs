@@ -5,12 +5,14 @@ use keybraid_core::{KeyId, MachineId, NodeId, Role, Secret};
 
 use crate::world::{Records, Which, World};
 
-/// The places among the kinds of record of a reserve, one key, a page of 64, a deed and what a recorder keeps, which are part of the stored format.
+/// The places among the kinds of record of a reserve, one key, a page of 64, a deed, what a recorder keeps and a deposit,
+/// which are part of the stored format.
 pub(super) const RESERVE_RECORD: u8 = 3;
 const KEY_RECORD: u8 = 5;
 pub(super) const PAGE_RECORD: u8 = 11;
 const DEED_RECORD: u8 = 19;
 const RECORDED_RECORD: u8 = 20;
+const DEPOSIT_RECORD: u8 = 24;
 
 /// The master's node and the slave's.
 type Ends = (NodeId, NodeId);
@@ -19,38 +21,34 @@ type Ends = (NodeId, NodeId);
 #[derive(Clone)]
 pub(super) struct Watch {
     key: Sighting,
-    /// Its pads and its deed, which together can stand in for it.
+    /// Its pads, which with its deed can stand in for it.
     parts: Vec<Sighting>,
+    /// The keepers that had its deed at the last look.
+    deposited_at: Vec<NodeId>,
+    /// The last of them lost its disk, and did not erase it.
+    lost_deposits: bool,
+    /// And then it was on no other disk either.
+    lost_deed: bool,
 }
 
-/// What has been seen of a key, or of a pad or deed of one, on the disks of its two nodes.
+/// What has been seen of a key, or of a pad of one, on the disks of its two nodes.
 #[derive(Clone, Copy)]
 struct Sighting {
     ends: Ends,
     id: KeyId,
-    /// It is the key's deed that is looked for, and the second node is its recorder.
-    is_deed: bool,
     /// Whether each end's disk had it at the last look, and its second copy's too, since either may be thrown away.
     held: [bool; 2],
     /// At some moment it was on neither, although no node had erased it.
     went_with_disks: bool,
     /// A node removed it from a disk that nothing had replaced.
     was_erased: bool,
-    /// The second node had it, and then got a disk without it.
-    left_second_with_disk: bool,
 }
 
 impl Watch {
-    pub fn new(ends: Ends, id: KeyId, pads: &[Place], recorder: Option<NodeId>) -> Self {
-        let (is_deed, held, went_with_disks, was_erased, left_second_with_disk) = Default::default();
-        let key = Sighting { ends, id, is_deed, held, went_with_disks, was_erased, left_second_with_disk };
+    pub fn new(ends: Ends, id: KeyId, pads: &[Place]) -> Self {
+        let key = Sighting { ends, id, held: [false; 2], went_with_disks: false, was_erased: false };
         let pad = |&(stock, id): &Place| Sighting { ends: (ends.0, stock.destination), id, ..key };
-        let deed = recorder.filter(|_| !pads.is_empty()).map(|recorder| Sighting {
-            ends: (ends.0, recorder),
-            is_deed: true,
-            ..key
-        });
-        Self { key, parts: pads.iter().map(pad).chain(deed).collect() }
+        Self { key, parts: pads.iter().map(pad).collect(), deposited_at: Vec::new(), lost_deposits: false, lost_deed: false }
     }
 
     /// `struck` has just stopped or started, and may have another disk.
@@ -64,46 +62,35 @@ impl Watch {
             self.parts.clear();
         }
         [&mut self.key].into_iter().chain(&mut self.parts).for_each(|seen| seen.look(world, struck));
+        self.look_for_deed(world, struck);
+    }
+
+    fn look_for_deed(&mut self, world: &World, struck: Option<NodeId>) {
+        let has = |node, name: &Vec<u8>| world.machines_of(node).any(|it| world.machine_disk(it).contains_key(name));
+        let is_deposited = |pad: &&Sighting| has(pad.ends.1, &encode((DEPOSIT_RECORD, stock_of(pad.ends, pad.id), pad.id)));
+        let keepers = self.parts.iter().filter(is_deposited).map(|pad| pad.ends.1).collect();
+        let last = std::mem::replace(&mut self.deposited_at, keepers);
+        self.lost_deposits = self.deposited_at.is_empty() && (self.lost_deposits || struck.is_some_and(|it| last == [it]));
+        let Sighting { ends, id, .. } = self.key;
+        let deed = (DEED_RECORD, stock_of(ends, id), id.untagged());
+        self.lost_deed |= self.lost_deposits
+            && self.key.went_with_disks
+            && !has(ends.0, &encode(deed))
+            && !world.node_ids().any(|node| has(node, &encode((RECORDED_RECORD, ends.0, deed))));
     }
 
     pub fn went_with_disks(&self) -> bool {
         self.key.went_with_disks
-            && (self.parts.is_empty() || self.parts.iter().any(|part| part.went_with_disks))
-    }
-
-    /// The same, and its deed was last on a recorder's disk that was lost. That need not be its first recorder.
-    pub fn went_with_recorder(&self) -> bool {
-        self.key.went_with_disks
-            && self
-                .parts
-                .iter()
-                .any(|part| part.is_deed && part.went_with_disks && part.left_second_with_disk)
+            && (self.parts.is_empty() || self.lost_deed || self.parts.iter().any(|part| part.went_with_disks))
     }
 }
 
 impl Sighting {
     fn look(&mut self, world: &World, struck: Option<NodeId>) {
-        let Self { ends, id, is_deed, .. } = *self;
-        let is_on = |disk: &Records| {
-            if !is_deed {
-                return entry_on(disk, ends, id).flatten().is_some();
-            }
-            let own = (ends.0, ends.0);
-            let name = (DEED_RECORD, stock_of(own, id), id.untagged());
-            own_record(disk, own, id).is_some()
-                || [encode(name), encode((RECORDED_RECORD, ends.0, name))]
-                    .iter()
-                    .any(|it| disk.contains_key(it))
-        };
-        // A recorder erases the deed once its successor has it.
-        let has_it =
-            |node: &NodeId| world.machines_of(*node).any(|machine| is_on(world.machine_disk(machine)));
-        let others = (0..world.topology().node_slots() as u16).map(NodeId).filter(|node| *node != ends.0);
-        if is_deed && let Some(recorder) = [ends.1].into_iter().chain(others).find(has_it) {
-            self.ends.1 = recorder;
-        }
-        let (mut is_anywhere, second_held) = (false, self.held[1]);
-        for (node, held) in [ends.0, self.ends.1].into_iter().zip(&mut self.held) {
+        let Self { ends, id, .. } = *self;
+        let is_on = |disk: &Records| entry_on(disk, ends, id).flatten().is_some();
+        let mut is_anywhere = false;
+        for (node, held) in [ends.0, ends.1].into_iter().zip(&mut self.held) {
             let copy_holds = world.second_copys_disk(node).map(is_on);
             let (active, is_running) = (world.resolve(node, Which::Active), is_running(world, node));
             let mut disks = world.machines_of(node).filter(|machine| *machine == active || !is_running);
@@ -113,10 +100,6 @@ impl Sighting {
             // The copy that stops counts as a lost disk: nothing on it can reach another node.
             let has_stopped = world.second_copy(node).is_some_and(|copy| copy.role() == Role::Replaced);
             is_anywhere |= holds || copy_holds == Some(true) && !has_stopped;
-        }
-        if second_held {
-            self.left_second_with_disk = !self.held[1]
-                && world.machines_of(self.ends.1).any(|it| world.has_lost_disk_since(it, world.now()));
         }
         self.went_with_disks |= !is_anywhere && !self.was_erased;
     }

@@ -63,7 +63,6 @@ impl Order {
             is_unconfirmed: self.is_unconfirmed || self.has_travelled,
             has_token: self.token.is_some(),
             went_with_disks: self.watches.iter().any(Watch::went_with_disks),
-            went_with_recorder: self.watches.iter().any(Watch::went_with_recorder),
         }
     }
 }

@@ -43,6 +43,45 @@ fn misses_in(net: &mut Net, time: Micros, pair: &Pair) -> u32 {
     misses
 }
 
+#[test]
+fn a_lone_node_keeps_its_recorder_when_every_line_is_long_and_lossy() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(SECOND, &pair);
+    lay(&mut net, Place::Everywhere, 60.0, None, 0.05);
+    let mut recorders = Vec::from_iter((0..200).map(|call| {
+        _ = net.ask(&pair.clone().with(|it| (it.count, it.key_bytes, it.retry) = (128, 2, Some([call; 16]))));
+        net.wait(50 * MILLISECOND);
+        net.recorder(A)
+    }));
+    recorders.dedup();
+    assert!(recorders.len() <= 6, "it has five to try: {recorders:?}");
+}
+
+#[test]
+fn retries_do_not_send_the_recorder_the_same_deeds_again_and_again() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(5 * SECOND, &pair);
+    let pair = pair.with(|it| (it.count, it.retry) = (20, Some([1; 16])));
+    net.sent.clear();
+    let id = (0..10).map(|_| net.ask(&pair).unwrap().keys[0].0.untagged()).max().unwrap();
+    let sent = net.sent.iter().flat_map(|it| it.packet.deeds()).filter(|((_, it), _)| *it == id).count();
+    assert_eq!(sent, 2);
+}
+
+#[test]
+fn a_holder_that_answers_from_far_away_keeps_its_node_against_a_copy() {
+    let mut net = Net::warm();
+    lay(&mut net, Place::Everywhere, 150.0, None, 0.05);
+    net.wait(30 * SECOND);
+    for _ in 0..50 {
+        let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: false });
+        net.wait(3 * SECOND);
+        assert_eq!(net.world().machine(A.into()).unwrap().role(), Role::Active);
+        net.end(copy);
+        net.wait(SECOND);
+    }
+}
+
 /// Leaves 12,800 keys in both ledgers. Half have been read under tokens, and the rest are returned.
 fn fill_ledgers(net: &mut Net) -> Vec<(Pair, Served)> {
     let mut waiting = Vec::new();

@@ -99,8 +99,12 @@ impl Recorder {
         let Some(session) = &self.session else { return true };
         let machine = session.recorder.machine;
         let sync_time = disk.sync_time(port.time());
+        // If every other has failed lately too, the lines are to blame, and a new copy would only add to their load.
+        let is_shunned = |it| self.shunned_until.get(&it).is_some_and(|until| port.time() < *until);
+        let has_better = election.candidates(port.time()).any(|(it, _)| it != session.recorder && !is_shunned(it));
+        let round_trips = if has_better { 2 } else { 10 };
         let mut has_waited = |since: Option<Micros>, time: Micros| {
-            let time = port.patience(time) + 2 * election.round_trip(machine);
+            let time = port.patience(time) + round_trips * election.round_trip(machine);
             since.is_some_and(|since| port.has_waited_until(since + time))
         };
         // Its sync may have queued behind another, on a disk that is as slow as this one.

@@ -87,7 +87,9 @@ impl Stocks {
 
     /// Has the second member store these keys' facts, which it may not have been sent.
     pub fn tell_facts_again(&mut self, env: &mut Env, ids: impl IntoIterator<Item = KeyId>) -> Ticket {
+        env.journal.facts.is_repeating = true;
         self.common.ledger.tell_deeds_of(env, ids);
+        env.journal.facts.is_repeating = false;
         env.journal.hurry();
         env.journal.facts.draw_ticket()
     }
