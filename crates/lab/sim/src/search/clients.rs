@@ -455,10 +455,7 @@ impl Clients {
     fn watch(&mut self, index: usize, ids: Vec<KeyId>, lab: &Lab) {
         let order = &mut self.orders[index];
         let ends = order.ends.expect("it has been asked for");
-        order.watches = ids
-            .iter()
-            .map(|id| Watch::new(ends, *id, lab.safety.pads(*id)))
-            .collect();
+        order.watches = ids.iter().map(|id| Watch::new(ends, *id, lab.safety.pads(*id))).collect();
         order.ids = ids;
         order.look_at_disks(&lab.world, None);
         self.watched.push(index);

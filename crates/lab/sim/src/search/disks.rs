@@ -48,7 +48,13 @@ impl Watch {
     pub fn new(ends: Ends, id: KeyId, pads: &[Place]) -> Self {
         let key = Sighting { ends, id, held: [false; 2], went_with_disks: false, was_erased: false };
         let pad = |&(stock, id): &Place| Sighting { ends: (ends.0, stock.destination), id, ..key };
-        Self { key, parts: pads.iter().map(pad).collect(), deposited_at: Vec::new(), lost_deposits: false, lost_deed: false }
+        Self {
+            key,
+            parts: pads.iter().map(pad).collect(),
+            deposited_at: Vec::new(),
+            lost_deposits: false,
+            lost_deed: false,
+        }
     }
 
     /// `struck` has just stopped or started, and may have another disk.
@@ -66,11 +72,15 @@ impl Watch {
     }
 
     fn look_for_deed(&mut self, world: &World, struck: Option<NodeId>) {
-        let has = |node, name: &Vec<u8>| world.machines_of(node).any(|it| world.machine_disk(it).contains_key(name));
-        let is_deposited = |pad: &&Sighting| has(pad.ends.1, &encode((DEPOSIT_RECORD, stock_of(pad.ends, pad.id), pad.id)));
+        let has = |node, name: &Vec<u8>| {
+            world.machines_of(node).any(|it| world.machine_disk(it).contains_key(name))
+        };
+        let is_deposited =
+            |pad: &&Sighting| has(pad.ends.1, &encode((DEPOSIT_RECORD, stock_of(pad.ends, pad.id), pad.id)));
         let keepers = self.parts.iter().filter(is_deposited).map(|pad| pad.ends.1).collect();
         let last = std::mem::replace(&mut self.deposited_at, keepers);
-        self.lost_deposits = self.deposited_at.is_empty() && (self.lost_deposits || struck.is_some_and(|it| last == [it]));
+        self.lost_deposits =
+            self.deposited_at.is_empty() && (self.lost_deposits || struck.is_some_and(|it| last == [it]));
         let Sighting { ends, id, .. } = self.key;
         let deed = (DEED_RECORD, stock_of(ends, id), id.untagged());
         self.lost_deed |= self.lost_deposits

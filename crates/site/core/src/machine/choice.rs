@@ -101,7 +101,8 @@ impl Recorder {
         let sync_time = disk.sync_time(port.time());
         // If every other has failed lately too, the lines are to blame, and a new copy would only add to their load.
         let is_shunned = |it| self.shunned_until.get(&it).is_some_and(|until| port.time() < *until);
-        let has_better = election.candidates(port.time()).any(|(it, _)| it != session.recorder && !is_shunned(it));
+        let has_better =
+            election.candidates(port.time()).any(|(it, _)| it != session.recorder && !is_shunned(it));
         let round_trips = if has_better { 2 } else { 10 };
         let mut has_waited = |since: Option<Micros>, time: Micros| {
             let time = port.patience(time) + round_trips * election.round_trip(machine);

@@ -206,7 +206,14 @@ impl Directory {
     }
 
     /// Returns whether messages now go to another process, which may have missed earlier ones.
-    pub fn on_here(&mut self, port: &mut Port, from: Line, said: Incarnation, answers: u64, usual_trip: Micros) -> bool {
+    pub fn on_here(
+        &mut self,
+        port: &mut Port,
+        from: Line,
+        said: Incarnation,
+        answers: u64,
+        usual_trip: Micros,
+    ) -> bool {
         let peer = self.peers.entry(from.machine.node).or_default();
         // A connection has one process, so one of two names is a replay. Only asking again shows which.
         if let Some(at) =
@@ -228,7 +235,9 @@ impl Directory {
         // An answer to an earlier challenge may be from before this one started.
         let is_new = peer.rival.replace(sender).is_none_or(|rival| !rival.is_same(&sender));
         if is_new || peer.answer_due.is_none() {
-            let patience = (2 * peer.round_trip.take().unwrap_or(0)).max(3 * usual_trip).clamp(ANSWER_WITHIN, 4 * ANSWER_WITHIN);
+            let patience = (2 * peer.round_trip.take().unwrap_or(0))
+                .max(3 * usual_trip)
+                .clamp(ANSWER_WITHIN, 4 * ANSWER_WITHIN);
             (peer.answer_due, peer.challenge) = (Some(port.time() + patience), port.random());
             (peer.challenged_at, peer.next_challenge) = (port.time(), 0);
             self.watched.insert(from.machine.node);

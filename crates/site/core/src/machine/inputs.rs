@@ -133,7 +133,8 @@ impl Machine {
                 directory.on_copy_waiting(port, from, incarnation)
             }
             Some(Ok(MachineMessage::Here { incarnation, answers, .. })) => {
-                let is_new = directory.on_here(port, from, incarnation, answers, election.round_trip(from.machine));
+                let is_new =
+                    directory.on_here(port, from, incarnation, answers, election.round_trip(from.machine));
                 for bytes in directory.take_deferred(port.time(), from) {
                     self.on_message(from, bytes);
                 }
