@@ -415,6 +415,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S200](S200.md): the small example did not come back from a blackout with one relay missing
 - [S250](S250.md): neither of two copies stopped, after a replayed announcement
 - [S251](S251.md): a proposal that was never chosen held up a move
+- [S252](S252.md): a lone node on long, lossy lines replaced its recorder without end
+- [S253](S253.md): a copy stopped a healthy node whose witnesses were far
 - [S320](S320.md): the history could take the room that the store needs
 
 ## Not served in 200 ms, or not refused at once
