@@ -1,5 +1,7 @@
 # P16: young links that burst refused more than they did
 
+**Known issue.** Young links whose bursts are 20 s apart, with 7% to spare, refuse up to 0.16% of rekeys. That is up to three times as many as in release 0.2.0.
+
 **Found by** a model testing supply.
 
 **How it showed.** Links made 7% more than was asked for, in bursts 20 s apart, after a head start of one burst. `9f647e8` refused two to three times as many rekeys as `7c3bf81`.
@@ -22,3 +24,17 @@ Stopping only at links that ration still took bulk's worst share in a rush from 
 **What is left.** Young links that burst still refuse under 0.1% here, and more on a dozen nodes, where there are few ways around. [Routing](../../docs/routing.md#limits) asks for a longer head start.
 
 **Test.** `a_link_that_waits_for_its_next_burst_is_gone_around` in `scenarios/thin_supply.rs`.
+
+## Open again
+
+| Refused in 200 s | Release 0.2.0 | `acebed48` | With `credit_s` at 10, not 6 | At 12 |
+|---|---|---|---|---|
+| Hub | 299 | 338 | | |
+| Grid | 450 | 941 | 463 | 433 |
+| Cities | 155 | 447 | 398 | 235 |
+
+The cause was not traced. The grid got no better with 0.2.0's `dry_s` and `aim_power` (941), `first_softness_s` at 2 (1,050), `horizon_s` at 3 or 100 (1,588 and 1,301), or `credit_detour` at 3 (1,100).
+
+**Fix to try.** More credit. At 10, two new seeds went from 223 and 445 to 220 and 251, and one overload at 0.85 was unchanged. An overload with long bursts, where credit costs most, has yet to be measured.
+
+**Test.** `and_as_well_as_in_the_last_release`, beside the first, is expected to fail.

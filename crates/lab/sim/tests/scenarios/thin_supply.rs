@@ -31,3 +31,13 @@ fn a_link_that_waits_for_its_next_burst_is_gone_around() {
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
     assert!(report.violations.is_empty() && report.rekeys.refused < report.rekeys.asked / 200, "{report}");
 }
+
+/// Release 0.2.0 refused 143, and this allows a quarter more.
+#[test]
+fn and_as_well_as_in_the_last_release() {
+    let recipe =
+        Recipe { seed: 77, supply: 1.07, head_start_s: 20.0, duration_s: 200.0, ..Recipe::new(Shape::Grid) };
+    let scenario = Scenario { burst_s: 20.0, duration_s: 45.0, ..recipe.generate().unwrap() };
+    let refused = simulate(&scenario, Settings::default(), |_| {}).unwrap().report.rekeys.refused;
+    keybraid_bugs::open_bug("P16", "rekeys were refused", || assert!(refused <= 178, "{refused} rekeys were refused"));
+}
