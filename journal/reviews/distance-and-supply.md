@@ -25,11 +25,11 @@ After the fixes, two more runs with 7,742 keys found nothing.
 | Case | Result |
 |---|---|
 | 150 ms, four crashes with standbys, a dead relay and a cut trunk | 4 of 1,760 warm far rekeys were refused: three rightly as `shortage`, and one as `warming_up`. Those were shielded, and the relay was dead. |
-| 60 ms, the same without standbys, and the kernel dropping 1% | No warm rekey missed, but for those excused. Two of those said `overloaded`, which was not traced. |
+| 60 ms, the same without standbys, and the kernel dropping 1% | No warm rekey missed, but for those excused. Two of those said `overloaded`. That was not traced, and a far node that falls silent in virtual time does not show it. |
 | Pairs that ask every two minutes, through lost disks (simulated) | None missed. One that asks every ten minutes was refused once, without standbys. |
 | A named peer, or `status` a second earlier | Served in 4 ms. Another size or number takes a round trip, or gets `warming_up`. |
 | The far node is dead or cut off | Keys for up to 3 s, and then `peer_unreachable` |
-| A shortage at 150 ms, after the fixes, with a crash at each end | Slow pairs got 88 of 90. 193 of 18,090 missed, nearly all in a cold start that was short of CPU. Four got `catching_up` with no fault, which was not traced. |
+| A shortage at 150 ms, after the fixes, with a crash at each end | Slow pairs got 88 of 90. 193 of 18,090 missed, nearly all in a cold start that was short of CPU. Four got `catching_up` with no fault, probably by [W270](../bugs/W270.md). |
 | Bulk after a rush, at 90% load | Served again after 5 s on real processes, and 6 to 9 s simulated |
 | Every node restarts at once | No miss within one region. At 150 ms, 9 of 7,700 on real processes and 72 of 8,800 simulated. |
 | Modest pairs in a shortage, on smooth links (simulated) | 98.6% in a greedy stock, 99.8% in their own, 91% with keys of 2,048 bits. All that asked every 50 s were served. |

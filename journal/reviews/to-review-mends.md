@@ -8,3 +8,4 @@
 | The scripts of [K182](../bugs/K182.md) and [K183](../bugs/K183.md) | They became steps of both tours. They allow 10 s in place of 25, and no packet either way. |
 | `processes/tunnel.rs` | Its agents, which have a mock `wg` and no namespace, set `firewall = false` |
 | `seeded.rs` | The model answers `IsStalled`, and a load ends a session only if it starts one |
+| `keys_bound_ahead_are_issued_for_only_three_seconds_of_silence` | With a standby it demanded `catching_up` of a silent peer, which was [W270](../bugs/W270.md). It now demands `peer_unreachable`. |

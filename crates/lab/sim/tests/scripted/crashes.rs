@@ -189,9 +189,7 @@ fn keys_bound_ahead_are_issued_for_only_three_seconds_of_silence() {
         net.wait(2900 * MILLISECOND);
         assert_eq!(refusal(&net.ask(&pair)), None);
         net.wait(100 * MILLISECOND);
-        // A call that first waits for an idle follower has too little time left to show what is wrong.
-        let expected = if has_standby { Refusal::CatchingUp } else { Refusal::PeerUnreachable };
-        assert_eq!(refusal(&net.ask(&pair)), Some(expected));
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::PeerUnreachable));
     }
 }
 

@@ -303,3 +303,40 @@ fn a_far_refusal_has_its_true_reason() {
         assert_eq!(reasons(&mut net, &greedy)[2..], [Some(Refusal::Shortage); 8], "{is_warm}");
     }
 }
+
+#[test]
+fn no_idle_node_says_overloaded_as_a_far_one_falls_silent() {
+    for (round_trip_ms, after_ms) in [60, 150].into_iter().flat_map(|it| (0..10).map(move |nth| (it, 20 * nth))) {
+        let (mut net, _) = warm(round_trip_ms);
+        let mut calls = Vec::new();
+        for nth in 0..30 {
+            if 10 * nth == after_ms {
+                net.begin(Fault::Pause(EAST));
+            }
+            let pair = Pair::new(1 + nth, WEST, EAST).with(|request| request.key_bytes = 32 + nth % 3);
+            calls.push((net.begin_asking(&pair), pair));
+            net.wait(10 * MILLISECOND);
+        }
+        for (call, pair) in calls {
+            let reason = refusal(&net.finish_asking(&pair, call).unwrap());
+            assert_ne!(reason, Some(Refusal::Overloaded), "at {round_trip_ms} ms, after {after_ms}");
+        }
+    }
+}
+
+/// W270
+#[test]
+fn a_call_that_a_slow_standby_held_for_a_moment_keeps_its_true_reason() {
+    for (round_trip_ms, paused_ms) in [2, 150].into_iter().flat_map(|it| (1..16).map(move |nth| (it, 5 * nth))) {
+        let (mut net, pair) = warm(round_trip_ms);
+        net.begin(Fault::Pause(EAST));
+        let pause = net.begin(Fault::At(Which::Standby, Fault::Pause(WEST).into()));
+        net.wait(paused_ms * MILLISECOND);
+        let large = pair.with(|request| request.key_bytes = 1024);
+        let call = net.begin_asking(&large);
+        net.wait(2 * MILLISECOND);
+        net.end(pause);
+        let reason = refusal(&net.finish_asking(&large, call).unwrap()).unwrap();
+        assert_ne!(reason, Refusal::CatchingUp, "at {round_trip_ms} ms, after {paused_ms}");
+    }
+}
