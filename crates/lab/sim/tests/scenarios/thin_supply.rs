@@ -39,5 +39,7 @@ fn and_as_well_as_in_the_last_release() {
         Recipe { seed: 77, supply: 1.07, head_start_s: 20.0, duration_s: 200.0, ..Recipe::new(Shape::Grid) };
     let scenario = Scenario { burst_s: 20.0, duration_s: 45.0, ..recipe.generate().unwrap() };
     let refused = simulate(&scenario, Settings::default(), |_| {}).unwrap().report.rekeys.refused;
-    keybraid_bugs::open_bug("P16", "rekeys were refused", || assert!(refused <= 178, "{refused} rekeys were refused"));
+    keybraid_bugs::open_bug("P16", "rekeys were refused", || {
+        assert!(refused <= 178, "{refused} rekeys were refused")
+    });
 }

@@ -306,7 +306,9 @@ fn a_far_refusal_has_its_true_reason() {
 
 #[test]
 fn no_idle_node_says_overloaded_as_a_far_one_falls_silent() {
-    for (round_trip_ms, after_ms) in [60, 150].into_iter().flat_map(|it| (0..10).map(move |nth| (it, 20 * nth))) {
+    for (round_trip_ms, after_ms) in
+        [60, 150].into_iter().flat_map(|it| (0..10).map(move |nth| (it, 20 * nth)))
+    {
         let (mut net, _) = warm(round_trip_ms);
         let mut calls = Vec::new();
         for nth in 0..30 {
@@ -327,7 +329,9 @@ fn no_idle_node_says_overloaded_as_a_far_one_falls_silent() {
 /// W270
 #[test]
 fn a_call_that_a_slow_standby_held_for_a_moment_keeps_its_true_reason() {
-    for (round_trip_ms, paused_ms) in [2, 150].into_iter().flat_map(|it| (1..16).map(move |nth| (it, 5 * nth))) {
+    for (round_trip_ms, paused_ms) in
+        [2, 150].into_iter().flat_map(|it| (1..16).map(move |nth| (it, 5 * nth)))
+    {
         let (mut net, pair) = warm(round_trip_ms);
         net.begin(Fault::Pause(EAST));
         let pause = net.begin(Fault::At(Which::Standby, Fault::Pause(WEST).into()));
