@@ -310,6 +310,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W111](W111.md): a move took its ceiling from a machine that its copy had outdone
 - [W180](W180.md): `tunnel --check` passed files that could never work
 - [W210](W210.md): a far stock in a shortage said `warming_up`
+- [W270](W270.md): an idle site with a standby said `catching_up` for any wait that ran out
 
 ## Limits of the design
 
@@ -436,7 +437,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P13](P13.md): a machine that had handed over went on emptying a small device
 - [P14](P14.md): A hung link simulator held up every change
 - [P15](P15.md): a slow link refused everything until it held 2.5 kB
-- [P16](P16.md): young links that burst refused more than they did
+- [P16](P16.md) (**open**): young links that burst refused more than they did
 - [P17](P17.md): `demo` fails on two cores
 - [P18](P18.md): a moved slave's `dec_keys` was refused as `overloaded`
 - [P19](P19.md): a batch that was refused for lack of a second path starved other pairs
