@@ -28,6 +28,8 @@ pub const PIECE_PATH: &str = "/admin/v1/piece";
 /// `POST` an [`Upload`]: the SHA-256 of the piece to send next, or `null` once the edition is durable and in force.
 /// It fails as [`CONFIGURATION_PATH`] does.
 pub const UPLOAD_PATH: &str = "/admin/v1/upload";
+/// `GET`: a [`Release`]. `POST`, to a machine that waits, lets it convert its data folder and start.
+pub const RELEASE_PATH: &str = "/admin/v1/release";
 /// `GET`: a [`CertificatesReport`].
 pub const CERTIFICATES_PATH: &str = "/admin/v1/certificates";
 /// `POST` a [`Thaw`]: the bytes that were frozen, or 409 if the node has restarted since `run`.
@@ -65,6 +67,13 @@ pub const READY_PATH: &str = "/readyz";
 pub const SERVING_PATH: &str = "/servingz";
 
 /// One step of a change that is too large for one request.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Release {
+    pub newest: crate::Formats,
+    /// It cannot serve from its data folder as that is, and leaves it untouched.
+    pub is_waiting: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Upload {

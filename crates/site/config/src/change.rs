@@ -255,6 +255,7 @@ fn check_against(edition: &Edition, old: &Loaded, update: &mut Update) -> Result
 
 fn check_follows(new: &Loaded, old: &Loaded) -> Result<()> {
     new.check_follows(old)?;
+    new.formats.check_known()?;
     new.check_whole().context("the files changed while they were read, or `node.toml` names others")?;
     let is_emptied = new.directory.is_blank() && !old.directory.is_blank();
     ensure!(

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use keybraid_core::{Guarantee, Guarantees, LinkEnds, LinkSpec, MachineId, NodeId, Side, Topology};
 use serde::{Deserialize, Serialize};
 
+use super::formats::Formats;
 use super::text::{Fingerprint, is_default, parse_known, without_bom};
 use super::withdrawn::Withdrawn;
 
@@ -24,6 +25,8 @@ pub struct NetworkMap {
     /// release's command could give that machine an edition with no head.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_upgrading: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub formats: Formats,
     pub name: String,
     /// A node's place in this list is its [`NodeId`], so nodes are appended and never removed.
     pub nodes: Vec<MapNode>,

@@ -36,6 +36,16 @@ impl Port {
         bind().map_err(|cause| naming(address, cause))
     }
 
+    /// Opens it for a first user, without giving it up.
+    pub fn lend(&self) -> io::Result<TcpListener> {
+        Self(TcpSocket::from_std_stream(SockRef::from(&self.0).try_clone()?.into())).open()
+    }
+
+    /// Refuses connections again.
+    pub fn take_back(&self) {
+        let _ = SockRef::from(&self.0).shutdown(std::net::Shutdown::Read);
+    }
+
     pub fn open(self) -> io::Result<TcpListener> {
         let address = self.0.local_addr()?;
         self.0.listen(BACKLOG).map_err(|cause| naming(address, cause))

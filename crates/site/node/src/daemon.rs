@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keybraid_config::admin_api::Update;
-use keybraid_config::{Folder, Loaded, Refused, Revision};
+use keybraid_config::{Folder, Formats, Loaded, Refused, Revision};
 use keybraid_https::{Port, Strangers};
 use keybraid_store::{Records, Store};
 use tokio::runtime::Builder;
@@ -40,6 +40,7 @@ pub fn check(settings_path: &Path, data: Option<&Path>) -> Result<()> {
     let settings_path = absolute(settings_path)?;
     let config = Loaded::read_from(&Folder::open(&settings_path, data)?)?;
     config.check_whole()?;
+    config.formats.check_known()?;
     config.check_devices_after_retirements().with_context(|| settings_path.display().to_string())?;
     storage_key(&config)?;
     config.check_follows(&config)
@@ -76,10 +77,14 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
     }
     let key = storage_key(&config)?;
     let data = data.map_or_else(|| config.folder.join(&config.settings.data), Path::to_path_buf);
+    config.formats.check_known()?;
     // Opening the store records a start and may migrate it, so whatever can refuse a start comes first.
     let ports = Ports::bind(&config)?;
     let is_numbered = crate::number::check(&data, config.core.id)?;
-    let (store, records) = Store::open_for(Some(&config.core), &data, &key, config.settings.audit)?;
+    if Store::format_of(&data).is_some_and(|format| format < Formats::default().store) {
+        crate::upgrade::wait_for_the_rest(Loaded::read_from(&config.folder)?, &ports)?;
+    }
+    let (store, records) = Store::open_within(config.formats.store..=Formats::newest().store, Some(&config.core), &data, &key, config.settings.audit)?;
     drop(key);
     if !is_numbered {
         crate::number::note(&data, config.core.id);
@@ -96,11 +101,11 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
 }
 
 /// With how many connections each may hold.
-struct Ports {
-    api: Port,
-    peer: Port,
-    monitor: Option<Port>,
-    allowance: Allowance,
+pub struct Ports {
+    pub api: Port,
+    pub peer: Port,
+    pub monitor: Option<Port>,
+    pub allowance: Allowance,
 }
 
 impl Ports {

@@ -5,6 +5,7 @@
 //! Either end may send on a connection, whichever dialled it.
 
 use std::io::{Error, ErrorKind, Result};
+use std::ops::RangeInclusive;
 
 use keybraid_core::MAX_MESSAGE_BYTES;
 use keybraid_core::wire::PROTOCOL_VERSION;
@@ -22,19 +23,27 @@ const MAGIC: [u8; 4] = *b"KBRD";
 /// Exchanges greetings, and fails unless the other end speaks this protocol. `frames` follow this end's greeting at once,
 /// which saves them a round trip.
 pub async fn agree_version(stream: &mut (impl AsyncRead + AsyncWrite + Unpin), frames: &[u8]) -> Result<()> {
-    let ours = PROTOCOL_VERSION.to_le_bytes();
-    stream.write_all(&[&MAGIC, &ours, &ours, frames].concat()).await?;
+    agree_within(PROTOCOL_VERSION..=PROTOCOL_VERSION, stream, frames).await
+}
+
+/// The same, for any of these protocols.
+pub async fn agree_within(
+    ours: RangeInclusive<u32>,
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    frames: &[u8],
+) -> Result<()> {
+    stream.write_all(&[&MAGIC, &ours.start().to_le_bytes(), &ours.end().to_le_bytes(), frames].concat()).await?;
     stream.flush().await?;
     if stream.read_u32().await?.to_be_bytes() != MAGIC {
         return Err(Error::new(ErrorKind::InvalidData, "the other end is not a Keybraid node"));
     }
     let theirs = stream.read_u32_le().await?..=stream.read_u32_le().await?;
-    if theirs.contains(&PROTOCOL_VERSION) {
+    if theirs.start().max(ours.start()) <= theirs.end().min(ours.end()) {
         return Ok(());
     }
-    let older = if *theirs.end() < PROTOCOL_VERSION { "the peer" } else { "this node" };
+    let older = if theirs.end() < ours.start() { "the peer" } else { "this node" };
     let cause = format!(
-        "no common protocol version: we speak {PROTOCOL_VERSION}, the peer {theirs:?}; upgrade {older} as the changelog says"
+        "no common protocol version: we speak {ours:?}, the peer {theirs:?}; upgrade {older} as the changelog says"
     );
     Err(Error::new(ErrorKind::InvalidData, cause))
 }

@@ -29,6 +29,7 @@ mod refill;
 mod refused;
 mod relay;
 pub mod skip;
+mod upgrade;
 mod upload;
 
 pub use daemon::{check, run};

@@ -17,6 +17,8 @@ mod seal;
 #[cfg(test)]
 mod tests;
 
+use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -28,6 +30,7 @@ pub use audit::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery, Ret
 use audit::{Event, Stored};
 pub use error::StoreError;
 use folder::Folder;
+pub use migrate::FORMAT;
 pub use reserve::free_bytes;
 
 /// Every record in a store.
@@ -54,16 +57,37 @@ impl Store {
         identity: &[u8],
         retention: Retention,
     ) -> Result<(Self, Records), StoreError> {
+        Self::open_within(FORMAT..=FORMAT, node, dir, identity, retention)
+    }
+
+    /// The same, but it leaves a folder in any of these formats as it is, and gives any other the first.
+    pub fn open_within(
+        formats: RangeInclusive<i32>,
+        node: Option<&Config>,
+        dir: &Path,
+        identity: &[u8],
+        retention: Retention,
+    ) -> Result<(Self, Records), StoreError> {
         let convert: migrate::Step =
             &|connection, packs, _| migrate::convert_records(connection, packs, dir, node);
-        let (folder, records) =
-            Folder::open(dir, identity, retention, &[migrate::STEPS, &[convert]].concat())?;
+        let mut steps = [migrate::STEPS, &[convert]].concat();
+        let format = Self::format_of(dir).unwrap_or(0).clamp(*formats.start(), *formats.end());
+        steps.resize((format - migrate::OLDEST_FORMAT) as usize, &|_, _, _| Ok(()));
+        let (folder, records) = Folder::open(dir, identity, retention, &steps)?;
         let folder = Arc::new(folder);
         let shared = folder.clone();
         let fold = move || shared.keep_folding().unwrap_or_else(|error| tracing::error!("{error}"));
         let thread = thread::Builder::new().name("store-fold".into()).spawn(fold);
         let thread = thread.map_err(StoreError::io("start a thread for", dir))?;
         Ok((Self { folder, folding: Some(thread) }, records))
+    }
+
+    /// `None` if it has none that can be read. SQLite is not asked, since it may write as it opens.
+    pub fn format_of(dir: &Path) -> Option<i32> {
+        const USER_VERSION_AT: u64 = 60;
+        let mut format = [0; 4];
+        std::fs::File::open(dir.join(folder::DATABASE)).ok()?.read_exact_at(&mut format, USER_VERSION_AT).ok()?;
+        Some(i32::from_be_bytes(format)).filter(|format| *format >= migrate::OLDEST_FORMAT)
     }
 
     /// Fails if [`open`](Self::open) would refuse this for any folder.

@@ -1,6 +1,7 @@
 mod batch;
 mod change;
 mod evacuate;
+mod finalise;
 mod publish;
 mod roles;
 mod trails;
@@ -17,7 +18,7 @@ use publish::Publication;
 
 /// How `--help` groups the commands.
 const HEADINGS: &[(&str, &str)] = &[
-    ("The whole network", "apply export sync pull"),
+    ("The whole network", "apply export sync pull finalise"),
     ("Applications", "enrol move revoke restrict unrestrict cap uncap batch"),
     ("Nodes and links", "add-node retire-node drain undrain add-link retire-link"),
     ("Standbys", "add-standby remove-standby set-balancer hand-over take-over"),
@@ -69,6 +70,10 @@ enum Action {
     },
     /// Move all of a node's applications to another for the time being, or bring them back
     Evacuate(evacuate::Args),
+    /// Let an upgraded network use its new formats. After this, no machine can go back
+    ///
+    /// It changes nothing unless every machine runs the same release. --force leaves out those that do not answer.
+    Finalise,
     /// Bring the directory up to date from the nodes, and settle a race with another operator
     Pull {
         /// Whether to `keep` or `drop` what an operator who is now revoked has signed
@@ -131,6 +136,7 @@ async fn perform(action: Action, dir: &Path, manner: Manner) -> Result<ExitCode>
         Action::Change(change) => is_done = change::make(change, dir, manner).await?,
         Action::Batch { file } => is_done = batch::run(&file, dir, manner).await?,
         Action::Evacuate(args) => is_done = evacuate::run(args, dir, manner).await?,
+        Action::Finalise => is_done = finalise::run(dir, manner).await?,
         Action::Pull { revoked_operator } => {
             ensure!(!offline, "`pull` takes the configuration from running nodes");
             let (mut deployment, survey) = pull::run(dir, manner.force, revoked_operator).await?;

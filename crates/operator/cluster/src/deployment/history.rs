@@ -27,6 +27,10 @@ impl Deployment {
         Ok(())
     }
 
+    pub fn raise_formats(&mut self, formats: keybraid_config::Formats) {
+        self.map.formats = self.map.formats.max(formats);
+    }
+
     /// With any deltas.
     pub(super) fn last_saved(&self, file: SharedFile) -> Option<String> {
         let text = self.layout.saved_file(self.edition(), file)?;

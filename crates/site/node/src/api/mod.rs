@@ -29,6 +29,7 @@ use crate::key_service::{KeyService, Rejection};
 use crate::reconfigure::Reconfigurer;
 use crate::refill::Refill;
 use crate::refused::Refused;
+pub use monitor::serve_scrapers;
 
 /// What a status says of the data folder.
 pub struct Disk {

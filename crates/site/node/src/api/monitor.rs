@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use http_body_util::Full;
 use hyper::body::{Bytes, Incoming};
 use hyper::header::CONTENT_TYPE;
@@ -12,7 +13,6 @@ use hyper_util::rt::TokioIo;
 use keybraid_config::admin_api::{HEALTH_PATH, METRICS_PATH, READY_PATH, SERVING_PATH, StatusReport};
 use keybraid_core::{Alarm, AlarmKind, AlarmSubject, Refusal};
 use keybraid_https::{HttpError, StatusCode, Strangers};
-use tokio::net::TcpStream;
 
 use super::Api;
 use crate::{expiry, metrics};
@@ -71,26 +71,36 @@ impl Api {
         })
     }
 
-    pub async fn serve_monitor(self: Arc<Self>, mut scrapers: Strangers) {
-        loop {
-            let (socket, scraper) = scrapers.accept().await;
-            tokio::spawn(scraper.allow(SCRAPE_LIMIT, self.clone().serve_scraper(socket)));
-        }
+    pub async fn serve_monitor(self: Arc<Self>, scrapers: Strangers) {
+        let answer = move |path: String| {
+            let api = self.clone();
+            async move { api.monitor(&path).await }
+        };
+        serve_scrapers(scrapers, answer).await;
     }
+}
 
-    async fn serve_scraper(self: Arc<Self>, socket: TcpStream) -> anyhow::Result<()> {
-        let api = &self;
-        let service = service_fn(|request: hyper::Request<Incoming>| async move {
-            let answer = api.monitor(request.uri().path()).await;
+/// `answer` is given each request's path.
+pub async fn serve_scrapers<Answer: Future<Output = Result<(StatusCode, String), HttpError>> + Send + 'static>(
+    mut scrapers: Strangers,
+    answer: impl Fn(String) -> Answer + Clone + Send + 'static,
+) {
+    let service = service_fn(move |request: hyper::Request<Incoming>| {
+        let answer = answer(request.uri().path().into());
+        async {
             let (status, text) =
-                answer.unwrap_or_else(|error| (error.status, format!("{}\n", error.message)));
+                answer.await.unwrap_or_else(|error| (error.status, format!("{}\n", error.message)));
             hyper::Response::builder()
                 .status(status)
                 .header(CONTENT_TYPE, TEXT)
                 .body(Full::<Bytes>::from(text))
-        });
-        let mut http = hyper::server::conn::http1::Builder::new();
-        http.keep_alive(false).max_buf_size(MAX_HEAD_BYTES);
-        Ok(http.serve_connection(TokioIo::new(socket), service).await?)
+        }
+    });
+    let mut http = hyper::server::conn::http1::Builder::new();
+    http.keep_alive(false).max_buf_size(MAX_HEAD_BYTES);
+    loop {
+        let (socket, scraper) = scrapers.accept().await;
+        let exchange = http.serve_connection(TokioIo::new(socket), service.clone());
+        tokio::spawn(scraper.allow(SCRAPE_LIMIT, exchange.err_into::<anyhow::Error>()));
     }
 }

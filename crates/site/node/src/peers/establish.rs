@@ -1,5 +1,6 @@
 //! Dials and accepts connections between nodes, and authenticates them.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +22,7 @@ use super::connection::{self, Drain};
 use super::names::Names;
 use super::{PeerEvent, PeerEvents};
 use crate::current::Current;
-use crate::framing::agree_version;
+use crate::framing::agree_within;
 use crate::logging::{Throttle, explain};
 
 /// The kernel drops a connection whose data goes unacknowledged this long. Left alone it would back
@@ -80,6 +81,28 @@ pub async fn dial_for(protocol: &[u8], config: Arc<Loaded>, peer: MachineId) -> 
     let (stream, ..) = within(HANDSHAKE_LIMIT, handshake).await?;
     ensure!(protocol_of(&stream).is_some(), "it does not speak {}", protocol.escape_ascii());
     Ok(stream)
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Found {
+    /// It speaks our protocol, or its host says that it is not running.
+    NoObstacle,
+    /// It takes a connection, but will not speak our protocol.
+    Unwilling,
+    Nothing,
+}
+
+pub async fn probe(config: Arc<Loaded>, peer: MachineId) -> Found {
+    let look = async {
+        let addresses = Names::default().resolve(config.dial_address(peer)?).await.ok()?;
+        let socket = match timeout(CONNECT_LIMIT, TcpStream::connect(&addresses[..])).await.ok()? {
+            Ok(socket) => socket,
+            Err(cause) => return (cause.kind() == ErrorKind::ConnectionRefused).then_some(Found::NoObstacle),
+        };
+        let greeted = handshake_out(socket, config.clone(), peer, None, None).await;
+        Some(greeted.map_or(Found::Unwilling, |_| Found::NoObstacle))
+    };
+    timeout(HANDSHAKE_LIMIT, look).await.ok().flatten().unwrap_or(Found::Nothing)
 }
 
 pub async fn within<T>(limit: Duration, exchange: impl Future<Output = Result<T>>) -> Result<T> {
@@ -207,7 +230,7 @@ async fn greet(mut stream: Stream, config: &Loaded, drain: Option<&Drain>) -> Re
     let peer = config.admit_node(&identity)?;
     if protocol_of(&stream).is_none() {
         let first = drain.map(Drain::take_first).unwrap_or_default();
-        let agreed = agree_version(&mut stream, &first).await;
+        let agreed = agree_within(config.formats.protocols(), &mut stream, &first).await;
         agreed.inspect_err(|_| drain.into_iter().for_each(|drain| drain.put_back(first.clone())))?;
     }
     Ok((stream, peer, identity))

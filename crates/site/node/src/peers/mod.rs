@@ -18,7 +18,7 @@ use tokio::time::Instant;
 pub use ahead::connect_ahead;
 pub use connection::Connection;
 use connection::{Drain, Outbox};
-pub use establish::{Stream, accept_peers, dial_for, within};
+pub use establish::{Found, Stream, accept_peers, dial_for, probe, within};
 pub use json::{STALL_LIMIT, receive, receive_rest, send, send_rest};
 use names::Names;
 

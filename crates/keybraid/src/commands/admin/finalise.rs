@@ -1,0 +1,94 @@
+//! `admin finalise`: lets an upgraded network use the formats that all of its machines know. There is no way back from it.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use keybraid_cluster::{Begun, Deployment, Operator};
+use keybraid_config::Formats;
+use keybraid_config::admin_api::{RELEASE_PATH, Release};
+use keybraid_core::MachineId;
+use keybraid_etsi::{ApiError, Request, StatusCode};
+use keybraid_model::first_lines;
+use tokio::time::{sleep, timeout};
+
+use super::Manner;
+use super::publish::Publication;
+use crate::commands::pull;
+
+const MACHINES_AT_ONCE: usize = 128;
+/// How long a machine is given to convert its data folder and answer.
+const START_LIMIT: Duration = Duration::from_secs(60);
+
+/// Returns whether that is in force on every machine.
+pub async fn run(dir: &Path, manner: Manner) -> Result<bool> {
+    ensure!(!manner.offline, "`finalise` speaks to running nodes");
+    let operator = Operator::open(dir)?;
+    let (formats, waiting) = check_all_are_upgraded(&operator, manner.force).await?;
+    if waiting.is_empty() {
+        return put_in_force(dir, manner, formats).await;
+    }
+    println!("Machines that now convert their data folders: {}.", waiting.len());
+    join_all(waiting.into_iter().map(|machine| timeout(START_LIMIT, start(&operator, machine)))).await;
+    put_in_force(dir, manner, formats).await.context(Begun)
+}
+
+/// Returns the formats that they know, and those of them that wait.
+async fn check_all_are_upgraded(operator: &Operator, force: bool) -> Result<(Formats, Vec<MachineId>)> {
+    let ask = async |machine| {
+        let reply = operator.call_machine(machine, &Request::get(RELEASE_PATH)).await;
+        (machine, reply.and_then(|reply| Ok(reply.json::<Release>()?)))
+    };
+    let answers: Vec<_> = stream::iter(operator.map.machines()).map(ask).buffered(MACHINES_AT_ONCE).collect().await;
+    let newest = answers.iter().flat_map(|(_, answer)| answer).map(|release| release.newest);
+    let newest = newest.fold(operator.map.formats, Formats::max);
+    let (mut earlier, mut silent, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
+    for (machine, answer) in &answers {
+        match answer {
+            Ok(release) if release.newest == newest => waiting.extend(release.is_waiting.then_some(*machine)),
+            Err(cause) if cause.downcast_ref().is_none_or(|it: &ApiError| it.status != StatusCode::NOT_FOUND) => {
+                silent.push(format!("{cause:#}"));
+            }
+            _ => earlier.push(operator.map.machine_name(*machine)),
+        }
+    }
+    ensure!(
+        earlier.is_empty(),
+        "nothing was changed, since these run an earlier release:\n{}Upgrade them first",
+        first_lines(&earlier, "  ")
+    );
+    ensure!(
+        silent.is_empty() || force && 2 * silent.len() < answers.len(),
+        "nothing was changed, since these may run an earlier release:\n{}If most machines answer, --force leaves these \
+         out until they are upgraded",
+        first_lines(&silent, "  ")
+    );
+    Ok((newest, waiting))
+}
+
+async fn start(operator: &Operator, machine: MachineId) {
+    while operator.machine_status(machine).await.is_err() {
+        let _ = operator.call_machine(machine, &Request::post(RELEASE_PATH, Vec::new())).await;
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn put_in_force(dir: &Path, manner: Manner, formats: Formats) -> Result<bool> {
+    let mut is_done = true;
+    // A directory from 0.2.0 notes in a second edition that every machine has had its first.
+    for _ in 0..2 {
+        let mut deployment = Deployment::open(dir)?;
+        let survey = pull::check_is_current(&deployment, false).await?;
+        deployment.take_renewals(&survey).await?.iter().for_each(|note| println!("{note}"));
+        let publication = Publication::begin(&deployment, manner);
+        deployment.raise_formats(formats);
+        is_done = publication.publish(&mut deployment, &survey, |_| Ok(())).await?;
+        if !is_done || !Operator::open(dir)?.map.is_upgrading {
+            break;
+        }
+    }
+    println!("The network has {formats}. No machine can go back to a release that lacks them.");
+    Ok(is_done)
+}

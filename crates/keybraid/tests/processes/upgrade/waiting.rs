@@ -1,0 +1,49 @@
+//! A machine that finds one of release 0.2.0 writes nothing until `admin finalise`.
+
+use keybraid_core::Refusal;
+
+use super::*;
+
+fn contents(released: &Released) -> Vec<(PathBuf, Vec<u8>)> {
+    let files = BTreeSet::from_iter(files_under(released.scratch.path()));
+    let kept = files.into_iter().filter(|path| path.extension() != Some("log".as_ref()));
+    kept.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
+}
+
+#[tokio::test]
+async fn machines_that_start_among_the_last_releases_write_nothing_until_it_is_finalised() {
+    let released = Released::signed("format-5", "127.0.45.1").await;
+    let (before, operator) = (contents(&released), Operator::open(&released.path("operator")).unwrap());
+    let start = async |name: &str| {
+        let (daemon, machine) = (released.start("node", name), operator.map.machine_named(name).unwrap());
+        let waits = async || operator.machine_status(machine).await.is_err_and(|it| format!("{it:#}").contains("finalise"));
+        until("it waits", waits).await;
+        daemon
+    };
+    // Like 0.2.0, `south` takes a connection and ends it.
+    let south = tokio::net::TcpListener::bind(&operator.map.nodes[2].address).await.unwrap();
+    let hang_up = async move {
+        loop {
+            drop(south.accept().await);
+        }
+    };
+    let mut running = tokio::select! { first = start("east.standby") => vec![first], never = hang_up => never };
+    for name in ["west", "north", "east"] {
+        running.push(start(name).await);
+    }
+    let refusal = released.app(&"alice".into()).send(&Request::enc_keys("bob", 1, 256)).await.unwrap();
+    assert_eq!(refusal.success().unwrap_err().reason, Some(Refusal::CatchingUp));
+    let order = Request::post(keybraid_config::admin_api::RELEASE_PATH, Vec::new());
+    assert_eq!(released.app(&"alice".into()).send(&order).await.unwrap().status, 503);
+    released.run("admin finalise").fails(2, "\"south\"");
+    assert!(contents(&released) == before);
+
+    released.run("admin finalise --force").fails(1, "\"south\"");
+    running.extend([released.start("node", "south"), released.start("links", "links")]);
+    until("the last one joins by itself", async || operator.status(NodeId(2)).await.is_ok()).await;
+    until("it is in force", async || released.run("admin finalise").code == Some(0)).await;
+    assert!(!Operator::open(&released.path("operator")).unwrap().map.is_upgrading);
+    for key in &released.json("waiting.jsonl") {
+        released.assert_is_collected(key).await;
+    }
+}

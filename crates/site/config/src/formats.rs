@@ -1,0 +1,61 @@
+//! What machines send and store. A release keeps to the formats in the map until `admin finalise` raises them, so that
+//! the release before it can still run beside it, or in its place.
+
+use std::ops::RangeInclusive;
+use std::sync::OnceLock;
+
+use anyhow::{Result, ensure};
+use keybraid_core::wire::PROTOCOL_VERSION;
+use serde::{Deserialize, Serialize};
+
+static NEWEST: OnceLock<Formats> = OnceLock::new();
+
+/// Neither falls from one release to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Formats {
+    pub protocol: u32,
+    pub store: i32,
+}
+
+impl Default for Formats {
+    /// Those of a map that names none. They never change.
+    fn default() -> Self {
+        Self { protocol: 4, store: 6 }
+    }
+}
+
+impl std::fmt::Display for Formats {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "protocol {} and store format {}", self.protocol, self.store)
+    }
+}
+
+impl Formats {
+    pub const OF_THIS_RELEASE: Self = Self { protocol: PROTOCOL_VERSION, store: keybraid_store::FORMAT };
+
+    /// The last that this program knows.
+    pub fn newest() -> Self {
+        *NEWEST.get_or_init(|| Self::OF_THIS_RELEASE)
+    }
+
+    /// For the first line of a program that stands in for a later release.
+    pub fn make_newest(self) {
+        NEWEST.set(self).expect("nothing has asked yet");
+    }
+
+    pub fn check_known(self) -> Result<()> {
+        let newest = Self::newest();
+        ensure!(
+            self.protocol <= newest.protocol && self.store <= newest.store,
+            "the network was finalised with {self}, so it needs a later release of Keybraid"
+        );
+        let oldest = Self::default();
+        ensure!(self.protocol >= oldest.protocol && self.store >= oldest.store, "this release cannot keep to {self}");
+        Ok(())
+    }
+
+    /// Those that this program speaks while these are in force.
+    pub fn protocols(self) -> RangeInclusive<u32> {
+        self.protocol..=Self::newest().protocol
+    }
+}
