@@ -41,7 +41,7 @@ impl Port {
         Self(TcpSocket::from_std_stream(SockRef::from(&self.0).try_clone()?.into())).open()
     }
 
-    /// Refuses connections again.
+    /// Refuses connections again. It spoils a port that was not lent.
     pub fn take_back(&self) {
         let _ = SockRef::from(&self.0).shutdown(std::net::Shutdown::Read);
     }

@@ -26,14 +26,16 @@ const LINGER: Duration = Duration::from_millis(50);
 /// Returns at once if most machines are seen to be stopped or upgraded, and none to be old or waiting.
 pub fn wait_for_the_rest(config: Loaded, ports: &Ports) -> Result<()> {
     let (config, runtime) = (Arc::new(config), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
-    let outcome = runtime.block_on(async {
-        let Some(why) = obstacle(&config).await else { return Ok(()) };
+    let why = runtime.block_on(obstacle(&config));
+    if let Some(why) = &why {
         tracing::warn!("{WAITS}, since {why}. Nothing is written until then, so the earlier release can be put back");
-        wait(config, ports).await
-    });
+        runtime.block_on(wait(config, ports))?;
+    }
     runtime.shutdown_timeout(LINGER);
-    [&ports.api, &ports.peer].into_iter().chain(&ports.monitor).for_each(|port| port.take_back());
-    outcome
+    if why.is_some() {
+        [&ports.api, &ports.peer].into_iter().chain(&ports.monitor).for_each(|port| port.take_back());
+    }
+    Ok(())
 }
 
 async fn obstacle(config: &Arc<Loaded>) -> Option<String> {
