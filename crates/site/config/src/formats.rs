@@ -50,7 +50,10 @@ impl Formats {
             "the network was finalised with {self}, so it needs a later release of Keybraid"
         );
         let oldest = Self::default();
-        ensure!(self.protocol >= oldest.protocol && self.store >= oldest.store, "this release cannot keep to {self}");
+        ensure!(
+            self.protocol >= oldest.protocol && self.store >= oldest.store,
+            "this release cannot keep to {self}"
+        );
         Ok(())
     }
 

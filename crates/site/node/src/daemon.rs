@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use keybraid_config::admin_api::Update;
 use keybraid_config::{Folder, Formats, Loaded, Refused, Revision};
-use keybraid_https::{Port, Strangers};
+use keybraid_https::Strangers;
 use keybraid_store::{Records, Store};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -18,7 +18,7 @@ use crate::api::{Api, Disk};
 use crate::catch_up::CatchUp;
 use crate::change_trail::ChangeTrail;
 use crate::crowding;
-use crate::descriptors::Allowance;
+use crate::ports::Ports;
 use crate::engine::Engine;
 use crate::foresee::foresee;
 use crate::framing::{CATCH_UP_PROTOCOL, HISTORY_PROTOCOL, TRAIL_PROTOCOL};
@@ -84,7 +84,13 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
     if Store::format_of(&data).is_some_and(|format| format < Formats::default().store) {
         crate::upgrade::wait_for_the_rest(Loaded::read_from(&config.folder)?, &ports)?;
     }
-    let (store, records) = Store::open_within(config.formats.store..=Formats::newest().store, Some(&config.core), &data, &key, config.settings.audit)?;
+    let (store, records) = Store::open_within(
+        config.formats.store..=Formats::newest().store,
+        Some(&config.core),
+        &data,
+        &key,
+        config.settings.audit,
+    )?;
     drop(key);
     if !is_numbered {
         crate::number::note(&data, config.core.id);
@@ -98,26 +104,6 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
     let outcome = runtime.block_on(serve(config, &data, (store, records), ports, trail, &hung_up));
     runtime.shutdown_timeout(Duration::from_secs(1));
     outcome
-}
-
-/// With how many connections each may hold.
-pub struct Ports {
-    pub api: Port,
-    pub peer: Port,
-    pub monitor: Option<Port>,
-    pub allowance: Allowance,
-}
-
-impl Ports {
-    fn bind(config: &Loaded) -> Result<Self> {
-        let settings = &config.settings;
-        Ok(Self {
-            api: Port::bind(settings.api_listen)?,
-            peer: Port::bind(settings.peer_listen)?,
-            monitor: settings.monitor_listen.map(Port::bind).transpose()?,
-            allowance: Allowance::of(config)?,
-        })
-    }
 }
 
 fn thread_count(config: &Loaded) -> usize {

@@ -32,7 +32,9 @@ pub async fn agree_within(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     frames: &[u8],
 ) -> Result<()> {
-    stream.write_all(&[&MAGIC, &ours.start().to_le_bytes(), &ours.end().to_le_bytes(), frames].concat()).await?;
+    stream
+        .write_all(&[&MAGIC, &ours.start().to_le_bytes(), &ours.end().to_le_bytes(), frames].concat())
+        .await?;
     stream.flush().await?;
     if stream.read_u32().await?.to_be_bytes() != MAGIC {
         return Err(Error::new(ErrorKind::InvalidData, "the other end is not a Keybraid node"));

@@ -24,6 +24,7 @@ mod logging;
 mod metrics;
 mod number;
 mod peers;
+mod ports;
 mod reconfigure;
 mod refill;
 mod refused;

@@ -15,7 +15,7 @@ use keybraid_tls::{Identity, Role};
 use tokio::sync::Notify;
 
 use crate::api::serve_scrapers;
-use crate::daemon::Ports;
+use crate::ports::Ports;
 use crate::peers::{Found, probe};
 
 const WAITS: &str = "upgraded, and waiting for `keybraid admin finalise`";
@@ -25,10 +25,13 @@ const LINGER: Duration = Duration::from_millis(50);
 
 /// Returns at once if most machines are seen to be stopped or upgraded, and none to be old or waiting.
 pub fn wait_for_the_rest(config: Loaded, ports: &Ports) -> Result<()> {
-    let (config, runtime) = (Arc::new(config), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+    let (config, runtime) =
+        (Arc::new(config), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
     let why = runtime.block_on(obstacle(&config));
     if let Some(why) = &why {
-        tracing::warn!("{WAITS}, since {why}. Nothing is written until then, so the earlier release can be put back");
+        tracing::warn!(
+            "{WAITS}, since {why}. Nothing is written until then, so the earlier release can be put back"
+        );
         runtime.block_on(wait(config, ports))?;
     }
     runtime.shutdown_timeout(LINGER);
@@ -85,7 +88,10 @@ async fn wait(config: Arc<Loaded>, ports: &Ports) -> Result<()> {
 
 fn answer(config: &Loaded, caller: &Identity, request: &HttpRequest, word: &Notify) -> Response {
     if request.path() != RELEASE_PATH || config.admit(caller, Role::Operator).is_err() {
-        return keybraid_etsi::response::error(ApiError { message: WAITS.into(), ..Refusal::CatchingUp.into() });
+        return keybraid_etsi::response::error(ApiError {
+            message: WAITS.into(),
+            ..Refusal::CatchingUp.into()
+        });
     }
     if request.method() == Method::POST {
         tracing::info!("{caller} has finalised the upgrade");

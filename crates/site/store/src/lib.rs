@@ -86,7 +86,10 @@ impl Store {
     pub fn format_of(dir: &Path) -> Option<i32> {
         const USER_VERSION_AT: u64 = 60;
         let mut format = [0; 4];
-        std::fs::File::open(dir.join(folder::DATABASE)).ok()?.read_exact_at(&mut format, USER_VERSION_AT).ok()?;
+        std::fs::File::open(dir.join(folder::DATABASE))
+            .ok()?
+            .read_exact_at(&mut format, USER_VERSION_AT)
+            .ok()?;
         Some(i32::from_be_bytes(format)).filter(|format| *format >= migrate::OLDEST_FORMAT)
     }
 

@@ -41,14 +41,17 @@ async fn check_all_are_upgraded(operator: &Operator, force: bool) -> Result<(For
         let reply = operator.call_machine(machine, &Request::get(RELEASE_PATH)).await;
         (machine, reply.and_then(|reply| Ok(reply.json::<Release>()?)))
     };
-    let answers: Vec<_> = stream::iter(operator.map.machines()).map(ask).buffered(MACHINES_AT_ONCE).collect().await;
+    let answers: Vec<_> =
+        stream::iter(operator.map.machines()).map(ask).buffered(MACHINES_AT_ONCE).collect().await;
     let newest = answers.iter().flat_map(|(_, answer)| answer).map(|release| release.newest);
     let newest = newest.fold(operator.map.formats, Formats::max);
     let (mut earlier, mut silent, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
     for (machine, answer) in &answers {
         match answer {
             Ok(release) if release.newest == newest => waiting.extend(release.is_waiting.then_some(*machine)),
-            Err(cause) if cause.downcast_ref().is_none_or(|it: &ApiError| it.status != StatusCode::NOT_FOUND) => {
+            Err(cause)
+                if cause.downcast_ref().is_none_or(|it: &ApiError| it.status != StatusCode::NOT_FOUND) =>
+            {
                 silent.push(format!("{cause:#}"));
             }
             _ => earlier.push(operator.map.machine_name(*machine)),

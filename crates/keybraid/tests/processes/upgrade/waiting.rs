@@ -16,7 +16,9 @@ async fn machines_that_start_among_the_last_releases_write_nothing_until_it_is_f
     let (before, operator) = (contents(&released), Operator::open(&released.path("operator")).unwrap());
     let start = async |name: &str| {
         let (daemon, machine) = (released.start("node", name), operator.map.machine_named(name).unwrap());
-        let waits = async || operator.machine_status(machine).await.is_err_and(|it| format!("{it:#}").contains("finalise"));
+        let waits = async || {
+            operator.machine_status(machine).await.is_err_and(|it| format!("{it:#}").contains("finalise"))
+        };
         until("it waits", waits).await;
         daemon
     };
@@ -27,7 +29,8 @@ async fn machines_that_start_among_the_last_releases_write_nothing_until_it_is_f
             drop(south.accept().await);
         }
     };
-    let mut running = tokio::select! { first = start("east.standby") => vec![first], never = hang_up => never };
+    let mut running =
+        tokio::select! { first = start("east.standby") => vec![first], never = hang_up => never };
     for name in ["west", "north", "east"] {
         running.push(start(name).await);
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use keybraid_config::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, AWAITED_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH,
     CertificatesReport, DELTAS_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HOLDINGS_PATH, LEAVE_PATH,
-    METRICS_PATH, PIECE_PATH, READY_PATH, RELEASE_PATH, Release, SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH, STOP_PATH,
-    TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload,
+    METRICS_PATH, PIECE_PATH, READY_PATH, RELEASE_PATH, Release, SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH,
+    STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload,
 };
 use keybraid_config::{Refused, SharedFile};
 use keybraid_core::MachineId;
@@ -52,9 +52,10 @@ impl Api {
         };
         match (method, path) {
             (&Method::GET, STATUS_PATH) => Ok(response::json(StatusCode::OK, &self.status().await?)),
-            (&Method::GET, RELEASE_PATH) => {
-                Ok(response::json(StatusCode::OK, &Release { newest: keybraid_config::Formats::newest(), is_waiting: false }))
-            }
+            (&Method::GET, RELEASE_PATH) => Ok(response::json(
+                StatusCode::OK,
+                &Release { newest: keybraid_config::Formats::newest(), is_waiting: false },
+            )),
             (&Method::POST, HISTORY_PATH) => {
                 let answer = self.disk.history.answer(json_body(&request)?).await.map_err(failed)?;
                 blocking(move || Ok(response::json(StatusCode::OK, &answer))).await

@@ -81,7 +81,9 @@ impl Api {
 }
 
 /// `answer` is given each request's path.
-pub async fn serve_scrapers<Answer: Future<Output = Result<(StatusCode, String), HttpError>> + Send + 'static>(
+pub async fn serve_scrapers<
+    Answer: Future<Output = Result<(StatusCode, String), HttpError>> + Send + 'static,
+>(
     mut scrapers: Strangers,
     answer: impl Fn(String) -> Answer + Clone + Send + 'static,
 ) {
