@@ -18,12 +18,12 @@ use crate::api::{Api, Disk};
 use crate::catch_up::CatchUp;
 use crate::change_trail::ChangeTrail;
 use crate::crowding;
-use crate::ports::Ports;
 use crate::engine::Engine;
 use crate::foresee::foresee;
 use crate::framing::{CATCH_UP_PROTOCOL, HISTORY_PROTOCOL, TRAIL_PROTOCOL};
 use crate::history::History;
 use crate::peers::{accept_peers, connect_ahead};
+use crate::ports::Ports;
 use crate::refill::Refill;
 use crate::relay::relay;
 

@@ -15,8 +15,8 @@ use keybraid_tls::{Identity, Role};
 use tokio::sync::Notify;
 
 use crate::api::serve_scrapers;
-use crate::ports::Ports;
 use crate::peers::{Found, probe};
+use crate::ports::Ports;
 
 const WAITS: &str = "upgraded, and waiting for `keybraid admin finalise`";
 const PROBES_AT_ONCE: usize = 16;
