@@ -7,4 +7,5 @@ mod commits;
 mod explore;
 mod grants;
 mod recorders;
+mod recovery;
 mod register;
