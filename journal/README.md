@@ -18,6 +18,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [lost-replies](decisions/lost-replies.md): when a reply counts as read, and whom a quota stops.
 - [moving-applications](decisions/moving-applications.md): keeping keys and the order of IDs through a move.
 - [hybrid-keys](decisions/hybrid-keys.md): hiding every key from its relays and keepers.
+- [recovery-sites](decisions/recovery-sites.md): fencing a lost site, and moving its applications with no operator.
 - [wrapped-keys](decisions/wrapped-keys.md): a second copy of keys within one node, and of tokens.
 - [deposits](decisions/deposits.md): such a key rests only on its keepers, across an upgrade too.
 - [link-devices](decisions/link-devices.md): drawing from devices that disagree.

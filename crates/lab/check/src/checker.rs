@@ -11,6 +11,7 @@ use keybraid_model::{FileError, Pair, Scenario};
 use uuid::Uuid;
 
 use crate::history::HistoryWriter;
+use crate::lost_sites::LostSites;
 use crate::report::{AlarmReport, FaultReport, Plots, Refusals, WrongPairProbes};
 use crate::script::News;
 use crate::service::Service;
@@ -35,6 +36,7 @@ pub struct Checker {
     options: Options,
     safety: Safety,
     service: Service,
+    lost_sites: LostSites,
     supply: Supply,
     history: Option<HistoryWriter>,
     alarms: Vec<AlarmReport>,
@@ -56,6 +58,7 @@ impl Checker {
             safety,
             supply: Supply::new(scenario, service.step_s()),
             service,
+            lost_sites: LostSites::of(scenario),
             history: None,
             alarms: Vec::new(),
             probes: WrongPairProbes::default(),
@@ -134,6 +137,7 @@ impl Checker {
     pub fn rekey(&mut self, rekey: Rekey) {
         self.service.record(&rekey, &self.safety.outages);
         let pair = self.service.pair(rekey.pair).expect("just recorded");
+        self.lost_sites.rekey(pair, &rekey);
         if let Some(history) = &mut self.history {
             history.push(rekey, label(&self.scenario, pair));
         }
@@ -144,7 +148,7 @@ impl Checker {
             id,
             digest,
             key_bytes: pair.key_bits / 8,
-            ends: (pair.from, pair.to),
+            ends: self.safety.ends_of(id, (pair.from, pair.to), pair.recovery),
             single_path: rekey.single_path,
             shielded: pair.grade.shielded,
             retry: false,
@@ -161,6 +165,7 @@ impl Checker {
             return self.violation(0.0, ViolationKind::Driver, format!("no rekey was waiting for {id}"));
         };
         self.safety.collected(at_s, pair, id, digest);
+        self.lost_sites.collected(id);
         if let (Some(history), Some(pair)) = (&mut self.history, self.service.pair(pair)) {
             history.collected(pair.index, id, digest, label(&self.scenario, pair));
         }
@@ -243,6 +248,7 @@ impl Checker {
             options,
             mut safety,
             mut service,
+            lost_sites,
             mut supply,
             history,
             mut alarms,
@@ -253,6 +259,9 @@ impl Checker {
             history.finish(|pair| label(&scenario, service.pair(pair).expect("its rekey was recorded")))?;
         }
         safety.collection_ended(end_s);
+        let (violations, note) = lost_sites.finish();
+        violations.into_iter().for_each(|(at_s, kind, detail)| safety.violation(at_s, kind, detail));
+        notes.extend(note);
         let violations = safety.finish()?;
         alarms.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         let wire = options.wire.then_some(&safety.wire);

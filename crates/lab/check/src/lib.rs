@@ -10,6 +10,7 @@
 
 mod checker;
 mod history;
+mod lost_sites;
 mod outage;
 pub mod report;
 mod safety;

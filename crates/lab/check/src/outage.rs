@@ -123,7 +123,9 @@ impl Outages {
                     });
                     (OutageKind::Down { node, silent: true }, grace_s)
                 }
-                FaultKind::NodePause { node, .. } => (OutageKind::Down { node, silent: true }, GRACE_S),
+                FaultKind::NodePause { node, .. } | FaultKind::SiteLoss { node } => {
+                    (OutageKind::Down { node, silent: true }, GRACE_S)
+                }
                 FaultKind::Partition { ref nodes } => (OutageKind::CutOff(nodes.clone()), GRACE_S),
             };
             all.spans.push(Outage { kind, from_s, to_s, grace_s });

@@ -10,6 +10,7 @@ use uuid::Uuid;
 fn script(closed_loop_until_s: Option<f64>) -> Script {
     let (from, to, grade) = (NodeId(0), NodeId(1), Grade::default());
     let pair = Pair {
+        recovery: [None; 2],
         index: 0,
         from,
         to,

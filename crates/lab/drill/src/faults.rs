@@ -97,7 +97,8 @@ impl Injector {
                     restore_pause(rig, machine)?;
                 }
             }
-            (Stage::Begin, FaultKind::NodeKill { .. }) => {
+            (Stage::End, FaultKind::SiteLoss { .. }) => _ = self.active.insert(index, struck),
+            (Stage::Begin, FaultKind::NodeKill { .. } | FaultKind::SiteLoss { .. }) => {
                 struck.into_iter().try_for_each(|id| rig.kill(id))?
             }
             (Stage::End, &FaultKind::NodeKill { node, disk, .. }) => {
@@ -107,7 +108,7 @@ impl Injector {
                         let image = self.old_disks.remove(&(index, machine)).unwrap_or_default();
                         image.restore(&rig.data_folder(machine)).context("cannot replace a node's disk")?;
                     }
-                    if !is_under("node-kill", machine) {
+                    if !is_under("node-kill", machine) && !is_under("site-loss", machine) {
                         rig.cluster.restart(machine)?;
                         restore_pause(rig, machine)?;
                         restarted += 1;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keybraid_core::{AppName, History, Inquiry, MachineId, NodeId, Stay, Unsettled};
+use keybraid_core::{AppName, History, Inquiry, MachineId, Moves, NodeId, Refuge, Refuges, Stay, Unsettled};
 
 use crate::world::World;
 
@@ -11,6 +11,8 @@ use crate::world::World;
 #[derive(Default)]
 pub struct Mover {
     histories: BTreeMap<AppName, History>,
+    refuges: Refuges,
+    stamps: u64,
     /// Without one, the ceilings rest on the records alone.
     pub has_clock: bool,
 }
@@ -21,6 +23,20 @@ impl Mover {
         let history = self.histories.entry(application.clone()).or_insert_with(new);
         history.earlier.push(Stay { node: from, ceiling: None, is_revoked: false, debt: None });
         history.home = to;
+    }
+
+    pub fn give_refuge(&mut self, application: &AppName, home: NodeId, node: Option<NodeId>) {
+        self.stamps += 1;
+        self.refuges.set(application.clone(), node.map(|node| Refuge { home, node, stamp: self.stamps }));
+    }
+
+    /// As `evacuate --back` does. The stay ends by way of the recovery node, whether or not that has served it.
+    pub fn bring_back(&mut self, application: &AppName) {
+        if let Some(Refuge { home, node, .. }) = self.refuges.of(application) {
+            self.relocate(application, home, node);
+            self.relocate(application, node, home);
+            self.give_refuge(application, home, Some(node));
+        }
     }
 
     pub fn history(&self, application: &str) -> Option<&History> {
@@ -40,8 +56,15 @@ impl Mover {
     }
 
     pub fn tell(&self, world: &mut World, machine: MachineId) {
-        let moves = Arc::new(self.histories.clone().into_iter().collect());
-        world.reconfigure_machine(machine, |config| config.moves = moves);
+        let mut moves = Moves::from_iter(self.histories.clone());
+        moves.refuges = self.refuges.clone();
+        world.reconfigure_machine(machine, |config| config.moves = Arc::new(moves));
+    }
+
+    pub fn tell_all(&self, world: &mut World) {
+        for node in world.node_ids() {
+            world.machines_of(node).for_each(|machine| self.tell(world, machine));
+        }
     }
 
     /// Asks the machines that are running and that `answers` allows, and records the ceilings that follow.

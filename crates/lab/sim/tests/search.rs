@@ -7,14 +7,17 @@ use std::thread::available_parallelism;
 use keybraid_bugs::open_bug_seed;
 use keybraid_check::Excuse;
 use keybraid_sim::search::{
-    AREA_SEEDS, BUDGET_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, Trial, VIEW_SEEDS,
-    WITNESS_SEEDS, search,
+    AREA_SEEDS, BUDGET_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, SITE_SEEDS, Trial,
+    VIEW_SEEDS, WITNESS_SEEDS, search,
 };
 
 /// Only the seeds that aim at roles draw these.
 const OF_ROLES: [Reached; 2] = [Reached::DiskHung, Reached::Terminated];
 /// And only those that bring settings back these.
 const OF_SETTINGS: [Reached; 2] = [Reached::OldSettings, Reached::OldMap];
+/// And only those that lose a site these.
+const OF_SITES: [Reached; 3] =
+    [Reached::ServedAtRecoveryNode, Reached::RetriedAtRecoveryNode, Reached::UnwrappedAtRecoveryNode];
 
 #[test]
 fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
@@ -23,7 +26,10 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
     // The search allows longer for a backlog of lost keys, but these seeds must do without that.
     assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
     let is_drawn = |case: &Reached| {
-        *case != Reached::PoorLine && !OF_ROLES.contains(case) && !OF_SETTINGS.contains(case)
+        *case != Reached::PoorLine
+            && !OF_ROLES.contains(case)
+            && !OF_SETTINGS.contains(case)
+            && !OF_SITES.contains(case)
     };
     assert!(summary.reached.iter().all(|(case, seeds)| *seeds > 0 || !is_drawn(case)), "{summary}");
     let losses = [Excuse::Expired, Excuse::LostWithBothDisks, Excuse::Revoked];
@@ -143,6 +149,13 @@ fn two_hundred_seeds_that_mix_both_break_no_promise() {
 }
 
 #[test]
+fn two_hundred_seeds_that_lose_a_site_break_no_promise() {
+    let summary = search(SITE_SEEDS..SITE_SEEDS + 200, available_parallelism().unwrap(), || {});
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(OF_SITES.iter().all(|case| summary.reached[case] > 0), "{summary}");
+}
+
+#[test]
 fn a_hundred_seeds_that_restore_old_settings_break_no_promise() {
     let summary = search(SETTINGS_SEEDS..SETTINGS_SEEDS + 100, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
@@ -228,6 +241,20 @@ mod planted {
     #[test]
     fn sending_before_the_sync() {
         is_caught(Bug::SendBeforeSync, &[NotDurable, NeverCollected, RepeatedKey, PadReused]);
+    }
+
+    #[test]
+    fn serving_a_site_that_may_be_recovered_without_its_recorder() {
+        is_caught_as(SITE_SEEDS..SITE_SEEDS + 200, Bug::ServeUnguarded, |found| {
+            [IdOrder, KeyMismatch].contains(&found.kind)
+        });
+    }
+
+    #[test]
+    fn forgetting_a_lost_sites_tokens() {
+        is_caught_as(SITE_SEEDS..SITE_SEEDS + 200, Bug::ForgetEstate, |found| {
+            found.detail.contains("retry got")
+        });
     }
 
     #[test]

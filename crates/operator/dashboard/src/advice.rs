@@ -64,7 +64,8 @@ pub(crate) fn troubles(nodes: &[NodeView], alarms: &[AlarmView], directory: &Pat
     let alarms =
         alarms.iter().filter(|it| it.kind != AlarmKind::PeerDown || !explained.contains(&it.about[0]));
     let alarms = alarms.map(|AlarmView { kind, about, raised_by }| {
-        let names = if *kind == AlarmKind::NoWitnesses { &silent[..] } else { &[&*raised_by[0]] };
+        let named = if *kind == AlarmKind::Recovered { about } else { raised_by };
+        let names = if *kind == AlarmKind::NoWitnesses { &silent[..] } else { &[&*named[0]] };
         trouble(word(kind), about, raised_by, advice(*kind), names)
     });
     states.chain(alarms).collect()
@@ -151,6 +152,9 @@ fn advice(kind: AlarmKind) -> &'static str {
         AlarmKind::FrozenKey => {
             "Nodes cannot tell their disks from restored copies, so stored key goes unused. If any disk was \
              restored, or you are unsure, run `admin DIR thaw --discard`. If none was, run `admin DIR thaw`."
+        }
+        AlarmKind::Recovered => {
+            "Its applications are at their recovery nodes. Once it is ready again, bring them home with `admin DIR evacuate --back NAMES`."
         }
         AlarmKind::NoMask => "Run `admin DIR sync`, which sends it a `mask.key`.",
         AlarmKind::ConfigConflict => "Two changes raced. Run `admin DIR pull`.",

@@ -8,10 +8,11 @@ macro_rules! tidewater {
     };
 }
 
-const SCENARIOS: [(&str, &str); 9] = [
+const SCENARIOS: [(&str, &str); 10] = [
     ("steady", tidewater!("steady")),
     ("busy-link-dies", tidewater!("busy-link-dies")),
     ("crashes", tidewater!("crashes")),
+    ("lost-site", tidewater!("lost-site")),
     ("lumpy", tidewater!("lumpy")),
     ("saturation", tidewater!("saturation")),
     ("shortage", tidewater!("shortage")),

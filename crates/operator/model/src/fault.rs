@@ -37,6 +37,10 @@ pub enum FaultKind {
     MachineIsolate {
         node: NodeId,
     },
+    /// All of the node's machines lose power, and never return.
+    SiteLoss {
+        node: NodeId,
+    },
     /// Traffic between these nodes and all others vanishes.
     Partition {
         nodes: Vec<NodeId>,
@@ -92,6 +96,7 @@ impl FaultKind {
     pub fn target(&self) -> Option<(NodeId, Target)> {
         match *self {
             Self::NodeKill { node, machine, .. } | Self::NodePause { node, machine } => Some((node, machine)),
+            Self::SiteLoss { node } => Some((node, Target::Both)),
             Self::MachineIsolate { node } => Some((node, Target::Active)),
             Self::Link { .. } | Self::Partition { .. } | Self::Line(_) => None,
         }
@@ -104,6 +109,7 @@ impl FaultKind {
             Self::NodeKill { .. } => "node-kill",
             Self::NodePause { .. } => "node-pause",
             Self::MachineIsolate { .. } => "machine-isolate",
+            Self::SiteLoss { .. } => "site-loss",
             Self::Partition { .. } => "partition",
             Self::Line(_) => "line",
         }
@@ -113,9 +119,10 @@ impl FaultKind {
     pub fn describe(&self, network: &Network) -> String {
         let nodes = match self {
             Self::Link { link, .. } => &network.links[*link].ends[..],
-            Self::NodeKill { node, .. } | Self::NodePause { node, .. } | Self::MachineIsolate { node } => {
-                std::slice::from_ref(node)
-            }
+            Self::NodeKill { node, .. }
+            | Self::NodePause { node, .. }
+            | Self::MachineIsolate { node }
+            | Self::SiteLoss { node } => std::slice::from_ref(node),
             Self::Partition { nodes } => nodes,
             Self::Line(line) => &line.place.nodes(),
         };
@@ -186,6 +193,7 @@ impl FaultEntry {
         let name = |node: &NodeId| network.node(*node).name.clone();
         let (at_s, for_s, kind) = (fault.at_s, fault.for_s, fault.kind.name().into());
         let machine = fault.kind.target().map(|(_, machine)| machine).filter(|machine| !is_default(machine));
+        let machine = machine.filter(|_| !matches!(fault.kind, FaultKind::SiteLoss { .. }));
         let entry = Self { at_s, for_s, kind, machine, ..Self::default() };
         match &fault.kind {
             FaultKind::Link { link, fault } => Self {
@@ -196,9 +204,9 @@ impl FaultEntry {
             FaultKind::NodeKill { node, disk, .. } => {
                 Self { node: Some(name(node)), disk: Some(*disk).filter(|disk| !is_default(disk)), ..entry }
             }
-            FaultKind::NodePause { node, .. } | FaultKind::MachineIsolate { node } => {
-                Self { node: Some(name(node)), ..entry }
-            }
+            FaultKind::NodePause { node, .. }
+            | FaultKind::MachineIsolate { node }
+            | FaultKind::SiteLoss { node } => Self { node: Some(name(node)), ..entry },
             FaultKind::Partition { nodes } => Self { nodes: Some(nodes.iter().map(name).collect()), ..entry },
             FaultKind::Line(line) => {
                 let LineEntry { nodes, to, node, machine, round_trip_ms, jitter_ms, mbit_s, loss } =
@@ -226,6 +234,7 @@ impl FaultEntry {
             ("jitter_ms", self.jitter_ms.is_some()),
             ("mbit_s", self.mbit_s.is_some()),
             ("loss", self.loss.is_some()),
+            ("for_s", self.for_s.is_some() && matches!(kind, FaultKind::SiteLoss { .. })),
         ];
         for (key, given) in left_over {
             require(!given, key, || format!("a {} fault has no `{key}`", self.kind))?;
@@ -247,6 +256,7 @@ impl FaultEntry {
                 Ok(FaultKind::NodePause { node: node()?, machine: self.machine.take().unwrap_or_default() })
             }
             "machine-isolate" => Ok(FaultKind::MachineIsolate { node: node()? }),
+            "site-loss" => Ok(FaultKind::SiteLoss { node: node()? }),
             "line" => {
                 let entry = LineEntry {
                     nodes: self.nodes.take(),
@@ -270,7 +280,7 @@ impl FaultEntry {
                 let all = LinkFault::all(1.0);
                 let mut fault = all.into_iter().find(|fault| fault.name() == kind).ok_or_else(|| {
                     let known = all.map(LinkFault::name).join(", ")
-                        + ", node-kill, node-pause, machine-isolate, partition, line";
+                        + ", node-kill, node-pause, machine-isolate, site-loss, partition, line";
                     Mistake::at("kind", format!("unknown kind {kind:?}, expected one of {known}"))
                 })?;
                 if let LinkFault::Slow(factor) = &mut fault {

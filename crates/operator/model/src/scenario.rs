@@ -10,6 +10,7 @@ use crate::fault::{Fault, FaultEntry, FaultKind};
 use crate::line::{Line, LineEntry};
 use crate::link_yield::LinkYield;
 use crate::network::{Names, Network};
+use crate::recovery::RecoverySites;
 use crate::source::{FileError, Mistake, Source, each, in_range, require};
 use crate::traffic::{MAX_REKEY_HZ, Traffic};
 use crate::write::{write_key, write_list};
@@ -36,6 +37,7 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// These hold throughout, head start included.
     pub lines: Vec<Line>,
+    pub recovery: Vec<RecoverySites>,
 }
 
 #[derive(Deserialize)]
@@ -51,6 +53,7 @@ struct ScenarioFile {
     traffic: Option<Vec<Traffic<String>>>,
     fault: Option<Vec<FaultEntry>>,
     line: Option<Vec<LineEntry>>,
+    recovery: Option<Vec<RecoverySites<String>>>,
 }
 
 impl Scenario {
@@ -68,6 +71,7 @@ impl Scenario {
             traffic,
             faults,
             lines: Vec::new(),
+            recovery: Vec::new(),
         }
     }
 
@@ -109,6 +113,13 @@ impl Scenario {
         let named = |traffic: &Traffic| traffic.between(name(traffic.from), name(traffic.to));
         if !self.lines.is_empty() {
             write_list(&mut text, "line", self.lines.iter().map(|line| LineEntry::of(line, &self.network)));
+        }
+        if !self.recovery.is_empty() {
+            write_list(
+                &mut text,
+                "recovery",
+                self.recovery.iter().map(|it| RecoverySites::of(it, &self.network)),
+            );
         }
         write_list(&mut text, "fault", self.faults.iter().map(|fault| FaultEntry::of(fault, &self.network)));
         write_list(&mut text, "traffic", self.traffic.iter().map(named));
@@ -183,6 +194,7 @@ impl Layers {
             traffic: take!(traffic),
             fault: take!(fault),
             line: take!(line),
+            recovery: take!(recovery),
         };
         let name = sources[0].path.file_stem().unwrap_or_default().to_string_lossy().into();
         merged.resolve(name, network).map_err(|mistake| {
@@ -217,6 +229,8 @@ impl ScenarioFile {
         })?;
         let faults = each("fault", self.fault.unwrap_or_default(), |entry| entry.resolve(&names, &topology))?;
         let lines = each("line", self.line.unwrap_or_default(), |entry| entry.resolve(&names))?;
+        let recovery =
+            each("recovery", self.recovery.unwrap_or_default(), |it| it.resolve(&network, &names))?;
         let seed = self.seed.unwrap_or(0);
         Ok(Scenario {
             name,
@@ -229,6 +243,7 @@ impl ScenarioFile {
             traffic,
             faults,
             lines,
+            recovery,
         })
     }
 }

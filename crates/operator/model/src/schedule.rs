@@ -14,6 +14,8 @@ pub struct Pair {
     /// The master's node.
     pub from: NodeId,
     pub to: NodeId,
+    /// The master's recovery node, and the slave's.
+    pub recovery: [Option<NodeId>; 2],
     /// The one in which it should be served.
     pub grade: Grade,
     /// Its applications' own.
@@ -57,8 +59,13 @@ impl Scenario {
             // The allowance keeps rounding from adding a rekey at the very moment of the stop.
             let rekeys = ((stop_s - first_due_s) / period_s - 1e-9).ceil() as u64;
             let (from, to, grade, key_bits) = (traffic.from, traffic.to, traffic.grade(), traffic.key_bits);
+            let recovery = [from, to].map(|home| {
+                let sites = self.recovery.iter().find(|sites| sites.node == home)?;
+                Some(sites.at[index as usize % sites.at.len()])
+            });
             Pair {
                 index,
+                recovery,
                 from,
                 to,
                 grade,

@@ -44,6 +44,7 @@ impl<'a> Phase<'a> {
                 FaultKind::Link { link, fault } => capacities[*link].1 *= fault.supply_factor(),
                 FaultKind::NodeKill { node, .. }
                 | FaultKind::NodePause { node, .. }
+                | FaultKind::SiteLoss { node }
                 | FaultKind::MachineIsolate { node } => failed[node.index()] = true,
                 FaultKind::Line(_) => {}
                 FaultKind::Partition { nodes } => {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
-use keybraid_core::History;
 
 use super::change::Refused;
 use super::delta::Delta;
@@ -42,7 +41,10 @@ impl Loaded {
             (application.revoked, application.revoked_before) = (true, known - 1);
         }
         let is_vacant = application.revoked;
-        let history: History = self.directory.put(application, &self.ids)?;
+        let (history, refuge) = self.directory.put(application, &self.ids)?;
+        if self.core.moves.refuges.of(&name) != refuge {
+            Arc::make_mut(&mut self.core.moves).refuges.set(name.as_str().into(), refuge);
+        }
         if !history.earlier.is_empty() && self.core.moves.of(&name) != Some(&history) {
             Arc::make_mut(&mut self.core.moves).insert(name.as_str().into(), history);
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use hashbrown::{DefaultHashBuilder, HashTable};
-use keybraid_core::{AppName, Grade, History, Moves, NodeId, Priority, Stay};
+use keybraid_core::{AppName, Grade, History, Moves, NodeId, Priority, Refuge, Stay};
 
 use super::directory::{Application, FormerHome, read_directory};
 use super::text::Fingerprint;
@@ -72,7 +72,7 @@ struct Shard {
     peers: HashMap<u32, Arc<[(Place, u16)]>>,
     /// Of each name whose line says that it ever was.
     times_revoked: HashMap<u32, u32>,
-    /// These three only for applications at this node. The first has the names of those that are restricted.
+    /// These three only for applications that may call this node. The first has the names of those that are restricted.
     naming: HashMap<u32, AppName>,
     only_certs: HashMap<u32, Arc<[Fingerprint]>>,
     caps: HashMap<u32, NonZeroU32>,
@@ -106,9 +106,12 @@ impl DirectoryIndex {
         let mut index = Self { shards, hasher: DefaultHashBuilder::default(), here, applications_here: 0 };
         let mut moves = Moves::default();
         let mut put = |index: &mut Self, application: Application| {
-            let name = (!application.moved_from.is_empty()).then(|| application.name.as_str().into());
-            let history = index.put(application, nodes)?;
-            name.into_iter().zip([history]).for_each(|(name, history)| moves.insert(name, history));
+            let name = AppName::new(&application.name);
+            let (history, refuge) = index.put(application, nodes)?;
+            if !history.earlier.is_empty() {
+                moves.insert(name.clone(), history);
+            }
+            moves.refuges.set(name, refuge);
             anyhow::Ok(())
         };
         for line in read_directory(text) {
@@ -126,12 +129,12 @@ impl DirectoryIndex {
         Ok((index, moves))
     }
 
-    /// Adds the application, or replaces the one with its name. Returns where it has lived.
+    /// Adds the application, or replaces the one with its name. Returns where it has lived, and where it may go.
     pub(super) fn put(
         &mut self,
         application: Application,
         nodes: &HashMap<String, NodeId>,
-    ) -> Result<History> {
+    ) -> Result<(History, Option<Refuge>)> {
         let id_of =
             |name: &String| nodes.get(name).copied().with_context(|| format!("no node is called {name:?}"));
         let stay = |home: &FormerHome| {
@@ -144,6 +147,9 @@ impl DirectoryIndex {
         };
         let (home, earlier) =
             (id_of(&application.node)?, application.moved_from.iter().map(stay).collect::<Result<_>>()?);
+        let recovery = application.recovery.as_ref().map(id_of).transpose()?.filter(|node| *node != home);
+        let refuge = recovery.map(|node| Refuge { home, node, stamp: application.recovery_since });
+        let refuge = refuge.filter(|_| !application.revoked);
         let is_name = |name: &&String| (1..=MAX_NAME_BYTES).contains(&name.len());
         ensure!(is_name(&&application.name), "a name needs 1 to {MAX_NAME_BYTES} bytes");
         let mut peers = Vec::new();
@@ -154,7 +160,8 @@ impl DirectoryIndex {
         peers.sort_unstable();
         peers.dedup();
 
-        let (is_here, times) = (home == self.here, application.times_revoked());
+        let (is_here, times) =
+            (home == self.here || recovery == Some(self.here), application.times_revoked());
         let Application { priority, shielded, refuse_single_path, accept_single_path, short_keys, .. } =
             application;
         let state = match (application.revoked, &application.peers) {
@@ -176,12 +183,12 @@ impl DirectoryIndex {
         let (shard, at) = entry.place();
         let shard = Arc::make_mut(&mut self.shards[usize::from(shard)]);
         set(&mut shard.peers, at, (state == State::Restricted).then(|| peers.into()));
-        let is_naming = is_here && state == State::Restricted;
+        let is_naming = home == self.here && state == State::Restricted;
         set(&mut shard.naming, at, is_naming.then(|| application.name.as_str().into()));
         set(&mut shard.times_revoked, at, (times > 0).then_some(times));
         set(&mut shard.only_certs, at, application.only_certs.filter(|_| is_here).map(Into::into));
         set(&mut shard.caps, at, application.max_bits_per_s.filter(|_| is_here));
-        Ok(History { home, earlier })
+        Ok((History { home, earlier }, refuge))
     }
 
     /// A table goes by the lowest and the highest bits of a hash.

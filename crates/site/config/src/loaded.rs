@@ -546,12 +546,15 @@ impl Loaded {
         self.admit(identity, Role::Application)?;
         let name = self.name_of(identity);
         self.trust.check_id(identity, name)?;
+        let may_come = || self.core.moves.refuges.of(name).is_some_and(|refuge| refuge.node == self.core.id);
         let enrolment =
-            self.directory.find(name).filter(|found| found.node == self.core.id).with_context(|| {
-                let several = identity.alternative_names.len() > 1;
-                let or = if several { ", or its certificate names several applications" } else { "" };
-                format!("{identity} is not enrolled at this node{or}")
-            })?;
+            self.directory.find(name).filter(|found| found.node == self.core.id || may_come()).with_context(
+                || {
+                    let several = identity.alternative_names.len() > 1;
+                    let or = if several { ", or its certificate names several applications" } else { "" };
+                    format!("{identity} is not enrolled at this node{or}")
+                },
+            )?;
         let accepted = self.directory.accepts_certificate(enrolment, &identity.fingerprint);
         ensure!(accepted, "the certificate of {identity} is revoked");
         Ok(AppName::new(name))

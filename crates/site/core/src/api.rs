@@ -347,6 +347,8 @@ pub enum AlarmKind {
     GuaranteeAtRisk,
     /// This machine has no `mask.key`, so keys within its node are not hybrid. The daemon raises it.
     NoMask,
+    /// That node was lost, and this one serves applications of its as their recovery node.
+    Recovered,
 }
 
 /// A record's name in the store. It holds no secret.

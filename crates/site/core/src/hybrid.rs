@@ -11,8 +11,8 @@ use aws_lc_rs::{hkdf, hmac};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-use crate::KeyId;
 use crate::planted::{self, Bug};
+use crate::{KeyId, NodeId};
 
 /// On the heap, so that moves leave no copies.
 #[derive(Clone, Serialize, Deserialize)]
@@ -25,6 +25,7 @@ enum Use {
     ShipmentStream = 1,
     CheckValue = 2,
     KeyStreams = 3,
+    HeirsMask = 8,
 }
 
 /// The length of a name, in the form that HKDF takes.
@@ -44,6 +45,14 @@ impl Mixer {
 
     pub fn mask_name(&self) -> [u8; 16] {
         self.name(&[])
+    }
+
+    /// From a node's own mask, the one for the slaves whose recovery node this is.
+    pub fn for_heir(&self, heir: NodeId) -> Self {
+        let mut mask = Self(Box::default());
+        self.expand(Use::HeirsMask, &heir.0.to_le_bytes(), NameLength(32), |it| it.fill(&mut *mask.0))
+            .expect("it is as long");
+        mask
     }
 
     pub fn key_streams(&self) -> KeyStreams {

@@ -64,6 +64,12 @@ pub(crate) enum Record {
     Deposit(StockId, KeyId),
     /// Some of those, as a recorder keeps them.
     UpgradedPart(u32),
+    /// The machine's own: that node's last.
+    Recovery(NodeId),
+    /// These three are a recovery node's, and make up a lost one's estate.
+    Heirloom(StockId, KeyId),
+    Estate(NodeId),
+    Mask(NodeId),
 }
 
 impl Record {

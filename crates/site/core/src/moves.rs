@@ -2,7 +2,7 @@
 //!
 //! A move takes two changes. The first names the new home, and stops the master's keys everywhere.
 //! The second gives the [ceiling](Stay::ceiling) of the old home's serial numbers, and the new home issues
-//! above it. Keys stay where they are, until the slave asks its new home for them.
+//! above it. Keys stay where they are, until the slave asks its new home for them. A [`Recovery`] is both at once.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,8 +11,8 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::NodeId;
 use crate::planted::{self, Bug};
+use crate::{NodeId, Recovery, Refuge, Refuges};
 
 /// A time that an application spent at a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +69,7 @@ pub struct Moves {
     /// The same, under each node that is [concerned](History::concerned).
     by_node: RedBlackTreeMapSync<(NodeId, SmolStr), Arc<History>>,
     count: u64,
+    pub refuges: Refuges,
 }
 
 impl FromIterator<(SmolStr, History)> for Moves {
@@ -100,6 +101,21 @@ impl Moves {
         self.histories.insert_mut(application, history);
     }
 
+    /// Moves the applications that it covers to their recovery nodes. Call it once for each node.
+    pub(crate) fn recover(&mut self, recovery: &Recovery) {
+        let ceiling = Some(recovery.ceiling);
+        for (name, Refuge { home, node, .. }) in self.refuges.recover(recovery) {
+            let mut earlier = self.of(&name).map_or_else(Vec::new, |history| history.earlier.clone());
+            earlier.push(Stay { node: home, ceiling, is_revoked: false, debt: None });
+            self.insert(name, History { home: node, earlier });
+        }
+    }
+
+    /// `None` for one that has only ever been able to call one node.
+    pub fn home(&self, application: &str) -> Option<NodeId> {
+        self.of(application).map(|history| history.home).or_else(|| Some(self.refuges.of(application)?.home))
+    }
+
     /// It only grows, so two nodes with the same count know of the same moves, unless their editions have raced.
     pub(crate) fn count(&self) -> u64 {
         self.count
@@ -112,11 +128,11 @@ impl Moves {
         (master, node): (&str, NodeId),
         (slave, slave_node): (&str, NodeId),
     ) -> Option<u64> {
-        if self.of(slave).is_some_and(|slave| slave.home != slave_node) {
+        let is_elsewhere = |name, node| self.home(name).is_some_and(|home| home != node);
+        if is_elsewhere(slave, slave_node) || is_elsewhere(master, node) {
             return None;
         }
         match self.of(master) {
-            Some(master) if master.home != node => None,
             Some(master) if !planted::has(Bug::IgnoreOldHome) => master.floor(),
             _ => Some(0),
         }

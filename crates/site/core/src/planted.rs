@@ -69,6 +69,10 @@ pub enum Bug {
     AnyMajority,
     /// Take a witness that has restarted for the run that the view names.
     RecoverByName,
+    /// At a site that may be recovered, reply without a recorder.
+    ServeUnguarded,
+    /// As a recovery node, give new keys for a token that the lost node had answered.
+    ForgetEstate,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

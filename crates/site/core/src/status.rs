@@ -39,6 +39,9 @@ pub struct NodeStatus {
     /// `None` unless the node has a standby.
     #[serde(default)]
     pub voters: Option<Voters>,
+    /// Those that have moved any application, until an operator ends its stay.
+    #[serde(default)]
+    pub recoveries: Vec<crate::Recovery>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use crate::planted::{self, Bug};
 use crate::pool::Ruling;
 use crate::view::register::{Member, Memos, Recorders, View, Witness};
 use crate::wire::{Incarnation, Position};
-use crate::{MachineId, NodeId, serials};
+use crate::{MachineId, NodeId, Recovery, serials};
 
 /// A leader's first number rises with its serials, which the clock keeps rising even if every disk goes back.
 const SERIALS_PER_NUMBER: u64 = 1 << 17;
@@ -38,6 +38,7 @@ pub(crate) struct Keeping {
     pub position: Position,
     /// The second member has stored every fact.
     pub is_whole: bool,
+    pub guard: Option<u64>,
     pub lacks_mask: bool,
     /// The leader has had a mask for longer than any key lasts.
     pub has_outlived_memos: bool,
@@ -61,6 +62,14 @@ impl Witness {
     }
 }
 
+impl Recovery {
+    pub(crate) fn is_plausible(&self) -> bool {
+        /// More than any view has.
+        const MOST_MACHINES: usize = 64;
+        serials::leaves_room(self.ceiling) && self.recorders.len() + self.witnesses.len() <= MOST_MACHINES
+    }
+}
+
 impl Recorders {
     fn successors(&self, keeping: Keeping, is_disk_behind: bool) -> Self {
         let Keeping { recorder, position, is_whole, .. } = keeping;
@@ -73,7 +82,7 @@ impl Recorders {
         let former = self.former.iter().copied().chain(self.member.map(|it| (it.machine, position)));
         let is_needed =
             |(it, _): &(MachineId, Position)| !is_whole && Some(*it) != recorder.map(|it| it.machine);
-        Self { member: recorder, former: former.filter(is_needed).collect(), memos }
+        Self { member: recorder, former: former.filter(is_needed).collect(), guard: keeping.guard, memos }
     }
 }
 
@@ -107,7 +116,8 @@ impl View {
         };
         assert!(base >= self.base, "invariant 4: a base never falls");
         assert!(serials.end >= self.serials.end, "invariant 6: serials never fall");
-        assert!(draft.follower.and(draft.keeping.recorder).is_none(), "a view has at most two members");
+        let has_three = draft.follower.and(draft.keeping.recorder).is_some();
+        assert!(!has_three || draft.keeping.guard.is_some(), "only a guarded view has three members");
         let recorders = match draft.aim {
             Aim::Renew { .. } => self.recorders.successors(draft.keeping, false),
             Aim::Lead { disk, .. } => {
@@ -118,7 +128,40 @@ impl View {
         };
         let Draft { leader, follower, machines, witnesses, .. } = draft;
         let (leader, followers) = (Some(leader), Vec::from_iter(follower));
-        Self { name, lineage: self.lineage, leader, followers, machines, witnesses, base, serials, recorders }
+        let (lineage, recovery) = (self.lineage, self.recovery.clone());
+        Self { name, lineage, leader, followers, machines, witnesses, base, serials, recorders, recovery }
+    }
+
+    /// Whether it guards any application that no recovery has moved.
+    pub(crate) fn may_be_recovered(&self) -> bool {
+        self.recorders.guard > self.recovery.as_ref().map(|recovery| recovery.up_to)
+    }
+
+    /// The successor that a recorder proposes. It has the same members, so the same machines may succeed it.
+    pub(crate) fn recovered(&self, node: NodeId, nonce: u64) -> Self {
+        let mut former = self.recorders.former.clone();
+        former.sort_by_key(|(_, until)| *until);
+        let recovery = Recovery {
+            node,
+            up_to: self.recorders.guard.unwrap_or_default(),
+            ceiling: self.serials.end,
+            recorders: former
+                .into_iter()
+                .map(|(it, _)| it)
+                .chain(self.recorders.member.map(|it| it.machine))
+                .collect(),
+            witnesses: self.witnesses.iter().map(|it| it.machine).collect(),
+        };
+        Self {
+            name: Incarnation { number: self.name.number + 1, nonce },
+            recovery: Some(recovery.into()),
+            ..self.clone()
+        }
+    }
+
+    /// Whether either machine may succeed it without the other. Its recorder fences that, and its wide quorums need neither.
+    pub(crate) fn needs_one_machine(&self) -> bool {
+        self.recorders.guard.and(self.recorders.member).is_some() && self.witnesses.len() >= 3
     }
 
     /// What becomes of the reserves on the disk from which its leader starts.
@@ -141,6 +184,7 @@ impl View {
     pub(crate) fn is_plausible(&self, node: NodeId) -> bool {
         self.machines.iter().all(|it| it.node == node)
             && self.recorders.machines().all(|it| it.node != node)
+            && self.recovery.as_ref().is_none_or(|it| it.node == node && it.is_plausible())
             && self.name.number < 1 << 62
             && self.base.incarnation.number <= self.name.number
             && serials::leaves_room(self.serials.end)

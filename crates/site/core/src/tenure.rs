@@ -27,6 +27,7 @@ pub(crate) struct Tenure {
     needs_second: bool,
     has_standby: bool,
     stands_alone: bool,
+    is_guarded: bool,
     unrivalled_as_of: Option<Micros>,
     awaits_confirmation: bool,
 }
@@ -49,7 +50,12 @@ impl Tenure {
 
     /// No second member confirms its replies, so nothing else shows that no copy of it serves too.
     pub fn is_alone(&self) -> bool {
-        matches!(self.second, Second::Lacking | Second::Impossible)
+        matches!(self.second, Second::Lacking | Second::Impossible) && !self.is_guarded
+    }
+
+    /// Its applications may be moved to recovery nodes without its knowing, so only a recorder can confirm a reply.
+    pub fn is_guarded(&self) -> bool {
+        self.is_guarded
     }
 
     /// It is alone, but need not be. Whatever must outlast its disk waits meanwhile.
@@ -69,7 +75,7 @@ impl Tenure {
 
     /// It has no standby, or an operator has said that this may be about to leave. So only facts would outlast its disk.
     pub fn relies_on_recorder(&self) -> bool {
-        (!self.has_standby || self.stands_alone) && self.second != Second::Impossible
+        (!self.has_standby || self.stands_alone || self.is_guarded) && self.second != Second::Impossible
     }
 
     pub fn fate(&self, journal: &Journal, ticket: Ticket) -> Fate {
@@ -96,6 +102,7 @@ impl Tenure {
             needs_second: false,
             has_standby: false,
             stands_alone: false,
+            is_guarded: false,
             unrivalled_as_of: None,
             awaits_confirmation: false,
         }
@@ -111,6 +118,10 @@ impl Tenure {
 
     pub fn set_memos(&mut self, memos: Memos) {
         self.memos = memos;
+    }
+
+    pub fn set_guarded(&mut self, is_guarded: bool) {
+        self.is_guarded = is_guarded;
     }
 
     /// Returns whether any call may now go on.

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use keybraid_cluster::{Deployment, Operator, Survey};
-use keybraid_core::NodeId;
+use keybraid_core::{NodeId, NodeStatus};
 
 use super::Manner;
 use super::change::check_keeps_operator_in;
@@ -22,7 +22,7 @@ pub struct Args {
     /// Vouch that the node's machines that do not answer have stopped. If one still serves, IDs can go back
     #[arg(long)]
     stopped: bool,
-    /// Bring them home
+    /// Bring them home, from there or from their recovery nodes
     #[arg(long, conflicts_with_all = ["to", "stopped"])]
     back: bool,
 }
@@ -40,9 +40,13 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
         let silent = operator.machines_of(home).filter(|it| !survey.has_heard(*it));
         (publication.stopped.node, publication.stopped.machines) = (Some(home), silent.collect());
     }
-    let count = if args.back { deployment.bring_back(home) } else { deployment.evacuate(home, to) }?;
+    let ready = ready_status(&operator, &survey, to).await;
+    // A node knows of its own recovery before it is ready.
+    let recovery = ready.iter().flat_map(|status| &status.recoveries).find(|it| it.node == home);
+    let count =
+        if args.back { deployment.bring_back(home, recovery) } else { deployment.evacuate(home, to) }?;
     ensure!(
-        count == 0 || is_ready(&operator, &survey, to).await,
+        ready.is_some() || count == 0 && !args.back,
         "nothing was changed, since {destination:?} is not ready to serve. `keybraid status` says why"
     );
     check_keeps_operator_in(&deployment, deployment.edition().is_some_and(|it| survey.lacks(it)), manner)?;
@@ -54,11 +58,13 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
     publication.publish(&mut deployment, &survey, announce).await
 }
 
-async fn is_ready(operator: &Operator, survey: &Survey, node: NodeId) -> bool {
+async fn ready_status(operator: &Operator, survey: &Survey, node: NodeId) -> Option<NodeStatus> {
     for machine in operator.machines_of(node).filter(|it| survey.has_heard(*it)) {
-        if operator.machine_status(machine).await.is_ok_and(|report| report.status.ready) {
-            return true;
+        if let Ok(report) = operator.machine_status(machine).await
+            && report.status.ready
+        {
+            return Some(report.status);
         }
     }
-    false
+    None
 }

@@ -190,6 +190,21 @@ impl Safety {
         self.wire.stocks.recorder(id)
     }
 
+    /// The two nodes of a new key, whose master and slave have these homes and recovery nodes.
+    pub fn ends_of(
+        &self,
+        id: KeyId,
+        (from, to): (NodeId, NodeId),
+        recovery: [Option<NodeId>; 2],
+    ) -> (NodeId, NodeId) {
+        let source = id.origin().map(|(source, _)| source);
+        let is_destination = |node: &NodeId| self.wire.stocks.destination(id).or(source) == Some(*node);
+        (
+            recovery[0].filter(|node| source == Some(*node)).unwrap_or(from),
+            recovery[1].filter(is_destination).unwrap_or(to),
+        )
+    }
+
     /// Slaves have had until `end_s` to collect their keys. Each one that is left needs an excuse.
     pub fn collection_ended(&mut self, end_s: f64) {
         let mut left = Vec::from_iter(self.followed.values().filter(|(_, done)| !done).map(|(key, _)| *key));

@@ -261,6 +261,10 @@ impl Stocks {
         Ok(())
     }
 
+    pub fn destination(&self, id: KeyId) -> Option<NodeId> {
+        self.bound.get(&id.untagged()).map(|bound| bound.stock.destination)
+    }
+
     pub fn recorder(&self, id: KeyId) -> Option<NodeId> {
         self.recorders.get(&id.untagged()).copied()
     }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use keybraid_check::Digest;
-use keybraid_core::KeyId;
+use keybraid_core::{KeyId, Refusal};
 use keybraid_etsi::{ClientError, Reply, Request, Site};
 
 use super::hasty::Hasty;
@@ -19,8 +20,13 @@ pub(super) struct Fetched {
 
 #[expect(clippy::large_enum_variant, reason = "the large one is the usual one")]
 pub(super) enum Application {
-    Library { site: Site, keep_alive: bool },
+    Library {
+        site: Site,
+        keep_alive: bool,
+    },
     Hasty(Arc<Hasty>),
+    /// At its home and at its recovery node. The one that served it last comes first.
+    Recoverable(Box<[Self; 2]>),
 }
 
 impl Application {
@@ -29,6 +35,7 @@ impl Application {
         match self {
             &Self::Library { ref site, keep_alive } => Self::Library { site: site.twin(), keep_alive },
             Self::Hasty(hasty) => Self::Hasty(hasty.clone()),
+            Self::Recoverable(sites) => Self::Recoverable(sites.each_ref().map(Self::twin).into()),
         }
     }
 
@@ -39,6 +46,7 @@ impl Application {
             }
             Self::Library { .. } => Ok(()),
             Self::Hasty(hasty) => Box::pin(hasty.connect()).await,
+            Self::Recoverable(sites) => sites[0].connect_boxed().await,
         }
     }
 
@@ -53,7 +61,34 @@ impl Application {
             Self::Library { site, keep_alive: true } => site.send(request).await,
             Self::Library { site, .. } => Box::pin(async { site.twin().send(request).await }).await,
             Self::Hasty(hasty) => Box::pin(hasty.send(request)).await,
+            Self::Recoverable(sites) => Self::call_either(sites, request).await,
         }
+    }
+
+    fn connect_boxed(&mut self) -> BoxFuture<'_, Result<(), ClientError>> {
+        Box::pin(self.connect())
+    }
+
+    /// The two change places first, so that a call which is abandoned in silence sends the next to the other.
+    fn call_either<'a>(
+        sites: &'a mut [Self; 2],
+        request: &'a Request,
+    ) -> BoxFuture<'a, Result<Reply, ClientError>> {
+        let serves = |reply: &Reply| !reply.success().is_err_and(|it| it.reason == Some(Refusal::CatchingUp));
+        Box::pin(async move {
+            sites.reverse();
+            let first = sites[1].call(request).await;
+            sites.reverse();
+            if first.as_ref().is_ok_and(serves) {
+                return first;
+            }
+            let second = sites[1].call(request).await;
+            if second.as_ref().is_ok_and(|reply| first.is_err() || serves(reply)) {
+                sites.reverse();
+                return second;
+            }
+            first
+        })
     }
 
     /// A call whose reply must hold keys.

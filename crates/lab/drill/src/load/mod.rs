@@ -118,7 +118,7 @@ impl Generator {
         let both =
             |node: &MapNode| Vec::from_iter(node.sides().filter_map(|side| node.url_of(side))).join(",");
         let urls: HashMap<_, _> = kit.map.nodes.iter().map(|node| (&node.name, both(node))).collect();
-        let application = |name: String, node: NodeId, has_spare: bool| -> Result<Application> {
+        let at_node = |name: String, node: NodeId, has_spare: bool| -> Result<Application> {
             let node = &network.node(node).name;
             let url = urls.get(node).with_context(|| format!("the cluster has no node {node:?}"))?;
             let tls = keybraid_tls::api_client(&kit.identity(&name)?.credentials()?, &kit.trust, Role::Node)?;
@@ -129,16 +129,21 @@ impl Generator {
             let site = if has_spare { site } else { site.without_spare() };
             Ok(Application::Library { site, keep_alive: !conduct.handshake_per_call })
         };
+        let application = |name: String, home, recovery: Option<NodeId>, has_spare| {
+            let usual = at_node(name.clone(), home, has_spare);
+            let Some(recovery) = recovery else { return usual };
+            Ok(Application::Recoverable([usual?, at_node(name, recovery, has_spare)?].into()))
+        };
         let (shared, wrong_slaves) =
             (Arc::new(Shared { journal, calls: CallTimes::default() }), wrong_slaves(pairs));
         let task = |pair: &Pair| {
             let ends = [
-                application(pair.master_name(), pair.from, masters_have_spares)?,
-                application(pair.slave_name(), pair.to, !lacks_spares)?,
+                application(pair.master_name(), pair.from, pair.recovery[0], masters_have_spares)?,
+                application(pair.slave_name(), pair.to, pair.recovery[1], !lacks_spares)?,
             ];
             let wrong_slave = wrong_slaves
                 .get(&pair.index)
-                .map(|other| application(other.slave_name(), other.to, !lacks_spares));
+                .map(|other| application(other.slave_name(), other.to, other.recovery[1], !lacks_spares));
             Ok(PairTask::new(*pair, conduct, ends, wrong_slave.transpose()?, shared.clone()))
         };
         let waiting = pairs.iter().map(task).collect::<Result<_>>()?;

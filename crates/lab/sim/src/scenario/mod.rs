@@ -19,6 +19,7 @@ pub use self::levels::Levels;
 use self::observer::{Observer, Seen};
 use self::pairs::Pairs;
 pub use self::traffic::{Traffic, TrafficSummary};
+use crate::mover::Mover;
 use crate::world::{
     Crash, Cut, DEFAULT_SYNC, DiskFate, Fault, Noise, Notice, Partition, Trace, TurnCost, TurnCounts, Which,
     World,
@@ -123,6 +124,14 @@ pub fn simulate(
         world.begin(Fault::Noise(settings.noise));
     }
     plan_faults(scenario, &mut world, origin, end + SECOND, settings.isolation_spreads);
+    if !scenario.recovery.is_empty() {
+        let mut mover = Mover::default();
+        for pair in scenario.pairs() {
+            mover.give_refuge(&pair.master_name().into(), pair.from, pair.recovery[0]);
+            mover.give_refuge(&pair.slave_name().into(), pair.to, pair.recovery[1]);
+        }
+        mover.tell_all(&mut world);
+    }
     let kills = |id, kind: &FaultKind| matches!(*kind, FaultKind::NodeKill { node, .. } if node == id);
     let is_spared = |id: &NodeId| !scenario.faults.iter().any(|fault| kills(*id, &fault.kind));
     scenario.network.node_ids().filter(is_spared).for_each(|id| world.never_read_disk(id));
@@ -171,7 +180,7 @@ pub fn simulate(
     })
 }
 
-/// Every fault ends by `healed`, so that slaves can collect what they are owed.
+/// Every fault but the loss of a site ends by `healed`, so that slaves can collect what they are owed.
 fn plan_faults(scenario: &Scenario, world: &mut World, origin: Micros, healed: Micros, spread: Micros) {
     for planned in scenario.faults.iter().filter(|fault| fault.at_s < scenario.duration_s) {
         // Rounding must never make a fault strike before the time from which it excuses.
@@ -185,6 +194,10 @@ fn plan_faults(scenario: &Scenario, world: &mut World, origin: Micros, healed: M
                     Disk::Empty => DiskFate::Empty,
                 };
                 Fault::Kill(node, Crash { disk, ..Crash::default() })
+            }
+            FaultKind::SiteLoss { node } => {
+                world.plan(at, Micros::MAX, Fault::Kill(node, Crash { silent: true, ..Crash::default() }));
+                continue;
             }
             FaultKind::NodePause { node, .. } => Fault::Pause(node),
             FaultKind::MachineIsolate { node } => Fault::Cut(node, Cut::Spreading { from: at, over: spread }),

@@ -3,7 +3,9 @@
 use foldhash::HashMap;
 use keybraid_check::Digest;
 use keybraid_check::script::{self, Call, Script, Step};
-use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, Micros, RequestId, Served};
+use keybraid_core::{
+    AppName, CollectRequest, Denied, Grade, IssueRequest, Micros, Refusal, RequestId, Served,
+};
 use keybraid_model::{Pair, Scenario};
 
 use super::observer::{Observer, Seen};
@@ -14,9 +16,18 @@ pub(super) struct Pairs {
     pairs: Vec<PairState>,
     /// Each names a pair and one of its timers. Only a pair's latest counts.
     timers: Agenda<(usize, u64)>,
-    calls: HashMap<RequestId, (usize, Call)>,
+    calls: HashMap<RequestId, Open>,
     /// The scenario's time 0.
     origin: Micros,
+}
+
+#[derive(Clone, Copy)]
+struct Open {
+    pair: usize,
+    call: Call,
+    is_at_recovery: bool,
+    /// The application's other site has not been asked yet.
+    is_first_try: bool,
 }
 
 struct PairState {
@@ -25,6 +36,8 @@ struct PairState {
     slave: AppName,
     script: Script,
     timer: u64,
+    /// Whether the master and the slave were last served at their recovery nodes.
+    is_at_recovery: [bool; 2],
     last_issue: Option<RequestId>,
     /// How many tokens its master has used, if its calls have them.
     tokens: Option<u128>,
@@ -40,6 +53,7 @@ impl Pairs {
                 slave,
                 script: Script::new(schedule, None),
                 timer: 0,
+                is_at_recovery: [false; 2],
                 last_issue: None,
                 tokens: idempotent.then_some(0),
             }
@@ -69,7 +83,15 @@ impl Pairs {
     }
 
     pub fn answered(&mut self, id: RequestId, answer: Answer, world: &mut World, observer: &mut Observer) {
-        let Some((pair, call)) = self.calls.remove(&id) else { return };
+        let Some(open @ Open { pair, call, is_at_recovery, .. }) = self.calls.remove(&id) else { return };
+        let (state, end) = (&mut self.pairs[pair], usize::from(call != Call::Issue));
+        if !matches!(answer, None | Some(Err(Denied::Refused(Refusal::CatchingUp)))) {
+            state.is_at_recovery[end] = is_at_recovery;
+        } else if open.is_first_try && state.schedule.recovery[end].is_some() {
+            let again = Open { is_at_recovery: !is_at_recovery, is_first_try: false, ..open };
+            self.calls.insert(state.make(again, world), again);
+            return;
+        }
         let answer = match answer {
             Some(Ok(Served { keys, single_path, possible_repeat, .. })) if !keys.is_empty() => {
                 script::Answer::Key {
@@ -90,7 +112,11 @@ impl Pairs {
         let state = &mut self.pairs[pair];
         while let Some(step) = state.script.take_step() {
             match step {
-                Step::Make(call) => _ = self.calls.insert(state.make(call, world), (pair, call)),
+                Step::Make(call) => {
+                    let is_at_recovery = state.is_at_recovery[usize::from(call != Call::Issue)];
+                    let open = Open { pair, call, is_at_recovery, is_first_try: true };
+                    self.calls.insert(state.make(open, world), open);
+                }
                 Step::HangUp => state.last_issue.into_iter().for_each(|id| {
                     self.calls.remove(&id);
                     world.hang_up(id);
@@ -109,12 +135,17 @@ impl Pairs {
 }
 
 impl PairState {
-    fn make(&mut self, call: Call, world: &mut World) -> RequestId {
+    fn make(
+        &mut self,
+        Open { call, is_at_recovery, is_first_try, .. }: Open,
+        world: &mut World,
+    ) -> RequestId {
         let (Pair { from, to, grade, priority, key_bits, .. }, master, slave) =
             (self.schedule, self.master.clone(), self.slave.clone());
+        let recovery = self.schedule.recovery.map(|node| node.filter(|_| is_at_recovery));
         match call {
             Call::Issue => {
-                self.tokens = self.tokens.map(|used| used + 1);
+                self.tokens = self.tokens.map(|used| used + u128::from(is_first_try));
                 let request = IssueRequest {
                     master,
                     slave,
@@ -132,12 +163,16 @@ impl PairState {
                         .tokens
                         .map(|used| (u128::from(self.schedule.index) << 64 | used).to_be_bytes()),
                 };
-                *self.last_issue.insert(world.call(from, Request::Issue(request), Delivery::Whole))
+                *self.last_issue.insert(world.call(
+                    recovery[0].unwrap_or(from),
+                    Request::Issue(request),
+                    Delivery::Whole,
+                ))
             }
             Call::Collect(id) | Call::Retry(id) => {
                 let retry = self.tokens.map(|_| id.0.into_bytes());
                 let request = CollectRequest { master, slave, ids: vec![id], retry, ..Default::default() };
-                world.call(to, Request::Collect(request), Delivery::Whole)
+                world.call(recovery[1].unwrap_or(to), Request::Collect(request), Delivery::Whole)
             }
         }
     }

@@ -112,6 +112,9 @@ pub enum Reached {
     MovedFromStoppedNode,
     ServedAtNewHome,
     CollectedAtNewHome,
+    ServedAtRecoveryNode,
+    RetriedAtRecoveryNode,
+    UnwrappedAtRecoveryNode,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -168,6 +171,7 @@ impl Coverage {
                 | AlarmKind::BadPath
                 | AlarmKind::GuaranteeAtRisk
                 | AlarmKind::NoMask
+                | AlarmKind::Recovered
                 | AlarmKind::ConfigConflict
                 | AlarmKind::ConfigBehind
                 | AlarmKind::CertificateExpiring => {

@@ -44,6 +44,8 @@ pub struct Trial {
     pub(super) faults: Vec<Planned>,
     pub(super) moves: Vec<Move>,
     pub(super) changes: Vec<(Micros, Change)>,
+    /// Such a trial has applications and a judge of its own.
+    pub(super) lost_site: Option<super::sites::Loss>,
     /// Every fault has ended by this time.
     pub(super) healed_at: Micros,
     /// Until then, faults last and applications wait this many times longer than usual.
@@ -88,6 +90,7 @@ impl Trial {
         }
         match seed {
             _ if super::areas::has(seed) => super::areas::draw(seed),
+            super::SITE_SEEDS.. => super::sites::draw(seed),
             super::VIEW_SEEDS.. => super::views::draw(seed),
             LINE_SEEDS.. => lines::draw(seed),
             BUDGET_SEEDS.. => budget::draw(seed),
@@ -171,6 +174,7 @@ impl Trial {
             must_serve: feeds::DRILL,
             must_keep_keys: false,
             calls_copies: false,
+            lost_site: None,
             faults,
             moves,
             changes,
@@ -186,7 +190,7 @@ pub(super) fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
 }
 
 /// A ring with chords, and sometimes spurs. Any two nodes of the ring have two disjoint paths.
-fn draw_network(rng: &mut impl Rng) -> (Network, Vec<NodeId>) {
+pub(super) fn draw_network(rng: &mut impl Rng) -> (Network, Vec<NodeId>) {
     // Most bugs need few nodes, and small networks are cheap.
     let most = pick(rng, &[5, 5, 7, 7, 7, 10, 10, 20]);
     let size = rng.random_range(4..=most);
@@ -301,6 +305,7 @@ impl fmt::Display for Trial {
             writeln!(f, "pair {index}: {pair:?}")?;
         }
         self.scenario.lines.iter().try_for_each(|line| writeln!(f, "throughout: {line:?}"))?;
+        self.lost_site.iter().try_for_each(|loss| writeln!(f, "{loss:?}"))?;
         self.moves.iter().try_for_each(|planned| writeln!(f, "{planned:?}"))?;
         self.changes.iter().try_for_each(|(at, change)| writeln!(f, "{:.3} s: {change:?}", seconds(*at)))?;
         for Planned { at, lasts, fault } in &self.faults {

@@ -46,7 +46,7 @@ impl Trial {
     pub fn run(self, trace: Option<Trace>) -> Verdict {
         let mut lab = Lab::new(&self.scenario, self.limits);
         lab.world.trace = trace;
-        self.run_in(lab)
+        if self.lost_site.is_some() { super::sites::run(self, lab) } else { self.run_in(lab) }
     }
 
     fn run_in(self, mut lab: Lab) -> Verdict {

@@ -209,13 +209,19 @@ impl World {
         id
     }
 
-    fn attempt(&mut self, call: RequestId, host: HostId, request: Request, has_choice: bool) {
+    fn attempt(&mut self, call: RequestId, host: HostId, mut request: Request, has_choice: bool) {
         self.calls.made += 1;
         self.calls.open.entry(call).and_modify(|call| call.attempts += 1);
         let id = RequestId(self.calls.made);
         let Some(process) = self.process(host) else {
             return self.fail_attempt(call, None, self.hosts[host].is_powerless);
         };
+        // No caller can know which recoveries this machine has heard of.
+        if let (Request::Issue(request), Some(machine)) = (&mut request, self.hosts[host].running_machine())
+            && machine.moves().refuges.of(&request.slave).is_some()
+        {
+            request.slave_node = machine.moves().home(&request.slave).unwrap_or(request.slave_node);
+        }
         let (collects, caller) = (matches!(request, Request::Collect(_)), request.caller());
         let read = match request {
             Request::Collect(CollectRequest { retry: Some(token), .. }) => Progress::ReadUnder(token),

@@ -139,7 +139,8 @@ impl Sites {
         let next = View { is_recovered: last.is_recovered && !self.has(Flaw::ForgetRecovery), ..last };
         match step {
             Step::Call { has_token } => {
-                let (first, _) = it.leads.filter(|(_, at)| it.call.is_none() && !state.views[*at].is_recovered)?;
+                let (first, _) =
+                    it.leads.filter(|(_, at)| it.call.is_none() && !state.views[*at].is_recovered)?;
                 it.call = Some(state.begin(first, count, has_token, &mut it.for_token));
                 state.runs[run] = it;
             }
@@ -168,7 +169,11 @@ impl Sites {
             Step::Renew { recorder, drops_follower } => {
                 it.leads.filter(|(_, at)| *at == number)?;
                 state.runs[run].has_proposed = recorder != last.recorder;
-                state.views.push(View { recorder, follower: last.follower.filter(|_| !drops_follower), ..next });
+                state.views.push(View {
+                    recorder,
+                    follower: last.follower.filter(|_| !drops_follower),
+                    ..next
+                });
             }
             Step::Learn => {
                 let (first, at) = it.leads?;
@@ -184,14 +189,16 @@ impl Sites {
             }
             Step::SealAndLead(recorder) => {
                 let machine_of = |run: usize| state.runs[run].machine;
-                let was_member = last.follower.into_iter().chain([last.leader]).any(|run| machine_of(run) == it.machine);
+                let was_member =
+                    last.follower.into_iter().chain([last.leader]).any(|run| machine_of(run) == it.machine);
                 let has_title = it.leads.is_none() && (was_member || self.has(Flaw::LeadWhenLeftOut));
                 (has_title && machine_of(recorder) == machine_of(last.recorder)).then_some(())?;
                 state.runs[recorder].open_from = number + 1;
                 state.lead(run, View { recorder, ..next });
             }
             Step::Recover => {
-                let is_stand_in = self.has(Flaw::AnyRunRecovers) && it.machine == state.runs[last.recorder].machine;
+                let is_stand_in =
+                    self.has(Flaw::AnyRunRecovers) && it.machine == state.runs[last.recorder].machine;
                 (state.recovery.is_none() && (run == last.recorder || is_stand_in)).then_some(())?;
                 if !self.has(Flaw::RecoverWithoutSealing) {
                     state.runs[run].open_from = number + 1;
@@ -276,7 +283,8 @@ impl Bounded for Sites {
     }
 }
 
-const SOUND: Sites = Sites { allowance: Allowance { views: 3, calls: 2, restarts: 0, copies: 1 }, flaw: None };
+const SOUND: Sites =
+    Sites { allowance: Allowance { views: 3, calls: 2, restarts: 0, copies: 1 }, flaw: None };
 
 #[test]
 fn a_site_that_may_still_run_is_recovered_beside_a_bad_machine() {

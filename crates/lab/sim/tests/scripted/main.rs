@@ -26,6 +26,7 @@ mod one_voice;
 mod operations;
 mod readiness;
 mod recorders;
+mod recovery;
 mod restoring;
 mod rivals;
 mod single_faults;

@@ -98,13 +98,17 @@ impl Options {
     pub fn for_scenario(scenario: &Scenario) -> Self {
         let mut pair_apps = Vec::new();
         for pair in scenario.pairs() {
-            let app = |name| App {
+            let app = |name, recovery: Option<NodeId>| App {
+                recovery: recovery.map(|node| scenario.network.node(node).name.clone()),
                 priority: pair.priority,
                 shielded: pair.grade.shielded,
                 short_keys: pair.key_bits < 128,
                 ..App::named(name)
             };
-            pair_apps.extend([(pair.from, app(pair.master_name())), (pair.to, app(pair.slave_name()))]);
+            pair_apps.extend([
+                (pair.from, app(pair.master_name(), pair.recovery[0])),
+                (pair.to, app(pair.slave_name(), pair.recovery[1])),
+            ]);
         }
         let Scenario { seed, burst_s, devices, .. } = *scenario;
         let simulation = keybraid_links::Config { seed, burst_s, devices, ..Default::default() };

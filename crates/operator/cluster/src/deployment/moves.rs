@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use keybraid_config::{Application, FormerHome, NodeSettings};
-use keybraid_core::{Debt, NodeId};
+use keybraid_core::{Debt, NodeId, Recovery};
 
 use super::Deployment;
 use super::apply::home_of;
@@ -50,10 +50,21 @@ impl Deployment {
         Ok(self.lodge(&to, |app| app.node == from))
     }
 
-    /// Undoes that, wherever they have been evacuated to since.
-    pub fn bring_back(&mut self, home: NodeId) -> Result<usize> {
-        let home = self.may_have_applications(home)?;
-        Ok(self.lodge(&home, |app| app.evacuated_from.as_ref() == Some(&home)))
+    /// Undoes that, wherever they have been evacuated to since, and any `recovery` of their home.
+    pub fn bring_back(&mut self, home: NodeId, recovery: Option<&Recovery>) -> Result<usize> {
+        let (home, mut count) = (self.may_have_applications(home)?, 0);
+        for app in self.applications.iter_mut().filter(|app| !app.revoked && app.node == home) {
+            let has_refuge = app.recovery.as_ref().is_some_and(|node| *node != home);
+            if let Some(&Recovery { up_to, .. }) =
+                recovery.filter(|it| has_refuge && app.recovery_since <= it.up_to)
+            {
+                // Another operator's clock may have been ahead of this one's.
+                app.recovery_since = up_to;
+                begin_stay(app, home.clone(), app.recovery.clone());
+                count += 1;
+            }
+        }
+        Ok(count + self.lodge(&home, |app| app.evacuated_from.as_ref() == Some(&home)))
     }
 
     fn lodge(&mut self, node: &str, is_moved: impl Fn(&Application) -> bool) -> usize {

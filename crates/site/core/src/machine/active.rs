@@ -347,10 +347,10 @@ impl Active {
             self.term = Some(Term::begin(parts));
         }
         self.release_held(parts);
-        let holds_node = match self.term {
+        let holds_node = match &self.term {
             // The witnesses may have forgotten that its partner has led since, so its memory is no better than its disk.
             Some(_) if parts.election.is_forgotten(&parts.port) => false,
-            Some(_) => parts.is_leader(parts.port.run),
+            Some(term) => parts.is_leader(parts.port.run) && term.recovery == parts.election.view().recovery,
             None => parts.has_one_machine() || self.has_word,
         };
         if is_replaced || parts.port.is_shut_out() || !holds_node || self.should_give_way(parts) {
@@ -435,7 +435,7 @@ impl Active {
             let (has_word, keeping) = (self.has_word, Recorder::for_newcomer(parts, false));
             let aim = Aim::Lead { disk: parts.disk.place, in_doubt: has_word };
             let plan = Plan { aim, follower: None, keeping, may_change_list: true, has_word };
-            return (self.node.is_some() && parts.has_recalled(has_word)).then_some(plan);
+            return (self.node.is_some() && parts.has_recalled(has_word, false)).then_some(plan);
         };
         let member = parts.election.view().followers.first().copied();
         let follower = match (self.partner, &self.follower) {
@@ -447,13 +447,13 @@ impl Active {
         let (keeping, is_recorder_due) =
             match (follower, self.recorder.plan(parts, self.node.as_ref(), term.position())) {
                 // Both machines may yet go back to disks from before a key, so its wrap stays where it is until it ends.
-                (Some(_), (keeping, _)) => {
+                (Some(_), (keeping, _)) if keeping.guard.is_none() => {
                     let has_no_wraps = self.node.as_ref().is_some_and(|node| !node.has_wraps());
                     let is_whole = term.has_begun() && follower == member && has_no_wraps;
                     let has_former = !parts.election.view().recorders.former.is_empty();
                     (Keeping { recorder: None, is_whole, ..keeping }, is_whole && has_former)
                 }
-                (None, plan) => plan,
+                (_, plan) => plan,
             };
         let Parts { port, election, .. } = parts;
         // A machine that has been restored with old settings does not undo a change while its partner is there.
@@ -466,6 +466,7 @@ impl Active {
             || follower != member
             || follower != election.possible_follower()
             || is_recorder_due
+            || keeping.guard != election.view().recorders.guard
             || election.may_change_recorder()
             || floor.is_some()
             || term.wants_base()
@@ -639,7 +640,9 @@ impl Active {
                 self.recorder.tell(parts, node);
             }
             let view = parts.election.view();
-            let second = if !view.followers.is_empty() && !is_alone {
+            let is_guarded = self.recorder.is_guarded(parts) && !planted::has(Bug::ServeUnguarded);
+            node.set_guarded(is_guarded);
+            let second = if !view.followers.is_empty() && !is_alone && !is_guarded {
                 node.on_facts_stored(self.partners_ticket);
                 Second::Standby
             } else if view.witnesses.is_empty() {

@@ -40,6 +40,8 @@ pub(super) struct Recorder {
     session: Option<Session>,
     /// The node has applications, and witnesses.
     is_needed: bool,
+    /// The last view that was guarded, or to which it may have proposed a guarded successor.
+    guarded_in: Option<Incarnation>,
     lack: Option<Lack>,
     /// The session's connection has closed, and it has not answered since.
     is_disconnected: bool,
@@ -52,6 +54,12 @@ impl Recorder {
     pub fn is_at_hand(&self, parts: &mut Parts) -> bool {
         let is_given_up = |lack: Lack| parts.port.reached(lack.since + parts.port.patience(NEXT_WITHIN));
         self.is_needed && !self.lack.is_some_and(is_given_up)
+    }
+
+    /// Whether every reply must wait for one, even beside a follower.
+    pub fn is_guarded(&self, parts: &Parts) -> bool {
+        let view = parts.election.view();
+        self.guarded_in == Some(view.name) || view.recorders.guard.or_else(|| parts.wanted_guard()).is_some()
     }
 
     pub fn on_disconnected(&mut self, machine: MachineId) {
@@ -68,9 +76,11 @@ impl Recorder {
     /// Call before each poll of the node.
     pub fn tell(&mut self, parts: &mut Parts, node: &mut Node) {
         let (now, view) = (parts.port.time(), parts.election.view());
-        self.is_needed =
-            node.needs_second_member(view.recorders.member.is_some()) && !view.witnesses.is_empty();
-        let is_wanted = self.is_needed && view.followers.is_empty();
+        let is_guarded = self.is_guarded(parts);
+        self.guarded_in = is_guarded.then_some(view.name);
+        self.is_needed = is_guarded
+            || node.needs_second_member(view.recorders.member.is_some()) && !view.witnesses.is_empty();
+        let is_wanted = is_guarded || self.is_needed && view.followers.is_empty();
         let (named, last) = (view.recorders.member, self.session.as_ref());
         let is_stale = last.and_then(|it| it.silent_since).is_some_and(|at| now >= at + START_AGAIN_AFTER);
         if named != last.map(|it| it.recorder) {
@@ -134,20 +144,26 @@ impl Recorder {
     pub fn for_newcomer(parts: &Parts, has_follower: bool) -> Keeping {
         let view = parts.election.view();
         let had_second = !view.followers.is_empty() || view.recorders.member.is_some();
+        let guard = parts.wanted_guard();
         Keeping {
-            recorder: Self::default().choose(parts, None).filter(|_| had_second && !has_follower),
+            recorder: Self::default()
+                .choose(parts, None)
+                .filter(|_| had_second && !has_follower || guard.is_some()),
+            guard,
             lacks_mask: parts.port.config.own_mask.is_none(),
             ..Keeping::default()
         }
     }
 
-    /// For a leader's next view without a follower. Also whether that is worth a view now.
+    /// For a leader's next view, if that has no follower or is guarded. Also whether that is worth a view now.
     pub fn plan(&self, parts: &Parts, node: Option<&Node>, position: Position) -> (Keeping, bool) {
         let (election, named) = (&parts.election, parts.election.view().recorders.member);
         let (recorder, is_due) = match self.lack {
             _ if node.is_none() => return (Keeping { position, ..Self::for_newcomer(parts, false) }, false),
             _ if !self.is_needed => (None, named.is_some()),
-            _ if named.is_none() => (self.choose(parts, node), election.view().followers.is_empty()),
+            _ if named.is_none() => {
+                (self.choose(parts, node), election.view().followers.is_empty() || self.is_guarded(parts))
+            }
             // It would lose the use of this one, if that came back first.
             Some(Lack { since, .. }) if !election.is_heard_since(since) => (named, false),
             // Any other view gets past a seal.
@@ -165,7 +181,14 @@ impl Recorder {
         let (lacks_mask, has_outlived_memos) =
             (parts.port.config.own_mask.is_none(), node.is_some_and(Node::has_outlived_memos));
         (
-            Keeping { recorder, position, is_whole, lacks_mask, has_outlived_memos },
+            Keeping {
+                recorder,
+                position,
+                is_whole,
+                guard: parts.wanted_guard(),
+                lacks_mask,
+                has_outlived_memos,
+            },
             is_due && (recorder.or(named)).is_some(),
         )
     }

@@ -258,7 +258,7 @@ fn records_of(stored: Vec<(RecordKey, Secret)>) -> Records {
 }
 
 fn is_own(key: &[u8]) -> bool {
-    matches!(journal::decode(key), Some(Record::Note(_) | Record::Recorded(_)))
+    matches!(journal::decode(key), Some(Record::Note(_) | Record::Recorded(_) | Record::Recovery(_)))
 }
 
 fn noted_node(key: &[u8]) -> Option<NodeId> {

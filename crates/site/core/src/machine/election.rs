@@ -425,7 +425,8 @@ impl Election {
     /// forgotten could make a wide quorum for each of two members.
     fn may_go_wide(&self, port: &Port, plan: Plan) -> bool {
         let needs_partner = !self.view().followers.is_empty() && port.has_partner() && !plan.has_word;
-        let needs_partner = needs_partner && !planted::has(Bug::AnyMajority);
+        let needs_partner =
+            needs_partner && !self.view().needs_one_machine() && !planted::has(Bug::AnyMajority);
         !port.is_stopping && (!needs_partner || self.voters.has_answered(port.me().partner()))
     }
 

@@ -17,7 +17,7 @@ impl Machine {
     }
 
     pub(super) fn on_input(&mut self, input: Input) {
-        let Parts { port, disk, election, notes, calls, .. } = &mut self.parts;
+        let Parts { port, disk, election, notes, calls, recoveries, .. } = &mut self.parts;
         match Call::of(input) {
             Ok(call) => {
                 calls.note(port.time(), &call);
@@ -27,7 +27,8 @@ impl Machine {
                     State::Waiting(_) => {}
                 }
             }
-            Err(Input::Amend(config)) => {
+            Err(Input::Amend(mut config)) => {
+                recoveries.news.amend(&mut config);
                 port.config = config.clone();
                 self.give(Input::Amend(config));
             }
@@ -35,7 +36,8 @@ impl Machine {
                 disk.on_synced(port.time());
                 notes.on_synced(port, disk);
             }
-            Err(Input::Reconfigure(config)) => {
+            Err(Input::Reconfigure(mut config)) => {
+                recoveries.news.amend(&mut config);
                 if std::mem::replace(&mut port.config, config.clone()).witnesses != config.witnesses {
                     election.on_new_settings(port);
                 }
@@ -69,6 +71,7 @@ impl Machine {
 
     pub(super) fn on_connected(&mut self, line: Line) {
         self.announce(line, 0);
+        self.parts.recoveries.news.on_connected(&mut self.parts.port, line);
         self.parts.election.on_connected(line.machine);
         if self.parts.directory.on_connected(line) {
             self.give(Input::Connected(line.machine.node));
@@ -77,7 +80,7 @@ impl Machine {
 
     /// Takes a message from any machine, even its partner or itself.
     pub(super) fn on_view_message(&mut self, from: Line, message: ViewMessage) {
-        let Parts { port, disk, election, notes, replaced, recordings, .. } = &mut self.parts;
+        let Parts { port, disk, election, notes, replaced, recordings, recoveries, .. } = &mut self.parts;
         match message {
             // The nodes that it is a witness for would name it, and then its original again.
             ViewMessage::Request { .. } if replaced.is_copy => {}
@@ -86,7 +89,9 @@ impl Machine {
                     election.learn(port, &request.after);
                 }
                 recordings.on_view(port, from.machine.node, &request.after);
-                notes.on_request(port, disk, from, question, &request)
+                notes.on_request(port, disk, from, question, &request);
+                let node = from.machine.node;
+                notes.get(node).into_iter().for_each(|note| recoveries.watches.on_noted(port, node, note))
             }
             ViewMessage::Answer { question, answer, is_stored } => {
                 election.on_answer(port, from, question, answer, is_stored)
@@ -155,6 +160,7 @@ impl Machine {
                 replaced.on_word(port, node, incarnation, by)
             }
             Some(Ok(MachineMessage::Recorder(message))) => self.on_recorder_message(from, *message, bytes),
+            Some(Ok(MachineMessage::Recovery(message))) => self.on_recovery_message(from, *message),
             Some(Ok(MachineMessage::Seat(seat))) => self.on_seat(from, seat),
             Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),

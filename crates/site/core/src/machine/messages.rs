@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::api::MachineId;
 use crate::succession::Place;
 use crate::view::register::View;
-use crate::wire::{Busy, Incarnation, Position, RunId, Seat, ViewMessage};
+use crate::wire::{Busy, Incarnation, Position, RecoveryMessage, RunId, Seat, ViewMessage};
 use crate::{AuditEntry, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, RecordKey, RequestId};
 use crate::{KeyId, Micros, Moves, Progress, Secret, Served};
 
@@ -37,6 +37,8 @@ pub(crate) enum ToPartner {
     /// Answers `Disk`. Another process of the receiver's machine has a later one than both.
     Outdone,
     View(Box<ViewMessage>),
+    /// The receiver, or the sender, is another node's recorder.
+    Recovery(Box<RecoveryMessage>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

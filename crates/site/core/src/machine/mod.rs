@@ -26,6 +26,8 @@ mod parts;
 mod port;
 mod reach;
 mod recorder;
+mod recovering;
+mod recovery;
 mod replaced;
 mod roles;
 mod seat;
@@ -44,6 +46,7 @@ use notes::Notes;
 use parts::Parts;
 use port::Port;
 use recorder::Recordings;
+use recovery::Recoveries;
 use seat::Seeking;
 use waiting::{PATIENCE, Waiting};
 
@@ -74,16 +77,18 @@ pub struct Machine {
 impl Machine {
     /// Starts from every record in the store. `entropy` makes the generators of end-to-end key.
     pub fn new(
-        config: Config,
+        mut config: Config,
         machines: Machines,
         mut stored: Vec<(RecordKey, Secret)>,
         mut entropy: impl FnMut() -> Box<dyn rand::CryptoRng + Send> + Send + 'static,
         now: Now,
     ) -> Result<Self, DamagedRecord> {
+        let mut recoveries = Recoveries::load(&mut stored, &mut config)?;
         let mut port = Port::new(config, machines, entropy(), now);
         let (directory, reach, calls, replaced, latest_disk, recall) = Default::default();
         let recordings = Recordings::load(&mut stored)?;
         let (disk, notes) = Disk::new(stored)?;
+        notes.iter().for_each(|(node, note)| recoveries.watches.on_noted(&port, *node, note));
         let mut parts = Parts {
             election: Election::new(&port, notes.get(&port.config.id).map(|note| note.view.clone())),
             notes: Notes::new(&mut port, notes),
@@ -93,6 +98,7 @@ impl Machine {
             reach,
             recordings,
             recall,
+            recoveries,
             calls,
             replaced,
             latest_disk,
@@ -195,7 +201,12 @@ impl Machine {
             self.give(input);
         }
         loop {
-            while !self.poll_role() {}
+            loop {
+                self.follow_recoveries();
+                if self.poll_role() {
+                    break;
+                }
+            }
             self.parts.election.poll(&mut self.parts.port, &self.parts.directory);
             if self.parts.port.own_mail.is_empty() {
                 break;
@@ -204,6 +215,7 @@ impl Machine {
                 self.on_view_message(Line { machine: self.parts.port.me(), serial: 0 }, message);
             }
         }
+        self.poll_recoveries();
         self.review_service();
         self.tell_of_disk();
         let is_running = self.node().is_some();
@@ -263,6 +275,11 @@ impl Machine {
         }
     }
 
+    /// The operator's, and those of the recoveries that it has heard of.
+    pub fn moves(&self) -> &std::sync::Arc<crate::Moves> {
+        &self.parts.port.config.moves
+    }
+
     /// Those of the last view that it knows.
     pub fn witnesses(&self) -> &[NodeId] {
         self.parts.election.witnesses()
@@ -315,6 +332,7 @@ impl Machine {
             (election.witnesses().to_vec(), election.witnesses() != port.config.witnesses);
         status.voters = port.has_partner().then_some(Voters { in_force, is_changing });
         status.alarms.extend(&port.alarms);
+        status.recoveries = port.config.moves.refuges.recoveries().cloned().collect();
         for (refusal, count) in &calls.refused {
             *status.counters.refusals.entry(*refusal).or_default() += count;
         }

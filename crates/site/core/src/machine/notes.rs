@@ -66,27 +66,43 @@ impl Notes {
         question: Question,
         request: &Request,
     ) {
-        let node = from.machine.node;
-        if !request.after.is_plausible(node) {
-            return;
-        }
-        let kept = self.by_node.entry(node).or_default();
-        let is_ask = request.verb == Verb::Ask;
-        // Losing the news of a view breaks no promise. But an empty disk finds its witnesses through these notes.
-        let is_worth_a_write = !is_ask || !latest(&kept.note).voters().eq(request.after.voters());
-        if kept.note.apply(request) && is_worth_a_write {
-            kept.write = disk.write_note(node, &kept.note);
-        }
-        let (is_stored, note) = (disk.is_durable(kept.write), kept.note.clone());
-        if is_stored || is_ask {
+        let Some(kept) = self.apply(disk, from.machine.node, request) else { return };
+        let (write, is_stored, note) = (kept.write, disk.is_durable(kept.write), kept.note.clone());
+        if is_stored || request.verb == Verb::Ask {
             return answer(port, from.machine, Some(from.serial), question, note, is_stored);
         }
         // A run heeds only the answer to its last question, so a disk that has hung holds one for each.
         match self.held.iter_mut().find(|held| held.to == from) {
             Some(held) if held.question.run == question.run && held.question.number >= question.number => {}
-            Some(held) => *held = Held { write: kept.write, to: from, question, note },
-            None => self.held.push(Held { write: kept.write, to: from, question, note }),
+            Some(held) => *held = Held { write, to: from, question, note },
+            None => self.held.push(Held { write, to: from, question, note }),
         }
+    }
+
+    /// A request from a silent node's recorder, which repeats it until the note is stored.
+    pub fn on_motion(
+        &mut self,
+        port: &Port,
+        disk: &mut Disk,
+        node: NodeId,
+        request: &Request,
+    ) -> Option<Answer> {
+        let kept = self.apply(disk, node, request).filter(|kept| disk.is_durable(kept.write))?;
+        Some(Answer { run: port.run, note: kept.note.clone() })
+    }
+
+    fn apply(&mut self, disk: &mut Disk, node: NodeId, request: &Request) -> Option<&Kept> {
+        if !request.after.is_plausible(node) {
+            return None;
+        }
+        let kept = self.by_node.entry(node).or_default();
+        // Losing the news of a view breaks no promise. But an empty disk finds its witnesses through these notes.
+        let is_worth_a_write =
+            request.verb != Verb::Ask || !latest(&kept.note).voters().eq(request.after.voters());
+        if kept.note.apply(request) && is_worth_a_write {
+            kept.write = disk.write_note(node, &kept.note);
+        }
+        Some(kept)
     }
 
     pub fn on_synced(&mut self, port: &mut Port, disk: &Disk) {

@@ -11,6 +11,7 @@ use super::notes::Notes;
 use super::port::Port;
 use super::reach::Reach;
 use super::recorder::{Recall, Recordings};
+use super::recovery::Recoveries;
 use super::replaced::Replaced;
 use crate::planted::{self, Bug};
 use crate::stock::Unissued;
@@ -33,6 +34,7 @@ pub(super) struct Parts {
     pub notes: Notes,
     pub recordings: Recordings,
     pub recall: Recall,
+    pub recoveries: Recoveries,
     pub calls: Calls,
     pub replaced: Replaced,
     pub latest_disk: Latest,
@@ -88,7 +90,8 @@ impl Parts {
     }
 
     /// Whether it has sealed the last view's recorder, and has the facts that this disk lacks. If not, it sees to that.
-    pub fn has_recalled(&mut self, has_word: bool) -> bool {
+    /// It `is_fenced` if the site's own machines show that no follower confirms that view any more.
+    pub fn has_recalled(&mut self, has_word: bool, is_fenced: bool) -> bool {
         if has_word {
             self.recall.on_word(self.port.time());
         }
@@ -98,7 +101,15 @@ impl Parts {
                 &self.directory,
                 self.election.view(),
                 self.disk.place.position,
+                is_fenced,
             )
+    }
+
+    /// The [guard](crate::view::register::Recorders::guard) of the next view. No other node would believe a sole witness.
+    pub fn wanted_guard(&self) -> Option<u64> {
+        let config = &self.port.config;
+        let witnesses = self.election.witnesses().len().min(config.witnesses.len());
+        config.moves.refuges.guard(config.id).filter(|_| witnesses >= 2)
     }
 
     /// Whether this process must take no role.

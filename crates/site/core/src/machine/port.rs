@@ -9,7 +9,7 @@ use super::lateness::Lateness;
 use super::messages::ToPartner;
 use crate::encoding::encode_secret;
 use crate::view::register::Member;
-use crate::wire::{MachineMessage, Packet, RunId, ViewMessage};
+use crate::wire::{MachineMessage, Packet, RecoveryMessage, RunId, ViewMessage};
 use crate::{Alarm, AlarmKind, AlarmSubject, Config, MILLISECOND, Micros, NodeId, Now, Output, Side};
 
 const STALL: Micros = 7 * MILLISECOND;
@@ -32,6 +32,7 @@ pub(super) struct Port {
     pub out: Vec<Action>,
     /// What it has sent to itself, as one of its own voters.
     pub own_mail: Vec<ViewMessage>,
+    pub own_recovery_mail: Vec<RecoveryMessage>,
     pub alarms: BTreeSet<Alarm>,
     /// The earliest time at which some part has asked to run again.
     pub wake: Micros,
@@ -52,6 +53,7 @@ impl Port {
             machines,
             run: rng.next_u64(),
             own_mail: Vec::new(),
+            own_recovery_mail: Vec::new(),
             is_expiring: false,
             is_stopping: false,
             is_dismissed: false,

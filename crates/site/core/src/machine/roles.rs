@@ -168,6 +168,7 @@ impl Machine {
         let from = Line { machine: parts.port.me().partner(), serial: line };
         let message = match (message, &mut self.state) {
             (ToPartner::Seat(seat), _) => return self.on_seat(from, seat),
+            (ToPartner::Recovery(message), _) => return self.on_recovery_message(from, *message),
             (ToPartner::View(message), _) => return self.on_view_message(from, *message),
             (ToPartner::Disk(position), _) => return self.on_partners_disk(line, position),
             (ToPartner::Outdone, State::Waiting(waiting)) => return waiting.on_outdone(&parts.port),

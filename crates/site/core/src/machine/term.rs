@@ -14,6 +14,8 @@ use crate::wire::{Incarnation, Position};
 pub(super) struct Term {
     /// The number of its first view, and its run.
     name: Incarnation,
+    /// The last before it began. Another ends it, since its recorder would go on to confirm the calls under way.
+    pub recovery: Option<Box<crate::Recovery>>,
     /// The last that the node has been told of.
     told: Option<View>,
     /// Its last commit, which its own disk may not have been given yet.
@@ -30,7 +32,14 @@ impl Term {
         let (view, disk) = (parts.election.view(), parts.disk.place.position);
         assert_eq!(view.leader, Some(parts.port.member()), "invariant 1: only a view's leader serves");
         let name = Incarnation { number: view.name.number, nonce: parts.port.run };
-        Self { name, told: None, placed: disk, reached: disk, unwitnessed: VecDeque::new() }
+        Self {
+            name,
+            recovery: view.recovery.clone(),
+            told: None,
+            placed: disk,
+            reached: disk,
+            unwitnessed: VecDeque::new(),
+        }
     }
 
     /// Call before each poll of the node, so that a ruling is in the first commit that names the new lineage.

@@ -19,6 +19,8 @@ const HEIR_ANSWERS_WITHIN: Micros = 80 * MILLISECOND;
 pub(super) const PATIENCE: Micros = 300 * MILLISECOND;
 /// And one whose certificate is running out, for this long.
 pub(super) const LAST_RESORT: Micros = SECOND;
+/// A machine that has restarted leads without its partner, if it can, once that has been silent for this long.
+const PARTNER_STARTS_WITHIN: Micros = 2 * SECOND;
 
 /// Why a run may succeed the last view. Each but the last shows that the view can complete no more commits, and that
 /// this disk has all that it did complete, unless more than one machine is bad.
@@ -30,6 +32,8 @@ enum Title {
     WholeSite,
     /// The view's only member ran on this machine, whose disk has reached the base.
     SoleMachine,
+    /// A member of a guarded view ran on this machine, whose disk has reached the base. It seals the recorder.
+    Guarded,
     /// An operator says that the other machine has stopped.
     Word,
 }
@@ -192,11 +196,12 @@ impl Waiting {
         // An empty disk, or one of another history, may have replaced one that was ahead.
         let is_of_this_history = |it: Candidate| it.disk.position.incarnation == disk.position.incarnation;
         let in_doubt = match title {
-            Title::Member | Title::SoleMachine => false,
+            Title::Member | Title::SoleMachine | Title::Guarded => false,
             Title::WholeSite | Title::Word => !partner.is_some_and(is_of_this_history),
         };
         let follower = partner.filter(|it| is_agreed && it.disk == disk && !disk.has_more);
-        parts.has_recalled(self.has_word).then(|| Plan {
+        let is_fenced = matches!(title, Title::Member | Title::WholeSite);
+        parts.has_recalled(self.has_word, is_fenced).then(|| Plan {
             aim: Aim::Lead { disk, in_doubt },
             follower: follower.map(|it| Member { machine: parts.port.me().partner(), run: it.run }),
             keeping: Recorder::for_newcomer(parts, follower.is_some()),
@@ -210,12 +215,18 @@ impl Waiting {
         let is_sealed = |it: Candidate| it.view == view.name && self.outranks(parts, &it);
         let is_sole =
             view.leader.is_some_and(|it| it.machine == parts.port.me()) && view.followers.is_empty();
+        let was_member = view.members().any(|it| it.machine == parts.port.me());
+        let is_unheard =
+            parts.port.time() >= self.partner_heard.unwrap_or(self.began) + PARTNER_STARTS_WITHIN;
         if is_member(parts, parts.port.run) || planted::has(Bug::ClaimWithAnyDisk) {
             Some(Title::Member)
         } else if is_sole && disk >= view.base && partner.is_none_or(|it| it.disk.position <= disk) {
             Some(Title::SoleMachine)
         } else if !parts.port.has_partner() || partner.is_some_and(is_sealed) {
             Some(Title::WholeSite)
+        } else if !self.has_word && view.needs_one_machine() && was_member && disk >= view.base && is_unheard
+        {
+            Some(Title::Guarded)
         } else {
             self.has_word.then_some(Title::Word)
         }

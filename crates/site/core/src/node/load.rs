@@ -33,11 +33,14 @@ impl Node {
             | Record::Terms(_)
             | Record::Upgraded
             | Record::Visit(_) => self.stocks.load(env, record, value)?,
+            Record::Heirloom(..) | Record::Estate(_) | Record::Mask(_) => {
+                self.stocks.common.estates.load(env, record, value)?
+            }
             Record::Blind(number) => env.blind.load(number, value)?,
             Record::Debts => self.service.caps.load(env.now, value)?,
             // The ledger has these already.
             Record::Key(..) | Record::Page(..) => {}
-            Record::Position | Record::Note(_) | Record::Recorded(_) => {}
+            Record::Position | Record::Note(_) | Record::Recorded(_) | Record::Recovery(_) => {}
             Record::Retired0 | Record::Retired7 | Record::Retired17 | Record::UpgradedPart(_) => return None,
         }
         Some(())

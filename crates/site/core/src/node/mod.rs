@@ -1,5 +1,6 @@
 //! The node: passes each input to the layer that handles it, and each layer's events to the one above.
 
+mod heir;
 mod load;
 mod packets;
 mod second;
@@ -256,6 +257,7 @@ impl Node {
             counters: self.env.counters.clone(),
             machine: Default::default(),
             voters: None,
+            recoveries: Vec::new(),
             full_quotas: self.stocks.common.ledger.pairs.full_quotas(),
         }
     }
@@ -404,6 +406,7 @@ impl Node {
         stocks.tick(env);
         let is_at_risk = env.config.topology.guarantees.has_unprotected(env.me());
         env.set_alarm(AlarmKind::GuaranteeAtRisk, AlarmSubject::Node(env.me()), is_at_risk);
+        self.review_recoveries();
         self.review_frozen();
     }
 

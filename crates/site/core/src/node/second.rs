@@ -26,6 +26,10 @@ impl Node {
         self.progress |= self.env.tenure.set_cover(second, has_standby, stands_alone);
     }
 
+    pub(crate) fn set_guarded(&mut self, is_guarded: bool) {
+        self.env.tenure.set_guarded(is_guarded);
+    }
+
     /// A session with that recorder has begun, or the last has ended.
     pub(crate) fn set_recorder(&mut self, recorder: Option<NodeId>) {
         self.facts().set_recorded(recorder.is_some());

@@ -23,7 +23,7 @@ pub(super) fn look(
         return Step::refuse(Refusal::RateLimit);
     }
     // The slave has moved on while its call waited, and the key may well be at its new home.
-    if env.config.moves.of(&request.slave).is_some_and(|history| history.home != env.me()) {
+    if env.config.moves.home(&request.slave).is_some_and(|home| home != env.me()) {
         return Step::refuse(Refusal::CatchingUp);
     }
     // The machine that admitted the caller has yet to hear of it.
@@ -54,7 +54,7 @@ pub(super) fn look(
         }
         _ => {
             let (served, commit) = stocks.hand_over(env, &request);
-            let to = match served.possible_repeat {
+            let to = match served.possible_repeat && !env.tenure.is_guarded() {
                 true => Caller::Slave { is_repeat: true },
                 false => Caller::UncheckedSlave(env.now),
             };

@@ -83,7 +83,7 @@ fn admit(env: &mut Env, stocks: &mut Stocks, caps: &mut Caps, order: &mut Order)
     if is_within_node && !stocks.common.serials.has(request.count) {
         return unless(stocks.common.serials.is_lease_overdue(env.now), WaitingFor::Witnesses);
     }
-    if request.rests_on_facts(env.me()) && env.tenure.lacks_second() {
+    if (request.rests_on_facts(env.me()) || env.tenure.is_guarded()) && env.tenure.lacks_second() {
         return unless(!env.tenure.may_grant(), WaitingFor::Witnesses);
     }
     if !std::mem::replace(&mut order.is_charged, true) && !caps.admit(env, request) {

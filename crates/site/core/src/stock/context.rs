@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use super::estates::Estates;
+use super::fetches::Salvage;
 use super::forwarding::Seeker;
 use super::keepers::{Keepers, Taken};
 use super::ledger::{Ending, Ledger};
@@ -28,6 +30,8 @@ pub(crate) struct Common {
     pub ledger: Ledger,
     pub serials: Serials,
     pub(super) seeker: Seeker,
+    pub estates: Estates,
+    pub(super) salvage: Salvage,
     pub(super) keepers: Keepers,
     pub(super) regulars: Regulars,
     pub events: VecDeque<StockEvent>,

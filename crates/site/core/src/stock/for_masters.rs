@@ -63,6 +63,9 @@ impl Stocks {
     /// What an earlier call with the same token got.
     pub fn replay(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
         let Some(call) = request.call() else { return Replay::New };
+        if let Some(inherited) = self.replay_inherited(env, request) {
+            return inherited;
+        }
         self.common.ledger.name_memos(env, request, call);
         let awaited = self.common.ledger.awaited_by(call);
         awaited.iter().for_each(|(stock, id)| self.ask_for(env, *stock, *id, !request.refuse_single_path));

@@ -1,6 +1,6 @@
 //! What `dec_keys` asks of the stocks: whether its slave can have each key.
 //!
-//! A key that is not here may still come, in four ways:
+//! A key that is not here may still come, in five ways:
 //!
 //! | The key                                        | Comes by                           |
 //! |------------------------------------------------|------------------------------------|
@@ -8,6 +8,7 @@
 //! | is between two applications of this node       | its [`keepers`](super::keepers)    |
 //! | was bound with another run or copy of the node | [`ledger_sync`](super::ledger_sync) |
 //! | was bound with a former home of the slave      | [`forwarding`](super::forwarding)  |
+//! | was within a former home that has been lost    | [`salvage`](super::salvage)        |
 
 use super::Stocks;
 use super::context::Common;
@@ -35,6 +36,7 @@ impl Stocks {
         let (master, slave) = (request.master.clone(), request.slave.clone());
         let claim = KeyClaim { id, master, slave, revoked, retry, refuse_single_path };
         self.common.ledger.on_stray_asked(&claim);
+        let is_heirloom = self.awaits_heirloom(env, &claim);
         if let Some(place) = self.common.ledger.locate(env.me(), id.untagged()) {
             return self.examine(env, request, place, &claim);
         }
@@ -44,6 +46,7 @@ impl Stocks {
         }
         let may_come = self.may_be_bound_unheard(env, inbound, id.untagged(), asked_at);
         match self.seek_at_former_homes(env, claim) {
+            Denied::NotFound | Denied::Refused(_) if is_heirloom => Finding::Unsure(WaitingFor::Recovery),
             Denied::NotFound if may_come => Finding::Unsure(WaitingFor::Recovery),
             Denied::Refused(Refusal::PeerUnreachable) => Finding::Unsure(WaitingFor::Peer),
             Denied::Refused(_) => Finding::Unsure(WaitingFor::Recovery),

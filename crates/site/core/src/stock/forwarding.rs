@@ -264,6 +264,21 @@ impl Seeker {
         }
     }
 
+    /// Takes in a key that this node has rebuilt for a claim that it has checked. `home` had it.
+    pub fn adopt(
+        &mut self,
+        env: &mut Env,
+        ledger: &mut Ledger,
+        home: NodeId,
+        claim: KeyClaim,
+        key: StoredKey,
+    ) {
+        let (id, unheard) = (claim.id.untagged(), BTreeMap::new());
+        self.promises
+            .insert(id, Promise { claim, since: env.now, arrived: None, ends_at: Micros::MAX, unheard });
+        self.admit(env, ledger, home, id, key);
+    }
+
     /// Takes in a key that `from` has shipped, if it was promised.
     pub fn admit(&mut self, env: &mut Env, ledger: &mut Ledger, from: NodeId, id: KeyId, mut key: StoredKey) {
         let Some(Promise { claim, arrived: arrived @ None, .. }) = self.promises.get_mut(&id) else { return };

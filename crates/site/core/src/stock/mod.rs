@@ -11,6 +11,8 @@ mod context;
 mod deposits;
 mod destination;
 mod end;
+mod estates;
+mod fetches;
 mod for_masters;
 mod for_slaves;
 mod forwarding;
@@ -25,6 +27,7 @@ mod payload;
 mod regulars;
 mod restoring;
 mod rivals;
+mod salvage;
 mod shared;
 mod shipping;
 mod source;
@@ -68,8 +71,9 @@ impl Stocks {
     pub fn new(now: Micros, ledger: Ledger) -> Self {
         let serials = Serials::new(now);
         let (table, seeker, events, one_copy_since) = Default::default();
+        let (estates, salvage) = Default::default();
         let (keepers, regulars) = Default::default();
-        let common = Common { ledger, serials, seeker, keepers, regulars, events };
+        let common = Common { ledger, serials, seeker, estates, salvage, keepers, regulars, events };
         Self {
             table,
             common,
@@ -154,7 +158,13 @@ impl Stocks {
         }
         self.common.seeker.follow_moves(env, &mut self.common.ledger);
         self.common.ledger.on_reconfigured(env, env.config.revocations != before.revocations);
-        let for_wraps = |it: &Config| (it.topology.retired.len(), it.own_mask.as_ref().map(Mixer::mask_name));
+        let for_wraps = |it: &Config| {
+            (
+                it.topology.retired.len(),
+                it.moves.refuges.guard(it.id),
+                it.own_mask.as_ref().map(Mixer::mask_name),
+            )
+        };
         if for_wraps(&env.config) != for_wraps(before) {
             self.common.ledger.may_lack_wraps = true;
             self.common.ledger.review_deeds(env, None);
@@ -369,6 +379,7 @@ impl Stocks {
 
     pub fn expire(&mut self, env: &mut Env) {
         self.common.ledger.expire(env);
+        self.expire_salvage(env);
         self.common.seeker.visits.expire(env);
         self.common.regulars.expire(env);
         for (stock, claims) in self.common.ledger.take_strays(env) {

@@ -198,7 +198,7 @@ impl Restoring {
     pub fn on_restore(
         &mut self,
         env: &mut Env,
-        Common { ledger, seeker, .. }: &mut Common,
+        Common { ledger, seeker, salvage, .. }: &mut Common,
         shared: &mut Shared,
         binding: Binding,
         read_under: Vec<RetryToken>,
@@ -209,7 +209,10 @@ impl Restoring {
             match stored
                 .map(|stored| StoredKey { stage: Stage::of(false, false, read_under.clone()), ..stored })
             {
-                Some(stored) if !is_awaited => seeker.admit(env, ledger, shared.channel.peer, id, stored),
+                Some(stored) if !is_awaited => {
+                    salvage.on_answer(shared.channel.peer, id, Some(&stored));
+                    seeker.admit(env, ledger, shared.channel.peer, id, stored)
+                }
                 None if !is_awaited => {}
                 Some(stored) => {
                     ledger.restore(env, shared.id, id, stored);

@@ -53,6 +53,10 @@ impl Visits {
         self.entries.get(&untagged).map(|entry| &entry.visit)
     }
 
+    pub fn finished(&self) -> impl Iterator<Item = KeyId> {
+        self.entries.iter().filter(|(_, entry)| entry.visit.is_finished).map(|(id, _)| *id)
+    }
+
     pub fn is_marked(&self, untagged: KeyId) -> bool {
         self.get(untagged).is_some_and(|visit| visit.single_path)
     }

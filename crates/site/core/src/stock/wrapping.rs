@@ -74,7 +74,10 @@ impl Stocks {
         _ = self.common.ledger.bind(env, own, keys, ());
         self.spend(env, &order, &pads);
         for (place, id) in ids.iter().enumerate().filter(|_| !pads.is_empty()) {
-            self.common.ledger.wrap(env, (own, *id), column(&pads, place)).expect("its pads were just found");
+            self.common
+                .ledger
+                .wrap(env, (own, *id), &order.request.slave, column(&pads, place))
+                .expect("its pads were just found");
         }
         self.common.fill(env, order, ids);
     }

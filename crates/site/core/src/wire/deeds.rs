@@ -4,12 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode, encode};
 use crate::mac::mac;
-use crate::{AppName, KeyId, RetryToken, Revoked, StockId};
+use crate::{AppName, KeyId, NodeId, RetryToken, Revoked, StockId};
 
 /// A stock, and an [untagged](KeyId::untagged) ID in it.
 pub type Place = (StockId, KeyId);
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Deed {
     /// Under the key's tag key, which no recorder is sent.
     pub seal: [u8; 16],
@@ -17,7 +17,7 @@ pub struct Deed {
 }
 
 /// Each is as the ledger has it.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Facts {
     pub issued: Option<Issued>,
     pub revoked: Revoked,
@@ -63,6 +63,26 @@ pub struct Wrap {
     /// The tag key, the key and its check value, XORed with each pad's tag key and bytes, and with the mask's stream.
     /// It is empty if the pads alone make up the first two.
     pub text: Vec<u8>,
+    /// With one, the text is under that node's mask, and not under the pads' tag keys, which it is never sent.
+    pub heir: Option<Heir>,
+}
+
+/// The recovery node of a wrapped key's slave.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heir {
+    pub node: NodeId,
+    /// For each pad, the seal of [these](Self::facts_of_pad). It shows the keeper whose recovery node may have that.
+    pub seals: Vec<[u8; 16]>,
+}
+
+impl Heir {
+    /// They name the slave as the pad's master.
+    pub(crate) fn facts_of_pad(pad: KeyId, slave: &AppName) -> Facts {
+        Facts {
+            issued: Some(Issued { id: pad, master: slave.clone(), slave: "".into(), retry: None }),
+            ..Facts::default()
+        }
+    }
 }
 
 impl Wrap {
@@ -100,6 +120,10 @@ impl Deed {
         facts.wrap.iter_mut().zip(&other.wrap).for_each(|(wrap, other)| wrap.pads[1] = other.pads[0]);
         facts.single_path |= other.single_path;
         facts.read_under.extend(&other.read_under);
+    }
+
+    pub(crate) fn heir(&self) -> Option<&Heir> {
+        self.facts.wrap.as_ref()?.heir.as_ref()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {

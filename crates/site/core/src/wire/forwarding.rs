@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Deed;
 use crate::{AppName, KeyId, RetryToken, Revoked};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +22,10 @@ pub enum ForwardingMessage {
     Strays(Vec<KeyClaim>),
     /// How many moves of applications the source knows of.
     KnownMoves(u64),
+    /// A recovery node asks for the key of a lost node's deed. Only if it is true may that come over one path.
+    Salvage(Box<Deed>, bool),
+    /// Answers that for a key that is finished. Any other comes in a `Restore`.
+    Unsalvageable(KeyId),
 }
 
 /// What has become of a key at a home that fetched it for a slave that had moved.

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::recorder::RecorderMessage;
+use super::recovery::RecoveryMessage;
 use super::views::ViewMessage;
 pub use crate::names::{Incarnation, Position, Side};
 
@@ -50,6 +51,7 @@ pub enum MachineMessage {
     /// To a voter, ahead of a claim. The sender's partner must not win, however well it is.
     PartnerRevoked,
     Recorder(Box<RecorderMessage>),
+    Recovery(Box<RecoveryMessage>),
 }
 
 /// Tells a waiting process that another process of its machine has a role. Each step answers the one before.

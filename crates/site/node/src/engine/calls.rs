@@ -139,7 +139,12 @@ mod tests {
             1,
             RequestId(1),
             served(),
-            &EngineHandle { events: engine, busy_nodes: Default::default(), history: Default::default() },
+            &EngineHandle {
+                moves: Default::default(),
+                events: engine,
+                busy_nodes: Default::default(),
+                history: Default::default(),
+            },
         );
         assert!(matches!(
             events.try_recv(),

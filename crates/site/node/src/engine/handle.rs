@@ -75,6 +75,8 @@ pub(super) enum Event {
 pub struct EngineHandle {
     pub(super) events: mpsc::UnboundedSender<Event>,
     pub busy_nodes: Arc<BusyNodes>,
+    /// With those of the recoveries that the core has heard of.
+    pub(super) moves: tokio::sync::watch::Sender<Arc<keybraid_core::Moves>>,
     pub history: Notes,
 }
 
@@ -89,6 +91,11 @@ impl EngineHandle {
         let (sender, answer) = oneshot::channel();
         self.send(event(sender));
         answer.await.ok()
+    }
+
+    /// Whether an application has been moved to this recovery node.
+    pub fn has_recovered(&self, refuge: keybraid_core::Refuge) -> bool {
+        self.moves.borrow().refuges.recoveries().any(|recovery| recovery.covers(refuge))
     }
 
     pub fn input(&self, input: Input) {
@@ -177,6 +184,7 @@ mod tests {
     #[tokio::test]
     async fn a_call_that_outlives_the_engine_is_sent_to_the_other_machine() {
         let engine = EngineHandle {
+            moves: Default::default(),
             events: mpsc::unbounded_channel().0,
             busy_nodes: Arc::default(),
             history: Notes::default(),

@@ -108,7 +108,12 @@ impl Engine {
             machine.handle(now(started), MachineEvent::Dismissed);
         }
         let (sender, events) = mpsc::unbounded_channel();
-        let handle = EngineHandle { events: sender, busy_nodes: Arc::default(), history: Default::default() };
+        let handle = EngineHandle {
+            events: sender,
+            busy_nodes: Arc::default(),
+            moves: watch::Sender::new(machine.moves().clone()),
+            history: Default::default(),
+        };
         let devices = Devices::new(&config, handle.clone());
         let (config, current) = watch::channel(Arc::new(config));
         let (peer_sender, peer_events) = mpsc::channel(TURN_EVENTS);
@@ -197,6 +202,7 @@ impl Engine {
             }
             self.machine.poll(now, &mut actions);
             self.follow_role();
+            self.follow_recoveries();
             actions.drain(..).for_each(|action| self.act(now.micros, action));
             self.stock_queries.answer(now.micros, &self.machine);
             let ask_at = self.inquiries.poll(now.micros, &self.config.borrow(), &mut self.peers);
@@ -318,6 +324,22 @@ impl Engine {
         let has_started = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
         if self.role.send_if_modified(|last| std::mem::replace(last, role) != role) {
             self.note_role(role, incarnation.is_some() && !has_started);
+        }
+    }
+
+    fn follow_recoveries(&mut self) {
+        let moves = self.machine.moves();
+        if !Arc::ptr_eq(moves, &self.handle.moves.borrow()) {
+            let before = self.handle.moves.send_replace(moves.clone());
+            for lost in
+                moves.refuges.recoveries().filter(|it| before.refuges.recoveries().all(|known| known != *it))
+            {
+                let config = self.config.borrow();
+                tracing::warn!(
+                    "node {:?} was lost, so its applications are now at their recovery nodes",
+                    config.name(lost.node)
+                );
+            }
         }
     }
 

@@ -191,14 +191,22 @@ impl KeyService {
         Err(rejection)
     }
 
+    /// Its enrolment, at the node that serves it now.
+    fn find(&self, config: &Loaded, name: &str) -> Option<keybraid_config::Enrolment> {
+        let mut enrolment = config.directory.find(name)?;
+        let refuge = config.core.moves.refuges.of(name).filter(|it| self.engine.has_recovered(*it));
+        enrolment.node = refuge.map_or(enrolment.node, |refuge| refuge.node);
+        Some(enrolment)
+    }
+
     async fn decide(&self, config: &Loaded, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
         let retry = call.retry_token();
         let Call { caller, peer, ask, shows_marks, mut turn, .. } = call;
         let came = Instant::now() - turn.waited;
-        let own = config.directory.find(&caller).filter(|own| own.node == config.core.id);
-        // It has only just been admitted.
+        let own = self.find(config, &caller).filter(|own| own.node == config.core.id);
+        // It has only just been admitted, or is served at the other of its home and its recovery node.
         let own = own.ok_or(Rejection::Refused(Refusal::CatchingUp))?;
-        let other = config.directory.find(&peer);
+        let other = self.find(config, &peer);
         let other = other.ok_or_else(|| Rejection::Invalid(format!("no SAE is called {peer:?}")))?;
         if !config.directory.may_pair(own, other) {
             return Err(Rejection::Forbidden(format!("application {caller:?} may not pair with {peer:?}")));
@@ -217,7 +225,10 @@ impl KeyService {
         let asker = Asker { pair, is_slave };
 
         let peers_stays = config.core.moves.of(&peer).map_or(&[][..], |history| &history.earlier);
-        let elsewhere = |id: &KeyId| Some(id.origin()?.0).filter(|node| !is_home(config, &peer, *node));
+        let elsewhere = |id: &KeyId| {
+            Some(id.origin()?.0).filter(|node| *node != other.node && !is_home(config, &peer, *node))
+        };
+        let is_refuge = |node| config.core.moves.refuges.of(&peer).is_some_and(|refuge| refuge.node == node);
         let is_foreign = |node| peers_stays.iter().all(|stay| stay.node != node);
 
         let request = match ask {
@@ -254,6 +265,10 @@ impl KeyService {
                 slave_accepts_single_path: other.accept_single_path,
                 revoked,
             }),
+            // This machine has yet to hear that the master's home is lost.
+            Ask::Collect(ids) if ids.iter().filter_map(elsewhere).any(is_refuge) => {
+                return Err(Rejection::Refused(Refusal::CatchingUp));
+            }
             // Any node can tag a key for any pair, but only the master's own have seen its certificate.
             Ask::Collect(ids) if ids.iter().filter_map(elsewhere).any(is_foreign) => {
                 return Err(Denied::WrongPair.into());

@@ -99,8 +99,9 @@ fn first_view(
     let list = roster.into_iter().flat_map(|(_, list, _)| list);
     let witnesses = Vec::from_iter(list.map(|witness| (MachineId::first(witness), None::<u64>)));
     let (lineage, leader, followers) = (0u64, None::<()>, Vec::<()>::new());
-    let (serials, recorders) = ((0u64, note.serial_ceiling), (None::<()>, Vec::<()>::new(), Memos::Spare));
-    let view = (name, lineage, leader, followers, machines, witnesses, base, serials, recorders);
+    let (serials, recorders) =
+        ((0u64, note.serial_ceiling), (None::<()>, Vec::<()>::new(), None::<()>, Memos::Spare));
+    let view = (name, lineage, leader, followers, machines, witnesses, base, serials, recorders, None::<()>);
     let (promised, accepted) = ((0u64, 0u64), None::<()>);
     record((NOTE, node), (view, promised, accepted))
 }

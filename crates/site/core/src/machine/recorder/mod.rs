@@ -1,5 +1,5 @@
 //! A leader that has no standby in step has a **recorder** as its view's second member: a witness that is sent its
-//! [facts](crate::facts), and confirms each reply.
+//! [facts](crate::facts), and confirms each reply. So has any whose view is [guarded](super::recovery).
 //!
 //! | Part | Is |
 //! |---|---|
@@ -29,6 +29,6 @@ fn send(port: &mut Port, to: MachineId, line: Option<u64>, message: RecorderMess
 }
 
 /// When to repeat a question that has been open `since` then, and was `last` put then.
-fn repeat_at(since: Micros, last: Micros) -> Micros {
+pub(super) fn repeat_at(since: Micros, last: Micros) -> Micros {
     last + (last.saturating_sub(since) / 2).clamp(REPEAT[0], REPEAT[1])
 }

@@ -28,8 +28,8 @@ struct Open {
 
 #[derive(Default)]
 pub(in crate::machine) struct Recall {
-    /// The view to be succeeded, and the disk that is to lead.
-    aim: Option<(Incarnation, Position)>,
+    /// The view to be succeeded, the disk that is to lead, and whether its recorder can be done without.
+    aim: Option<(Incarnation, Position, bool)>,
     open: BTreeMap<MachineId, Open>,
     /// The latest position at which each former recorder may have been sent any.
     until: BTreeMap<MachineId, Position>,
@@ -38,11 +38,19 @@ pub(in crate::machine) struct Recall {
 
 impl Recall {
     /// Whether this run may propose a successor of `view`. If not, it is working towards that.
-    pub fn is_done(&mut self, port: &mut Port, directory: &Directory, view: &View, disk: Position) -> bool {
+    pub fn is_done(
+        &mut self,
+        port: &mut Port,
+        directory: &Directory,
+        view: &View,
+        disk: Position,
+        is_fenced: bool,
+    ) -> bool {
         let now = port.time();
-        if self.aim.replace((view.name, disk)) != Some((view.name, disk)) {
+        let is_spared = is_fenced && !view.followers.is_empty() && disk >= view.base;
+        if self.aim.replace((view.name, disk, is_spared)) != Some((view.name, disk, is_spared)) {
             let former = view.recorders.former.iter().filter(|(_, until)| disk <= *until).map(|(it, _)| *it);
-            let asked = former.chain(view.recorders.member.map(|it| it.machine));
+            let asked = former.chain(view.recorders.member.filter(|_| !is_spared).map(|it| it.machine));
             self.open =
                 asked.map(|it| (it, Open { from: ByteBuf::new(), since: now, asked_at: None })).collect();
             // What a recorder of an earlier view has sent may be the last copy. It counts as the oldest.
@@ -72,7 +80,7 @@ impl Recall {
 
     pub fn on_sealed(&mut self, port: &Port, from: MachineId, answer: RecorderMessage) {
         let RecorderMessage::Sealed { question, facts, rest } = answer else { return };
-        let is_current = question.run == port.run && self.aim.is_some_and(|(view, _)| view == question.view);
+        let is_current = question.run == port.run && self.aim.is_some_and(|(view, ..)| view == question.view);
         if is_current && self.open.get(&from).is_some_and(|open| open.from == question.from) {
             self.facts.entry(from).or_default().extend(facts);
             self.open.remove(&from);

@@ -116,10 +116,26 @@ impl Recordings {
     }
 
     pub fn on_seal(&mut self, port: &mut Port, from: Line, question: Sealing, since: Position) {
-        let recording = self.by_node.entry(from.machine.node).or_default();
-        recording.sealed = recording.sealed.max(Some(question.view));
+        self.seal(from.machine.node, question.view);
+        let (facts, rest) = self.page(from.machine.node, &question.from, since);
+        send(port, from.machine, Some(from.serial), RecorderMessage::Sealed { question, facts, rest });
+    }
+
+    pub fn seal(&mut self, node: NodeId, view: Incarnation) {
+        let recording = self.by_node.entry(node).or_default();
+        recording.sealed = recording.sealed.max(Some(view));
+    }
+
+    /// Some of the facts that a disk at `since` may lack, and where to go on.
+    pub fn page(
+        &self,
+        node: NodeId,
+        from: &[u8],
+        since: Position,
+    ) -> (Vec<(ByteBuf, ByteBuf)>, Option<ByteBuf>) {
         let (mut facts, mut bytes, mut rest) = (Vec::new(), 0, None);
-        for (seen, (name, fact)) in recording.facts.range(question.from.to_vec()..).enumerate() {
+        let recorded = self.by_node.get(&node).into_iter().flat_map(|it| it.facts.range(from.to_vec()..));
+        for (seen, (name, fact)) in recorded.enumerate() {
             if bytes >= PART_BYTES || seen >= FACTS_PER_STEP {
                 rest = Some(ByteBuf::from(name.clone()));
                 break;
@@ -129,7 +145,7 @@ impl Recordings {
                 facts.push((ByteBuf::from(name.clone()), fact.value.clone()));
             }
         }
-        send(port, from.machine, Some(from.serial), RecorderMessage::Sealed { question, facts, rest });
+        (facts, rest)
     }
 
     /// That node has chosen this view. One that needs nothing from here frees the space.

@@ -3,6 +3,7 @@
 use super::End;
 use crate::env::Env;
 use crate::stock::context::Context;
+use crate::stock::fetches::{self, Salvaged};
 use crate::stock::forwarding;
 use crate::stock::restoring;
 use crate::stock::visits;
@@ -40,13 +41,21 @@ impl End {
                 forwarding::tell_time_left(env, &common.ledger, shared, claim.id.untagged());
                 visits::on_visited(env, &mut common.ledger, shared, (claim, stays, visit))
             }
+            (Salvage(deed, allows_one_path), Some(_)) => {
+                match fetches::sight(env, &common.ledger, shared.id, &deed) {
+                    Some((id, Salvaged::Here(_))) => self.ledger_sync.restoring.forward(id, allows_one_path),
+                    Some((id, Salvaged::Gone)) => shared.deny(env, Unsalvageable(id)),
+                    Some((_, Salvaged::Awaited)) | None => {}
+                }
+            }
+            (Unsalvageable(id), None) => common.salvage.on_answer(shared.id.source, id, None),
             (Lasts(id, left), None) => common.seeker.on_time_left(env, shared.id.source, id, left),
             (Strays(claims), None) => common.ledger.on_strays(env, shared.id, claims),
             (Noted(id, visit), None) => common.seeker.visits.on_noted(shared.id, id, &visit),
             (KnownMoves(count), None) => shared.known_moves = count,
             // These are for the other end.
-            (Sighted(..) | Noted(..) | Lasts(..) | Strays(_) | KnownMoves(_), Some(_))
-            | (Seek(..) | Visited(..), None) => {}
+            (Sighted(..) | Noted(..) | Lasts(..) | Strays(_) | KnownMoves(_) | Unsalvageable(_), Some(_))
+            | (Seek(..) | Visited(..) | Salvage(..), None) => {}
         }
     }
 }

@@ -45,6 +45,7 @@ use retries::Retries;
 pub(crate) use stage::Stage;
 pub(crate) use sums::{MAX_PARTS, Sums};
 pub(crate) use tag::TagKey;
+pub(crate) use wraps::open_wrap;
 
 use crate::env::Env;
 use crate::journal::Pending;

@@ -9,8 +9,8 @@ use super::{Ending, HeldKey, Ledger, State, StoredKey, TagKey};
 use crate::env::Env;
 use crate::hybrid::Mixer;
 use crate::mac::mac;
-use crate::wire::{Place, Shares, StockId, Wrap};
-use crate::{AuditEvent, KeyId, Secret};
+use crate::wire::{Heir, Place, Shares, StockId, Wrap};
+use crate::{AppName, AuditEvent, KeyId, NodeId, Secret};
 
 pub(super) enum Unwrapped {
     /// It has nothing but its secrets and paths.
@@ -27,13 +27,49 @@ fn check_value(untagged: KeyId, tag_key: &[u8], key: &[u8]) -> [u8; Wrap::CHECK_
 }
 
 /// Wraps `text`, or unwraps it. Returns `None` unless every pad is whole, and as long.
-fn apply(text: &mut Secret, untagged: KeyId, pads: &[&StoredKey], mask: Option<&Mixer>) -> Option<()> {
+fn apply(
+    text: &mut Secret,
+    untagged: KeyId,
+    pads: &[&StoredKey],
+    mask: Option<&Mixer>,
+    has_heir: bool,
+) -> Option<()> {
     for pad in pads {
-        let pad = Secret::concat(&[&pad.tag_key.0, pad.key.as_ref()?.expose()]);
+        let tag_key = if has_heir { &TagKey::default() } else { &pad.tag_key };
+        let pad = Secret::concat(&[&tag_key.0, pad.key.as_ref()?.expose()]);
         (pad.len() == text.len()).then(|| text.xor(pad.expose()))?;
     }
     mask.iter().for_each(|mask| mask.key_streams().mix(untagged, text.expose_mut()));
     Some(())
+}
+
+/// The key has nothing but its secrets and paths. `None` if anything has been altered.
+pub(crate) fn open_wrap(
+    untagged: KeyId,
+    wrap: &Wrap,
+    pads: &[&StoredKey],
+    mask: Option<&Mixer>,
+) -> Option<StoredKey> {
+    let (mut text, check_bytes) = match wrap.text.is_empty() {
+        true => (Secret::zeroed(size_of::<TagKey>() + pads.first()?.key.as_ref().map_or(0, Secret::len)), 0),
+        false => (Secret::copy_of(&wrap.text), Wrap::CHECK_BYTES),
+    };
+    apply(&mut text, untagged, pads, mask, wrap.heir.is_some())?;
+    let (tag_key, rest) = text.expose().split_first_chunk()?;
+    let (key, check) = rest.split_at(rest.len().checked_sub(check_bytes)?);
+    let is_right = check.ct_eq(&check_value(untagged, tag_key, key)[..check_bytes]);
+    let stored = StoredKey::new(Secret::copy_of(key), &TagKey(*tag_key), pads.len() == 1);
+    bool::from(is_right).then(|| StoredKey { paths: paths_of(pads), ..stored })
+}
+
+/// The node that must be able to open the wraps of this slave's keys.
+fn heir_of(env: &Env, slave: &str) -> Option<NodeId> {
+    let refuge = env.config.moves.refuges.of(slave).filter(|_| env.config.own_mask.is_some())?;
+    (refuge.home == env.me()).then_some(refuge.node)
+}
+
+fn mask_for(own: &Mixer, heir: Option<NodeId>) -> Mixer {
+    heir.map_or_else(|| own.clone(), |heir| own.for_heir(heir))
 }
 
 fn paths_of(pads: &[&StoredKey]) -> Shares {
@@ -53,8 +89,10 @@ impl Ledger {
 
     /// Whether a key within this node has no wrap that would bring it back, or none as good as a new one.
     pub fn lacks_wrap(&self, env: &Env, held: &HeldKey) -> bool {
+        let heir = held.stored.issued.as_ref().and_then(|issued| heir_of(env, &issued.slave));
         let is_sound = |wrap: &Wrap| {
             !wrap.text.is_empty()
+                && heir.is_none_or(|heir| wrap.heir.as_ref().is_some_and(|it| it.node == heir))
                 && env.config.own_mask.as_ref().is_none_or(|mask| wrap.mask == Some(mask.mask_name()))
                 && wrap.pads.iter().all(|pad| !self.is_gone(env, *pad) && !env.is_retired(pad.0.destination))
         };
@@ -64,18 +102,34 @@ impl Ledger {
     }
 
     /// Wraps a key under these unissued ones, whose bytes are then spent. Returns `None` if it or any of them has gone.
-    pub fn wrap(&mut self, env: &mut Env, (own, untagged): Place, pads: Vec<Place>) -> Option<()> {
+    pub fn wrap(
+        &mut self,
+        env: &mut Env,
+        (own, untagged): Place,
+        slave: &AppName,
+        pads: Vec<Place>,
+    ) -> Option<()> {
         let (stored, parts, mask) =
             (&self.get(own, untagged)?.stored, self.held_pads(&pads)?, &env.config.own_mask);
         let (tag_key, key) = (&stored.tag_key.0, stored.key.as_ref()?.expose());
         let mut text = Secret::concat(&[tag_key, key, &check_value(untagged, tag_key, key)]);
-        apply(&mut text, untagged, &parts, mask.as_ref())?;
+        let heir = heir_of(env, slave);
+        apply(
+            &mut text,
+            untagged,
+            &parts,
+            mask.as_ref().map(|own| mask_for(own, heir)).as_ref(),
+            heir.is_some(),
+        )?;
+        let seal =
+            |(&(_, id), pad): (&Place, &&StoredKey)| Heir::facts_of_pad(id, slave).seal(id, &pad.tag_key.0);
+        let heir = heir.map(|node| Heir { node, seals: pads.iter().zip(&parts).map(seal).collect() });
         let (paths, is_marked) =
             (paths_of(&parts), parts.len() == 1 || parts.iter().any(|pad| pad.single_path));
         let (mask, key_bytes) = (mask.as_ref().map(Mixer::mask_name), key.len());
         let stored = &mut self.get_mut(own, untagged)?.stored;
         let former_pads = stored.wrap.take().map(|it| [it.former_pads, it.pads].concat()).unwrap_or_default();
-        stored.wrap = Some(Wrap { pads, former_pads, mask, text: text.expose().to_vec() }.into());
+        stored.wrap = Some(Wrap { pads, former_pads, mask, text: text.expose().to_vec(), heir }.into());
         stored.single_path |= is_marked;
         stored.is_hybrid &= mask.is_some();
         stored.paths = paths;
@@ -91,7 +145,8 @@ impl Ledger {
         place @ (own, untagged): Place,
         pads: Vec<Place>,
     ) -> Option<()> {
-        self.wrap(env, place, pads)?;
+        let slave = self.get(own, untagged)?.stored.issued.as_ref().map(|issued| issued.slave.clone());
+        self.wrap(env, place, &slave.unwrap_or_default(), pads)?;
         self.store_alone(env, own, untagged);
         let stored = env.journal.once_durable(());
         let call = self.get(own, untagged)?.stored.call();
@@ -124,19 +179,9 @@ impl Ledger {
         let Some(pads) = pads.filter(|_| mask.is_some() || wrap.mask.is_none()) else {
             return Unwrapped::Later;
         };
-        let (mut text, check_bytes) = match wrap.text.is_empty() {
-            true => (Secret::zeroed(size_of::<TagKey>() + pads[0].key.as_ref().map_or(0, Secret::len)), 0),
-            false => (Secret::copy_of(&wrap.text), Wrap::CHECK_BYTES),
-        };
-        let mut open = || {
-            apply(&mut text, untagged, &pads, mask)?;
-            let (tag_key, rest) = text.expose().split_first_chunk()?;
-            let (key, check) = rest.split_at(rest.len().checked_sub(check_bytes)?);
-            let is_right = check.ct_eq(&check_value(untagged, tag_key, key)[..check_bytes]);
-            let stored = StoredKey::new(Secret::copy_of(key), &TagKey(*tag_key), pads.len() == 1);
-            bool::from(is_right).then(|| StoredKey { paths: paths_of(&pads), ..stored }.into())
-        };
-        open().map_or(Unwrapped::Never, Unwrapped::Whole)
+        let mask = mask.map(|own| mask_for(own, wrap.heir.as_ref().map(|heir| heir.node)));
+        open_wrap(untagged, wrap, &pads, mask.as_ref())
+            .map_or(Unwrapped::Never, |key| Unwrapped::Whole(key.into()))
     }
 
     fn held_pads(&self, pads: &[Place]) -> Option<Vec<&StoredKey>> {

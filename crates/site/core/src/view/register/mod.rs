@@ -22,8 +22,8 @@ pub use proposer::Proposer;
 pub use quorum::Quorum;
 use serde::{Deserialize, Serialize};
 
-use crate::MachineId;
 use crate::names::{Incarnation, Position, RunId};
+use crate::{MachineId, Recovery};
 
 /// A run that stores each of a view's commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,10 +43,13 @@ pub struct Witness {
 /// The witnesses that keep a node's facts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recorders {
-    /// The second member of a view that has no follower.
+    /// The second member of a view that has no follower, or is guarded.
     pub member: Option<Member>,
     /// Each may have facts that the members were never sent, and that a disk lacks unless it is past that position.
     pub former: Vec<(MachineId, Position)>,
+    /// The highest [stamp](crate::Refuge::stamp) of the applications that have a recovery node. With any, the view is
+    /// *guarded*: it has a recorder beside its follower, and no reply leaves without that.
+    pub guard: Option<u64>,
     pub memos: Memos,
 }
 
@@ -86,6 +89,8 @@ pub struct View {
     pub base: Position,
     pub serials: Range<u64>,
     pub recorders: Recorders,
+    /// The last that any view of this node has made.
+    pub recovery: Option<Box<Recovery>>,
 }
 
 impl View {

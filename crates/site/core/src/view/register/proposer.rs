@@ -13,6 +13,7 @@ use crate::names::RunId;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Proposer {
     run: RunId,
+    is_recorder: bool,
     view: View,
     ballot: Ballot,
     /// The highest that any voter is known to have promised.
@@ -33,7 +34,13 @@ impl Proposer {
     /// `view` is the last that the run knows to be chosen.
     pub fn new(run: RunId, view: View) -> Self {
         let ballot = Ballot { round: 0, run };
-        Self { run, view, ballot, highest: Ballot::default(), stage: Stage::Idle, agreed: BTreeSet::new() }
+        let (is_recorder, highest, agreed) = Default::default();
+        Self { run, is_recorder, view, ballot, highest, stage: Stage::Idle, agreed }
+    }
+
+    /// For a witness's run, whose quorums are [a recorder's](View::recorders_quorum).
+    pub fn for_recorder(run: RunId, view: View) -> Self {
+        Self { is_recorder: true, ..Self::new(run, view) }
     }
 
     /// The last that it knows to be chosen.
@@ -45,7 +52,7 @@ impl Proposer {
     pub fn learn(&mut self, view: &View) -> bool {
         let is_later = view.name > self.view.name;
         if is_later {
-            *self = Self::new(self.run, view.clone());
+            *self = Self { is_recorder: self.is_recorder, ..Self::new(self.run, view.clone()) };
         }
         is_later
     }
@@ -73,7 +80,7 @@ impl Proposer {
     pub fn promised(&self) -> Option<Quorum> {
         match self.stage {
             Stage::Idle => self.view.leader.filter(|leader| leader.run == self.run).map(|_| Quorum::Named),
-            Stage::Preparing { .. } => self.view.quorum(&self.agreed),
+            Stage::Preparing { .. } => quorum(&self.view, &self.agreed, self.is_recorder),
             Stage::Proposing { .. } => None,
         }
     }
@@ -131,7 +138,7 @@ impl Proposer {
             }
             Stage::Proposing { next, begins_lineage } if note.has_accepted(self.ballot) => {
                 self.agreed.insert(voter);
-                if suffices(self.view.quorum(&self.agreed), *begins_lineage) {
+                if suffices(quorum(&self.view, &self.agreed, self.is_recorder), *begins_lineage) {
                     let chosen = next.clone();
                     return self.learn(&chosen);
                 }
@@ -145,6 +152,10 @@ impl Proposer {
         self.stage = stage;
         self.agreed.clear();
     }
+}
+
+fn quorum(view: &View, runs: &BTreeSet<Member>, is_recorder: bool) -> Option<Quorum> {
+    if is_recorder { view.recorders_quorum(runs) } else { view.quorum(runs) }
 }
 
 fn suffices(quorum: Option<Quorum>, begins_lineage: bool) -> bool {

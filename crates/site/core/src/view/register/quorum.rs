@@ -23,19 +23,28 @@ impl View {
         if !self.machines.is_empty() && !self.machines.iter().any(has) {
             return None;
         }
-        let is_whole = !self.machines.is_empty() && self.machines.iter().all(has);
+        // A recorder's quorum has none of the machines, so they are then no voter that every quorum shares.
+        let is_whole =
+            !self.machines.is_empty() && self.machines.iter().all(has) && self.recorders.guard.is_none();
         let (is_named, is_wide) = if self.witnesses.is_empty() {
             (self.leader.is_some_and(|leader| runs.contains(&leader)), is_whole)
         } else {
-            let is_named =
-                |it: &Witness| it.run.is_some_and(|run| runs.contains(&Member { machine: it.machine, run }));
             let can_spare = |spared: &Witness| self.most(|it| it != spared && has(&it.machine));
             let is_wide = ((is_whole || planted::has(Bug::AnyMajority)) && self.most(|it| has(&it.machine)))
                 || self.witnesses.iter().all(can_spare)
                 || self.witnesses.iter().all(|it| has(&it.machine));
-            (self.most(is_named), is_wide)
+            (self.has_named(runs), is_wide)
         };
         is_named.then_some(Quorum::Named).or(is_wide.then_some(Quorum::Wide))
+    }
+
+    /// The same for a recorder, which may choose a guarded view's successor without the node's machines.
+    pub fn recorders_quorum(&self, runs: &BTreeSet<Member>) -> Option<Quorum> {
+        (self.recorders.guard.is_some() && self.has_named(runs)).then_some(Quorum::Named)
+    }
+
+    fn has_named(&self, runs: &BTreeSet<Member>) -> bool {
+        self.most(|it| it.run.is_some_and(|run| runs.contains(&Member { machine: it.machine, run })))
     }
 
     fn most(&self, holds: impl Fn(&Witness) -> bool) -> bool {
@@ -79,6 +88,25 @@ mod tests {
             let all = Vec::from_iter(quorums(NAMED));
             let shared =
                 quorums(RESTARTED).flat_map(|wide| all.iter().map(move |it| (wide & it).count_ones()));
+            assert_eq!(shared.min(), Some(2), "{machines} machines and {witnesses} witnesses");
+        }
+    }
+
+    #[test]
+    fn a_wide_quorum_shares_two_witnesses_with_a_recorders() {
+        for (machines, witnesses) in [1, 2].into_iter().flat_map(|own| (3..=6).map(move |count| (own, count)))
+        {
+            let view = &mut view(machines, witnesses);
+            view.recorders.guard = Some(1);
+            let (view, sets) = (&*view, 0..1u32 << view.voters().count());
+            let named = |set: u32| {
+                let voters = view.voters().enumerate().filter(|(index, _)| set >> index & 1 == 1);
+                voters.map(|(_, machine)| Member { machine, run: NAMED }).collect()
+            };
+            let recorders =
+                Vec::from_iter(sets.clone().filter(|set| view.recorders_quorum(&named(*set)).is_some()));
+            let wide = sets.filter(|set| quorum(view, *set, RESTARTED).is_some());
+            let shared = wide.flat_map(|wide| recorders.iter().map(move |it| (wide & it).count_ones()));
             assert_eq!(shared.min(), Some(2), "{machines} machines and {witnesses} witnesses");
         }
     }

@@ -1,0 +1,190 @@
+//! `A` is lost, and its applications go to `R4`.
+
+use keybraid_core::wire::{MachineMessage, Packet, RecoveryMessage};
+use keybraid_core::{Event, Line, MILLISECOND, MachineId, NodeId, Recovery, Refusal, SECOND, Side};
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::{Crash, DiskFate, Fault, FaultId, Partition, Which};
+
+use crate::net::*;
+
+const HEIR: NodeId = R4;
+
+/// Out of `A`, into it and within it.
+fn pairs() -> [Pair; 3] {
+    [Pair::new(0, A, B), Pair::new(1, B, A), Pair::new(2, A, A)]
+}
+
+fn recovered(pair: &Pair) -> Pair {
+    let place = |node| if node == A { HEIR } else { node };
+    Pair { node: place(pair.node), ..pair.clone().with(|it| it.slave_node = place(it.slave_node)) }
+}
+
+const NAMES: [&str; 4] = ["master-0", "slave-1", "master-2", "slave-2"];
+
+fn guarded(has_standby: bool) -> (Net, Mover) {
+    let (mut net, mut mover) = (Net::warm(), Mover::default());
+    if has_standby {
+        net.world().add_standby(A);
+    }
+    NAMES.iter().for_each(|name| mover.give_refuge(&(*name).into(), A, Some(HEIR)));
+    mover.tell_all(net.world());
+    net.wait(2 * SECOND);
+    (net, mover)
+}
+
+fn destroy(net: &mut Net) -> FaultId {
+    net.begin(Fault::Kill(A, Crash { silent: true, disk: DiskFate::Empty, ..Crash::default() }))
+}
+
+fn is_recovered(net: &Net, at: NodeId) -> bool {
+    !net.status(at).recoveries.is_empty()
+}
+
+#[test]
+fn a_destroyed_sites_keys_are_collected_and_its_ids_rise() {
+    for has_standby in [false, true] {
+        let (mut net, _) = guarded(has_standby);
+        let waiting = pairs().map(|pair| (net.ask(&pair).unwrap(), recovered(&pair)));
+        assert_eq!(refusal(&net.ask(&waiting[0].1)), Some(Refusal::CatchingUp));
+        destroy(&mut net);
+        net.wait(3 * SECOND);
+        assert!(!is_recovered(&net, HEIR));
+        net.wait(1200 * MILLISECOND);
+        for (keys, pair) in &waiting {
+            net.collect_within(SECOND, pair, keys);
+            assert!(net.rekey(pair).keys[0].0 > keys.keys[0].0);
+        }
+    }
+}
+
+#[test]
+fn a_retry_at_the_recovery_node_gets_the_same_keys_even_after_that_and_the_recorder_have_restarted() {
+    let (mut net, _) = guarded(true);
+    let asked = [0, 2]
+        .map(|pair| pairs()[pair].clone().with(|it| (it.retry, it.count) = (Some([pair as u8; 16]), 2)));
+    let (first, recorder) = (asked.each_ref().map(|pair| net.ask(pair).unwrap()), net.recorder(A).unwrap());
+    destroy(&mut net);
+    net.wait(5 * SECOND);
+    net.restart(&[recorder, HEIR], DiskFate::Kept);
+    net.wait(2 * SECOND);
+    for (pair, first) in asked.iter().zip(first) {
+        assert_eq!(net.ask(&recovered(pair)).unwrap().keys, first.keys);
+    }
+}
+
+#[test]
+fn a_site_that_was_cut_off_issues_nothing_until_its_applications_are_brought_back() {
+    let (mut net, mut mover) = guarded(true);
+    let (pair, unguarded) = (Pair::a_to_b(), Pair::new(7, A, B));
+    for _ in 0..2 {
+        net.rekey(&pair);
+        let cut = net.begin(Fault::Partition(Partition::of(vec![A])));
+        net.within(5 * SECOND, |net| {
+            assert!(net.ask(&pair).is_err());
+            is_recovered(net, HEIR)
+        });
+        let waiting = pairs().map(|pair| (net.ask(&recovered(&pair)).unwrap(), pair));
+        net.end(cut);
+        net.within(5 * SECOND, |net| {
+            assert!(net.ask(&pair).is_err());
+            net.ask(&unguarded).is_ok()
+        });
+        net.wait(SECOND);
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
+
+        NAMES.iter().for_each(|name| mover.bring_back(&(*name).into()));
+        mover.tell_all(net.world());
+        net.wait(MILLISECOND);
+        NAMES.iter().for_each(|name| mover.settle(net.world(), name, false, |_| true).unwrap());
+        mover.tell_all(net.world());
+        for (keys, pair) in &waiting {
+            net.rekey(pair);
+            net.collect_within(SECOND, pair, keys);
+        }
+        assert!(EVERY_NODE.iter().all(|node| !is_recovered(&net, *node)));
+    }
+}
+
+#[test]
+fn a_site_restarts_after_a_blackout_without_either_machine() {
+    for missing in [Side::First, Side::Second] {
+        let (mut net, _) = guarded(true);
+        // A witness stores that the view with the standby was chosen only as it votes for the next.
+        net.wait(4 * SECOND);
+        let waiting = pairs().map(|pair| (net.ask(&pair).unwrap(), pair));
+        net.begin(Fault::Kill(A, Crash::default()).at(Which::Side(missing)));
+        net.restart(&EVERY_NODE, DiskFate::Kept);
+        net.wait(5 * SECOND);
+        for (keys, pair) in &waiting {
+            net.collect_within(SECOND, pair, keys);
+            net.rekey(pair);
+        }
+        assert!(!is_recovered(&net, HEIR));
+    }
+}
+
+#[test]
+fn losing_one_machine_and_the_recorder_costs_no_rekey_and_moves_nobody() {
+    for which in [Which::Active, Which::Standby] {
+        let (mut net, _) = guarded(true);
+        let recorder = net.recorder(A).unwrap();
+        let pair = Pair::new(0, A, if recorder == R1 { R2 } else { R1 });
+        net.rekey_for(SECOND, &pair);
+        net.kill(recorder, DiskFate::Kept);
+        net.begin(Fault::Kill(A, Crash::default()).at(which));
+        for _ in 0..60 {
+            net.rekey(&pair);
+            net.wait(100 * MILLISECOND);
+        }
+        assert!(!is_recovered(&net, pair.request.slave_node));
+    }
+}
+
+#[test]
+fn nobody_is_moved_while_the_recorder_or_most_witnesses_hear_the_site() {
+    for with_recorder in [true, false] {
+        let (mut net, _) = guarded(true);
+        let recorder = net.recorder(A).unwrap();
+        let others = EVERY_NODE.into_iter().filter(|node| *node != recorder);
+        let side = if with_recorder { vec![A, recorder] } else { others.take(4).collect() };
+        net.begin(Fault::Partition(Partition::of(side)));
+        net.wait(10 * SECOND);
+        assert!(EVERY_NODE.iter().all(|node| !is_recovered(&net, *node)));
+    }
+}
+
+#[test]
+fn one_nodes_word_moves_nobody() {
+    let (mut net, _) = guarded(false);
+    let claim = |net: &mut Net, machine: MachineId| {
+        let recovery =
+            Recovery { node: A, up_to: 9, ceiling: 0, recorders: vec![], witnesses: vec![R1.into()] };
+        let bytes =
+            Packet::Machine(MachineMessage::Recovery(RecoveryMessage::Recovered(recovery).into())).encode();
+        net.world().command(HEIR.into(), Event::Message { from: Line { machine, serial: 0 }, bytes });
+        net.wait(SECOND);
+        is_recovered(net, HEIR)
+    };
+    assert!(!claim(&mut net, R1.into()) && !claim(&mut net, MachineId::first(R1).partner()));
+    assert!(claim(&mut net, R2.into()));
+}
+
+#[test]
+fn a_recorder_confirms_nothing_more_in_the_view_that_it_has_ended() {
+    let (mut net, _) = guarded(false);
+    net.rekey(&Pair::a_to_b());
+    let is_recorders = |sent: &&Sent| matches!(sent.packet, Packet::Machine(MachineMessage::Recorder(_)));
+    let record = net.sent.iter().filter(is_recorders).rfind(|sent| sent.from == A).unwrap();
+    let (recorder, bytes) = (record.to, record.bytes.clone());
+    let confirms = |net: &mut Net| {
+        let (seen, from) = (net.sent.len(), Line { machine: A.into(), serial: 0 });
+        net.world().command(recorder.into(), Event::Message { from, bytes: bytes.clone() });
+        net.wait(MILLISECOND);
+        net.sent[seen..].iter().filter(is_recorders).any(|sent| (sent.from, sent.to) == (recorder, A))
+    };
+    net.begin(Fault::Pause(A));
+    net.wait(2 * SECOND);
+    assert!(confirms(&mut net));
+    net.within(3 * SECOND, |net| is_recovered(net, HEIR));
+    assert!(!confirms(&mut net));
+}

@@ -1,0 +1,93 @@
+//! Passes a machine's messages and turns to the parts of a [recovery](super::recovery).
+
+use super::api::Line;
+use super::parts::Parts;
+use super::recovery::send;
+use super::{Machine, State};
+use crate::wire::{MachineMessage, RecoveryMessage};
+use crate::{Config, Input, Micros, SECOND};
+
+/// So a recovery node that has lost its disk soon has the mask again.
+const SEND_MASKS_EVERY: Micros = SECOND;
+
+impl Machine {
+    /// Call before each poll of the role, so that no node runs under a view whose recovery it has not heard of.
+    pub(super) fn follow_recoveries(&mut self) {
+        let Parts { port, disk, election, recoveries, .. } = &mut self.parts;
+        election.view().recovery.iter().for_each(|recovery| recoveries.news.believe(disk, recovery));
+        if let Some(moves) = recoveries.news.take_moves() {
+            port.config.moves = moves;
+            let config = port.config.clone();
+            self.give(Input::Amend(config));
+        }
+    }
+
+    pub(super) fn poll_recoveries(&mut self) {
+        let Parts { port, disk, directory, notes, recordings, recoveries, .. } = &mut self.parts;
+        recoveries
+            .watches
+            .poll(port, notes, recordings)
+            .iter()
+            .for_each(|it| recoveries.news.believe(disk, it));
+        recoveries.news.poll(port, directory);
+        if let State::Active(active) = &mut self.state
+            && let Some(node) = &mut active.node
+        {
+            recoveries.bequests.poll(port, node);
+            let config = &port.config;
+            if config.moves.refuges.guard(config.id).is_some()
+                && port.is_due(&mut recoveries.next_masks, SEND_MASKS_EVERY)
+            {
+                let Config { id, moves, own_mask, .. } = port.config.clone();
+                for (heir, own) in moves.refuges.nodes_for(id).zip(own_mask.iter().cycle()) {
+                    let message = RecoveryMessage::Mask(own.mask_name(), own.for_heir(heir));
+                    directory.tell(port, heir, MachineMessage::Recovery(message.into()));
+                }
+            }
+        }
+        for message in std::mem::take(&mut port.own_recovery_mail) {
+            self.parts.port.wake = self.parts.port.time();
+            self.on_recovery_message(Line { machine: self.parts.port.me(), serial: 0 }, message);
+        }
+    }
+
+    pub(super) fn on_recovery_message(&mut self, from: Line, message: RecoveryMessage) {
+        use RecoveryMessage::*;
+        if self.parts.is_out() {
+            return;
+        }
+        let Parts { port, disk, notes, recordings, recoveries, .. } = &mut self.parts;
+        let node = if let State::Active(active) = &mut self.state { active.node.as_mut() } else { None };
+        let is_heir = |home, heir| port.config.moves.refuges.nodes_for(home).any(|it| it == heir);
+        let answer = match message {
+            Hail => Hailed,
+            Hailed => return recoveries.watches.on_hailed(from.machine.node),
+            Motion(lost, request) if recoveries.watches.may_move(notes, lost, from.machine) => {
+                let Some(answer) = notes.on_motion(port, disk, lost, &request) else { return };
+                Vote(lost, answer.into())
+            }
+            Vote(lost, answer) => return recoveries.watches.on_vote(lost, from.machine, &answer),
+            Recovered(recovery) => {
+                return recoveries.news.on_word(port, disk, notes, from.machine.node, recovery);
+            }
+            IsRecovered(lost) => {
+                let Some(recovery) = recoveries.news.of(lost) else { return };
+                Recovered(recovery.clone())
+            }
+            AskFacts(question) if is_heir(question.node, from.machine.node) => {
+                let (facts, rest) = recordings.page(question.node, &question.from, Default::default());
+                Bequeathed { question, facts, rest }
+            }
+            answer @ Bequeathed { .. } => {
+                let Some(node) = node else { return };
+                return recoveries.bequests.on_answer(port, node, from.machine, answer);
+            }
+            Mask(name, mask) if is_heir(from.machine.node, port.config.id) => {
+                let Some(node) = node else { return };
+                return node.keep_mask(from.machine.node, name, mask);
+            }
+            Motion(..) | AskFacts(_) | Mask(..) => return,
+        };
+        send(port, from.machine, Some(from.serial), answer);
+    }
+}

@@ -1,0 +1,74 @@
+//! A recovery node fetches a lost site's facts from each of its recorders in turn, a page at a time.
+
+use std::collections::BTreeMap;
+
+use super::send;
+use crate::machine::port::Port;
+use crate::machine::recorder::repeat_at;
+use crate::wire::{Bequest, RecoveryMessage, RunId};
+use crate::{MachineId, Micros, Node, NodeId};
+
+struct Fetch {
+    /// That of the node which has had the pages so far.
+    run: RunId,
+    question: Bequest,
+    /// Those that have yet to answer, the next last.
+    recorders: Vec<MachineId>,
+    /// When the question was first put, and last.
+    asked: Option<(Micros, Micros)>,
+}
+
+#[derive(Default)]
+pub(in crate::machine) struct Bequests(BTreeMap<NodeId, Fetch>);
+
+impl Bequests {
+    pub fn poll(&mut self, port: &mut Port, node: &mut Node) {
+        if port.config.moves.refuges.recoveries().next().is_none() {
+            return;
+        }
+        let (config, gone, now) = (port.config.clone(), port.machines.gone.clone(), port.time());
+        let refuges = &config.moves.refuges;
+        for recovery in refuges.recoveries() {
+            if node.has_inherited(recovery) || refuges.nodes_for(recovery.node).all(|it| it != config.id) {
+                self.0.remove(&recovery.node);
+                continue;
+            }
+            let (run, up_to) = (node.run(), recovery.up_to);
+            let begun =
+                self.0.remove(&recovery.node).filter(|it| (it.run, it.question.up_to) == (run, up_to));
+            let mut fetch = begun.unwrap_or_else(|| Fetch {
+                run,
+                question: Bequest { node: recovery.node, up_to, from: Default::default() },
+                recorders: recovery.recorders.iter().rev().copied().collect(),
+                asked: None,
+            });
+            let is_gone =
+                |it: &mut MachineId| gone.contains(&it.node) || config.topology.retired.contains(&it.node);
+            while fetch.recorders.pop_if(is_gone).is_some() {
+                fetch.question.from.clear();
+            }
+            let Some(&recorder) = fetch.recorders.last() else {
+                node.on_inherited(recovery);
+                port.wake = now;
+                continue;
+            };
+            if fetch.asked.is_none_or(|(since, last)| port.reached(repeat_at(since, last))) {
+                send(port, recorder, None, RecoveryMessage::AskFacts(fetch.question.clone()));
+                let (since, _) = *fetch.asked.insert((fetch.asked.map_or(now, |(since, _)| since), now));
+                port.reached(repeat_at(since, now));
+            }
+            self.0.insert(recovery.node, fetch);
+        }
+    }
+
+    pub fn on_answer(&mut self, port: &Port, node: &mut Node, from: MachineId, answer: RecoveryMessage) {
+        let RecoveryMessage::Bequeathed { question, facts, rest } = answer else { return };
+        let Some(fetch) = self.0.get_mut(&question.node) else { return };
+        if fetch.question == question && fetch.recorders.last() == Some(&from) && fetch.run == node.run() {
+            facts.iter().for_each(|(name, value)| node.inherit_fact(port.now, question.node, name, value));
+            let rest = rest.filter(|rest| *rest > question.from);
+            fetch.recorders.pop_if(|_| rest.is_none());
+            (fetch.question.from, fetch.asked) = (rest.unwrap_or_default(), None);
+        }
+    }
+}

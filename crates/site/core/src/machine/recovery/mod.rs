@@ -1,0 +1,48 @@
+//! Moves a lost site's applications to their [recovery nodes](crate::Refuge), with no operator.
+//!
+//! Such a site's view is **guarded**: a recorder confirms each reply, whether or not there is a follower. So sealing that
+//! recorder fences the site, and no promise rests on the timers here.
+//!
+//! | Part | Is |
+//! |---|---|
+//! | [`Watches`] | A witness's side. It hails the site, and as its recorder proposes the view that recovers it. |
+//! | [`News`] | Every machine's. It learns of recoveries, and turns them into moves. |
+//! | [`Bequests`] | A recovery node's. It fetches the site's facts from its recorders. |
+
+mod bequests;
+mod news;
+mod watches;
+
+use bequests::Bequests;
+use news::News;
+use watches::Watches;
+
+use super::messages::ToPartner;
+use super::port::Port;
+use crate::wire::{MachineMessage, RecoveryMessage};
+use crate::{Config, DamagedRecord, MachineId, Micros, RecordKey, Secret};
+
+pub(super) struct Recoveries {
+    pub news: News,
+    pub watches: Watches,
+    pub bequests: Bequests,
+    pub next_masks: Micros,
+}
+
+impl Recoveries {
+    /// Takes its own out of the stored records, and adds their moves to `config`.
+    pub fn load(stored: &mut Vec<(RecordKey, Secret)>, config: &mut Config) -> Result<Self, DamagedRecord> {
+        let (watches, bequests, next_masks) = Default::default();
+        Ok(Self { news: News::load(stored, config)?, watches, bequests, next_masks })
+    }
+}
+
+pub(super) fn send(port: &mut Port, to: MachineId, line: Option<u64>, message: RecoveryMessage) {
+    if to == port.me() {
+        port.own_recovery_mail.push(message);
+    } else if to == port.me().partner() {
+        port.tell_partner(line, &ToPartner::Recovery(message.into()));
+    } else {
+        port.send(to, line, MachineMessage::Recovery(message.into()));
+    }
+}

@@ -1,0 +1,123 @@
+//! Spreads each [`Recovery`], which every machine stores on its own disk.
+//!
+//! Only a node and its witnesses know who those are. So a machine believes the lost node itself, or any two other nodes.
+//! A witness that has voted for the recovery is one of its own two.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::send;
+use crate::encoding::encode_secret;
+use crate::journal::{self, Record};
+use crate::machine::api::Line;
+use crate::machine::directory::Directory;
+use crate::machine::disk::Disk;
+use crate::machine::notes::Notes;
+use crate::machine::port::Port;
+use crate::wire::{MachineMessage, RecoveryMessage};
+use crate::{Config, DamagedRecord, MILLISECOND, Micros, Moves, NodeId, RecordKey, Recovery, SECOND, Secret};
+
+/// News is repeated after the first, and then ever less often, up to the second.
+const RETELL: [Micros; 2] = [200 * MILLISECOND, 5 * SECOND];
+
+#[derive(Default)]
+pub(in crate::machine) struct News {
+    /// The latest of each node.
+    believed: BTreeMap<NodeId, Recovery>,
+    /// By the lost node, and the one that says so.
+    rumours: BTreeMap<(NodeId, NodeId), Recovery>,
+    /// As the operator has signed them.
+    signed: Arc<Moves>,
+    has_new_moves: bool,
+    /// When to tell others next, and how long it has waited for that.
+    next_telling: (Micros, Micros),
+}
+
+impl News {
+    pub fn load(stored: &mut Vec<(RecordKey, Secret)>, config: &mut Config) -> Result<Self, DamagedRecord> {
+        let mut news = Self::default();
+        for (key, value) in
+            stored.extract_if(.., |(key, _)| matches!(journal::decode(key), Some(Record::Recovery(_))))
+        {
+            let recovery: Recovery = journal::decode(value.expose()).ok_or(DamagedRecord(key))?;
+            news.believed.insert(recovery.node, recovery);
+        }
+        news.amend(config);
+        Ok(news)
+    }
+
+    /// Adds the recoveries' moves to a configuration that the operator has signed.
+    pub fn amend(&mut self, config: &mut Config) {
+        self.signed = config.moves.clone();
+        config.moves = self.moves();
+    }
+
+    /// All moves, if there are more since this was last asked.
+    pub fn take_moves(&mut self) -> Option<Arc<Moves>> {
+        std::mem::take(&mut self.has_new_moves).then(|| self.moves())
+    }
+
+    fn moves(&self) -> Arc<Moves> {
+        let mut moves = self.signed.clone();
+        self.believed.values().for_each(|recovery| Arc::make_mut(&mut moves).recover(recovery));
+        moves
+    }
+
+    pub fn of(&self, node: NodeId) -> Option<&Recovery> {
+        self.believed.get(&node)
+    }
+
+    pub fn believe(&mut self, disk: &mut Disk, recovery: &Recovery) {
+        if Some(recovery) > self.of(recovery.node) {
+            disk.write_own(Record::Recovery(recovery.node).key(), Some(encode_secret(recovery)));
+            self.believed.insert(recovery.node, recovery.clone());
+            self.rumours.retain(|(lost, _), _| *lost != recovery.node);
+            (self.has_new_moves, self.next_telling) = (true, (0, 0));
+        }
+    }
+
+    pub fn on_word(
+        &mut self,
+        port: &mut Port,
+        disk: &mut Disk,
+        notes: &Notes,
+        from: NodeId,
+        recovery: Recovery,
+    ) {
+        let lost = recovery.node;
+        if Some(&recovery) <= self.of(lost) || !recovery.is_plausible() {
+            return;
+        }
+        let has_voted = notes.latest(lost).is_some_and(|view| view.recovery.as_deref() == Some(&recovery));
+        let mut others = self.rumours.range((lost, NodeId(0))..).take_while(|((of, _), _)| *of == lost);
+        if from == lost || has_voted || others.any(|((_, by), said)| *by != from && *said == recovery) {
+            self.believe(disk, &recovery);
+        } else if port.config.moves.refuges.nodes_for(lost).next().is_some() {
+            let me = port.config.id;
+            for witness in recovery.witnesses.iter().filter(|it| it.node != from && it.node != me) {
+                send(port, *witness, None, RecoveryMessage::IsRecovered(lost));
+            }
+            self.rumours.insert((lost, from), recovery);
+        }
+    }
+
+    pub fn on_connected(&self, port: &mut Port, line: Line) {
+        in_force(port).into_iter().for_each(|message| port.answer(line, message));
+    }
+
+    pub fn poll(&mut self, port: &mut Port, directory: &Directory) {
+        let (at, pause) = self.next_telling;
+        if self.has_new_moves {
+            port.wake = port.time();
+        } else if port.config.moves.refuges.recoveries().next().is_some() && port.reached(at) {
+            in_force(port).into_iter().for_each(|message| directory.tell_connected(port, message));
+            let pause = (2 * pause).clamp(RETELL[0], RETELL[1]);
+            self.next_telling = (port.time() + pause, pause);
+        }
+    }
+}
+
+fn in_force(port: &Port) -> Vec<MachineMessage> {
+    let recoveries = port.config.moves.refuges.recoveries().cloned();
+    recoveries.map(|it| MachineMessage::Recovery(RecoveryMessage::Recovered(it).into())).collect()
+}

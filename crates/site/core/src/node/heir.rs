@@ -1,0 +1,41 @@
+//! What a machine gives its node as another's recovery node.
+
+use super::Node;
+use crate::hybrid::Mixer;
+use crate::wire::RunId;
+use crate::{AlarmKind, AlarmSubject, NodeId, Now, Recovery};
+
+impl Node {
+    pub(crate) fn run(&self) -> RunId {
+        self.run
+    }
+
+    pub(super) fn review_recoveries(&mut self) {
+        let (refuges, me) = (&self.env.config.moves.refuges, self.env.me());
+        let lost = refuges.recoveries().filter(|it| refuges.nodes_for(it.node).any(|heir| heir == me));
+        let lost = Vec::from_iter(lost.map(|it| AlarmSubject::Node(it.node)));
+        let raised = self.env.alarms.iter().filter(|it| it.kind == AlarmKind::Recovered).map(|it| it.about);
+        for about in Vec::from_iter(raised.chain(lost.clone())) {
+            self.env.set_alarm(AlarmKind::Recovered, about, lost.contains(&about));
+        }
+    }
+
+    pub(crate) fn keep_mask(&mut self, home: NodeId, name: [u8; 16], mask: Mixer) {
+        self.stocks.common.estates.keep_mask(&mut self.env, home, name, mask);
+    }
+
+    pub(crate) fn inherit_fact(&mut self, now: Now, lost: NodeId, name: &[u8], value: &[u8]) {
+        self.set_time(now);
+        self.stocks.common.estates.inherit(&mut self.env, lost, name, value);
+    }
+
+    /// Whether it has been given every fact.
+    pub(crate) fn has_inherited(&self, recovery: &Recovery) -> bool {
+        self.stocks.common.estates.is_whole(recovery)
+    }
+
+    pub(crate) fn on_inherited(&mut self, recovery: &Recovery) {
+        self.stocks.common.estates.on_whole(&mut self.env, recovery);
+        self.progress = true;
+    }
+}

@@ -1,0 +1,111 @@
+//! What a recovery node keeps of a lost one, its **estate**: the deeds that have a token or a wrap, and the wraps' mask.
+//!
+//! No deed is believed until its seal has been checked, as its key is [salvaged](super::salvage).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::env::Env;
+use crate::hybrid::Mixer;
+use crate::journal::{self, Record};
+use crate::wire::{Deed, Place};
+use crate::{KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, StockId};
+
+const ENDED_PER_STEP: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Estates {
+    /// By untagged ID.
+    deeds: BTreeMap<KeyId, (StockId, Deed)>,
+    by_call: BTreeSet<((RetryToken, Revoked), KeyId)>,
+    ends: BTreeSet<(Micros, KeyId)>,
+    /// The last recovery of each node whose deeds are all here.
+    whole_up_to: BTreeMap<NodeId, u64>,
+    /// Each with the name of the mask that it is drawn from.
+    masks: BTreeMap<NodeId, ([u8; 16], Mixer)>,
+}
+
+impl Estates {
+    /// Returns `None` if the record is damaged.
+    pub fn load(&mut self, env: &Env, record: Record, value: &[u8]) -> Option<()> {
+        match record {
+            Record::Heirloom(stock, id) => self.insert(env, (stock, id), Deed::decode(value)?),
+            Record::Estate(node) => _ = self.whole_up_to.insert(node, journal::decode(value)?),
+            Record::Mask(node) => _ = self.masks.insert(node, journal::decode(value)?),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    pub fn keep_mask(&mut self, env: &mut Env, node: NodeId, name: [u8; 16], mask: Mixer) {
+        if self.mask(node, name).is_none() {
+            env.journal.put(Record::Mask(node), &(name, &mask));
+            self.masks.insert(node, (name, mask));
+        }
+    }
+
+    pub fn mask(&self, node: NodeId, name: [u8; 16]) -> Option<&Mixer> {
+        self.masks.get(&node).filter(|(known, _)| *known == name).map(|(_, mask)| mask)
+    }
+
+    /// Takes one of `lost`'s facts from its recorder. One that cannot be read is no fact.
+    pub fn inherit(&mut self, env: &mut Env, lost: NodeId, name: &[u8], value: &[u8]) -> Option<()> {
+        let (Record::Deed(stock, id), deed) = (journal::decode(name)?, Deed::decode(value)?) else {
+            return None;
+        };
+        let issued = deed.facts.issued.as_ref()?;
+        let is_of_use = issued.retry.is_some() || deed.heir().is_some_and(|heir| heir.node == env.me());
+        let is_possible = stock.source == lost
+            && issued.id.untagged() == id
+            && StockId::holding(id, stock.destination) == Some(stock)
+            && !stock.is_for_guests();
+        (is_of_use && is_possible).then(|| {
+            env.journal.put(Record::Heirloom(stock, id), &deed);
+            self.insert(env, (stock, id), deed);
+        })
+    }
+
+    pub fn is_whole(&self, recovery: &Recovery) -> bool {
+        self.whole_up_to.get(&recovery.node) >= Some(&recovery.up_to)
+    }
+
+    pub fn on_whole(&mut self, env: &mut Env, recovery: &Recovery) {
+        env.journal.put(Record::Estate(recovery.node), &recovery.up_to);
+        self.whole_up_to.insert(recovery.node, recovery.up_to);
+    }
+
+    pub fn get(&self, untagged: KeyId) -> Option<&(StockId, Deed)> {
+        self.deeds.get(&untagged)
+    }
+
+    pub fn of_call(&self, call: (RetryToken, Revoked)) -> impl Iterator<Item = &(StockId, Deed)> {
+        let from_call = self.by_call.range((call, KeyId::default())..);
+        from_call.take_while(move |(it, _)| *it == call).map(|(_, id)| &self.deeds[id])
+    }
+
+    pub fn end_by(&mut self, at: Micros, untagged: KeyId) {
+        self.ends
+            .extend(self.deeds.contains_key(&untagged).then_some((at.next_multiple_of(SECOND), untagged)));
+    }
+
+    pub fn expire(&mut self, env: &mut Env) {
+        let due = self.ends.iter().take_while(|(at, _)| env.now >= *at).take(ENDED_PER_STEP);
+        for (at, id) in Vec::from_iter(due.copied()) {
+            self.ends.remove(&(at, id));
+            self.remove(id).into_iter().for_each(|stock| env.journal.delete(Record::Heirloom(stock, id)));
+        }
+    }
+
+    fn insert(&mut self, env: &Env, (stock, id): Place, deed: Deed) {
+        self.remove(id);
+        self.by_call.extend(deed.call().map(|call| (call, id)));
+        self.deeds.insert(id, (stock, deed));
+        let lifetime = env.config.limits.key_lifetime_s.min(u32::MAX.into()) * SECOND;
+        self.end_by(env.now + lifetime, id);
+    }
+
+    fn remove(&mut self, untagged: KeyId) -> Option<StockId> {
+        let (stock, deed) = self.deeds.remove(&untagged)?;
+        deed.call().into_iter().for_each(|call| _ = self.by_call.remove(&(call, untagged)));
+        Some(stock)
+    }
+}

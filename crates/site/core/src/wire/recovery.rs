@@ -1,0 +1,42 @@
+//! What passes between machines so that a lost site's applications can go to their recovery nodes. Only TLS protects it,
+//! and it holds no key or pad.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::hybrid::Mixer;
+use crate::view::register::{Answer, Request};
+use crate::{NodeId, Recovery};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecoveryMessage {
+    /// From a witness to a guarded site, which answers in any role.
+    Hail,
+    Hailed,
+    /// One round of Paxos for this silent node's next view, between its recorder and its witnesses.
+    Motion(NodeId, Box<Request>),
+    Vote(NodeId, Box<Answer>),
+    /// The sender believes this.
+    Recovered(Recovery),
+    /// Asks for that.
+    IsRecovered(NodeId),
+    /// From a recovery node to a recorder.
+    AskFacts(Bequest),
+    /// `rest` is where to ask for more.
+    Bequeathed {
+        question: Bequest,
+        facts: Vec<(ByteBuf, ByteBuf)>,
+        rest: Option<ByteBuf>,
+    },
+    /// From a home to a recovery node: the name of its own mask, and the mask of that node's slaves.
+    Mask([u8; 16], Mixer),
+}
+
+/// Names a page of a recovered node's facts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bequest {
+    pub node: NodeId,
+    /// That of the recovery.
+    pub up_to: u64,
+    pub from: ByteBuf,
+}
