@@ -13,6 +13,7 @@ use keybraid_config::admin_api::StatusReport;
 use keybraid_config::{Application, NetworkMap};
 use keybraid_core::MachineId;
 use keybraid_dashboard::{Dashboard, Source};
+use keybraid_history::{Answer, Span};
 use keybraid_model::LinkFault;
 
 const ANY_LOOPBACK_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
@@ -114,6 +115,10 @@ impl Source for LiveNetwork {
 
     async fn status(&self, machine: MachineId) -> Result<StatusReport> {
         self.operator().machine_status(machine).await
+    }
+
+    async fn history(&self, machine: MachineId, period: Span) -> Result<Answer> {
+        super::report::ask(&self.operator(), machine, period).await
     }
 
     fn is_simulated(&self) -> bool {

@@ -23,6 +23,9 @@ pub struct Args {
     /// How long to measure it for. A link's key comes in blocks up to 2 s apart, so it takes at least 3
     #[arg(long, default_value_t = 20, requires = "dir", value_parser = clap::value_parser!(u64).range(1..=86_400))]
     seconds: u64,
+    /// Take the traffic of the busiest hour since this UTC time or age, in place of the present one's [default: 30d]
+    #[arg(long, requires = "dir", value_name = "SINCE", value_parser = super::audit::parse_time, num_args = 0..=1, default_missing_value = "30d")]
+    peak: Option<u64>,
     /// Multiply every rekey rate by this
     #[arg(long, default_value_t = 1.0, value_name = "X")]
     load: f64,
@@ -44,10 +47,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (mut scenario, exposure, retired, is_whole) = match (&args.scenario, &args.dir) {
+    let (mut scenario, exposure, retired, mut is_whole) = match (&args.scenario, &args.dir) {
         (_, Some(dir)) => measured(dir, Duration::from_secs(args.seconds.max(3)))?,
         (file, None) => (load_scenario(file.as_ref().expect("one of the two is required"))?, None, 0, true),
     };
+    if let (Some(dir), Some(since)) = (&args.dir, args.peak) {
+        let (traffic, is_recorded) = super::report::peak_traffic(dir, since)?;
+        (scenario.traffic, is_whole) = (traffic, is_whole && is_recorded);
+    }
     if args.standbys {
         scenario.network.add_standbys();
     }

@@ -1,20 +1,18 @@
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::builder::PossibleValuesParser;
-use futures_util::{StreamExt, stream};
 use keybraid_cluster::Operator;
 use keybraid_core::MachineId;
 use keybraid_etsi::Request;
-use keybraid_history::{HISTORY_PATH, Span};
-use keybraid_report::{Asked, Report, TABLES};
+use keybraid_history::{Answer, HISTORY_PATH, HOUR, Millis, Span};
+use keybraid_model::Traffic;
+use keybraid_report::{Demand, Report, TABLES};
 
 use super::audit::parse_time;
-
-const MACHINES_AT_ONCE: usize = 128;
 
 /// Show past use, availability and refusals, by class, site, application and pair
 ///
@@ -54,18 +52,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         period.length() > 0,
         "--since, which is 30 days ago unless given, must be before --until and before now"
     );
-    let (operator, request) =
-        (Operator::open(&args.dir)?, Request::post(HISTORY_PATH, serde_json::to_vec(&period)?));
-    let ask = async |machine: MachineId| {
-        let answer = operator.call_machine(machine, &request).await.and_then(|reply| Ok(reply.json()?));
-        Asked {
-            site: operator.map.nodes[machine.node.index()].name.as_str().into(),
-            machine: operator.map.machine_name(machine).into(),
-            answer: answer.map_err(|cause| format!("{cause:#}")),
-        }
-    };
-    let asked = stream::iter(operator.map.machines()).map(ask).buffered(MACHINES_AT_ONCE).collect().await;
-    let (report, mut out) = (Report::new(period, asked), Vec::new());
+    let (report, mut out) = (gather(&Operator::open(&args.dir)?, period).await, Vec::new());
     match &args.csv {
         Some(table) => report.write_csv(table, &mut out)?,
         None if args.json => writeln!(out, "{}", serde_json::to_string(&report)?)?,
@@ -77,4 +64,33 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         report.warnings().for_each(|warning| eprintln!("{warning}"));
     }
     Ok(ExitCode::from(u8::from(!report.missing.is_empty())))
+}
+
+pub(super) async fn ask(operator: &Operator, machine: MachineId, period: Span) -> Result<Answer> {
+    let request = Request::post(HISTORY_PATH, serde_json::to_vec(&period)?);
+    Ok(operator.call_machine(machine, &request).await?.json()?)
+}
+
+async fn gather(operator: &Operator, period: Span) -> Report {
+    keybraid_dashboard::gather(&operator.map, period, |machine| ask(operator, machine, period)).await
+}
+
+/// The traffic of the busiest hour since then, and whether the record is whole.
+#[tokio::main(flavor = "current_thread")]
+pub(super) async fn peak_traffic(dir: &Path, since: Millis) -> Result<(Vec<Traffic>, bool)> {
+    let (operator, until) = (Operator::open(dir)?, UNIX_EPOCH.elapsed()?.as_millis() as Millis);
+    let all = gather(&operator, Span { from: since, until }).await;
+    all.warnings().for_each(|warning| eprintln!("note: {warning}"));
+    let from = all.peak().context("no node has a record of a call since then")?.from;
+    eprintln!("note: the traffic is that of the hour from {from}");
+    let hour = gather(&operator, Span { from: from.0, until: from.0 + HOUR }).await;
+    let ids = operator.map.ids()?;
+    let traffic = |Demand { sites, grade, pairs, bits_per_s }| {
+        let [from, to] = sites.map(|site| ids.get(site.as_str()).copied());
+        let in_service = |id: &keybraid_core::NodeId| !operator.map.nodes[id.index()].retired;
+        let usual = Traffic::new(from.filter(in_service)?, to.filter(in_service)?, pairs);
+        let rekey_hz = usual.rekey_hz * bits_per_s / usual.bits_per_s();
+        Some(Traffic { rekey_hz, priority: grade.priority, shielded: grade.shielded, ..usual })
+    };
+    Ok((hour.demands.into_iter().filter_map(traffic).collect(), all.missing.is_empty()))
 }

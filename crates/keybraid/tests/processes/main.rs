@@ -23,6 +23,7 @@ mod exit_codes;
 mod guarantees;
 mod harness;
 mod held_back;
+mod collectors;
 mod history;
 mod hosts;
 mod hybrid;

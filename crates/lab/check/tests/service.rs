@@ -56,7 +56,8 @@ fn without_the_wire_link_bits_are_labelled_estimates() {
             let (peer, usable) = (NodeId(peer), true);
             LinkStatus {
                 frozen_bytes: 0,
-                full: false,
+                held_bytes: 0,
+full: false,
                 is_supply_unknown: false,
                 discarded_bytes: 0,
                 peer,

@@ -26,6 +26,8 @@ export class Cluster {
   /** Rekeys in which both ends got the same key. */
   matched = 0;
   mismatched = 0;
+  /** When a call was refused for a shortage. @type {number[]} */
+  shortages = [];
   dir = mkdtempSync(join(tmpdir(), "keybraid-"));
   #network;
   /** @type {(() => Promise<unknown>)[]} */
@@ -102,12 +104,19 @@ export class Cluster {
 
   /** None, if it is refused or its node is down. @param {string} app @param {string} call */
   async keys(app, call) {
+    const { keys = [], details } = await this.call(app, call);
+    if (details?.[0]?.keybraid_reason === "shortage") this.shortages.push(Date.now());
+    return keys;
+  }
+
+  /** @param {string} app @param {string} call */
+  async call(app, call) {
     const { ca, nodes, apps } = this.file;
     const [cert, key] = [readFileSync(apps[app].cert), readFileSync(apps[app].key)];
     const url = `${nodes[apps[app].node].url}/api/v1/keys/${call}`;
     const reply = once(get(url, { ca: readFileSync(ca), cert, key }), "response");
     const body = await reply.then(([response]) => json(response)).catch(() => ({}));
-    return /** @type {{keys?: Key[]}} */ (body).keys ?? [];
+    return /** @type {{keys?: Key[], details?: {keybraid_reason?: string}[]}} */ (body);
   }
 
   /** Asks until it is served. @param {string} app @param {string} call */

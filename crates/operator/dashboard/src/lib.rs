@@ -4,12 +4,14 @@
 
 mod access;
 mod advice;
+mod forecast;
 mod overview;
 mod readings;
 mod routes;
 mod server;
 mod supply;
 mod table;
+mod timeline;
 mod wants;
 mod watcher;
 
@@ -20,14 +22,17 @@ use anyhow::Result;
 use keybraid_config::admin_api::StatusReport;
 use keybraid_config::{Application, NetworkMap};
 use keybraid_core::MachineId;
+use keybraid_history::{Answer, Span};
 use keybraid_model::LinkFault;
 
 pub use advice::Trouble;
+pub use forecast::Forecast;
 pub use overview::{AlarmView, MachineView, NodeState, NodeView, Overview, Totals, Waits};
 pub use routes::Route;
 pub use server::Dashboard;
 pub use supply::{LinkView, Trend};
 pub use table::{printable, status_table, word};
+pub use timeline::gather;
 pub use wants::{GoingWithout, Place, Want};
 pub use watcher::Watcher;
 
@@ -43,6 +48,8 @@ pub trait Source: Send + Sync + 'static {
     fn applications(&self) -> Option<Arc<[Application]>>;
 
     fn status(&self, machine: MachineId) -> impl Future<Output = Result<StatusReport>> + Send;
+
+    fn history(&self, machine: MachineId, period: Span) -> impl Future<Output = Result<Answer>> + Send;
 
     /// Whether any of the links are simulated, and so can be given faults.
     fn is_simulated(&self) -> bool;

@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::advice::{self, Trouble};
 use crate::readings::{Readings, Span, kbps};
 use crate::routes::{self, Route};
-use crate::{GoingWithout, LinkView, Source, supply};
+use crate::{Forecast, GoingWithout, LinkView, Source, supply};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
@@ -22,6 +22,7 @@ pub struct Overview {
     pub going_without: GoingWithout,
     /// Sentences on what has raised no alarm, but may lead to refusals.
     pub warnings: Vec<String>,
+    pub forecasts: Vec<Forecast>,
     pub troubles: Vec<Trouble>,
     pub alarms: Vec<AlarmView>,
     /// The certificates behind any `certificate-expiring` alarm.
@@ -162,13 +163,14 @@ impl Overview {
             alarms.push(AlarmView { kind: alarm.kind, about, raised_by });
         }
 
+        let earlier_links = HashMap::<_, _>::from_iter(earlier.iter().flat_map(|it| &it.links).map(|it| (it.ids, it)));
         let link = |link: &MapLink| {
             let id =
                 |name| ids.get(name).copied().with_context(|| format!("a link names unknown node {name:?}"));
             let mut ends = [id(&link.ends[0])?, id(&link.ends[1])?];
             ends.sort();
             let alarms = link_alarms.get(&ends).cloned().unwrap_or_default();
-            Ok(LinkView::new(link, ends, alarms, |node| foremost(&by_node[node.index()]).window()))
+            Ok(LinkView::new(link, ends, alarms, earlier_links.get(&ends).copied(), |node| foremost(&by_node[node.index()]).window()))
         };
         let mut links: Vec<_> = map.links.iter().map(link).collect::<Result<_>>()?;
         let mut enrolled = HashMap::<&str, usize>::new();
@@ -189,7 +191,8 @@ impl Overview {
             &nodes,
             &mut refused,
         );
-        let mut warnings = supply::weigh(&mut nodes, &mut links, &routes);
+        let forecasts = supply::weigh(&mut nodes, &mut links, &routes);
+        let mut warnings = Vec::from_iter(forecasts.iter().filter_map(Forecast::warning));
         warnings.extend(supply::discards(&links));
         // What a machine did in its last second as the active one is never reported, which is no loss of service.
         let has_taken_over = |(node, both): (&NodeView, &[Readings; 2])| {
@@ -208,6 +211,7 @@ impl Overview {
             going_without: GoingWithout::new(&nodes, &refused),
             troubles: advice::troubles(&nodes, &alarms, &source.directory()),
             warnings,
+            forecasts,
             full_quotas,
             refused,
             expiring,

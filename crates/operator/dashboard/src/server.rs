@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use keybraid_config::Application;
@@ -14,7 +15,8 @@ use keybraid_model::LinkFault;
 use serde::{Deserialize, Serialize};
 
 use crate::routes::{RouteFilter, Routes};
-use crate::{Overview, Source, Watcher, access};
+use crate::timeline::Timeline;
+use crate::{Overview, Source, Totals, Watcher, access};
 
 const MAX_BODY_BYTES: usize = 4096;
 const MAX_FOUND: usize = 8;
@@ -29,8 +31,8 @@ const PAGE: &str = include_str!("../web/index.html");
 const ASSETS: &[(&str, &str, &str)] = assets! {
     "text/css": "style.css";
     "image/svg+xml": "icon.svg";
-    "text/javascript": "api.js", "causes.js", "charts.js", "dom.js", "format.js", "header.js",
-        "main.js", "map.js", "search.js", "selection.js", "troubles.js";
+    "text/javascript": "api.js", "causes.js", "charts.js", "dom.js", "forecasts.js", "format.js", "header.js",
+        "main.js", "map.js", "search.js", "selection.js", "timeline.js", "troubles.js";
 };
 
 /// A listening socket, and the token that its users need.
@@ -68,6 +70,8 @@ impl Dashboard {
     pub async fn serve<S: Source>(self, source: S) -> Result<()> {
         let mut router = Router::new()
             .route("/api/overview", get(overview::<S>))
+            .route("/api/samples", get(samples::<S>))
+            .route("/api/timeline", get(timeline::<S>))
             .route("/api/routes", get(routes::<S>))
             .route("/api/applications", get(applications::<S>))
             .route("/api/fault", post(fault::<S>))
@@ -91,6 +95,22 @@ fn failed(error: anyhow::Error) -> (StatusCode, String) {
 
 async fn overview<S: Source>(State(watcher): State<Arc<Watcher<S>>>) -> Reply<Json<Arc<Overview>>> {
     watcher.overview().await.map(Json).map_err(failed)
+}
+
+async fn samples<S: Source>(State(watcher): State<Arc<Watcher<S>>>) -> Json<Vec<(u128, Totals)>> {
+    Json(watcher.samples().await)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Past {
+    hours: u16,
+    name: String,
+}
+
+async fn timeline<S: Source>(State(watcher): State<Arc<Watcher<S>>>, Query(past): Query<Past>) -> Reply<Response> {
+    let report = watcher.report(past.hours).await.map_err(failed)?;
+    Ok(Json(Timeline::new(&report, &past.name)).into_response())
 }
 
 async fn routes<S: Source>(

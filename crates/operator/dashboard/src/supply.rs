@@ -1,7 +1,4 @@
-//! Each link's key, and the sites that are running out.
-//!
-//! Traffic moves between a site's links, and is shipped in lumps, so one link's drain says nothing of when it will be dry.
-//! Only a site that has lost every link's supply gets a forecast, from what its applications ask for.
+//! Each link's key, and where it is heading.
 
 use std::collections::{HashMap, HashSet};
 
@@ -10,6 +7,7 @@ use keybraid_core::{AlarmKind, NodeId, Refusal};
 use keybraid_model::first_few;
 use serde::Serialize;
 
+use crate::forecast::{Forecast, forecasts};
 use crate::readings::{Span, kbps, link_to};
 use crate::wants::in_words;
 use crate::{NodeView, Route};
@@ -22,14 +20,14 @@ const SPENT_SHARE: f64 = 0.6;
 const DRY_BELOW_S: f64 = 1.0;
 const STOP_SUPPLY: [AlarmKind; 3] = [AlarmKind::NoKey, AlarmKind::Eavesdropping, AlarmKind::Divergence];
 const MAX_NAMED: usize = 3;
-/// Demand fades, and less than this is what is left of pairs that have stopped.
-const LEAST_DEMAND_KBPS: f64 = 0.01;
+/// Key comes in blocks, so what a link gives moves only this far toward each new reading.
+const SMOOTHING: f64 = 0.1;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct LinkView {
     pub ends: [String; 2],
     #[serde(skip)]
-    ids: [NodeId; 2],
+    pub(crate) ids: [NodeId; 2],
     pub nominal_kbps: f64,
     /// Each end that answers can relay over it, and it has key or a supply.
     pub usable: bool,
@@ -37,7 +35,13 @@ pub struct LinkView {
     pub is_measured: bool,
     /// Reserve and working pool together.
     pub pool_bytes: u64,
+    /// For critical and guaranteed pairs.
+    #[serde(skip)]
+    pub(crate) held_bytes: u64,
     pub supply_kbps: f64,
+    /// What it would supply if it were not full.
+    #[serde(skip)]
+    pub(crate) gives_kbps: f64,
     /// It is full, and its devices do not show whether they still make key.
     pub is_supply_unknown: bool,
     /// Given up in the last ten minutes.
@@ -69,6 +73,7 @@ impl LinkView {
         link: &MapLink,
         ids @ [a, b]: [NodeId; 2],
         alarms: Vec<AlarmKind>,
+        earlier: Option<&Self>,
         window: impl Fn(NodeId) -> Option<Span<'a>>,
     ) -> Self {
         let sides = [(a, b), (b, a)].map(|(node, peer)| {
@@ -90,6 +95,14 @@ impl LinkView {
         let is_full = side.is_some_and(|side| side.full);
         let is_draining = has_failed || !is_full && spent_kbps > (1.0 + MIN_DRAIN_SHARE) * supply_kbps;
         let relays = side.is_some() && sides.iter().flatten().all(|(_, side)| side.usable);
+        let most = link.kbps.max(supply_kbps);
+        let gives_kbps = match earlier.map(|it| it.gives_kbps).filter(|gave| *gave > 0.0) {
+            _ if has_failed || !relays => 0.0,
+            Some(gave) => gave + SMOOTHING * (if is_full { most } else { supply_kbps } - gave),
+            // In a short reading, only a link that falls behind shows all that it can give.
+            None if is_draining && !is_dry => supply_kbps,
+            None => most,
+        };
         Self {
             ends: link.ends.clone(),
             ids,
@@ -97,7 +110,9 @@ impl LinkView {
             usable: relays && !(has_failed && is_dry),
             is_measured: side.is_some(),
             pool_bytes,
+            held_bytes: side.map_or(0, |side| side.held_bytes),
             supply_kbps,
+            gives_kbps,
             is_supply_unknown: sides.iter().flatten().any(|(_, side)| side.is_supply_unknown),
             discarded_bytes: sides.iter().flatten().map(|(_, side)| side.discarded_bytes).max().unwrap_or(0),
             spent_kbps,
@@ -115,34 +130,19 @@ impl LinkView {
     }
 }
 
-/// Adds what only the traffic and a site's other links can show. Returns a sentence for each site that lives on its reserves.
-pub(crate) fn weigh(nodes: &mut [NodeView], links: &mut [LinkView], routes: &[Route]) -> Vec<String> {
+/// Adds what only the traffic and a site's other links can show.
+pub(crate) fn weigh(nodes: &mut [NodeView], links: &mut [LinkView], routes: &[Route]) -> Vec<Forecast> {
     mark_short(links, routes);
     let mut links_at = HashMap::<_, Vec<_>>::new();
     for (place, link) in links.iter().enumerate() {
-        link.ids.iter().for_each(|end| links_at.entry(end.index()).or_default().push(place));
+        link.ends.iter().for_each(|end| links_at.entry(end.clone()).or_default().push(place));
     }
-    let (loads, mut warnings) = (loads(routes), Vec::new());
-    for (id, node) in
-        nodes.iter_mut().enumerate().filter(|(_, it)| it.applications != Some(0) && !it.state.is_down())
-    {
-        let Some(places) = links_at.get(&id) else { continue };
-        let usable = || places.iter().map(|place| &links[*place]).filter(|link| link.usable);
-        node.is_cut_off = usable().next().is_none();
-        let Load { demand_kbps, stock_bytes } = loads.get(&id).copied().unwrap_or_default();
-        // Only a link that falls behind shows all that it can give.
-        let gives = |link: &LinkView| match link.trend {
-            None | Some(Trend::Dry) => link.nominal_kbps.max(link.supply_kbps),
-            Some(_) => link.supply_kbps,
-        };
-        let supply_kbps: f64 = usable().map(gives).sum();
-        if node.is_cut_off || demand_kbps <= supply_kbps.max(LEAST_DEMAND_KBPS) {
-            continue;
-        }
-        warnings.push(format!("{} needs more key than its links supply", node.name));
-        if usable().all(|link| !link.is_sound() && link.supply_kbps == 0.0) {
-            let held = stock_bytes + usable().map(|link| link.pool_bytes).sum::<u64>();
-            let seconds = kbps(held as f64) / demand_kbps;
+    for node in nodes.iter_mut().filter(|it| it.applications != Some(0) && it.version.is_some() && !it.state.is_down()) {
+        node.is_cut_off = links_at.get(&node.name).is_some_and(|all| all.iter().all(|at| !links[*at].usable));
+    }
+    let forecasts = forecasts(nodes, links, routes);
+    for (places, seconds) in forecasts.iter().filter_map(|it| links_at.get(&it.site).zip(it.lasts_s)) {
+        if places.iter().all(|place| links[*place].gives_kbps == 0.0) {
             for place in places {
                 let link = &mut links[*place];
                 link.dry_in_s =
@@ -150,7 +150,7 @@ pub(crate) fn weigh(nodes: &mut [NodeView], links: &mut [LinkView], routes: &[Ro
             }
         }
     }
-    warnings
+    forecasts
 }
 
 /// A sentence on the reserves that have lately been given up.
@@ -172,32 +172,4 @@ fn mark_short(links: &mut [LinkView], routes: &[Route]) {
             link.trend = Some(Trend::Short);
         }
     }
-}
-
-/// What a node's links are asked to carry, and what they have carried ahead of need.
-#[derive(Clone, Copy, Default)]
-struct Load {
-    demand_kbps: f64,
-    stock_bytes: u64,
-}
-
-/// By node number.
-fn loads(routes: &[Route]) -> HashMap<usize, Load> {
-    let mut loads = HashMap::<_, Load>::new();
-    for route in routes.iter().filter(|route| route.from != route.to) {
-        for end in [route.from, route.to] {
-            let load = loads.entry(end.index()).or_default();
-            load.demand_kbps += route.demand_kbps;
-            load.stock_bytes += route.stock_bytes;
-        }
-        let total: f64 = route.paths.iter().map(|(_, bytes)| f64::from(*bytes)).sum();
-        for (path, bytes) in &route.paths {
-            for relay in path.iter().filter(|node| ![route.from, route.to].contains(node)) {
-                // In by one link, and out by another.
-                loads.entry(relay.index()).or_default().demand_kbps +=
-                    2.0 * route.demand_kbps * f64::from(*bytes) / total.max(1.0);
-            }
-        }
-    }
-    loads
 }

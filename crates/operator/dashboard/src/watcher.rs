@@ -1,40 +1,50 @@
 //! Polls the nodes, but only when asked for an overview.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow};
 use futures_util::future::join_all;
 use keybraid_config::{MapNode, NetworkMap};
 use keybraid_core::{MachineId, NodeId, Side};
+use keybraid_history::{HOUR, Millis, Span};
 use keybraid_model::LinkFault;
+use keybraid_report::Report;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::readings::Readings;
-use crate::{Overview, Source};
+use crate::{Overview, Source, Totals, gather};
 
 /// However many people watch, nodes are asked no more often than this.
 const MIN_INTERVAL: Duration = Duration::from_millis(800);
 /// Older readings say nothing about the present rates.
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+/// As much as the page's charts show.
+const CHARTED: Duration = Duration::from_secs(120);
+/// Each machine adds up every hour that is asked for, so it is as long again for each 50.
+const MIN_HISTORY_INTERVAL: Duration = Duration::from_secs(4);
 
 pub struct Watcher<S> {
     pub(crate) source: S,
     state: Mutex<State>,
     setting_fault: Mutex<()>,
+    /// With the number of hours that it covers.
+    report: Mutex<Option<(Instant, u16, Arc<Report>)>>,
 }
 
 #[derive(Default)]
 struct State {
     readings: Vec<[Readings; 2]>,
     latest: Option<(Instant, Arc<Overview>)>,
+    samples: VecDeque<(Instant, Totals)>,
 }
 
 impl<S: Source> Watcher<S> {
     pub fn new(source: S) -> Self {
-        Self { source, state: Mutex::default(), setting_fault: Mutex::default() }
+        Self { source, state: Mutex::default(), setting_fault: Mutex::default(), report: Mutex::default() }
     }
 
     /// Returns whether anything changed. A link's faults multiply, so none is given to it twice.
@@ -64,7 +74,26 @@ impl<S: Source> Watcher<S> {
         let earlier = state.latest.as_ref().map(|(_, overview)| overview.clone());
         let overview = Arc::new(self.update(&mut state.readings, earlier.as_deref()).await?);
         state.latest = Some((Instant::now(), overview.clone()));
+        state.samples.retain(|(at, _)| at.elapsed() < CHARTED);
+        state.samples.push_back((Instant::now(), overview.totals.clone()));
         Ok(overview)
+    }
+
+    /// The recent overviews' totals, each with its age in milliseconds.
+    pub(crate) async fn samples(&self) -> Vec<(u128, Totals)> {
+        self.state.lock().await.samples.iter().map(|(at, it)| (at.elapsed().as_millis(), it.clone())).collect()
+    }
+
+    pub(crate) async fn report(&self, hours: u16) -> Result<Arc<Report>> {
+        let mut latest = self.report.lock().await;
+        latest.take_if(|(at, covered, _)| *covered != hours || at.elapsed() > MIN_HISTORY_INTERVAL * (1 + u32::from(hours) / 50));
+        if let Some((.., report)) = &*latest {
+            return Ok(report.clone());
+        }
+        let until = UNIX_EPOCH.elapsed()?.as_millis() as Millis;
+        let period = Span { from: until.saturating_sub(Millis::from(hours) * HOUR), until };
+        let report = gather(&self.source.map()?, period, |machine| self.source.history(machine, period)).await;
+        Ok(latest.insert((Instant::now(), hours, report.into())).2.clone())
     }
 
     /// One overview, with its rates taken over `period`.

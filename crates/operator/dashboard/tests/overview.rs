@@ -4,7 +4,7 @@ mod support;
 
 use std::time::Duration;
 
-use keybraid_core::{AlarmKind, NodeId, Refusal, Side};
+use keybraid_core::{AlarmKind, LinkEnds, NodeId, Refusal, Side};
 use keybraid_dashboard::{NodeState, Overview, Trend, Watcher, status_table};
 use keybraid_model::LinkFault;
 use support::Ring;
@@ -150,4 +150,22 @@ async fn a_node_that_its_neighbours_hear_is_not_called_down() {
     let overview = measure(&ring).await;
     assert!(overview.going_without.wants.is_empty() && overview.routes.iter().all(|it| it.hurt.is_none()));
     assert!(!overview.is_healthy() && !overview.troubles[0].advice.concat().contains("replace"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sites_that_are_cut_off_together_get_a_forecast_although_each_has_a_sound_link() {
+    let ring = Ring::new(12);
+    ring.state.lock().unwrap().fault = Some(LinkFault::Cut);
+    let one_cut = measure(&ring).await;
+    let first = &one_cut.forecasts[0];
+    assert!(one_cut.warnings.is_empty() && first.site == "n0" && first.after_loss_s == first.on_reserves_s);
+    assert_eq!(one_cut.forecasts.iter().filter(|it| it.after_loss_s.is_some()).count(), 2);
+
+    ring.state.lock().unwrap().also_cut = Some(LinkEnds::new(NodeId(4), NodeId(5)));
+    let overview = measure(&ring).await;
+    let short = Vec::from_iter(overview.forecasts.iter().filter_map(|it| Some((&*it.site, it.lasts_s?))));
+    // Four routes of 1 kbit/s cross two links that hold 240 kbit each.
+    assert!(short.iter().all(|(_, seconds)| (105.0..120.0).contains(seconds)), "{short:?}");
+    assert_eq!(Vec::from_iter(short.iter().map(|it| it.0)), ["n1", "n2", "n3", "n4"]);
+    assert_eq!(overview.warnings[0], "n1 needs more key than its links supply, and has about 2 min left");
 }

@@ -25,6 +25,13 @@ async function call(path, body) {
 /** @returns {Promise<Overview>} */
 export const overview = async () => (await call("overview")).json();
 
+/** Each with its age. @returns {Promise<[number, Totals][]>} */
+export const samples = async () => (await call("samples")).json();
+
+/** @param {string} hours @param {string} name @returns {Promise<Timeline>} */
+export const timeline = async (hours, name) =>
+  (await call(`timeline?${new URLSearchParams({ hours, name })}`)).json();
+
 /** @param {Record<string, number>} filter @returns {Promise<Routes>} */
 export async function routes(filter) {
   const query = new URLSearchParams(Object.entries(filter).map(([key, node]) => [key, String(node)]));

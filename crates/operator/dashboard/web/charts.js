@@ -56,6 +56,11 @@ const CHARTS = [
 /** @type {{at: number, totals: Totals}[]} */
 let samples = [];
 
+/** Starts from what the server has kept, so that a reload loses nothing. @param {[number, Totals][]} kept */
+export function setSamples(kept) {
+  samples = kept.map(([age, totals]) => ({ at: performance.now() - age, totals }));
+}
+
 /** @param {Totals} totals */
 export function addSample(totals) {
   const now = performance.now();

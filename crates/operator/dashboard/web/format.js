@@ -67,3 +67,17 @@ export const urgency = (seconds) => (seconds < 15 ? "bad" : seconds < 60 ? "warn
 export function dryIn({ dry_in_s, trend }) {
   return dry_in_s ? `about ${duration(Math.max(dry_in_s, 1))}` : (trend ?? "–");
 }
+
+/** @param {number | null} seconds */
+export const lasts = (seconds) => (seconds === null ? "holds" : duration(seconds));
+
+const PERIOD = new Intl.DateTimeFormat("en-GB", {
+  day: "numeric",
+  month: "short",
+  hour: "2-digit",
+  minute: "2-digit",
+  second: "2-digit",
+});
+
+/** In the browser's time zone. @param {number} from @param {number} until */
+export const period = (from, until) => PERIOD.formatRange(from, until);

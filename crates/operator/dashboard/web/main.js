@@ -2,16 +2,19 @@
 
 import * as api from "./api.js";
 import { causes } from "./causes.js";
-import { addSample } from "./charts.js";
+import { addSample, setSamples } from "./charts.js";
 import { byId } from "./dom.js";
+import { showForecasts } from "./forecasts.js";
 import * as format from "./format.js";
 import { showFailure, showHeader } from "./header.js";
 import { NetworkMap } from "./map.js";
 import { enableSearch } from "./search.js";
 import { showPair, showSelection } from "./selection.js";
+import { refreshTimeline } from "./timeline.js";
 import { showAlarms, showDraining, showUnserved } from "./troubles.js";
 
 const REFRESH_MS = 1000;
+const TIMELINE_MS = 5000;
 const NOTICE_MS = 6000;
 
 /** @type {Overview | undefined} */
@@ -99,6 +102,7 @@ async function render() {
   showUnserved(overview, followed ?? null, actions);
   showAlarms(overview, gathered, opened, actions);
   showDraining(overview, actions);
+  showForecasts(overview, actions);
   const application =
     chosen && (found?.first.find(({ name }) => name === chosen.name) ?? { ...chosen, node: "" });
   showSelection(overview, { subject, application }, routes, actions);
@@ -130,6 +134,7 @@ function isFollowed({ grade }) {
 }
 
 async function refresh() {
+  if (!overview) setSamples(await api.samples());
   overview = await api.overview();
   lastRead = new Date();
   addSample(overview.totals);
@@ -143,7 +148,13 @@ document.addEventListener("keydown", ({ key }) => {
   select([]);
 });
 
-for (;;) {
-  if (!document.hidden) await refresh().catch(report);
-  await new Promise((resume) => setTimeout(resume, REFRESH_MS));
+/** @param {() => Promise<void>} step @param {number} pause */
+async function repeat(step, pause) {
+  for (;;) {
+    if (!document.hidden) await step().catch(report);
+    await new Promise((resume) => setTimeout(resume, pause));
+  }
 }
+
+repeat(refresh, REFRESH_MS);
+repeat(refreshTimeline, TIMELINE_MS);

@@ -50,6 +50,7 @@ export function showSelection(overview, { subject, application }, routes, action
     show(byId("selection"), [
       heading("Node", close),
       ...details,
+      ...overview.forecasts.filter(({ site }) => site === node.name).map(outlook),
       heading("Pairs", count),
       shares,
       pairs,
@@ -59,6 +60,14 @@ export function showSelection(overview, { subject, application }, routes, action
     const advice = hint("Choose a node or a link on the map, or search for one.");
     show(byId("selection"), [heading(routes.hurt ? "Pairs" : "Busiest pairs", count), pairs, advice]);
   }
+}
+
+/** @param {Forecast} forecast */
+function outlook({ lasts_s, worst_link, after_loss_s }) {
+  const now = lasts_s === null ? "Its supply keeps up." : `Its key lasts about ${format.duration(lasts_s)}.`;
+  const then =
+    after_loss_s === null ? "it still would" : `its key would last about ${format.duration(after_loss_s)}`;
+  return html("p", "advice", now, worst_link ? ` With ${format.subject(worst_link)} cut, ${then}.` : "");
 }
 
 /** @param {NodeView} node @param {Routes} routes */

@@ -80,12 +80,44 @@ interface Application {
   shielded?: boolean;
 }
 
+interface Forecast {
+  site: string;
+  lasts_s: number | null;
+  worst_link: string[] | null;
+  after_loss_s: number | null;
+  on_reserves_s: number | null;
+}
+
+interface Episode {
+  master: string;
+  slave: string;
+  caller: string;
+  from: string;
+  until: string;
+  calls: number;
+  reason: string;
+  links?: string[][];
+}
+
+interface Timeline {
+  since: string;
+  until: string;
+  missing: { node: string; why: string }[];
+  hours: { from: string; keys: number; refused: number }[];
+  episodes: [count: number, latest: Episode[]];
+  events: [
+    count: number,
+    latest: { from: string; until: string; node: string; kind: string; detail: string }[],
+  ];
+}
+
 interface Overview {
   name: string;
   simulated: boolean;
   totals: Totals;
   going_without: { headline: string[]; count: string; wants: Want[] };
   warnings: string[];
+  forecasts: Forecast[];
   troubles: Trouble[];
   refused: { pairs: number; groups: RefusedGroup[] };
   expiring: string[];

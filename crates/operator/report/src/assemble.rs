@@ -8,7 +8,7 @@ use keybraid_types::Refusal;
 use crate::episodes::episodes;
 use crate::site::Site;
 use crate::time::share_without;
-use crate::{Asked, Group, Missing, PairUse, Report, SiteUse, Time, Use, word};
+use crate::{Asked, Group, Missing, PairUse, Report, SiteUse, Time, Use, peak, word};
 
 /// An episode costs its pair this long after its last refusal, as `Retry-After` does.
 const REFUSAL_COSTS: Millis = 1000;
@@ -111,6 +111,8 @@ impl Report {
             pairs: pairs.into_iter().map(pair_use).collect(),
             episodes,
             events,
+            hours: peak::hours(sites.values()),
+            demands: peak::demands(sites.values()),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod assemble;
 mod episodes;
+mod peak;
 mod site;
 mod tables;
 #[cfg(test)]
@@ -13,6 +14,7 @@ use keybraid_history::{Answer, Name, Totals};
 use keybraid_types::{Priority, Refusal};
 use serde::Serialize;
 
+pub use peak::{Demand, Hour};
 pub use tables::TABLES;
 pub use time::Time;
 
@@ -38,6 +40,16 @@ pub struct Report {
     pub pairs: Vec<PairUse>,
     pub episodes: Vec<Episode>,
     pub events: Vec<Event>,
+    pub hours: Vec<Hour>,
+    #[serde(skip)]
+    pub demands: Vec<Demand>,
+}
+
+impl Report {
+    /// The hour in which most key was asked for.
+    pub fn peak(&self) -> Option<Hour> {
+        self.hours.iter().copied().filter(|hour| hour.asked_bits > 0).max_by_key(|hour| hour.asked_bits)
+    }
 }
 
 #[derive(Debug, Serialize)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_history::{Answer, Condition, LONGEST_SILENCE, Millis, Name, Run, SAMPLE_EVERY, Sheet, Span};
+use keybraid_history::{Answer, Condition, LONGEST_SILENCE, Millis, Name, Run, SAMPLE_EVERY, Sheet, Span, Totals};
 
 use crate::time::{joined, within};
 use crate::{Event, Time};
@@ -33,13 +33,20 @@ impl Site {
         self.sheets().flat_map(|sheet| &sheet.conditions)
     }
 
+    pub fn hours(&self) -> impl Iterator<Item = &(u32, Totals)> {
+        self.runs.values().flat_map(|run| &run.hours)
+    }
+
+    /// In all the hours that were asked for.
+    pub fn up(&self) -> Vec<Span> {
+        joined(self.conditions().filter(|it| it.0 == Condition::Serving).map(|it| it.1).collect(), 0)
+    }
+
     /// From the last sample at which a machine served, to the next.
     pub fn down(&self, period: Span) -> Option<Vec<Span>> {
         let mut from = self.begins?.max(period.from);
-        let up =
-            self.conditions().filter(|it| it.0 == Condition::Serving).filter_map(|it| within(it.1, period));
         let mut down = Vec::new();
-        for up in joined(up.collect(), 0) {
+        for up in self.up().into_iter().filter_map(|up| within(up, period)) {
             down.extend(
                 Some(Span { from, until: up.from }).filter(|gap| 2 * gap.length() > 3 * SAMPLE_EVERY),
             );

@@ -11,7 +11,7 @@ fn span(from_s: u64, until_s: u64) -> Span {
 
 fn pair() -> Pair {
     let sites = ["west".into(), "east".into()];
-    Pair { master: "alice".into(), slave: "bob".into(), class: Default::default(), sites }
+    Pair { master: "alice".into(), slave: "bob".into(), class: Default::default(), shielded: false, sites }
 }
 
 fn up(span: Span) -> Sheet {
@@ -25,7 +25,7 @@ fn refusing(reason: Refusal, span: Span, calls: u64) -> Sheet {
 
 /// Each run with its versions.
 fn says(site: &str, runs: Vec<(i64, u64, Sheet)>) -> Asked {
-    let runs = runs.into_iter().map(|(id, versions, sheet)| (id, Run { versions, sheet })).collect();
+    let runs = runs.into_iter().map(|(id, versions, sheet)| (id, Run { versions, sheet, hours: Vec::new() })).collect();
     Asked {
         site: site.into(),
         machine: site.into(),

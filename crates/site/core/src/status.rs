@@ -114,6 +114,9 @@ pub struct LinkStatus {
     pub frozen_bytes: u64,
     /// Both directions together.
     pub working_bytes: u64,
+    /// How much of the reserve and the working pool is only for critical and guaranteed pairs. Only the leader knows.
+    #[serde(default)]
+    pub held_bytes: u64,
     /// It holds nearly all the key that it may, so its leader takes less than the device could give.
     #[serde(default)]
     pub full: bool,

@@ -131,6 +131,10 @@ impl Book {
                 continue;
             };
             let (run, sums) = (answer.runs.entry(head.run).or_default(), totals.entry(head.run).or_default());
+            sheet.estimate_unmet();
+            let mut all = Totals::default();
+            sheet.totals.iter().for_each(|(_, totals)| all += *totals);
+            run.hours.extend((!sheet.totals.is_empty()).then_some((head.hour, all)));
             let entries = sheet.refusals.len() + sheet.conditions.len();
             listed += entries;
             if listed > MAX_LISTED {
@@ -167,8 +171,8 @@ mod tests {
             let [master, slave] = ["m", "s"].map(|side| format!("app-{n}-{side}").into());
             let sites = ["west".into(), format!("site-{}", n % 59).into()];
             let keys = 3500 + (n * 7919 + u64::from(hour) * 104_729) % 199;
-            let totals = Totals { keys, bits: keys * 256, collected: keys, refused: version.into() };
-            (Pair { master, slave, class: Default::default(), sites }, totals)
+            let totals = Totals { keys, bits: keys * 256, collected: keys, refused: version.into(), unmet_bits: 0 };
+            (Pair { master, slave, class: Default::default(), shielded: false, sites }, totals)
         };
         let conditions = vec![(Condition::Serving, Span::at(Millis::from(hour) * HOUR + 5))];
         let sheet = Sheet { totals: (0..pairs).map(row).collect(), conditions, ..Sheet::default() };
@@ -194,6 +198,19 @@ mod tests {
         drop(book);
         let answer = Book::open(&path).unwrap().answer(Span { from: 2 * HOUR - 1, until: 3 * HOUR }).unwrap();
         assert_eq!((answer.begins, answer.runs[&1].sheet.totals[0].1.refused), (Some(HOUR + 5), 430));
+    }
+
+    #[test]
+    fn a_client_that_loops_in_a_shortage_asks_for_no_more_than_it_usually_does() {
+        let mut sheet = unpack(&page(0, 1, 1).bytes).unwrap();
+        sheet.totals[0].1 = Totals { keys: 5400, bits: 5400 * 512, ..Totals::default() };
+        sheet.conditions[0].1 = Span { from: 0, until: HOUR };
+        let (pair, reason) = (sheet.totals[0].0.clone(), keybraid_types::Refusal::Shortage);
+        let span = Span { from: 0, until: HOUR / 4 - 1 };
+        sheet.refusals.push(Refusals { pair, is_slave: false, reason, span, calls: 1 << 20, goes_on: false });
+        let mut book = book();
+        book.put(&Page::new(Head { hour: 0, run: 1, version: 1 }, &sheet).unwrap()).unwrap();
+        assert_eq!(book.answer(ALWAYS).unwrap().runs[&1].hours[0].1.unmet_bits, 1800 * 512);
     }
 
     #[test]

@@ -16,6 +16,7 @@ pub const SAMPLE_EVERY: Millis = 1000;
 pub const LONGEST_SILENCE: Millis = 3000;
 /// Refusals no further apart are one episode, even if the pair was served in between.
 pub const EPISODE_GAP: Millis = 5000;
+const USUAL_KEY_BITS: u64 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,6 +49,8 @@ pub struct Pair {
     pub master: Name,
     pub slave: Name,
     pub class: Priority,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub shielded: bool,
     /// The master's and the slave's.
     pub sites: [Name; 2],
 }
@@ -61,6 +64,9 @@ pub struct Totals {
     pub collected: u64,
     /// Calls of either that got 503.
     pub refused: u64,
+    /// An [estimate](Sheet::estimate_unmet) of those that a shortage kept from the master.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unmet_bits: u64,
 }
 
 impl std::ops::AddAssign for Totals {
@@ -69,6 +75,7 @@ impl std::ops::AddAssign for Totals {
         self.bits += other.bits;
         self.collected += other.collected;
         self.refused += other.refused;
+        self.unmet_bits += other.unmet_bits;
     }
 }
 
@@ -118,6 +125,28 @@ pub struct Sheet {
     pub left_out: u64,
 }
 
+impl Sheet {
+    /// Retries are no demand. So an episode counts for no more keys than its pair got in as long a time outside
+    /// episodes, or than one a second if that is more.
+    pub(crate) fn estimate_unmet(&mut self) {
+        let serving = self.conditions.iter().filter(|it| it.0 == Condition::Serving);
+        let up_s = serving.map(|it| it.1.length()).sum::<Millis>() / 1000;
+        let mut short = BTreeMap::<&Pair, (u64, u64)>::new();
+        for episode in self.refusals.iter().filter(|it| !it.is_slave && it.reason == Refusal::Shortage) {
+            let (calls, seconds) = short.entry(&episode.pair).or_default();
+            *calls += episode.calls;
+            *seconds += episode.span.length() / 1000 + 1;
+        }
+        for (pair, totals) in &mut self.totals {
+            let Some(&(calls, seconds)) = short.get(pair) else { continue };
+            // Some of its keys came during episodes, so a short time outside them says little.
+            let usual = totals.keys * seconds / up_s.saturating_sub(seconds).max(seconds);
+            let key_bits = totals.bits.checked_div(totals.keys).unwrap_or(USUAL_KEY_BITS);
+            totals.unmet_bits = calls.min(usual.max(seconds)) * key_bits;
+        }
+    }
+}
+
 /// Names a sheet, and says how new a copy of it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
@@ -143,4 +172,10 @@ pub struct Run {
     /// The sum of their versions. Of two machines' copies, the higher is the fuller.
     pub versions: u64,
     pub sheet: Sheet,
+    /// Each hour's pairs together.
+    pub hours: Vec<(u32, Totals)>,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }

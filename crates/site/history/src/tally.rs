@@ -227,7 +227,7 @@ mod tests {
 
     fn pair(master: &str) -> Pair {
         let sites = ["west".into(), "east".into()];
-        Pair { master: master.into(), slave: "bob".into(), class: Default::default(), sites }
+        Pair { master: master.into(), slave: "bob".into(), class: Default::default(), shielded: false, sites }
     }
 
     fn refuse(tally: &mut Tally, now: Millis, master: &str) {
@@ -258,7 +258,7 @@ mod tests {
             episodes(&mut tally),
             [(0, 62_000, 3, false), (70_000, 70_000, 1, false), (700_000, 700_000, 1, false)]
         );
-        assert_eq!(tally.sheets()[0].1.totals[0].1, Totals { keys: 2, bits: 512, collected: 1, refused: 5 });
+        assert_eq!(tally.sheets()[0].1.totals[0].1, Totals { keys: 2, bits: 512, collected: 1, refused: 5, unmet_bits: 0 });
     }
 
     #[test]

@@ -1,10 +1,10 @@
 mod answer;
 mod exports;
+mod follow;
 mod query;
 mod verify;
 
 use std::io::{self, BufWriter, Write, stdout};
-use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
@@ -16,6 +16,7 @@ use keybraid_etsi::Request;
 use keybraid_store::audit::Block;
 use keybraid_store::{ExportPage, ExportQuery};
 
+use follow::Follow;
 use query::Query;
 use verify::Verify;
 
@@ -31,17 +32,7 @@ enum Action {
     /// List the entries that match every filter, node by node. Exits with 1 if a node does not answer
     Query(Box<Query>),
     /// Write one node's trail to standard output, signed by that node, as lines of JSON
-    Export {
-        /// The network's directory, from `up` or `bundle`
-        #[arg(long)]
-        dir: PathBuf,
-        /// The node whose trail it is. Its standby, NAME.standby, has another
-        #[arg(long)]
-        node: String,
-        /// Start with the block that holds this entry
-        #[arg(long, default_value_t = 0, value_name = "NUMBER")]
-        from: u64,
-    },
+    Export(Follow),
     /// Check that no ID went to two pairs, and list the IDs in doubt and any gap or forgery in the trails.
     /// Exits with 1 for anything but doubt
     Verify(Verify),
@@ -62,7 +53,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let mut out = BufWriter::new(stdout().lock());
     let outcome = match args.action {
         Action::Query(query) => query.run(&mut out).await,
-        Action::Export { dir, node, from } => export(&dir, &node, from, &mut out).await.map(|()| true),
+        Action::Export(export) => export.run(&mut out).await.map(|()| true),
         Action::Verify(verify) => verify.run(&mut out).await,
     };
     let is_whole = outcome.and_then(|is_whole| Ok(out.flush().map(|()| is_whole)?));
@@ -75,11 +66,6 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
         is_whole => Ok(ExitCode::from(u8::from(!is_whole?))),
     }
-}
-
-async fn export(dir: &Path, node: &str, from: u64, out: &mut impl Write) -> Result<()> {
-    let operator = Operator::open(dir)?;
-    write_export(&operator, operator.map.machine_named(node)?, from, out).await
 }
 
 pub async fn write_export(
@@ -100,9 +86,7 @@ async fn fetch_export(
     mut visit: impl FnMut(Block) -> Result<()>,
 ) -> Result<Result<()>> {
     loop {
-        let request = Request::post(AUDIT_EXPORT_PATH, serde_json::to_vec(&query)?);
-        let reply = operator.call_machine(machine, &request).await;
-        let page: ExportPage = match reply.and_then(|reply| Ok(reply.json()?)) {
+        let page = match fetch_page(operator, machine, &query).await {
             Ok(page) => page,
             Err(cause) => return Ok(Err(cause)),
         };
@@ -111,6 +95,11 @@ async fn fetch_export(
         let Some(from) = page.next else { return Ok(Ok(())) };
         query = ExportQuery { from, start, since_ms: None };
     }
+}
+
+async fn fetch_page(operator: &Operator, machine: MachineId, query: &ExportQuery) -> Result<ExportPage> {
+    let request = Request::post(AUDIT_EXPORT_PATH, serde_json::to_vec(query)?);
+    Ok(operator.call_machine(machine, &request).await?.json()?)
 }
 
 fn time_of(unix_ms: u64) -> String {

@@ -30,6 +30,8 @@ pub struct State {
     pub active: Option<Side>,
     /// Any fault cuts the link between nodes 0 and 1, as if from the start.
     pub fault: Option<LinkFault>,
+    /// And this one with it.
+    pub also_cut: Option<LinkEnds>,
 }
 
 impl Ring {
@@ -43,6 +45,7 @@ impl Ring {
             waiting: None,
             active: None,
             fault: None,
+            also_cut: None,
         };
         Self { names: (0..nodes).map(|id| format!("n{id}")).collect(), state: Arc::new(state.into()) }
     }
@@ -55,10 +58,12 @@ impl Ring {
     fn report(&self, id: NodeId, state: &State) -> StatusReport {
         let uptime_s = state.started.elapsed().as_secs_f64();
         let total = |per_s: f64| (per_s * uptime_s).round() as u64;
-        let cut = state.fault.map(|_| LinkEnds::new(NodeId(0), NodeId(1)));
+        let cuts = [state.fault.map(|_| LinkEnds::new(NodeId(0), NodeId(1))), state.also_cut];
+        let cut = cuts.into_iter().flatten().find(|ends| [ends.leader, ends.follower].contains(&id));
         let link = |peer| LinkStatus {
             frozen_bytes: 0,
-            full: false,
+            held_bytes: 0,
+full: false,
             is_supply_unknown: false,
             discarded_bytes: 0,
             peer,
@@ -80,7 +85,6 @@ impl Ring {
             paths: vec![([id, self.after(id, 1), self.after(id, 2)].into(), 64)],
         };
         let alarm = cut
-            .filter(|_| id.0 < 2)
             .map(|ends| Alarm { kind: AlarmKind::NoKey, about: AlarmSubject::Link(ends) });
         let unheard = (state.waiting == Some(id))
             .then_some(Alarm { kind: AlarmKind::NoWitnesses, about: AlarmSubject::Node(id) });
@@ -164,6 +168,10 @@ impl Source for Ring {
             return Ok(StatusReport { status, issued_bytes: 0, ..self.report(node, &state) });
         }
         Ok(self.report(node, &state))
+    }
+
+    async fn history(&self, _: MachineId, _: keybraid_history::Span) -> Result<keybraid_history::Answer> {
+        bail!("it keeps none")
     }
 
     fn is_simulated(&self) -> bool {

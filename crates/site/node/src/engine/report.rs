@@ -77,19 +77,10 @@ impl Engine {
     }
 
     pub(super) fn log_alarm(&mut self, alarm: Alarm, raised: bool) {
-        let config = self.config.borrow();
-        let subject = match alarm.about {
-            AlarmSubject::Link(ends) => {
-                format!("the link from {:?} to {:?}", config.name(ends.leader), config.name(ends.follower))
-            }
-            AlarmSubject::Node(node) => format!("node {:?}", config.name(node)),
-        };
         if raised {
             self.alarms.insert(alarm, tokio::time::Instant::now());
-            tracing::warn!("alarm {} raised for {subject}", word(alarm.kind));
-        } else {
-            tracing::info!("alarm {} cleared for {subject}", word(alarm.kind));
         }
+        crate::logging::alarm(&self.config.borrow(), alarm, raised);
     }
 }
 

@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::current::Current;
-use conditions::conditions;
+use conditions::{conditions, log_changes};
 pub use notes::Notes;
 use notes::unix_ms;
 
@@ -53,7 +53,7 @@ impl History {
         self,
         status: impl Fn() -> F,
     ) -> Result<()> {
-        let mut recent = Vec::new();
+        let (mut recent, mut active) = (Vec::new(), Vec::new());
         while let Some(report) = status().await {
             let (this, config) = (self.clone(), self.config.borrow().clone());
             let sample = move || {
@@ -63,9 +63,10 @@ impl History {
                 if tally.is_due() {
                     this.is_due.notify_one();
                 }
-                report.recent_alarms
+                log_changes(&config, &active, &report.status.alarms);
+                (report.recent_alarms, report.status.alarms)
             };
-            recent = spawn_blocking(sample).await?;
+            (recent, active) = spawn_blocking(sample).await?;
             sleep(EVERY).await;
         }
         Ok(())

@@ -100,7 +100,8 @@ impl Notes {
 fn describe(config: &Loaded, names: &[AppName; 2]) -> Pair {
     let (ends, [master, slave]) = (names.each_ref().map(|name| config.directory.find(name)), names.clone());
     let sites = ends.map(|end| end.map_or("", |end| config.name(end.node)).into());
-    Pair { master, slave, class: ends[0].map(|end| end.priority).unwrap_or_default(), sites }
+    let grade = ends[0].map(|own| own.grade_with(ends[1].unwrap_or(own))).unwrap_or_default();
+    Pair { master, slave, class: grade.priority, shielded: grade.shielded, sites }
 }
 
 pub(super) fn unix_ms() -> Millis {

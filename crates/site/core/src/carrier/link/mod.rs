@@ -133,6 +133,7 @@ impl Link {
             reserve_bytes: self.pool.reserve_bytes(),
             frozen_bytes: self.pool.frozen_bytes(),
             working_bytes: self.pool.memory_bytes(),
+            held_bytes: self.strain.terms.held_from(crate::Priority::Normal).into(),
             full: self.was_full,
             intake_bytes: self.intake_bytes,
             made_bytes: self.intake.devices.made_bytes().filter(|_| self.leads()),

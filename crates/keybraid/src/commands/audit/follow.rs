@@ -1,0 +1,148 @@
+//! `audit export`: one signed export, or one after another as the trail grows.
+
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use keybraid_cluster::Operator;
+use keybraid_store::ExportQuery;
+use keybraid_store::audit::{Block, Hash};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+use uuid::Uuid;
+
+use super::fetch_page;
+use crate::commands::interrupt::interruption;
+
+/// Each call makes the node fold its journal, which it does about this often anyway.
+const ASK_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Follow {
+    /// The network's directory, from `up` or `bundle`
+    #[arg(long)]
+    dir: PathBuf,
+    /// The node whose trail it is. Its standby, NAME.standby, has another
+    #[arg(long)]
+    node: String,
+    /// Start with the block that holds this entry
+    #[arg(long, default_value_t = 0, value_name = "NUMBER")]
+    from: u64,
+    /// Keep writing new entries until interrupted, and wait for a node that does not answer
+    #[arg(long)]
+    follow: bool,
+    /// Note in this file how far the export has got. If it exists, resume from there
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+}
+
+/// The last block that was written.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Cursor {
+    trail: Uuid,
+    first: u64,
+    hash: Hash,
+    /// The first entry that no signature covers yet.
+    unsigned_from: u64,
+}
+
+impl Follow {
+    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+        let mut cursor = self.cursor.as_deref().map_or(Ok(None), Cursor::read)?;
+        let mut operator = Operator::open(&self.dir)?;
+        if !self.follow {
+            return self.catch_up(&operator, &mut cursor, out).await?;
+        }
+        let stop = interruption()?;
+        let follow = async {
+            let mut has_failed = false;
+            loop {
+                let answer = self.catch_up(&operator, &mut cursor, out).await?;
+                if let Err(cause) = &answer {
+                    if !has_failed {
+                        tracing::warn!("waiting for {:?}: {cause:#}", self.node);
+                    }
+                    // Its address may have changed, or a certificate.
+                    operator = Operator::open(&self.dir)?;
+                }
+                has_failed = answer.is_err();
+                tokio::time::sleep(ASK_EVERY).await;
+            }
+        };
+        tokio::select! { failure = follow => failure, _ = stop => Ok(()) }
+    }
+
+    /// The inner error is the machine's.
+    async fn catch_up(
+        &self,
+        operator: &Operator,
+        cursor: &mut Option<Cursor>,
+        out: &mut impl Write,
+    ) -> Result<Result<()>> {
+        let (machine, mut from) = (operator.map.machine_named(&self.node)?, self.from);
+        loop {
+            // The last block is fetched again, which shows that the trail is still the same one.
+            let start = cursor.map(|last| last.unsigned_from);
+            let query = ExportQuery { from: cursor.map_or(from, |last| last.first), start, since_ms: None };
+            let page = match fetch_page(operator, machine, &query).await {
+                Ok(page) => page,
+                Err(cause) => return Ok(Err(cause)),
+            };
+            let mut blocks = page.blocks.iter();
+            if let Some(lost) = cursor.take_if(|last| !blocks.next().is_some_and(|block| last.is_at(block))) {
+                tracing::warn!(
+                    "{:?} no longer has entry {} as it was exported: its disk was lost or restored, or the entry is \
+                     past retention. Exporting all that it has",
+                    self.node,
+                    lost.first
+                );
+                from = 0;
+                continue;
+            }
+            let has_news = blocks.len() > 0;
+            for block in blocks {
+                writeln!(out, "{}", serde_json::to_string(block)?)?;
+                *cursor = Some(Cursor::after(*cursor, block));
+            }
+            out.flush()?;
+            if let (true, Some(path), Some(cursor)) = (has_news, &self.cursor, &cursor) {
+                cursor.write(path).with_context(|| format!("cannot write {}", path.display()))?;
+            }
+            if page.next.is_none() {
+                return Ok(Ok(()));
+            }
+        }
+    }
+}
+
+impl Cursor {
+    fn after(earlier: Option<Self>, block @ &Block { trail, first, hash, .. }: &Block) -> Self {
+        let unsigned_from = match block.attestation {
+            Some(_) => block.end(),
+            None => earlier.map_or(first, |earlier| earlier.unsigned_from),
+        };
+        Self { trail, first, hash, unsigned_from }
+    }
+
+    fn is_at(&self, block: &Block) -> bool {
+        (self.trail, self.first, self.hash) == (block.trail, block.first, block.hash)
+    }
+
+    fn read(path: &Path) -> Result<Option<Self>> {
+        let text = match std::fs::read_to_string(path) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => String::new(),
+            text => text.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let text = Some(text.trim_start_matches('\u{feff}').trim()).filter(|text| !text.is_empty());
+        let cursor = text.map(serde_json::from_str).transpose();
+        cursor.with_context(|| format!("{} is not a cursor that an export wrote", path.display()))
+    }
+
+    fn write(&self, path: &Path) -> Result<()> {
+        let mut file = NamedTempFile::new_in(std::path::absolute(path)?.parent().context("it is no file")?)?;
+        writeln!(file, "{}", serde_json::to_string(self)?)?;
+        Ok(file.persist(path).map(drop)?)
+    }
+}

@@ -1,0 +1,74 @@
+//! What a log collector gets: a trail that it can follow, and alarms with fields.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+/// Whole ones only, since the file may be growing.
+fn lines(path: &Path) -> Vec<Value> {
+    let text = fs::read_to_string(path).unwrap();
+    let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+    whole.map(|line| serde_json::from_str(line).unwrap_or_else(|_| panic!("{line}"))).collect()
+}
+
+#[tokio::test]
+async fn a_followed_trail_has_each_entry_once_through_restarts_of_both_ends_and_goes_on_after_a_lost_disk() {
+    let mut net = Net::start(SMALL).await;
+    let (mut pair, [dir, cursor, out]) = (net.pair(), ["", "cursor", "out"].map(|name| net.dir().join(name)));
+    let export = format!("audit export --dir {} --node west --cursor {}", dir.display(), cursor.display());
+    let follow = format!("{KEYBRAID} {export} --follow --log error");
+    let follow = || Daemon::start(&Vec::from_iter(follow.split(' ')), &out);
+    let mut rekey_and_see_it = async || {
+        let id = pair.issue().await.0.id.to_string();
+        until("the key is exported", async || fs::read_to_string(&out).unwrap().contains(&id)).await;
+    };
+
+    let follower = follow();
+    rekey_and_see_it().await;
+    assert!(follower.end(Signal::TERM).await.success());
+    let follower = follow();
+    rekey_and_see_it().await;
+    net.kill("west");
+    net.restart("west");
+    rekey_and_see_it().await;
+    assert!(follower.end(Signal::TERM).await.success());
+    lines(&out).iter().fold(0, |next, block| {
+        assert_eq!(block["first"], next);
+        next + block["entries"].as_array().unwrap().len()
+    });
+    let (ca, file) = (net.layout().ca(), out.to_str().unwrap());
+    keybraid(&["audit", "verify", "--allow-partial", "--ca", ca.to_str().unwrap(), file]).succeeds();
+
+    let follower = follow();
+    net.kill("west");
+    fs::remove_dir_all(net.layout().node("west").data()).unwrap();
+    net.restart("west");
+    rekey_and_see_it().await;
+    assert!(follower.end(Signal::TERM).await.success());
+    assert_eq!(lines(&out).iter().filter(|block| block["first"] == 0).count(), 2);
+
+    fs::write(&cursor, "my notes").unwrap();
+    keybraid(&Vec::from_iter(export.split(' '))).fails(2, "is not a cursor");
+    assert_eq!(fs::read_to_string(&cursor).unwrap(), "my notes");
+}
+
+#[tokio::test]
+async fn an_alarm_has_fields_in_the_log_as_it_comes_and_as_it_goes() {
+    let mut net = Net::start(SMALL).await;
+    net.kill("west");
+    let (config, log) = (net.layout().node("west").config(), net.dir().join("json.log"));
+    let _west =
+        Daemon::start(&[KEYBRAID, "node", "--log-format", "json", "--config", config.to_str().unwrap()], &log);
+    let is_logged = |raised: bool| {
+        let fields = |line: &Value| json!(["alarm", "raised", "machine", "node"].map(|field| &line[field]));
+        lines(&log).iter().any(|line| fields(line) == json!(["peer-down", raised, "west", "north"]))
+    };
+    net.kill("north");
+    until("it is raised", async || is_logged(true)).await;
+    net.restart("north");
+    until("it is cleared", async || is_logged(false)).await;
+}

@@ -1,0 +1,65 @@
+//! The past, from the nodes' histories.
+
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+use keybraid_config::NetworkMap;
+use keybraid_core::MachineId;
+use keybraid_history::{Answer, Span};
+use keybraid_report::{Asked, Episode, Event, Hour, Missing, Report, Time};
+use serde::Serialize;
+
+const MACHINES_AT_ONCE: usize = 256;
+const MAX_ROWS: usize = 200;
+
+/// Asks every machine of the map.
+pub async fn gather<F: Future<Output = Result<Answer>>>(
+    map: &NetworkMap,
+    period: Span,
+    ask: impl Fn(MachineId) -> F,
+) -> Report {
+    let calls = Vec::from_iter(map.machines().map(|id| {
+        let (site, machine, answer) = (map.nodes[id.node.index()].name.as_str().into(), map.machine_name(id).into(), ask(id));
+        async move { Asked { site, machine, answer: answer.await.map_err(|cause| format!("{cause:#}")) } }
+    }));
+    Report::new(period, stream::iter(calls).buffered(MACHINES_AT_ONCE).collect().await)
+}
+
+/// As much of a report as the page shows. Each list has its latest rows, and its whole count beside it.
+#[derive(Serialize)]
+pub(crate) struct Timeline<'a> {
+    since: Time,
+    until: Time,
+    missing: &'a [Missing],
+    hours: &'a [Hour],
+    episodes: (usize, Vec<&'a Episode>),
+    events: (usize, Vec<&'a Event>),
+}
+
+impl<'a> Timeline<'a> {
+    /// Only rows with `part` in a name, in either case.
+    pub fn new(report: &'a Report, part: &str) -> Self {
+        let part = part.to_lowercase();
+        let fits = |name: &str| name.to_lowercase().contains(&part);
+        let episodes = report.episodes.iter().filter(|it| {
+            fits(&format!("{} → {}", it.master, it.slave)) || it.links.iter().flatten().flatten().any(|end| fits(end))
+        });
+        // Every machine has some role, and only becoming the active one later is news.
+        let is_news = |it: &&Event| it.kind != "role" || it.detail == "active" && it.from.0 > report.since.0 + 10_000;
+        let events = report.events.iter().filter(is_news).filter(|it| fits(&it.node) || fits(&it.detail));
+        Self {
+            since: report.since,
+            until: report.until,
+            missing: &report.missing,
+            hours: &report.hours,
+            episodes: latest(episodes.collect(), |it| it.until),
+            events: latest(events.collect(), |it| it.until),
+        }
+    }
+}
+
+fn latest<T>(mut rows: Vec<T>, until: impl Fn(&T) -> Time) -> (usize, Vec<T>) {
+    let count = rows.len();
+    rows.sort_by_key(|row| std::cmp::Reverse(until(row)));
+    rows.truncate(MAX_ROWS);
+    (count, rows)
+}
