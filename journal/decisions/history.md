@@ -29,3 +29,18 @@ A refused pair left no trace 30 s after the repair, and nobody could say what an
 | Wrote to a full disk | [S320](../bugs/S320.md) |
 
 500 made-up pairs take 5.9 kB an hour, so 113 MB for 400 days of two machines.
+
+## Forecasts
+
+A link's own drain had swung from 61 minutes to 99 s ([W94](../bugs/W94.md)). The forecast takes a border in its place: the key that it holds and gets, over the demand that must cross it.
+It was tried on real Tidewater processes at full load, in a test build on four cores. Three of `s15`'s six links were cut at 30 s.
+
+| Forecast | First refusal | Foretold, in readings from 59 s until then |
+|---|---|---|
+| Until the pools are empty | 94 s | 98 to 111 s |
+| Until they hold 2 s of their rate (chosen) | 98 s | 96 to 101 s |
+
+The first row chose the 2 s, and both have one scenario and seed. An error of 3 s is over 20% once under 15 s are left. `past.test.js` holds it to 20% on a network of four.
+
+In the second run the report had exactly the clients' 383,408 keys and 6,592 refusals. In the first, a build overloaded the nodes, and it had 380 more keys and 923 more refusals than the clients'
+rows. A call that is refused after its commit has an entry, and a slave's retries have no row, but it was not shown that those are all of it.

@@ -22,7 +22,7 @@ describe("truth", { concurrency: 3 }, () => {
       cluster.kill("west.standby");
       await sees(page, "#counts", "4 of 5 nodes up");
       await sees(page, "#alarms", "Start its two machines");
-      assert.equal(await page.locator("#alarms code").count(), 0);
+      assert.equal(await page.locator("#alarms code", { hasNotText: " evacuate " }).count(), 0);
       const west = spawn(start[0], start.slice(1), { stdio: "ignore" });
       try {
         await sees(page, "#verdict.bad", "west is not serving");
@@ -60,6 +60,20 @@ describe("truth", { concurrency: 3 }, () => {
       await sees(page, "#selection", "alice has moved to east");
       await keybraid("admin", "--dir", cluster.dir, "revoke", "alice");
       await sees(page, "#selection", "alice is no longer enrolled");
+    },
+  );
+
+  onNetwork(
+    "standbys.toml",
+    "the one command for a site with both machines dead works",
+    async (page, cluster) => {
+      await cluster.insist("alice", "bob/enc_keys");
+      await sees(page, "#verdict.good", "no alarms");
+      cluster.kill("west", "west.standby");
+      await sees(page, "#alarms", "Start its two machines");
+      const pasted = await page.locator("#alarms code").innerText();
+      await keybraid(...pasted.replace("NODE", "east").split(" ").slice(1));
+      await cluster.insist("alice", "bob/enc_keys");
     },
   );
 
