@@ -61,8 +61,10 @@ async fn an_alarm_has_fields_in_the_log_as_it_comes_and_as_it_goes() {
     let mut net = Net::start(SMALL).await;
     net.kill("west");
     let (config, log) = (net.layout().node("west").config(), net.dir().join("json.log"));
-    let _west =
-        Daemon::start(&[KEYBRAID, "node", "--log-format", "json", "--config", config.to_str().unwrap()], &log);
+    let _west = Daemon::start(
+        &[KEYBRAID, "node", "--log-format", "json", "--config", config.to_str().unwrap()],
+        &log,
+    );
     let is_logged = |raised: bool| {
         let fields = |line: &Value| json!(["alarm", "raised", "machine", "node"].map(|field| &line[field]));
         lines(&log).iter().any(|line| fields(line) == json!(["peer-down", raised, "west", "north"]))

@@ -167,7 +167,8 @@ async fn a_report_has_the_clients_own_counts_after_a_takeover_a_lost_disk_and_a_
     let text = net.run("report").succeeds().stdout;
     assert!(text.contains(&out.bits.to_string()));
     // Nobody is asking now.
-    let plan: Value = serde_json::from_str(&net.run("plan --peak --seconds 3 --json").succeeds().stdout).unwrap();
+    let plan: Value =
+        serde_json::from_str(&net.run("plan --peak --seconds 3 --json").succeeds().stdout).unwrap();
     assert!(plan["phases"][0]["pairs"].as_u64() > Some(0) && plan["phases"][0]["supply"].is_f64(), "{plan}");
     net.run("report --since 1m --until 2m").fails(2, "before --until");
 }

@@ -57,7 +57,7 @@ fn without_the_wire_link_bits_are_labelled_estimates() {
             LinkStatus {
                 frozen_bytes: 0,
                 held_bytes: 0,
-full: false,
+                full: false,
                 is_supply_unknown: false,
                 discarded_bytes: 0,
                 peer,

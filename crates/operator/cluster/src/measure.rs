@@ -155,7 +155,7 @@ mod tests {
             frozen_bytes: 0,
             working_bytes: 0,
             held_bytes: 0,
-full: false,
+            full: false,
             is_supply_unknown: false,
             discarded_bytes: 0,
             intake_bytes,

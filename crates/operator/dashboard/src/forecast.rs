@@ -47,7 +47,7 @@ impl Border<'_> {
     /// A stock helps only its own pairs, so the answer is the least over those that have run out by then.
     fn lasts_s(&self, supply_kbps: f64) -> Option<f64> {
         let is_ordinary = |it: &&Route| matches!(it.grade.priority, Priority::Normal | Priority::Bulk);
-        let leaves_held = self.routes.iter().any(|it| is_ordinary(&it) && it.demand_kbps > LEAST_DEMAND_KBPS);
+        let leaves_held = self.routes.iter().any(|it| is_ordinary(it) && it.demand_kbps > LEAST_DEMAND_KBPS);
         let open = |link: &&LinkView| {
             let bytes = link.pool_bytes.saturating_sub(if leaves_held { link.held_bytes } else { 0 });
             (kbps(bytes as f64) - FLOOR_S * link.nominal_kbps).max(0.0)
@@ -106,14 +106,16 @@ pub(crate) fn forecasts(nodes: &[NodeView], links: &[LinkView], routes: &[Route]
     let stocked = |route: &Route| route.stock_bytes as f64 / route.demand_kbps;
     routes.sort_by(|a, b| stocked(a).total_cmp(&stocked(b)));
     let region = regions(nodes.len(), links);
-    let [alone, mut together] = [&Vec::from_iter(0..nodes.len()), &region].map(|it| borders(it, links, &routes));
+    let [alone, mut together] =
+        [&Vec::from_iter(0..nodes.len()), &region].map(|it| borders(it, links, &routes));
     // The shortage is that of the side which is cut off, not of all the sites that call it.
     let mut sizes = vec![0; nodes.len()];
     region.iter().for_each(|region| sizes[*region] += 1);
     (0..nodes.len()).max_by_key(|region| sizes[*region]).map(|largest| together.remove(&largest));
 
     let forecast = |(id, node): (usize, &NodeView)| {
-        let own = alone.get(&id).filter(|_| node.version.is_some() && !node.state.is_down() && !node.is_cut_off)?;
+        let own =
+            alone.get(&id).filter(|_| node.version.is_some() && !node.state.is_down() && !node.is_cut_off)?;
         let times = [own].into_iter().chain(together.get(&region[id])).map(|it| it.lasts_s(it.supply_kbps()));
         let lasts_s = times.flatten().reduce(f64::min);
         let with = |supply_kbps: f64| own.lasts_s(supply_kbps).into_iter().chain(lasts_s).reduce(f64::min);
@@ -128,7 +130,9 @@ pub(crate) fn forecasts(nodes: &[NodeView], links: &[LinkView], routes: &[Route]
         })
     };
     let mut all = Vec::from_iter(nodes.iter().enumerate().filter_map(forecast));
-    all.sort_by_key(|it| [it.lasts_s, it.after_loss_s, it.on_reserves_s].map(|s| s.map_or(u64::MAX, |s| s as u64)));
+    all.sort_by_key(|it| {
+        [it.lasts_s, it.after_loss_s, it.on_reserves_s].map(|s| s.map_or(u64::MAX, |s| s as u64))
+    });
     all
 }
 

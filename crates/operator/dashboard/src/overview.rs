@@ -163,14 +163,17 @@ impl Overview {
             alarms.push(AlarmView { kind: alarm.kind, about, raised_by });
         }
 
-        let earlier_links = HashMap::<_, _>::from_iter(earlier.iter().flat_map(|it| &it.links).map(|it| (it.ids, it)));
+        let earlier_links =
+            HashMap::<_, _>::from_iter(earlier.iter().flat_map(|it| &it.links).map(|it| (it.ids, it)));
         let link = |link: &MapLink| {
             let id =
                 |name| ids.get(name).copied().with_context(|| format!("a link names unknown node {name:?}"));
             let mut ends = [id(&link.ends[0])?, id(&link.ends[1])?];
             ends.sort();
             let alarms = link_alarms.get(&ends).cloned().unwrap_or_default();
-            Ok(LinkView::new(link, ends, alarms, earlier_links.get(&ends).copied(), |node| foremost(&by_node[node.index()]).window()))
+            Ok(LinkView::new(link, ends, alarms, earlier_links.get(&ends).copied(), |node| {
+                foremost(&by_node[node.index()]).window()
+            }))
         };
         let mut links: Vec<_> = map.links.iter().map(link).collect::<Result<_>>()?;
         let mut enrolled = HashMap::<&str, usize>::new();

@@ -108,7 +108,10 @@ struct Past {
     name: String,
 }
 
-async fn timeline<S: Source>(State(watcher): State<Arc<Watcher<S>>>, Query(past): Query<Past>) -> Reply<Response> {
+async fn timeline<S: Source>(
+    State(watcher): State<Arc<Watcher<S>>>,
+    Query(past): Query<Past>,
+) -> Reply<Response> {
     let report = watcher.report(past.hours).await.map_err(failed)?;
     Ok(Json(Timeline::new(&report, &past.name)).into_response())
 }

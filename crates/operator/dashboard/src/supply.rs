@@ -137,7 +137,10 @@ pub(crate) fn weigh(nodes: &mut [NodeView], links: &mut [LinkView], routes: &[Ro
     for (place, link) in links.iter().enumerate() {
         link.ends.iter().for_each(|end| links_at.entry(end.clone()).or_default().push(place));
     }
-    for node in nodes.iter_mut().filter(|it| it.applications != Some(0) && it.version.is_some() && !it.state.is_down()) {
+    for node in nodes
+        .iter_mut()
+        .filter(|it| it.applications != Some(0) && it.version.is_some() && !it.state.is_down())
+    {
         node.is_cut_off = links_at.get(&node.name).is_some_and(|all| all.iter().all(|at| !links[*at].usable));
     }
     let forecasts = forecasts(nodes, links, routes);

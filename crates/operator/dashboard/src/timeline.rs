@@ -18,7 +18,8 @@ pub async fn gather<F: Future<Output = Result<Answer>>>(
     ask: impl Fn(MachineId) -> F,
 ) -> Report {
     let calls = Vec::from_iter(map.machines().map(|id| {
-        let (site, machine, answer) = (map.nodes[id.node.index()].name.as_str().into(), map.machine_name(id).into(), ask(id));
+        let (site, machine, answer) =
+            (map.nodes[id.node.index()].name.as_str().into(), map.machine_name(id).into(), ask(id));
         async move { Asked { site, machine, answer: answer.await.map_err(|cause| format!("{cause:#}")) } }
     }));
     Report::new(period, stream::iter(calls).buffered(MACHINES_AT_ONCE).collect().await)
@@ -41,10 +42,12 @@ impl<'a> Timeline<'a> {
         let part = part.to_lowercase();
         let fits = |name: &str| name.to_lowercase().contains(&part);
         let episodes = report.episodes.iter().filter(|it| {
-            fits(&format!("{} → {}", it.master, it.slave)) || it.links.iter().flatten().flatten().any(|end| fits(end))
+            fits(&format!("{} → {}", it.master, it.slave))
+                || it.links.iter().flatten().flatten().any(|end| fits(end))
         });
         // Every machine has some role, and only becoming the active one later is news.
-        let is_news = |it: &&Event| it.kind != "role" || it.detail == "active" && it.from.0 > report.since.0 + 10_000;
+        let is_news =
+            |it: &&Event| it.kind != "role" || it.detail == "active" && it.from.0 > report.since.0 + 10_000;
         let events = report.events.iter().filter(is_news).filter(|it| fits(&it.node) || fits(&it.detail));
         Self {
             since: report.since,

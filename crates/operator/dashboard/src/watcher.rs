@@ -81,18 +81,27 @@ impl<S: Source> Watcher<S> {
 
     /// The recent overviews' totals, each with its age in milliseconds.
     pub(crate) async fn samples(&self) -> Vec<(u128, Totals)> {
-        self.state.lock().await.samples.iter().map(|(at, it)| (at.elapsed().as_millis(), it.clone())).collect()
+        self.state
+            .lock()
+            .await
+            .samples
+            .iter()
+            .map(|(at, it)| (at.elapsed().as_millis(), it.clone()))
+            .collect()
     }
 
     pub(crate) async fn report(&self, hours: u16) -> Result<Arc<Report>> {
         let mut latest = self.report.lock().await;
-        latest.take_if(|(at, covered, _)| *covered != hours || at.elapsed() > MIN_HISTORY_INTERVAL * (1 + u32::from(hours) / 50));
+        latest.take_if(|(at, covered, _)| {
+            *covered != hours || at.elapsed() > MIN_HISTORY_INTERVAL * (1 + u32::from(hours) / 50)
+        });
         if let Some((.., report)) = &*latest {
             return Ok(report.clone());
         }
         let until = UNIX_EPOCH.elapsed()?.as_millis() as Millis;
         let period = Span { from: until.saturating_sub(Millis::from(hours) * HOUR), until };
-        let report = gather(&self.source.map()?, period, |machine| self.source.history(machine, period)).await;
+        let report =
+            gather(&self.source.map()?, period, |machine| self.source.history(machine, period)).await;
         Ok(latest.insert((Instant::now(), hours, report.into())).2.clone())
     }
 

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_history::{Answer, Condition, LONGEST_SILENCE, Millis, Name, Run, SAMPLE_EVERY, Sheet, Span, Totals};
+use keybraid_history::{
+    Answer, Condition, LONGEST_SILENCE, Millis, Name, Run, SAMPLE_EVERY, Sheet, Span, Totals,
+};
 
 use crate::time::{joined, within};
 use crate::{Event, Time};

@@ -25,7 +25,10 @@ fn refusing(reason: Refusal, span: Span, calls: u64) -> Sheet {
 
 /// Each run with its versions.
 fn says(site: &str, runs: Vec<(i64, u64, Sheet)>) -> Asked {
-    let runs = runs.into_iter().map(|(id, versions, sheet)| (id, Run { versions, sheet, hours: Vec::new() })).collect();
+    let runs = runs
+        .into_iter()
+        .map(|(id, versions, sheet)| (id, Run { versions, sheet, hours: Vec::new() }))
+        .collect();
     Asked {
         site: site.into(),
         machine: site.into(),

@@ -24,7 +24,9 @@ impl Report {
     fn heading(&self) -> String {
         let Self { since, until, totals_since, totals_until, .. } = self;
         let peak = self.peak().map_or(String::new(), |hour| format!(" The busiest began at {}.", hour.from));
-        format!("From {since} to {until}. Counts cover whole hours, from {totals_since} to {totals_until}.{peak}")
+        format!(
+            "From {since} to {until}. Counts cover whole hours, from {totals_since} to {totals_until}.{peak}"
+        )
     }
 
     pub fn write_text(&self, out: impl Write) -> io::Result<()> {

@@ -171,7 +171,8 @@ mod tests {
             let [master, slave] = ["m", "s"].map(|side| format!("app-{n}-{side}").into());
             let sites = ["west".into(), format!("site-{}", n % 59).into()];
             let keys = 3500 + (n * 7919 + u64::from(hour) * 104_729) % 199;
-            let totals = Totals { keys, bits: keys * 256, collected: keys, refused: version.into(), unmet_bits: 0 };
+            let totals =
+                Totals { keys, bits: keys * 256, collected: keys, refused: version.into(), unmet_bits: 0 };
             (Pair { master, slave, class: Default::default(), shielded: false, sites }, totals)
         };
         let conditions = vec![(Condition::Serving, Span::at(Millis::from(hour) * HOUR + 5))];

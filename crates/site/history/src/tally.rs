@@ -258,7 +258,10 @@ mod tests {
             episodes(&mut tally),
             [(0, 62_000, 3, false), (70_000, 70_000, 1, false), (700_000, 700_000, 1, false)]
         );
-        assert_eq!(tally.sheets()[0].1.totals[0].1, Totals { keys: 2, bits: 512, collected: 1, refused: 5, unmet_bits: 0 });
+        assert_eq!(
+            tally.sheets()[0].1.totals[0].1,
+            Totals { keys: 2, bits: 512, collected: 1, refused: 5, unmet_bits: 0 }
+        );
     }
 
     #[test]

@@ -63,7 +63,7 @@ impl Ring {
         let link = |peer| LinkStatus {
             frozen_bytes: 0,
             held_bytes: 0,
-full: false,
+            full: false,
             is_supply_unknown: false,
             discarded_bytes: 0,
             peer,
@@ -84,8 +84,7 @@ full: false,
             demand_bytes_per_s: 125.0,
             paths: vec![([id, self.after(id, 1), self.after(id, 2)].into(), 64)],
         };
-        let alarm = cut
-            .map(|ends| Alarm { kind: AlarmKind::NoKey, about: AlarmSubject::Link(ends) });
+        let alarm = cut.map(|ends| Alarm { kind: AlarmKind::NoKey, about: AlarmSubject::Link(ends) });
         let unheard = (state.waiting == Some(id))
             .then_some(Alarm { kind: AlarmKind::NoWitnesses, about: AlarmSubject::Node(id) });
         let mut enc_waits = WaitHistogram::default();

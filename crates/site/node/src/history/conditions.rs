@@ -35,7 +35,8 @@ pub(super) fn conditions(config: &Loaded, report: &StatusReport, recent: &[Alarm
 /// The engine logs its own alarms as they come. These show only in a status.
 pub(super) fn log_changes(config: &Loaded, before: &[Alarm], now: &[Alarm]) {
     use AlarmKind::*;
-    let is_ours = |it: &&Alarm| matches!(it.kind, ConfigConflict | ConfigBehind | NoMask | CertificateExpiring);
+    let is_ours =
+        |it: &&Alarm| matches!(it.kind, ConfigConflict | ConfigBehind | NoMask | CertificateExpiring);
     for (these, others, raised) in [(now, before, true), (before, now, false)] {
         let changed = these.iter().filter(is_ours).filter(|alarm| !others.contains(alarm));
         changed.for_each(|alarm| crate::logging::alarm(config, *alarm, raised));
