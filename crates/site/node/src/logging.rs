@@ -5,12 +5,8 @@ use std::io;
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use keybraid_config::Loaded;
-use keybraid_core::{Alarm, AlarmSubject};
 use tokio_rustls::rustls::{AlertDescription, CertificateError, Error as TlsError};
 use tracing_appender::non_blocking::{ErrorCounter, NonBlocking, NonBlockingBuilder, WorkerGuard};
-
-use crate::metrics::word;
 
 const PERIOD: Duration = Duration::from_secs(30);
 const MAX_LINES_PER_PERIOD: usize = 64;
@@ -42,21 +38,6 @@ impl Throttle {
             tracing::warn!("{line}");
             recent.insert(line, Instant::now());
         }
-    }
-}
-
-/// With fields, for a collector. An alarm about a link has a `peer`, which is its other end.
-pub fn alarm(config: &Loaded, Alarm { kind, about }: Alarm, raised: bool) {
-    let (node, peer) = match about {
-        AlarmSubject::Link(ends) => (config.name(ends.leader), Some(config.name(ends.follower))),
-        AlarmSubject::Node(node) => (config.name(node), None),
-    };
-    let subject = peer.map_or(format!("node {node:?}"), |peer| format!("the link from {node:?} to {peer:?}"));
-    let (alarm, machine) = (word(kind), &config.settings.name);
-    if raised {
-        tracing::warn!(alarm, raised, machine, node, peer, "alarm {alarm} raised for {subject}");
-    } else {
-        tracing::info!(alarm, raised, machine, node, peer, "alarm {alarm} cleared for {subject}");
     }
 }
 

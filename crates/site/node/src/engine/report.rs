@@ -80,7 +80,7 @@ impl Engine {
         if raised {
             self.alarms.insert(alarm, tokio::time::Instant::now());
         }
-        crate::logging::alarm(&self.config.borrow(), alarm, raised);
+        crate::history::log_alarm(&self.config.borrow(), alarm, raised);
     }
 }
 

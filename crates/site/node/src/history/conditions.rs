@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use keybraid_config::Loaded;
 use keybraid_config::admin_api::StatusReport;
-use keybraid_core::{Alarm, AlarmKind, AlarmSubject, LinkEnds, NodeId};
+use keybraid_core::{Alarm, AlarmSubject, LinkEnds, NodeId};
 use keybraid_history::{Condition, Name};
 
 use crate::metrics::word;
@@ -30,15 +30,4 @@ pub(super) fn conditions(config: &Loaded, report: &StatusReport, recent: &[Alarm
         poorer.map(|link| Condition::Discarded { peer: name(link.peer), bytes: link.discarded_bytes }),
     );
     all
-}
-
-/// The engine logs its own alarms as they come. These show only in a status.
-pub(super) fn log_changes(config: &Loaded, before: &[Alarm], now: &[Alarm]) {
-    use AlarmKind::*;
-    let is_ours =
-        |it: &&Alarm| matches!(it.kind, ConfigConflict | ConfigBehind | NoMask | CertificateExpiring);
-    for (these, others, raised) in [(now, before, true), (before, now, false)] {
-        let changed = these.iter().filter(is_ours).filter(|alarm| !others.contains(alarm));
-        changed.for_each(|alarm| crate::logging::alarm(config, *alarm, raised));
-    }
 }

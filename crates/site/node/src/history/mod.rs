@@ -1,5 +1,6 @@
 //! Feeds the node's [history](keybraid_history), saves it, and keeps a copy at the partner.
 
+mod alarm_log;
 mod conditions;
 mod copying;
 mod notes;
@@ -17,7 +18,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::current::Current;
-use conditions::{conditions, log_changes};
+pub use alarm_log::log_alarm;
+use alarm_log::log_changes;
+use conditions::conditions;
 pub use notes::Notes;
 use notes::unix_ms;
 
