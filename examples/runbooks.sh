@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the commands of docs/runbooks.md on a network with standbys, under load, and checks every rekey. Needs jq.
-# Usage: [SCENARIO=FILE] [SECONDS_OF_LOAD=N] examples/runbooks.sh NEW_DIRECTORY RUNBOOK, with one of
+# Usage: [SCENARIO=FILE] [LOAD_OPTIONS=...] [HEAD_START=S] [SECONDS_OF_LOAD=S] examples/runbooks.sh NEW_DIRECTORY RUNBOOK, with one of
 #   blackout
 #   upgrade LATER      LATER is a later keybraidd, such as the example `later-release`
 #   from-0.2.0 FOLDER  FOLDER has that release's keybraid and keybraidd
@@ -49,7 +49,7 @@ note_roles() {
 }
 begin_load() {
     local zero=$(($(date +%s) + ${HEAD_START:-4}))
-    keybraid load "$scenario" --standbys --kit "$KEYBRAID_DIR/load" --duration "${SECONDS_OF_LOAD:-$1}" --start-at $zero \
+    keybraid load "$scenario" --standbys ${LOAD_OPTIONS:-} --kit "$KEYBRAID_DIR/load" --duration "${SECONDS_OF_LOAD:-$1}" --start-at $zero \
         --history "$dir/history.csv" --json >"$dir/load.json" 2>"$dir/load.log" &
     load=$!
     sleep $((zero + 2 - $(date +%s)))
