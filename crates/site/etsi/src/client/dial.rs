@@ -1,8 +1,10 @@
 //! Opens a TCP connection to a host, whatever its name server or some of its addresses do.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::time::Duration;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, oneshot};
@@ -15,6 +17,10 @@ const DIAL_LIMIT: Duration = Duration::from_secs(3);
 /// After this much silence the next address is tried too, as in RFC 8305.
 const TRY_NEXT_AFTER: Duration = Duration::from_millis(250);
 static LOOK_UPS: Semaphore = Semaphore::const_new(64);
+/// After an outage thousands of connections dial at once, and a look-up for each would outlast their calls.
+const SHARED_FOR: Duration = Duration::from_secs(1);
+type Found = BTreeMap<(String, u16), (Instant, Vec<SocketAddr>)>;
+static FOUND: Mutex<Found> = Mutex::new(BTreeMap::new());
 
 pub(super) async fn dial(host: &str, port: u16) -> io::Result<TcpStream> {
     first_to_answer(addresses(host, port).await?)
@@ -23,10 +29,16 @@ pub(super) async fn dial(host: &str, port: u16) -> io::Result<TcpStream> {
 }
 
 pub(super) async fn addresses(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
-    match host.parse::<IpAddr>() {
-        Ok(address) => Ok(vec![(address, port).into()]),
-        Err(_) => look_up((host.to_owned(), port)).await,
+    if let Ok(address) = host.parse::<IpAddr>() {
+        return Ok(vec![(address, port).into()]);
     }
+    let (name, found) = ((host.to_owned(), port), || FOUND.lock().expect("no holder panics"));
+    if let Some((_, addresses)) = found().get(&name).filter(|(at, _)| at.elapsed() < SHARED_FOR) {
+        return Ok(addresses.clone());
+    }
+    let addresses = look_up(name.clone()).await?;
+    found().insert(name, (Instant::now(), addresses.clone()));
+    Ok(addresses)
 }
 
 /// On a thread of its own. A look-up cannot be cancelled, and a runtime would wait for it before ending.
