@@ -17,6 +17,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [quicker-takeover](decisions/quicker-takeover.md): where the time and the link key go in a change of role.
 - [lost-replies](decisions/lost-replies.md): when a reply counts as read, and whom a quota stops.
 - [moving-applications](decisions/moving-applications.md): keeping keys and the order of IDs through a move.
+- [upgrades](decisions/upgrades.md): keeping a way back until `finalise`, and evacuating a node.
 - [hybrid-keys](decisions/hybrid-keys.md): hiding every key from its relays and keepers.
 - [recovery-sites](decisions/recovery-sites.md): fencing a lost site, and moving its applications with no operator.
 - [wrapped-keys](decisions/wrapped-keys.md): a second copy of keys within one node, and of tokens.
