@@ -39,6 +39,9 @@ const REST: Micros = 200 * MILLISECOND;
 const NEAR: Micros = ANSWER_WITHIN / 2;
 /// Key can go round one relay, so its connection is given time to recover, or to be dialled again.
 const RELAY_GRACE: Micros = 3 * SECOND;
+/// A lossy line passes one ping by luck. So before a vote each peer gets up to this many in turn, for up to that long.
+const PINGS_IN_TURN: usize = 8;
+const IN_TURN_FOR: Micros = 3 * MILLISECOND;
 const MOST_CALLED: usize = 24;
 /// The nonce of a ping that says that its sender cannot hear the active machine. Any other is when it was sent.
 pub(super) const UNHEARD: u64 = 1;
@@ -50,6 +53,9 @@ struct RollCall {
     next_ping: Micros,
     called: BTreeSet<MachineId>,
     silent: BTreeSet<MachineId>,
+    /// The pings that each has answered, and those that are due their next ping.
+    answers: BTreeMap<MachineId, BTreeSet<Micros>>,
+    next_in_turn: Vec<MachineId>,
     /// Each of those called has answered, or had its time.
     is_over: bool,
     has_told_voters: bool,
@@ -242,8 +248,15 @@ impl Reach {
             self.history.on_answered(now, from, asked_at);
         }
         if (self.call.began..=now).contains(&asked_at) {
-            self.call.silent.remove(&from);
-            self.call.partner_lives |= partner_lives;
+            let call = &mut self.call;
+            call.partner_lives |= partner_lives;
+            let answers = call.answers.entry(from).or_default();
+            let is_news = answers.insert(asked_at);
+            if matches!(call.purpose, Purpose::Vote(_)) && answers.len() < PINGS_IN_TURN && now < call.began + IN_TURN_FOR {
+                call.next_in_turn.extend(is_news.then_some(from));
+            } else {
+                call.silent.remove(&from);
+            }
         }
     }
 
@@ -253,6 +266,9 @@ impl Reach {
             port.send(machine, None, MachineMessage::Ping { nonce: now, misses_partner: false });
         }
         let Self { call, history, .. } = self;
+        for machine in call.next_in_turn.drain(..) {
+            port.send(machine, None, MachineMessage::Ping { nonce: now, misses_partner: false });
+        }
         if let Purpose::Vote(voters) = &call.purpose
             && !call.is_over
             && call.silent.iter().all(|machine| history.is_silent_for(now, *machine, SECOND))
