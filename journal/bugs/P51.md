@@ -5,8 +5,15 @@
 **Found by** a model testing the fix of [S79](S79.md) in the simulator. At 20%, the lossy machine was still active after 7 of 60 spells of 2 s, and 96 rekeys were missed. At 40% it never was.
 At 60% it always yields, but in 1 spell of 60 too late for one rekey, which took 295 ms. That case of the test is expected to fail too.
 
-**Cause.** The vote goes by one roll call, which such a machine passes by luck about once in ten. Once it is alone, the standby must be sent every record over the bad line.
+**Cause.** Such a machine passed one roll call by luck about once in ten. It now pings each peer up to eight times in turn, for at most 3 ms. Rekeys missed in 180 spells:
 
-**Fix to try.** Rank the machines by their recent roll calls, and not by the last alone. Send a follower only the commits that it has missed.
+| Loss | 5% | 10% | 20% | 30% | 40% | 60% |
+|---|---|---|---|---|---|---|
+| One ping | 7 | 33 | 344 | 218 | 58 | 2 |
+| Eight | 2 | 22 | 132 | 84 | 36 | 0 |
+
+In both of the remaining cases that were traced, the lossy machine yielded for 110 ms, but its standby made no claim in that time. Once it is alone, the standby must be sent every record over the bad line.
+
+**Fix to try.** Have a leader that yields stop leading. Send a follower only the commits that it has missed.
 
 **Test.** `a_lossy_active_machine_loses_it` in `crates/lab/sim/tests/scripted/bad_lines.rs`.

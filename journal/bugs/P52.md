@@ -8,4 +8,6 @@
 
 **Cause.** The standby still reached some voters each time. One spell at 20% loss was traced: each word from the standby ended a roll call, and the next came up to 90 ms later, though a commit was still unconfirmed.
 
+With [P51](P51.md)'s repeated pings it showed in none of 1,080 spells, against one before. That is too few to call it fixed.
+
 **Test.** `a_lossy_standby_never_takes_the_node` in `crates/lab/sim/tests/scripted/bad_lines.rs`.

@@ -79,8 +79,16 @@ The seeds begin 20,000,000 into the ranges 0 to 5 and 8 (× 2⁴⁰). Each build
 | The same, elsewhere | 5 | 2 |
 | Neither of two copies stops, or an answer is late | 6 | 1 |
 
-Two of the five are [L235](../bugs/L235.md). The others are untraced: 20016187, 3298554888482 and 4398066518285. So is 5497578145830, where neither copy stops.
+Three of the five were [L235](../bugs/L235.md), and the others [K250](../bugs/K250.md) and [L250](../bugs/L250.md). The copies were [S250](../bugs/S250.md), and four of the hangs on poor lines [S252](../bugs/S252.md) and [S253](../bugs/S253.md).
 Views stay, since the old protocol loses keys in the range that keeps to the budget, and they lose none there. The first 36,000 of these seeds, or so, also found [L230](../bugs/L230.md) to [L234](../bugs/L234.md), so they are no longer fresh.
+
+After those fixes, 20,000 fresh seeds from 34,000,000 into the same ranges lost no key. Six failed:
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 34004307 | An ID falls | A reply waits for its deposit, and the pair's next overtakes it once the slave has moved |
+| 8796127022974, 8796127023500 | A refusal comes just after 200 ms | A run takes in its recorder's facts and its waiting calls in the one turn in which it is admitted, which lasts up to 28 ms |
+| 8796127022596, 8796127023279, 8796127024024 | A pair gets no keys, on poor lines | Not traced |
 
 ## Broken variants
 
@@ -91,4 +99,4 @@ Views stay, since the old protocol loses keys in the range that keeps to the bud
 | A wide quorum keeps its lineage; a disk's lineage is ignored | `TrustMemory`, `OneLineage` | Yes |
 | A grant with no new base | `GrantWithoutBase` | Yes |
 | One restarted member suffices; a copy overwrites later bytes | `ClaimWithAnyDisk` | Yes |
-| A retry with no commit | Part of `ReplyUnconfirmed` | **Not by itself,** in 900 seeds. The scripts of [W87](../bugs/W87.md) are its tests. |
+| A retry with no commit | `RetryWithoutCommit` | Yes |

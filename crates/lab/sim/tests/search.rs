@@ -293,6 +293,11 @@ mod planted {
     }
 
     #[test]
+    fn answering_a_retry_without_a_commit() {
+        is_caught_as(0..2000, Bug::RetryWithoutCommit, |found| found.detail.contains("second member's word"));
+    }
+
+    #[test]
     fn leading_without_sealing_the_recorder() {
         is_caught_in(BUDGET_SEEDS..BUDGET_SEEDS + 2000, Bug::SkipSeal, &[IdOrder, KeyMismatch]);
     }

@@ -29,6 +29,8 @@ pub enum Bug {
     KeepOldDevicesKey,
     /// Reply without the standby's confirmation, and to a retry without a commit, which would be one too.
     ReplyUnconfirmed,
+    /// Only the second of those.
+    RetryWithoutCommit,
     /// Issue keys without asking their destination whether a copy of this machine has served.
     SkipCheck,
     /// Lead without sealing the last view's recorder, or fetching its facts.

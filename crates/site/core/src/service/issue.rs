@@ -42,7 +42,7 @@ pub(super) fn look(
     });
     let commit = commit.and(&stored);
     let is_done = env.journal.is_done(&commit) && env.tenure.fate(&env.journal, ticket) == Fate::Stored;
-    if !is_done && !planted::has(Bug::ReplyUnconfirmed) {
+    if !is_done && !planted::has(Bug::ReplyUnconfirmed) && !planted::has(Bug::RetryWithoutCommit) {
         return Step::Wait(for_second(env), Stage::Issue(order, Some((commit, ticket))));
     }
     stocks.common.ledger.on_seen(request);
