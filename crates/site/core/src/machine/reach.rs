@@ -252,7 +252,10 @@ impl Reach {
             call.partner_lives |= partner_lives;
             let answers = call.answers.entry(from).or_default();
             let is_news = answers.insert(asked_at);
-            if matches!(call.purpose, Purpose::Vote(_)) && answers.len() < PINGS_IN_TURN && now < call.began + IN_TURN_FOR {
+            if matches!(call.purpose, Purpose::Vote(_))
+                && answers.len() < PINGS_IN_TURN
+                && now < call.began + IN_TURN_FOR
+            {
                 call.next_in_turn.extend(is_news.then_some(from));
             } else {
                 call.silent.remove(&from);
