@@ -197,3 +197,14 @@ async fn of_two_hosts_only_the_one_with_the_active_machine_kills_it() {
     // Only 10 are due before the kill.
     assert!(count(&report, "served") + count(&report, "late") > 20, "{report}");
 }
+
+#[test]
+fn a_lost_sites_slaves_collect_every_key_at_their_recovery_node() {
+    let scratch = Scratch::large();
+    let rest = "duration_s = 10\nrecovery = [{ node = 'east', at = ['west'] }]\n\
+                fault = [{ at_s = 1, kind = 'site-loss', node = 'east' }]";
+    let (scenario, history) = (scenario(&scratch, rest), text(&scratch.path().join("history.csv")));
+    let report = report(&keybraid(&["drill", &scenario, "--json", "--load", "3", "--history", &history]));
+    assert_eq!(report["violations"], Value::Array(vec![]));
+    assert!(rows(&history).iter().any(|row| row[5] == "served" && row[0].parse::<f64>().unwrap() > 4.0));
+}

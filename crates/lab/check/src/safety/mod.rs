@@ -198,7 +198,8 @@ impl Safety {
         recovery: [Option<NodeId>; 2],
     ) -> (NodeId, NodeId) {
         let source = id.origin().map(|(source, _)| source);
-        let is_destination = |node: &NodeId| self.wire.stocks.destination(id).or(source) == Some(*node);
+        let is_destination =
+            |node: &NodeId| self.has_wire && self.wire.stocks.destination(id).or(source) == Some(*node);
         (
             recovery[0].filter(|node| source == Some(*node)).unwrap_or(from),
             recovery[1].filter(is_destination).unwrap_or(to),

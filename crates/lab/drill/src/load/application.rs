@@ -46,7 +46,7 @@ impl Application {
             }
             Self::Library { .. } => Ok(()),
             Self::Hasty(hasty) => Box::pin(hasty.connect()).await,
-            Self::Recoverable(sites) => sites[0].connect_boxed().await,
+            Self::Recoverable(sites) => Self::connect_either(sites).await,
         }
     }
 
@@ -65,8 +65,15 @@ impl Application {
         }
     }
 
-    fn connect_boxed(&mut self) -> BoxFuture<'_, Result<(), ClientError>> {
-        Box::pin(self.connect())
+    fn connect_either(sites: &mut [Self; 2]) -> BoxFuture<'_, Result<(), ClientError>> {
+        Box::pin(async move {
+            sites.reverse();
+            if sites[1].connect().await.is_err() {
+                return sites[0].connect().await;
+            }
+            sites.reverse();
+            Ok(())
+        })
     }
 
     /// The two change places first, so that a call which is abandoned in silence sends the next to the other.
