@@ -217,10 +217,10 @@ impl World {
             return self.fail_attempt(call, None, self.hosts[host].is_powerless);
         };
         // No caller can know which recoveries this machine has heard of.
-        if let (Request::Issue(request), Some(machine)) = (&mut request, self.hosts[host].running_machine())
-            && machine.moves().refuges.of(&request.slave).is_some()
+        if let (Request::Issue(request), Some(moves)) = (&mut request, self.hosts[host].known_moves())
+            && moves.refuges.of(&request.slave).is_some()
         {
-            request.slave_node = machine.moves().home(&request.slave).unwrap_or(request.slave_node);
+            request.slave_node = moves.home(&request.slave).unwrap_or(request.slave_node);
         }
         let (collects, caller) = (matches!(request, Request::Collect(_)), request.caller());
         let read = match request {

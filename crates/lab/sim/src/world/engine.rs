@@ -1,10 +1,11 @@
 //! The part of a turn that touches nothing but one machine, and so may run on any thread.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cpu_time::ThreadTime;
 use keybraid_core::wire::Incarnation;
-use keybraid_core::{Action, Event, Machine, Micros, NodeId, Now};
+use keybraid_core::{Action, Event, Machine, Micros, Moves, NodeId, Now};
 
 use super::TurnCost;
 use super::turns::{action_nanos, event_nanos};
@@ -29,6 +30,8 @@ pub(super) struct Taken {
     pub wake_at: Micros,
     pub is_alone: bool,
     pub incarnation: Option<Incarnation>,
+    /// If the turn has changed them.
+    pub moves: Option<Arc<Moves>>,
 }
 
 impl Turn {
@@ -36,6 +39,7 @@ impl Turn {
         let Self { mut machine, node, events, clock, cost, measures_cpu } = self;
         let began = (measures_cpu || cost == TurnCost::Timed).then(ThreadTime::now);
         let (mut counted, mut actions) = (0, Vec::new());
+        let old_moves = machine.moves().clone();
         for event in events {
             counted += event_nanos(node, &event);
             machine.handle(clock, event);
@@ -48,6 +52,7 @@ impl Turn {
             TurnCost::Timed => cpu.as_nanos() as u64,
         };
         let (wake_at, is_alone, incarnation) = (machine.wake_at(), machine.is_alone(), machine.incarnation());
-        Taken { machine, actions, nanos, cpu, wake_at, is_alone, incarnation }
+        let moves = Some(machine.moves()).filter(|it| !Arc::ptr_eq(it, &old_moves)).cloned();
+        Taken { machine, actions, nanos, cpu, wake_at, is_alone, incarnation, moves }
     }
 }

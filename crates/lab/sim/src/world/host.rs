@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use keybraid_core::wire::{Incarnation, MachineMessage, Packet, RecorderMessage};
 use keybraid_core::{
     Action, AuditEntry, Batch, Config, Event as MachineEvent, Input, MILLISECOND, Machine, MachineId, Micros,
-    NodeId, Now, Output, RecordKey, Role, Secret,
+    Moves, NodeId, Now, Output, RecordKey, Role, Secret,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -68,6 +69,8 @@ pub(super) struct Host {
 struct Running {
     /// `None` during a turn.
     machine: Option<Box<Machine>>,
+    /// As of its last turn whose time has come.
+    moves: Arc<Moves>,
     incarnation: Option<Incarnation>,
     is_alone: bool,
     /// As of the last map that it has read, which a pause holds up.
@@ -151,6 +154,10 @@ impl Host {
             runs: 0,
             running: None,
         }
+    }
+
+    pub fn known_moves(&self) -> Option<&Moves> {
+        self.running.as_ref().map(|running| &*running.moves)
     }
 
     pub fn running_machine(&self) -> Option<&Machine> {
@@ -246,6 +253,7 @@ impl World {
             Ok(machine) => {
                 let (started, wake_at, backlog) = (self.now, self.now, Vec::new());
                 host.running = Some(Running {
+                    moves: machine.moves().clone(),
                     machine: Some(Box::new(machine)),
                     incarnation: None,
                     is_alone: false,
@@ -529,12 +537,13 @@ impl World {
 
     /// The part of a turn that touches the rest of the world.
     pub(super) fn finish_turn(&mut self, id: HostId, taken: Taken) {
-        let Taken { machine, mut actions, nanos, cpu, wake_at, is_alone, incarnation } = taken;
+        let Taken { machine, mut actions, nanos, cpu, wake_at, is_alone, incarnation, moves } = taken;
         let host = &mut self.hosts[id];
         let process = Process { node: host.machine.node, host: id, run: host.runs };
         let running = host.running.as_mut().expect("it has just been polled");
         (running.machine, host.cpu_used) = (Some(machine), host.cpu_used + cpu);
         running.turns.charge(self.now, nanos);
+        moves.into_iter().for_each(|moves| running.moves = moves);
         if let Some(at) = running.turns.end(self.now, &mut actions) {
             self.agenda.add(at, Event::TurnEnds(process));
         }
