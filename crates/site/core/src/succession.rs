@@ -71,12 +71,17 @@ impl Recovery {
 }
 
 impl Recorders {
-    fn successors(&self, keeping: Keeping, is_disk_behind: bool) -> Self {
+    fn successors(&self, keeping: Keeping, is_disk_behind: bool, witnesses: &[Witness]) -> Self {
         let Keeping { recorder, position, is_whole, .. } = keeping;
+        let is_running = |it: Member| witnesses.contains(&Witness { machine: it.machine, run: Some(it.run) });
+        let may_have_forgotten = !self.former.is_empty() || self.member.is_some_and(|it| !is_running(it));
         let memos = match self.memos {
             _ if keeping.has_outlived_memos => Memos::Ended,
+            Memos::Ended if keeping.lacks_mask && is_disk_behind => Memos::Needed,
             Memos::Ended if keeping.lacks_mask => Memos::Spare,
             Memos::Spare if is_disk_behind => Memos::Needed,
+            Memos::EndedWithKeepersNeeded if keeping.lacks_mask => Memos::Needed,
+            Memos::Ended if is_disk_behind && may_have_forgotten => Memos::EndedWithKeepersNeeded,
             same => same,
         };
         let former = self.former.iter().copied().chain(self.member.map(|it| (it.machine, position)));
@@ -119,11 +124,11 @@ impl View {
         let has_three = draft.follower.and(draft.keeping.recorder).is_some();
         assert!(!has_three || draft.keeping.guard.is_some(), "only a guarded view has three members");
         let recorders = match draft.aim {
-            Aim::Renew { .. } => self.recorders.successors(draft.keeping, false),
+            Aim::Renew { .. } => self.recorders.successors(draft.keeping, false, &draft.witnesses),
             Aim::Lead { disk, .. } => {
                 let position = Position { incarnation: Incarnation { nonce: 0, ..name }, commits: 0 };
                 let keeping = Keeping { position, is_whole: false, ..draft.keeping };
-                self.recorders.successors(keeping, disk.position < self.base)
+                self.recorders.successors(keeping, disk.position < self.base, &draft.witnesses)
             }
         };
         let Draft { leader, follower, machines, witnesses, .. } = draft;

@@ -49,7 +49,7 @@ fn a_key_and_its_token_outlive_the_node_and_its_recorder_from_the_moment_of_the_
 #[test]
 fn it_is_not_denied_while_its_keepers_are_down_even_if_they_are_no_longer_neighbours() {
     for is_unlinked in [false, true] {
-        let (mut net, pair) = (settled(), within_a());
+        let (mut net, pair) = (settled(), with_token(within_a()));
         let keys = net.ask(&pair).unwrap();
         for &node in EVERY_NODE.iter().filter(|_| is_unlinked) {
             net.world().reconfigure(node, |config| {
@@ -63,7 +63,9 @@ fn it_is_not_denied_while_its_keepers_are_down_even_if_they_are_no_longer_neighb
         net.restart(&[A, recorder], DiskFate::Empty);
         net.wait(10 * SECOND);
         assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
         down.into_iter().for_each(|fault| net.end(fault));
+        assert_eq!(retry(&mut net, &pair).keys, keys.keys);
         collect_undenied(&mut net, &pair, &keys);
     }
 }

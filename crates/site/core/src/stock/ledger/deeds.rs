@@ -13,7 +13,6 @@ use super::wraps::Unwrapped;
 use super::{Ending, HeldKey, Ledger, Promise, State, StoredKey};
 use crate::env::Env;
 use crate::journal::Record;
-use crate::view::register::Memos;
 use crate::wire::{Deed, Deposit, Facts, Issued, Place, StockId, Wrap};
 use crate::{IssueRequest, KeyId, encoding};
 
@@ -279,7 +278,7 @@ impl Ledger {
             if let Some(key) = unwrapped {
                 // The keeper of the one pad could have made all of it up, and a token can be guessed. So it is believed
                 // only while this node may have made such a deed.
-                if env.tenure.memos() == Memos::Ended
+                if !env.tenure.memos().may_exist()
                     && env.config.own_mask.is_some()
                     && facts.wrap.as_ref().is_some_and(|wrap| wrap.mask.is_none() && wrap.pads.len() == 1)
                 {

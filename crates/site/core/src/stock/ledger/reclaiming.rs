@@ -80,13 +80,13 @@ impl Reclaiming {
     /// What a call must wait for before its token, which nothing here has, is taken for new.
     pub fn obstacle(&mut self, env: &mut Env, request: &IssueRequest) -> Option<WaitingFor> {
         let memos = env.tenure.memos();
-        if self.keepers.is_empty() && memos == Memos::Ended {
+        if self.keepers.is_empty() && !memos.may_exist() {
             return None;
         }
         let former = env.config.moves.of(&request.slave).into_iter().flat_map(|it| it.former_homes());
         let mut nodes = BTreeSet::from_iter(former.chain([request.slave_node]));
         let has_lived_here = nodes.remove(&env.me());
-        nodes.retain(|_| memos != Memos::Ended);
+        nodes.retain(|_| memos.may_exist());
         nodes.extend(self.keepers.iter().filter(|_| has_lived_here));
         let patience = if self.is_heir { HEIRS_PATIENCE } else { PATIENCE };
         let mut obstacle = None;
@@ -95,7 +95,7 @@ impl Reclaiming {
             let is_known = || self.halves.values().any(|half| half.call() == request.call());
             if node == request.slave_node {
                 obstacle = Some(WaitingFor::Peer);
-            } else if memos == Memos::Needed || !env.reached(silent_since + patience) || is_known() {
+            } else if matches!(memos, Memos::Needed | Memos::EndedWithKeepersNeeded) || !env.reached(silent_since + patience) || is_known() {
                 obstacle = obstacle.or(Some(WaitingFor::Recovery));
             }
         }
@@ -118,7 +118,7 @@ impl Reclaiming {
 
     /// Returns the deed, unless it is none of this node's business or lacks its other half.
     fn complete(&mut self, env: &Env, from: NodeId, Deposit { of, deed }: &Deposit) -> Option<Deed> {
-        let (mut deed, has_memos) = (Deed::decode(deed)?, env.tenure.memos() != Memos::Ended);
+        let (mut deed, has_memos) = (Deed::decode(deed)?, env.tenure.memos().may_exist());
         let is_its_own = match &deed.facts.wrap {
             Some(wrap) => wrap.pads.iter().any(|(stock, _)| stock.destination == from),
             None => has_memos && of.0.destination == from && deed.facts.issued.as_ref()?.is_memo(),

@@ -63,6 +63,14 @@ pub enum Memos {
     Spare,
     /// It has led from a disk that is known to be old or empty.
     Needed,
+    /// There are none. But it has led from such a disk when its recorder had restarted too, perhaps from another.
+    EndedWithKeepersNeeded,
+}
+
+impl Memos {
+    pub fn may_exist(self) -> bool {
+        matches!(self, Self::Spare | Self::Needed)
+    }
 }
 
 impl Recorders {
