@@ -155,7 +155,7 @@ impl Ledger {
             let sources_turn_ends = self.sweeps.revoked_at.max(env.started_at) + SOURCES_TURN;
             let may_be_behind = self.may_be_behind(env, stock);
             let (begun_at, account) = (self.sweeps.begun_at, self.account(stock));
-            let mut rest = account.entries.range((place.after, Unbounded));
+            let mut rest = account.entries.range_mut((place.after, Unbounded));
             while seen < SEEN_PER_STEP
                 && ended + due.len() < ENDED_PER_STEP
                 && let Some((&untagged, held)) = rest.next()
@@ -164,7 +164,7 @@ impl Ledger {
                 let is_left_to_source = may_be_behind && held.stored.dropped.is_some();
                 let expiry = match held.stored.is_revoked(env) && !is_left_to_source {
                     _ if held.is_pad => Micros::MAX,
-                    true if is_waiting_here(env, stock, held) => sources_turn_ends,
+                    true if is_waiting_here(env, stock, held) => *held.sources_turn_ends.get_or_insert(sources_turn_ends),
                     true => 0,
                     false if held.stored.dropped.is_some() && env.is_retired(stock.source) => 0,
                     false => account.terms.expiry(held),

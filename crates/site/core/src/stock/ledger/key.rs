@@ -199,6 +199,8 @@ pub(crate) struct HeldKey {
     pub(super) has_own_record: bool,
     /// At its source: some key is [wrapped](super::wraps) under it.
     pub is_pad: bool,
+    /// At its destination, once it is revoked. Later revocations do not put that off.
+    pub(super) sources_turn_ends: Option<Micros>,
     /// The number of the first [deposit](crate::stock::deposits) that its latest session has sent to be kept beside it.
     pub deposit: u64,
 }
@@ -206,7 +208,7 @@ pub(crate) struct HeldKey {
 impl HeldKey {
     pub(super) fn new(now: Micros, stored: StoredKey, state: State, has_own_record: bool) -> Self {
         let may_be_issued_later = stored.issued.is_none();
-        Self { may_be_issued_later, stored, state, since: now, has_own_record, is_pad: false, deposit: 0 }
+        Self { may_be_issued_later, stored, state, since: now, has_own_record, is_pad: false, sources_turn_ends: None, deposit: 0 }
     }
 
     /// For the source. An earlier run may have issued any key that it stored.
