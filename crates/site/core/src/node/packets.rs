@@ -20,7 +20,6 @@ impl Node {
             }
             Ok(Packet::Sealed(envelope)) if let Some(stock) = stock_of(envelope.channel) => {
                 self.service.news.from_peers = true;
-                self.service.news.of_this_node |= stocks.awaits_keepers();
                 stocks.on_envelope(env, carrier, stock, envelope, bytes)
             }
             Ok(Packet::Hello(hello)) if let Some(stock) = stock_of(hello.channel) => {

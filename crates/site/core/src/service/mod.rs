@@ -105,7 +105,7 @@ impl Service {
                     if env.tenure.has_standby() && request.slave_node == env.me() {
                         self.covered.push_back((served.hold(()), order.clone(), ids.clone()));
                     }
-                    self.queues.join(&order, env.tenure.lacks_second());
+                    self.queues.join(&order, env.tenure.lacks_second() || request.slave_node == env.me());
                     let reply = Reply { ids, served, to: Caller::Master(Backing::of(env, order)) };
                     self.look(env, stocks, Call::new(id, deadline, Stage::Reply(reply)));
                 }
@@ -171,7 +171,7 @@ impl Service {
         {
             if !env.tenure.has_standby()
                 && stocks.on_cover_lost(env, &order.request, &ids)
-                && [WaitingFor::Commit, WaitingFor::Witnesses]
+                && [WaitingFor::Commit, WaitingFor::Witnesses, WaitingFor::Answer]
                     .iter()
                     .any(|what| self.table.remove(*what, |call| call.id == order.id).is_some())
             {

@@ -1,4 +1,4 @@
-//! Keeps a pair's replies in order while one waits for a destination. Other replies all wait for the same things.
+//! Keeps a pair's replies in order while one waits for a destination or a keeper. Other replies all wait for the same things.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,10 +13,10 @@ pub(super) struct Queues {
 
 impl Queues {
     /// The order has just been filled.
-    pub fn join(&mut self, Order { id, request, .. }: &Order, awaits_destination: bool) {
+    pub fn join(&mut self, Order { id, request, .. }: &Order, awaits_peer: bool) {
         self.leave(*id);
         let pair = || [request.master.clone(), request.slave.clone()];
-        if awaits_destination || !self.pairs.is_empty() && self.by_pair.contains_key(&pair()) {
+        if awaits_peer || !self.pairs.is_empty() && self.by_pair.contains_key(&pair()) {
             self.by_pair.entry(pair()).or_default().push_back(*id);
             self.pairs.insert(*id, pair());
         }

@@ -66,14 +66,11 @@ impl Reply {
             }
         };
         let is_deposited = !matches!(self.to, Caller::Master(Backing::Stored(_)))
-            || stocks.are_deposited_in_turn(env, &self.ids, deadline);
+            || stocks.are_deposited(env, &self.ids);
         if !is_backed && !planted::has(Bug::ReplyUnconfirmed) {
             return self.wait_for_second(env, stocks);
         }
-        if !is_deposited {
-            return Step::Wait(WaitingFor::Commit, Stage::Reply(self));
-        }
-        if is_behind {
+        if (is_behind || !is_deposited) && env.journal.is_done(&self.served) {
             return Step::Wait(WaitingFor::Answer, Stage::Reply(self));
         }
         let mut served = match env.journal.release(self.served) {

@@ -4,14 +4,12 @@
 //! A reply waits for one keeper. Each session makes all its deposits again, since either end may have lost its disk.
 //! The [`Ledger`] reclaims them.
 
-use std::collections::BTreeMap;
-
 use super::Stocks;
 use super::ledger::Ledger;
 use super::shared::Shared;
 use crate::env::Env;
 use crate::wire::{DepositMessage, StockId};
-use crate::{AppName, KeyId, MILLISECOND, Micros};
+use crate::{KeyId, MILLISECOND, Micros};
 
 const SEEN_PER_STEP: usize = 1024;
 const BYTES_PER_STEP: usize = 8 << 10;
@@ -100,22 +98,7 @@ impl Depositor {
     }
 }
 
-/// The replies that wait for deposits, by pair and first key, each with its deadline.
-pub(super) type Undeposited = BTreeMap<((AppName, AppName), KeyId), Micros>;
-
 impl Stocks {
-    /// As [`are_deposited`](Self::are_deposited), for new keys. They overtake none of their pair's that have slower keepers.
-    pub fn are_deposited_in_turn(&mut self, env: &mut Env, ids: &[KeyId], deadline: Micros) -> bool {
-        let first = ids.first().and_then(|id| self.common.ledger.get(StockId::holding(*id, env.me())?, *id));
-        let Some(issued) = first.and_then(|held| held.stored.issued.as_ref()) else { return true };
-        let own = (issued.pair(), issued.id);
-        let mut earlier = self.undeposited.range((issued.pair(), KeyId::default())..own.clone());
-        let is_next = earlier.all(|(_, deadline)| env.reached(*deadline));
-        let is_ready = self.are_deposited(env, ids) && is_next;
-        _ = if is_ready { self.undeposited.remove(&own) } else { self.undeposited.insert(own, deadline) };
-        is_ready
-    }
-
     /// Whether each of these keys that needs a deposit has one. Any that are lacking are made.
     pub fn are_deposited(&mut self, env: &mut Env, ids: &[KeyId]) -> bool {
         let mut is_each = true;

@@ -64,7 +64,6 @@ pub(crate) struct Stocks {
     one_copy_since: one_copy::OneCopySince,
     bad_paths: bad_paths::BadPaths,
     passes: Option<wrapping::Passes>,
-    undeposited: deposits::Undeposited,
 }
 
 impl Stocks {
@@ -80,7 +79,6 @@ impl Stocks {
             bad_paths: Default::default(),
             one_copy_since,
             passes: None,
-            undeposited: Default::default(),
         }
     }
 
@@ -122,10 +120,6 @@ impl Stocks {
 
     pub fn bytes(&self, stock: StockId) -> u64 {
         self.table.get(stock).map_or(0, |end| end.bytes())
-    }
-
-    pub fn awaits_keepers(&self) -> bool {
-        !self.undeposited.is_empty()
     }
 
     pub fn has_any(&self) -> bool {
@@ -374,7 +368,6 @@ impl Stocks {
         self.table.each(|end| end.tick(env, &self.common.ledger));
         self.review_copies(env);
         self.bad_paths.tick(env);
-        self.undeposited.retain(|_, deadline| env.now < *deadline);
     }
 
     pub fn expire(&mut self, env: &mut Env) {

@@ -110,3 +110,19 @@ fn a_key_with_one_pad_and_no_mask_keeps_its_token() {
         collect_undenied(&mut net, &pair, &keys);
     }
 }
+
+/// The slave has moved between the two calls.
+#[test]
+fn no_later_call_of_the_pair_overtakes_one_that_waits_for_its_keepers() {
+    let (mut net, pairs) = (settled(), [within_a(), Pair::a_to_b()]);
+    net.rekey_for(SECOND, &Pair::new(1, A, B));
+    _ = KEEPERS.map(|node| net.begin(Fault::SlowDisk { node, sync_time: 40 * MILLISECOND }));
+    let calls = pairs.each_ref().map(|pair| {
+        net.wait(5 * MILLISECOND);
+        net.begin_asking(pair)
+    });
+    net.wait(25 * MILLISECOND);
+    assert!(calls.iter().all(|call| !net.answers.contains_key(call)));
+    let [first, second] = [0, 1].map(|nth| net.finish_asking(&pairs[nth], calls[nth]).unwrap().unwrap());
+    assert!(first.keys[0].0 < second.keys[0].0);
+}
