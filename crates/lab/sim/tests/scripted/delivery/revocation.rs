@@ -339,3 +339,16 @@ fn a_key_that_its_slave_was_sent_is_not_recorded_as_expired_after_a_restart() {
         assert_eq!(expired_at(&mut net, A), 0);
     }
 }
+
+#[test]
+fn a_stream_of_revocations_does_not_put_off_an_erasure_whose_source_is_down() {
+    let mut net = Net::warm();
+    let keys = net.ask(&Pair::a_to_b()).unwrap();
+    net.wait(3 * SECOND);
+    net.kill(A, DiskFate::Kept);
+    for count in 1..=50 {
+        revoke(&mut net, &[B], [count, 0]);
+        net.wait(99 * MILLISECOND);
+    }
+    assert!(!net.disk_holds(B, keys.keys[0].1.expose()));
+}
