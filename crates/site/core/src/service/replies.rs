@@ -65,8 +65,8 @@ impl Reply {
                 env.tenure.fate(&env.journal, *ticket) == Fate::Stored
             }
         };
-        let is_deposited = !matches!(self.to, Caller::Master(Backing::Stored(_)))
-            || stocks.are_deposited(env, &self.ids);
+        let is_deposited =
+            !matches!(self.to, Caller::Master(Backing::Stored(_))) || stocks.are_deposited(env, &self.ids);
         if !is_backed && !planted::has(Bug::ReplyUnconfirmed) {
             return self.wait_for_second(env, stocks);
         }

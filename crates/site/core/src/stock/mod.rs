@@ -73,13 +73,7 @@ impl Stocks {
         let (estates, salvage) = Default::default();
         let (keepers, regulars) = Default::default();
         let common = Common { ledger, serials, seeker, estates, salvage, keepers, regulars, events };
-        Self {
-            table,
-            common,
-            bad_paths: Default::default(),
-            one_copy_since,
-            passes: None,
-        }
+        Self { table, common, bad_paths: Default::default(), one_copy_since, passes: None }
     }
 
     /// Returns `None` if the record is damaged.

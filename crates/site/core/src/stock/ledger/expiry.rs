@@ -164,7 +164,9 @@ impl Ledger {
                 let is_left_to_source = may_be_behind && held.stored.dropped.is_some();
                 let expiry = match held.stored.is_revoked(env) && !is_left_to_source {
                     _ if held.is_pad => Micros::MAX,
-                    true if is_waiting_here(env, stock, held) => *held.sources_turn_ends.get_or_insert(sources_turn_ends),
+                    true if is_waiting_here(env, stock, held) => {
+                        *held.sources_turn_ends.get_or_insert(sources_turn_ends)
+                    }
                     true => 0,
                     false if held.stored.dropped.is_some() && env.is_retired(stock.source) => 0,
                     false => account.terms.expiry(held),

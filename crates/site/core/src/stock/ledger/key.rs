@@ -208,7 +208,16 @@ pub(crate) struct HeldKey {
 impl HeldKey {
     pub(super) fn new(now: Micros, stored: StoredKey, state: State, has_own_record: bool) -> Self {
         let may_be_issued_later = stored.issued.is_none();
-        Self { may_be_issued_later, stored, state, since: now, has_own_record, is_pad: false, sources_turn_ends: None, deposit: 0 }
+        Self {
+            may_be_issued_later,
+            stored,
+            state,
+            since: now,
+            has_own_record,
+            is_pad: false,
+            sources_turn_ends: None,
+            deposit: 0,
+        }
     }
 
     /// For the source. An earlier run may have issued any key that it stored.

@@ -95,7 +95,10 @@ impl Reclaiming {
             let is_known = || self.halves.values().any(|half| half.call() == request.call());
             if node == request.slave_node {
                 obstacle = Some(WaitingFor::Peer);
-            } else if matches!(memos, Memos::Needed | Memos::EndedWithKeepersNeeded) || !env.reached(silent_since + patience) || is_known() {
+            } else if matches!(memos, Memos::Needed | Memos::EndedWithKeepersNeeded)
+                || !env.reached(silent_since + patience)
+                || is_known()
+            {
                 obstacle = obstacle.or(Some(WaitingFor::Recovery));
             }
         }
