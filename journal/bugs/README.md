@@ -209,6 +209,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A61](A61.md): an edition from release 0.2.0 holds up no start
 - [A190](A190.md): a revoked application is served across a cut that has healed
 - [A192](A192.md): `pull --force` undoes a revocation of which nodes have only the head
+- [A260](A260.md): a stream of revocations put off an erasure for as long as it lasted
 
 ## Wrong answers
 
@@ -310,6 +311,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W111](W111.md): a move took its ceiling from a machine that its copy had outdone
 - [W180](W180.md): `tunnel --check` passed files that could never work
 - [W210](W210.md): a far stock in a shortage said `warming_up`
+- [W250](W250.md): a moved pair's call overtook one that waited for its keepers
 - [W270](W270.md): an idle site with a standby said `catching_up` for any wait that ran out
 
 ## Limits of the design
