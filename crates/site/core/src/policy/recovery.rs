@@ -11,6 +11,8 @@ const RECOVERED_S: f32 = 1.5;
 /// It is short once it has carried this fraction of its inflow for that long in all.
 const SHORT_AT: f64 = 0.9;
 const SHORT_AFTER: Micros = SECOND;
+/// In a shortage, traffic can leave a link with half of its inflow for a moment, but not with this fraction.
+const IDLE_AT: f64 = 0.3;
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -21,6 +23,10 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
+    pub fn is_idle(&self, now: Micros) -> bool {
+        self.outflow.total(now) < IDLE_AT * self.inflow.total(now)
+    }
+
     /// Returns whether the link is recovering. `open_s` is what normal stocks may draw on.
     pub fn review(&mut self, now: Micros, passed: Micros, open_s: f32, expects_key: bool) -> bool {
         if open_s >= RECOVERED_S {
