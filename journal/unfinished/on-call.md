@@ -2,7 +2,6 @@
 
 There is no patch. [The decision page](../decisions/history.md) has what is built and measured.
 
-- **A dashboard that opens city by city.** It asks every machine each second, and for its history every 5 s. Take cities from `Topology::areas`, give each trunk relay to the nearest, and keep a `Watcher` for each.
 - **The caller's certificate in a key's entries.** A few bytes of its fingerprint go in `IssueRequest`, `CollectRequest` and `AuditEntry`, with a new variant of `Stored`. The engine cannot add it, since the core copies commits to the standby.
 - **Not measured:** a report on a month of Tidewater, the history's cost to the reply path and to an idle relay, and forecasts with bursty links, critical pairs or full reserves.
 - **Not tested:** an hour's turn in a real process, and a followed export of several pages. The cursor and the sheets are not fuzzed.

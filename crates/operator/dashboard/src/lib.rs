@@ -4,6 +4,7 @@
 
 mod access;
 mod advice;
+mod cities;
 mod forecast;
 mod overview;
 mod readings;

@@ -9,6 +9,7 @@ use keybraid_core::{AlarmKind, AlarmSubject, FullQuota, NodeId, Refusal, Role};
 use serde::Serialize;
 
 use crate::advice::{self, Trouble};
+use crate::cities::Cities;
 use crate::readings::{Readings, Span, kbps};
 use crate::routes::{self, Route};
 use crate::{Forecast, GoingWithout, LinkView, Source, supply};
@@ -77,6 +78,8 @@ pub enum NodeState {
     CatchingUp,
     Unreachable,
     Retired,
+    /// It is in a city that is not being watched.
+    Elsewhere,
 }
 
 impl NodeState {
@@ -90,6 +93,8 @@ impl NodeState {
 pub struct NodeView {
     pub name: String,
     pub at_km: [f64; 2],
+    /// The node that its city is named by.
+    pub city: NodeId,
     pub state: NodeState,
     /// How many are enrolled there, if that is known.
     pub applications: Option<usize>,
@@ -134,6 +139,7 @@ impl Overview {
     /// `by_node` has an entry for each node of the map, with its first machine's readings and its second's.
     pub(crate) fn new(
         map: &NetworkMap,
+        cities: &Cities,
         source: &impl Source,
         by_node: &[[Readings; 2]],
         earlier: Option<&Self>,
@@ -176,13 +182,14 @@ impl Overview {
             }))
         };
         let mut links: Vec<_> = map.links.iter().map(link).collect::<Result<_>>()?;
+        links.retain(|link| link.ids.iter().any(|end| cities.is_watched(*end)));
         let mut enrolled = HashMap::<&str, usize>::new();
         applications.into_iter().flatten().for_each(|app| *enrolled.entry(&app.node).or_default() += 1);
-        let node = |(node, readings): (&MapNode, _)| NodeView {
+        let node = |((node, readings), id): ((&MapNode, _), u16)| NodeView {
             applications: applications.map(|_| enrolled.get(&*node.name).copied().unwrap_or(0)),
-            ..NodeView::new(node, readings)
+            ..NodeView::new(node, NodeId(id), cities, readings)
         };
-        let mut nodes: Vec<_> = map.nodes.iter().zip(by_node).map(node).collect();
+        let mut nodes: Vec<_> = map.nodes.iter().zip(by_node).zip(0..).map(node).collect();
         for link in readings.iter().filter_map(Readings::latest).flat_map(|report| &report.status.links) {
             nodes.get_mut(link.peer.index()).into_iter().for_each(|peer| peer.is_heard |= link.usable);
         }
@@ -247,8 +254,8 @@ impl NodeView {
         self.state == NodeState::Unreachable && self.is_heard
     }
 
-    fn new(node: &MapNode, both: &[Readings; 2]) -> Self {
-        let (readings, is_paired) = (foremost(both), node.standby.is_some() && !node.retired);
+    fn new(node: &MapNode, id: NodeId, cities: &Cities, both: &[Readings; 2]) -> Self {
+        let (readings, is_paired) = (foremost(both), node.standby.is_some() && !node.retired && cities.is_watched(id));
         let machine = |(side, readings): (_, &Readings)| MachineView {
             name: node.machine_name(side),
             role: readings.latest().map(|report| report.status.machine.role),
@@ -266,7 +273,9 @@ impl NodeView {
         Self {
             name: node.name.clone(),
             at_km: node.at_km,
+            city: cities.of(id),
             state: match status {
+                _ if !cities.is_watched(id) => NodeState::Elsewhere,
                 _ if node.retired => NodeState::Retired,
                 None => NodeState::Unreachable,
                 Some(status) if !status.ready => NodeState::CatchingUp,

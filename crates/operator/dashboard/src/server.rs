@@ -1,21 +1,26 @@
 //! The page and the JSON behind it.
 
+use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
-use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::extract::{DefaultBodyLimit, FromRequestParts, Query, State};
+use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use keybraid_config::Application;
+use keybraid_core::NodeId;
 use keybraid_model::LinkFault;
 use serde::{Deserialize, Serialize};
 
 use crate::routes::{RouteFilter, Routes};
 use crate::timeline::Timeline;
+use crate::watcher::CHARTED;
 use crate::{Overview, Source, Totals, Watcher, access};
 
 const MAX_BODY_BYTES: usize = 4096;
@@ -31,7 +36,7 @@ const PAGE: &str = include_str!("../web/index.html");
 const ASSETS: &[(&str, &str, &str)] = assets! {
     "text/css": "style.css";
     "image/svg+xml": "icon.svg";
-    "text/javascript": "api.js", "causes.js", "charts.js", "dom.js", "forecasts.js", "format.js", "header.js",
+    "text/javascript": "api.js", "causes.js", "charts.js", "cities.js", "dom.js", "forecasts.js", "format.js", "header.js",
         "main.js", "map.js", "search.js", "selection.js", "timeline.js", "troubles.js";
 };
 
@@ -76,7 +81,7 @@ impl Dashboard {
             .route("/api/applications", get(applications::<S>))
             .route("/api/fault", post(fault::<S>))
             .route_layer(from_fn_with_state(self.token, access::require_token))
-            .with_state(Arc::new(Watcher::new(source)))
+            .with_state(Arc::new(Watchers { whole: Watcher::new(source), by_city: Mutex::default() }))
             .route("/", get(axum::response::Html(PAGE)));
         for &(path, kind, text) in ASSETS {
             router = router.route(path, get(([(header::CONTENT_TYPE, kind)], text)));
@@ -89,15 +94,40 @@ impl Dashboard {
 
 type Reply<T> = Result<T, (StatusCode, String)>;
 
+struct Watchers<S> {
+    whole: Watcher<S>,
+    /// Each with the time when it was last looked at.
+    by_city: Mutex<HashMap<NodeId, (Instant, City<S>)>>,
+}
+
+/// The watcher of the city that holds the node whose number is in a header, or else the first node.
+struct City<S>(Arc<Watcher<S>>);
+
+impl<S: Source> FromRequestParts<Arc<Watchers<S>>> for City<S> {
+    type Rejection = (StatusCode, String);
+
+    async fn from_request_parts(request: &mut Parts, watchers: &Arc<Watchers<S>>) -> Reply<Self> {
+        let number = request.headers.get("keybraid-city").map_or(Some(0), |it| it.to_str().ok()?.parse().ok());
+        let node = NodeId(number.ok_or((StatusCode::BAD_REQUEST, "a city is a node's number".into()))?);
+        let mut by_city = watchers.by_city.lock().expect("no holder panics");
+        by_city.retain(|_, (seen, _)| seen.elapsed() < CHARTED);
+        let (seen, Self(watcher)) = by_city.entry(node).or_insert_with(|| {
+            (Instant::now(), Self(Watcher::around(watchers.whole.source.clone(), Some(node)).into()))
+        });
+        *seen = Instant::now();
+        Ok(Self(watcher.clone()))
+    }
+}
+
 fn failed(error: anyhow::Error) -> (StatusCode, String) {
     (StatusCode::BAD_GATEWAY, format!("{error:#}"))
 }
 
-async fn overview<S: Source>(State(watcher): State<Arc<Watcher<S>>>) -> Reply<Json<Arc<Overview>>> {
+async fn overview<S: Source>(City(watcher): City<S>) -> Reply<Json<Arc<Overview>>> {
     watcher.overview().await.map(Json).map_err(failed)
 }
 
-async fn samples<S: Source>(State(watcher): State<Arc<Watcher<S>>>) -> Json<Vec<(u128, Totals)>> {
+async fn samples<S: Source>(City(watcher): City<S>) -> Json<Vec<(u128, Totals)>> {
     Json(watcher.samples().await)
 }
 
@@ -109,7 +139,7 @@ struct Past {
 }
 
 async fn timeline<S: Source>(
-    State(watcher): State<Arc<Watcher<S>>>,
+    City(watcher): City<S>,
     Query(past): Query<Past>,
 ) -> Reply<Response> {
     let report = watcher.report(past.hours).await.map_err(failed)?;
@@ -117,7 +147,7 @@ async fn timeline<S: Source>(
 }
 
 async fn routes<S: Source>(
-    State(watcher): State<Arc<Watcher<S>>>,
+    City(watcher): City<S>,
     Query(filter): Query<RouteFilter>,
 ) -> Reply<Json<Routes>> {
     let overview = watcher.overview().await.map_err(failed)?;
@@ -140,11 +170,11 @@ struct Found {
 
 /// Null if the applications are not known.
 async fn applications<S: Source>(
-    State(watcher): State<Arc<Watcher<S>>>,
+    State(watchers): State<Arc<Watchers<S>>>,
     Query(search): Query<Search>,
 ) -> Json<Option<Found>> {
     let part = search.name.to_lowercase();
-    Json(watcher.source.applications().map(|all| {
+    Json(watchers.whole.source.applications().map(|all| {
         let mut found: Vec<_> = all.iter().filter(|app| app.name.to_lowercase().contains(&part)).collect();
         found.sort_by_key(|app| app.name.len());
         Found { count: found.len(), first: found.into_iter().take(MAX_FOUND).cloned().collect() }
@@ -159,8 +189,8 @@ struct FaultRequest {
 }
 
 async fn fault<S: Source>(
-    State(watcher): State<Arc<Watcher<S>>>,
+    State(watchers): State<Arc<Watchers<S>>>,
     Json(request): Json<FaultRequest>,
 ) -> Reply<Json<bool>> {
-    watcher.set_fault(&request.ends, request.fault).await.map(Json).map_err(failed)
+    watchers.whole.set_fault(&request.ends, request.fault).await.map(Json).map_err(failed)
 }

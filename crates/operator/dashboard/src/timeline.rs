@@ -11,13 +11,13 @@ use serde::Serialize;
 const MACHINES_AT_ONCE: usize = 256;
 const MAX_ROWS: usize = 200;
 
-/// Asks every machine of the map.
 pub async fn gather<F: Future<Output = Result<Answer>>>(
     map: &NetworkMap,
+    machines: impl IntoIterator<Item = MachineId>,
     period: Span,
     ask: impl Fn(MachineId) -> F,
 ) -> Report {
-    let calls = Vec::from_iter(map.machines().map(|id| {
+    let calls = Vec::from_iter(machines.into_iter().map(|id| {
         let (site, machine, answer) =
             (map.nodes[id.node.index()].name.as_str().into(), map.machine_name(id).into(), ask(id));
         async move { Asked { site, machine, answer: answer.await.map_err(|cause| format!("{cause:#}")) } }

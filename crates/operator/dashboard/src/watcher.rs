@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow};
 use futures_util::future::join_all;
-use keybraid_config::{MapNode, NetworkMap};
+use keybraid_config::NetworkMap;
 use keybraid_core::{MachineId, NodeId, Side};
 use keybraid_history::{HOUR, Millis, Span};
 use keybraid_model::LinkFault;
@@ -14,6 +14,7 @@ use keybraid_report::Report;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::cities::Cities;
 use crate::readings::Readings;
 use crate::{Overview, Source, Totals, gather};
 
@@ -23,12 +24,14 @@ const MIN_INTERVAL: Duration = Duration::from_millis(800);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 /// As much as the page's charts show.
-const CHARTED: Duration = Duration::from_secs(120);
+pub(crate) const CHARTED: Duration = Duration::from_secs(120);
 /// Each machine adds up every hour that is asked for, so it is as long again for each 50.
 const MIN_HISTORY_INTERVAL: Duration = Duration::from_secs(4);
 
 pub struct Watcher<S> {
-    pub(crate) source: S,
+    pub(crate) source: Arc<S>,
+    /// A node of the one city that it asks, unless it asks them all.
+    around: Option<NodeId>,
     state: Mutex<State>,
     setting_fault: Mutex<()>,
     /// With the number of hours that it covers.
@@ -44,7 +47,18 @@ struct State {
 
 impl<S: Source> Watcher<S> {
     pub fn new(source: S) -> Self {
-        Self { source, state: Mutex::default(), setting_fault: Mutex::default(), report: Mutex::default() }
+        Self::around(source.into(), None)
+    }
+
+    pub(crate) fn around(source: Arc<S>, around: Option<NodeId>) -> Self {
+        let (state, setting_fault, report) = Default::default();
+        Self { source, around, state, setting_fault, report }
+    }
+
+    fn map(&self) -> Result<(NetworkMap, Cities)> {
+        let map = self.source.map()?;
+        let cities = Cities::new(&map, self.around)?;
+        Ok((map, cities))
     }
 
     /// Returns whether anything changed. A link's faults multiply, so none is given to it twice.
@@ -100,8 +114,9 @@ impl<S: Source> Watcher<S> {
         }
         let until = UNIX_EPOCH.elapsed()?.as_millis() as Millis;
         let period = Span { from: until.saturating_sub(Millis::from(hours) * HOUR), until };
-        let report =
-            gather(&self.source.map()?, period, |machine| self.source.history(machine, period)).await;
+        let (map, cities) = self.map()?;
+        let machines = Vec::from_iter(map.machines().filter(|machine| cities.is_watched(machine.node)));
+        let report = gather(&map, machines, period, |machine| self.source.history(machine, period)).await;
         Ok(latest.insert((Instant::now(), hours, report.into())).2.clone())
     }
 
@@ -118,23 +133,24 @@ impl<S: Source> Watcher<S> {
         readings: &mut Vec<[Readings; 2]>,
         earlier: Option<&Overview>,
     ) -> Result<Overview> {
-        let map = self.poll(readings).await?;
-        Overview::new(&map, &self.source, readings, earlier)
+        let (map, cities) = self.poll(readings).await?;
+        Overview::new(&map, &cities, &*self.source, readings, earlier)
     }
 
-    async fn poll(&self, readings: &mut Vec<[Readings; 2]>) -> Result<NetworkMap> {
-        let map = self.source.map()?;
+    async fn poll(&self, readings: &mut Vec<[Readings; 2]>) -> Result<(NetworkMap, Cities)> {
+        let (map, cities) = self.map()?;
         readings.resize_with(map.nodes.len(), Default::default);
         let reads = map.nodes.iter().zip(0..).zip(readings).flat_map(|((node, id), both)| {
+            let is_asked = !node.retired && cities.is_watched(NodeId(id));
             let machines = [Side::First, Side::Second].map(|side| MachineId { node: NodeId(id), side });
-            machines.into_iter().zip(both).map(move |(machine, readings)| self.read(machine, node, readings))
+            machines.into_iter().zip(both).map(move |(machine, readings)| self.read(machine, node.url_of(machine.side).filter(|_| is_asked), readings))
         });
         join_all(reads).await;
-        Ok(map)
+        Ok((map, cities))
     }
 
-    async fn read(&self, id: MachineId, node: &MapNode, readings: &mut Readings) {
-        let Some(url) = node.url_of(id.side).filter(|_| !node.retired) else {
+    async fn read(&self, id: MachineId, url: Option<&str>, readings: &mut Readings) {
+        let Some(url) = url else {
             return *readings = Readings::default();
         };
         let report = timeout(NODE_TIMEOUT, self.source.status(id)).await;

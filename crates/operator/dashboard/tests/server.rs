@@ -2,8 +2,10 @@
 
 mod support;
 
+use keybraid_core::NodeId;
 use keybraid_dashboard::Dashboard;
 use keybraid_model::LinkFault;
+use serde_json::json;
 use support::Ring;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -94,4 +96,26 @@ async fn routes_are_filtered_by_pair_or_link_and_capped() {
     assert_eq!(pair["first"][0]["paths"], serde_json::json!([[[7, 8, 9], 64]]));
     assert_eq!(server.json("/api/routes?a=8&b=7").await["count"], 2);
     assert_eq!(server.json("/api/routes?from=7&to=8").await["count"], 0);
+}
+
+#[tokio::test]
+async fn a_large_network_is_asked_and_judged_one_city_at_a_time() {
+    let server = Server::start(400);
+    server.ring.state.lock().unwrap().has_cities = true;
+    server.ring.state.lock().unwrap().dead = Some(NodeId(150));
+    let ask = async |city: &str| {
+        server.send("GET /api/overview", &[&server.host, &server.token, &format!("Keybraid-City: {city}")], "").await
+    };
+
+    let first = server.json("/api/overview").await;
+    assert_eq!(server.ring.state.lock().unwrap().calls, 2 * 100);
+    assert_eq!((&first["troubles"], &first["going_without"]["wants"]), (&json!([]), &json!([])));
+
+    let (_, reply) = ask("123").await;
+    let second: serde_json::Value = serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap();
+    let watched = (0..400).filter(|id| second["nodes"][id]["state"] != "elsewhere");
+    assert_eq!(Vec::from_iter(watched), Vec::from_iter(95..195));
+    assert_eq!(second["troubles"][0]["about"], json!(["n150"]));
+
+    assert_eq!([ask("400").await.0, ask("west").await.0], [502, 400]);
 }

@@ -5,7 +5,7 @@ function token() {
   const given = new URLSearchParams(location.hash.slice(1)).get("token");
   if (given) {
     sessionStorage.setItem("token", given);
-    history.replaceState(null, "", location.pathname);
+    history.replaceState(null, "", location.pathname + location.search);
   }
   return sessionStorage.getItem("token") ?? "";
 }
@@ -14,7 +14,11 @@ function token() {
 async function call(path, body) {
   const response = await fetch(`api/${path}`, {
     method: body ? "POST" : "GET",
-    headers: { Authorization: `Bearer ${token()}`, "Content-Type": "application/json" },
+    headers: {
+      Authorization: `Bearer ${token()}`,
+      "Content-Type": "application/json",
+      "Keybraid-City": new URLSearchParams(location.search).get("city") ?? "0",
+    },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(15_000),
   }).catch(() => Promise.reject(new Error("No readings: the dashboard's server does not answer")));

@@ -17,6 +17,7 @@ function showVerdict(text, tone, title) {
 /** @param {Overview} overview @param {Cause[]} causes */
 export function showHeader(overview, causes) {
   const { name, totals, links, warnings } = overview;
+  const isPart = overview.nodes.some((node) => node.state === "elsewhere");
   const going = overview.going_without.headline;
   const flow = totals.issued_kbps > 0 ? "Keys are flowing" : "No requests";
   const alarms = causes.reduce((sum, cause) => sum + cause.alarms.length, 0);
@@ -28,10 +29,10 @@ export function showHeader(overview, causes) {
   if (going.length) showVerdict(going.join(" · "), "bad", `Going without · ${name}`);
   else if (warnings.length) showVerdict(warned, "warn", `(${alarms + warnings.length}) ${name}`);
   else if (alarms) showVerdict(`${flow}, ${format.count(alarms, "alarm")}`, "warn", `(${alarms}) ${name}`);
-  else showVerdict(`${flow}, no alarms`, "good", name);
+  else showVerdict(`${flow}, no alarms${isPart ? " in this city" : ""}`, "good", name);
 
   byId("network").textContent = name;
-  const nodes = overview.nodes.filter((node) => node.state !== "retired");
+  const nodes = overview.nodes.filter((node) => !["retired", "elsewhere"].includes(node.state));
   const serving = nodes.filter((node) => !format.isDown(node)).length;
   const working = links.filter((link) => !format.isBroken(link)).length;
   const health = [

@@ -3,6 +3,7 @@
 import * as api from "./api.js";
 import { causes } from "./causes.js";
 import { addSample, setSamples } from "./charts.js";
+import { openCity, showCities } from "./cities.js";
 import { byId } from "./dom.js";
 import { showForecasts } from "./forecasts.js";
 import * as format from "./format.js";
@@ -44,6 +45,7 @@ const actions = {
     actions.reveal(about);
   },
   follow(pair) {
+    if (pair && overview?.nodes[pair.from].state === "elsewhere") return openCity(pair.from);
     followed = pair;
     if (pair) map.reveal([pair.from, pair.to, ...(pair.paths ?? []).flatMap(([path]) => path)]);
     render().catch(report);
@@ -65,6 +67,8 @@ function idsOf(subject) {
 
 /** @param {Subject} subject @param {Application} [application] */
 function select(subject, application) {
+  const ids = idsOf(subject);
+  if (ids.length && ids.every((id) => overview?.nodes[id].state === "elsewhere")) return openCity(ids[0]);
   choice = { subject, application };
   render().catch(report);
 }
@@ -99,6 +103,7 @@ async function render() {
   if (route && followed?.names) route.hurt = hurtOf(overview, route, followed.names);
   const gathered = causes(overview);
   showHeader(overview, gathered);
+  showCities(overview);
   showUnserved(overview, followed ?? null, actions);
   showAlarms(overview, gathered, opened, actions);
   showDraining(overview, actions);

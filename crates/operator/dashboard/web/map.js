@@ -92,7 +92,7 @@ export class NetworkMap {
   update({ nodes, links, refused }, selected, route) {
     this.#unserved = new Set(refused.groups.map((group) => group.nodes[0]));
     const shape = JSON.stringify([
-      nodes.map((node) => [node.name, node.at_km]),
+      nodes.map((node) => [node.name, node.at_km, node.city]),
       links.map((link) => link.ends),
     ]);
     if (shape !== this.#shape) this.#build(nodes, links);
@@ -134,7 +134,7 @@ export class NetworkMap {
       element.onclick = () => this.#clicked(view.ends);
       return { view, ends: view.ends.map((name) => this.#ids.get(name) ?? 0), element };
     });
-    byId("node-layer").replaceChildren(...this.#nodes.map((node) => node.element));
+    byId("node-layer").replaceChildren(...this.#watched().map((node) => node.element));
     byId("link-layer").replaceChildren(...this.#links.map((link) => link.element));
     const lengths = this.#links.map(({ ends }) => {
       const [a, b] = ends.map((id) => this.#nodes[id].at);
@@ -149,9 +149,13 @@ export class NetworkMap {
     if (this.#dragged < DRAG_PIXELS) this.#onSelect(subject);
   }
 
-  #fit(points = this.#nodes.map((node) => node.at), maxScale = 1e6) {
+  #watched() {
+    return this.#nodes.filter(({ view }) => view.state !== "elsewhere");
+  }
+
+  #fit(points = this.#watched().map((node) => node.at), maxScale = 1e6) {
     if (!points.length) return;
-    this.#isWhole = points.length === this.#nodes.length;
+    this.#isWhole = points.length === this.#watched().length;
     const [[left, right], [top, bottom]] = [0, 1].map((axis) => {
       const values = points.map((point) => point[axis]);
       return [Math.min(...values), Math.max(...values)];

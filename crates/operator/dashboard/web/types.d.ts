@@ -24,7 +24,8 @@ interface Totals {
 interface NodeView {
   name: string;
   at_km: Point;
-  state: "ready" | "drained" | "overloaded" | "catching-up" | "unreachable" | "retired";
+  state: "ready" | "drained" | "overloaded" | "catching-up" | "unreachable" | "retired" | "elsewhere";
+  city: number;
   error: string | null;
   issued_per_s: number;
   refused_per_s: number;

@@ -32,6 +32,8 @@ pub struct State {
     pub fault: Option<LinkFault>,
     /// And this one with it.
     pub also_cut: Option<LinkEnds>,
+    /// On the map, the first 90 of each hundred nodes are also linked to the next but one.
+    pub has_cities: bool,
 }
 
 impl Ring {
@@ -46,6 +48,7 @@ impl Ring {
             active: None,
             fault: None,
             also_cut: None,
+            has_cities: false,
         };
         Self { names: (0..nodes).map(|id| format!("n{id}")).collect(), state: Arc::new(state.into()) }
     }
@@ -133,6 +136,9 @@ impl Source for Ring {
             |name: &String| MapNode { name: name.clone(), standby: standby.take(), ..MapNode::default() };
         let nodes = self.names.iter().map(node);
         let pairs = self.names.iter().zip(self.names.iter().cycle().skip(1));
+        let has_cities = self.state.lock().unwrap().has_cities;
+        let meshed = (0..self.names.len()).filter(|id| has_cities && id % 100 < 88);
+        let pairs = pairs.chain(meshed.map(|id| (&self.names[id], &self.names[id + 2])));
         let links = pairs.map(|(a, b)| MapLink { ends: [a.clone(), b.clone()], kbps: 10.0, generation: 0 });
         Ok(NetworkMap {
             name: "ring".into(),
