@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use keybraid_core::Refusal::{CatchingUp, Overloaded, PeerUnreachable, Shortage};
+use keybraid_core::Refusal::{CatchingUp, Overloaded, PeerUnreachable, Shortage, WarmingUp};
 use keybraid_etsi::{ApiError, ClientError, Request, StatusCode};
 
 use super::{App, eventually};
@@ -31,7 +31,7 @@ pub async fn once_recovered<T>(
         match once_listening(&mut call).await {
             Err(ClientError::Api(ApiError {
                 status: StatusCode::SERVICE_UNAVAILABLE,
-                reason: Some(CatchingUp | PeerUnreachable | Shortage | Overloaded),
+                reason: Some(CatchingUp | PeerUnreachable | Shortage | Overloaded | WarmingUp),
                 ..
             })) if first_refused.get_or_insert_with(Instant::now).elapsed() < RECOVERY => {}
             outcome => return outcome,
