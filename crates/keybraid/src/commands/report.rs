@@ -72,7 +72,10 @@ pub(super) async fn ask(operator: &Operator, machine: MachineId, period: Span) -
 }
 
 async fn gather(operator: &Operator, period: Span) -> Report {
-    keybraid_dashboard::gather(&operator.map, operator.map.machines(), period, |machine| ask(operator, machine, period)).await
+    keybraid_dashboard::gather(&operator.map, operator.map.machines(), period, |machine| {
+        ask(operator, machine, period)
+    })
+    .await
 }
 
 /// The traffic of the busiest hour since then, and whether the record is whole.

@@ -88,7 +88,8 @@ async fn a_node_waits_for_a_new_disk_that_serves_but_has_not_met_it() {
         std::fs::write(path, settings.to_text().unwrap()).unwrap();
     };
     let east = Some(fleet.report("east").await.id);
-    until("its recorder is `east`", async || fleet.report("west").await.status.machine.recorder == east).await;
+    until("its recorder is `east`", async || fleet.report("west").await.status.machine.recorder == east)
+        .await;
     fleet.kill(&["west"]);
     fleet.admin(&format!("replace west --host {host}")).succeeds();
     [("west", "east"), ("east", "west")].into_iter().for_each(|(from, to)| dial(&fleet, from, to, true));

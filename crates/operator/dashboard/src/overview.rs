@@ -255,7 +255,8 @@ impl NodeView {
     }
 
     fn new(node: &MapNode, id: NodeId, cities: &Cities, both: &[Readings; 2]) -> Self {
-        let (readings, is_paired) = (foremost(both), node.standby.is_some() && !node.retired && cities.is_watched(id));
+        let (readings, is_paired) =
+            (foremost(both), node.standby.is_some() && !node.retired && cities.is_watched(id));
         let machine = |(side, readings): (_, &Readings)| MachineView {
             name: node.machine_name(side),
             role: readings.latest().map(|report| report.status.machine.role),

@@ -107,7 +107,8 @@ impl<S: Source> FromRequestParts<Arc<Watchers<S>>> for City<S> {
     type Rejection = (StatusCode, String);
 
     async fn from_request_parts(request: &mut Parts, watchers: &Arc<Watchers<S>>) -> Reply<Self> {
-        let number = request.headers.get("keybraid-city").map_or(Some(0), |it| it.to_str().ok()?.parse().ok());
+        let number =
+            request.headers.get("keybraid-city").map_or(Some(0), |it| it.to_str().ok()?.parse().ok());
         let node = NodeId(number.ok_or((StatusCode::BAD_REQUEST, "a city is a node's number".into()))?);
         let mut by_city = watchers.by_city.lock().expect("no holder panics");
         by_city.retain(|_, (seen, _)| seen.elapsed() < CHARTED);
@@ -138,18 +139,12 @@ struct Past {
     name: String,
 }
 
-async fn timeline<S: Source>(
-    City(watcher): City<S>,
-    Query(past): Query<Past>,
-) -> Reply<Response> {
+async fn timeline<S: Source>(City(watcher): City<S>, Query(past): Query<Past>) -> Reply<Response> {
     let report = watcher.report(past.hours).await.map_err(failed)?;
     Ok(Json(Timeline::new(&report, &past.name)).into_response())
 }
 
-async fn routes<S: Source>(
-    City(watcher): City<S>,
-    Query(filter): Query<RouteFilter>,
-) -> Reply<Json<Routes>> {
+async fn routes<S: Source>(City(watcher): City<S>, Query(filter): Query<RouteFilter>) -> Reply<Json<Routes>> {
     let overview = watcher.overview().await.map_err(failed)?;
     Ok(Json(filter.apply(&overview.routes)))
 }

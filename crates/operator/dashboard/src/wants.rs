@@ -39,8 +39,9 @@ pub enum Place {
 impl GoingWithout {
     pub(crate) fn new(nodes: &[NodeView], refused: &RefusedPairs) -> Self {
         let name = |id: NodeId| nodes.get(id.index()).map_or("?", |node| &node.name);
-        let is_blind =
-            nodes.iter().all(|node| matches!(node.state, NodeState::Unreachable | NodeState::Retired | NodeState::Elsewhere));
+        let is_blind = nodes.iter().all(|node| {
+            matches!(node.state, NodeState::Unreachable | NodeState::Retired | NodeState::Elsewhere)
+        });
         let stranded: Vec<_> = nodes.iter().filter(|node| node.strands_applications()).collect();
         let sites = stranded.iter().map(|node| Want {
             who: format!(

@@ -143,7 +143,9 @@ impl<S: Source> Watcher<S> {
         let reads = map.nodes.iter().zip(0..).zip(readings).flat_map(|((node, id), both)| {
             let is_asked = !node.retired && cities.is_watched(NodeId(id));
             let machines = [Side::First, Side::Second].map(|side| MachineId { node: NodeId(id), side });
-            machines.into_iter().zip(both).map(move |(machine, readings)| self.read(machine, node.url_of(machine.side).filter(|_| is_asked), readings))
+            machines.into_iter().zip(both).map(move |(machine, readings)| {
+                self.read(machine, node.url_of(machine.side).filter(|_| is_asked), readings)
+            })
         });
         join_all(reads).await;
         Ok((map, cities))

@@ -104,7 +104,9 @@ async fn a_large_network_is_asked_and_judged_one_city_at_a_time() {
     server.ring.state.lock().unwrap().has_cities = true;
     server.ring.state.lock().unwrap().dead = Some(NodeId(150));
     let ask = async |city: &str| {
-        server.send("GET /api/overview", &[&server.host, &server.token, &format!("Keybraid-City: {city}")], "").await
+        server
+            .send("GET /api/overview", &[&server.host, &server.token, &format!("Keybraid-City: {city}")], "")
+            .await
     };
 
     let first = server.json("/api/overview").await;
