@@ -207,7 +207,7 @@ pub(super) struct Shipping {
     /// The latest shipment's paths, with the bytes on each.
     pub last_paths: Vec<(Path, u32)>,
     /// How long both lanes take to book.
-    booking_trip: RoundTrip,
+    pub booking_trip: RoundTrip,
 }
 
 impl Shipping {

@@ -4,8 +4,11 @@ use super::Link;
 use super::outbound::{PARK, Settled};
 use crate::env::Env;
 use crate::levels::{Levels, Quote, Reading};
-use crate::wire::{Booking, Message, RelayMessage, Span, Ticket};
-use crate::{Micros, Secret};
+use crate::wire::{Booking, Message, RelayMessage, Span, Terms, Ticket};
+use crate::{MILLISECOND, Micros, Secret};
+
+/// See [`Terms::is_long_haul`].
+const LONG_HAUL: Micros = 60 * MILLISECOND;
 
 pub(crate) struct Encrypted {
     pub pad: Vec<Span>,
@@ -50,7 +53,9 @@ impl Link {
             Some(level) => self.strain.review(&env.config.limits, Quote { level, burst, ..last }, env.now),
             None => self.strain.on_unusable(env.now),
         }
-        Some(Reading { level, burst, terms: self.strain.terms })
+        let is_long_haul = self.round_trip() >= LONG_HAUL && levels.topology.areas.is_backbone(self.spec.ends);
+        let terms = Terms { is_long_haul, ..self.strain.terms };
+        Some(Reading { level, burst, terms })
     }
 
     pub fn send(&mut self, message: RelayMessage) {

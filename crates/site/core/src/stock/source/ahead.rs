@@ -1,7 +1,8 @@
 //! Keeps a far stock's keys bound ahead for its [regulars](crate::stock::regulars).
 //!
 //! What they lack is ordered as if their calls were waiting. Those will have no time to, and would otherwise lose every
-//! contest for link key to near pairs.
+//! contest for link key to near pairs. But key that would lie idle, for a call that could wait for it, is taken only
+//! from links with some to spare.
 
 use std::collections::BTreeMap;
 
@@ -21,9 +22,19 @@ const LEAD_TRIPS: Micros = 8;
 const YOUNG: f64 = 15.0;
 /// A lot holds up to this many seconds of demand beyond what is lacking.
 const LOT_S: u64 = 40;
+/// A stock that gets no key tries again after half the time since its last call, within these limits.
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
+const RETRY_WITHIN: Micros = 4 * SECOND;
+/// Keys are idle if they would last this many seconds.
+const IDLE_S: u64 = 8;
+/// A call can wait for a booking, a shipment and a bind that take this long.
+const QUICK_FETCH: Micros = 130 * MILLISECOND;
 
 impl Source {
+    pub(super) fn on_asked(&mut self, now: Micros) {
+        (self.last_asked, self.next_order_ahead) = (now, self.next_order_ahead.min(now + RETRY_AFTER));
+    }
+
     pub(super) fn provide_for_regulars(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) {
         let (now, demand) = (cx.env.now, &self.supply.demand);
         let wants = cx.common.regulars.wants(shared.id).filter(|_| shared.is_far(now));
@@ -43,12 +54,16 @@ impl Source {
         for (_, keys) in targets.iter_mut().filter(|(size, _)| self.ready.has_carried(**size)) {
             *keys = 2.max(*keys);
         }
-        let need = self.bind_up_to(cx, shared, &targets, is_in_step);
+        let held: u64 = targets.iter().map(|(size, keys)| u64::from(*size) * u64::from(*keys)).sum();
+        let booking = shared.shipping.booking_trip;
+        let yields = held >= wants.bytes_per_hour / (3600 / IDLE_S)
+            && 2 * booking.get().max(shared.round_trip()) + shared.round_trip() <= QUICK_FETCH;
+        let need = Need { yields, ..self.bind_up_to(cx, shared, &targets, is_in_step) };
         self.is_behind = need.keys > 0;
         if self.is_behind && now >= self.next_order_ahead && !shared.channel.liveness.is_suspect(now) {
             let can_bind = is_in_step && self.can_bind_ahead(cx);
             if let Err(refusal) = self.supply.meet(cx, shared, need, can_bind) {
-                self.next_order_ahead = now + RETRY_AFTER;
+                self.next_order_ahead = now + ((now - self.last_asked.max(cx.env.started_at)) / 2).clamp(RETRY_AFTER, RETRY_WITHIN);
                 if refusal == Refusal::Shortage {
                     self.ration.on_lack(now);
                 }
