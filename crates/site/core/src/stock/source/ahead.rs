@@ -50,8 +50,9 @@ impl Source {
             let more = (share * lead_s * rate) as u32 / key_bytes;
             targets.entry(key_bytes).and_modify(|keys| *keys = keys.saturating_add(more));
         }
-        // An only key is renumbered once there is another.
-        for (_, keys) in targets.iter_mut().filter(|(size, _)| self.ready.has_carried(**size)) {
+        // Overseas, an only key is renumbered once there is another.
+        let needs_another = |size| !can_wait_for_renumbering(shared) && self.ready.has_carried(size);
+        for (_, keys) in targets.iter_mut().filter(|(size, _)| needs_another(**size)) {
             *keys = 2.max(*keys);
         }
         let held: u64 = targets.iter().map(|(size, keys)| u64::from(*size) * u64::from(*keys)).sum();
@@ -94,4 +95,9 @@ impl Source {
         }
         need
     }
+}
+
+/// That takes a round trip, after one for the session.
+pub(super) fn can_wait_for_renumbering(shared: &Shared) -> bool {
+    2 * shared.round_trip() <= QUICK_FETCH
 }

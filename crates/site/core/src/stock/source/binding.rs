@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Source;
+use super::ahead::can_wait_for_renumbering;
 use super::ready::ReadyKeys;
 use super::second_path::patience_ends;
 use super::supply::{Need, TRY_RELAY_AGAIN_AFTER};
@@ -183,9 +184,10 @@ impl Source {
 
     pub(super) fn renumber_carried(&mut self, cx: &mut Context, shared: &mut Shared) {
         // One batch is in flight at a time, so that no request waits behind them all on a slow line.
-        // Half of a far stock's stay at hand meanwhile.
+        // Half of a far stock's stay at hand meanwhile. An only key does not if a call cannot take it as it is.
         let is_far = shared.is_far(cx.env.now);
-        let most = |ready: u32| if is_far { BATCH.min(ready / 2) } else { BATCH };
+        let least = u32::from(can_wait_for_renumbering(shared) || !self.waiting.is_empty());
+        let most = |ready: u32| if is_far { (ready / 2).clamp(least, BATCH) } else { BATCH };
         if self.bind_paused_until.is_none()
             && !self.ready.is_binding()
             && self.ready.renumber_carried(cx, shared, most)
