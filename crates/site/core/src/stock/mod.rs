@@ -276,7 +276,7 @@ impl Stocks {
     }
 
     pub fn on_connection(&mut self, env: &mut Env, peer: NodeId, is_open: bool) {
-        self.table.each(|end| end.shared.channel.peer == peer && end.on_connection(env, is_open));
+        self.table.each_between([env.me(), peer], |end| end.on_connection(env, is_open));
     }
 
     /// The sources are to hear of it.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::end::End;
 use crate::env::Env;
 use crate::wire::{StockId, Ticket};
+use crate::{Grade, NodeId};
 
 #[derive(Default)]
 pub(super) struct Table {
@@ -50,6 +51,14 @@ impl Table {
     /// Applies `action` to every end, and activates those for which it returns true.
     pub fn each(&mut self, mut action: impl FnMut(&mut End) -> bool) {
         self.active.extend(self.ends.iter_mut().filter_map(|(id, end)| action(end).then_some(*id)));
+    }
+
+    /// The same for the stocks between two nodes.
+    pub fn each_between(&mut self, [a, b]: [NodeId; 2], mut action: impl FnMut(&mut End) -> bool) {
+        let grades = |(source, destination)| Grade::all().map(move |grade| StockId { source, destination, grade });
+        for id in BTreeSet::from_iter([(a, b), (b, a)].into_iter().flat_map(grades)) {
+            self.active.extend(self.ends.get_mut(&id).is_some_and(&mut action).then_some(id));
+        }
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(&mut End) -> bool) {
