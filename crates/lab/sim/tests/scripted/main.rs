@@ -1,5 +1,6 @@
 //! Each promise and recovery case as a short script, in virtual time.
 
+mod areas;
 mod bad_lines;
 mod behind;
 mod copies;
