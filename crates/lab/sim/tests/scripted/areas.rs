@@ -26,12 +26,12 @@ fn a_site_that_comes_back_in_the_other_part_of_a_split_city_is_served() {
     net.rekey(&Pair::new(0, NodeId(0), NodeId(3)));
 }
 
-/// P300. The way through node 6, which is overseas, has the fewest hops.
+/// P300. The way through node 14, which is overseas, has the fewest hops.
 #[test]
 fn a_first_call_on_the_mainland_sends_no_lane_overseas() {
-    let links = [(0, 1), (0, 2), (2, 3), (3, 4), (4, 5), (5, 1), (0, 6), (6, 1)];
-    let km = |node| if node == 6 { 14_000.0 } else { 0.0 };
-    let mut net = divided(&links, &[0, 1, 0, 0, 1, 1, 2], km, 20 * SECOND);
+    let links = Vec::from_iter((0..14).map(|it| (it, (it + 1) % 14)).chain([(0, 14), (14, 1)]));
+    let km = |node| if node == 14 { 14_000.0 } else { 0.0 };
+    let mut net = divided(&links, &Vec::from_iter(0..15), km, 20 * SECOND);
     let began = net.now();
     assert!(!net.rekey(&Pair::new(0, NodeId(0), NodeId(1))).single_path);
     assert!(net.now() - began < 50 * MILLISECOND, "it took {} µs", net.now() - began);

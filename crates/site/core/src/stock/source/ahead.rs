@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::Source;
-use super::binding::MOST_BOUND;
+use super::binding::{MOST_BOUND, QUICK_FETCH, can_wait_for_renumbering};
 use super::supply::Need;
 use crate::policy::MAX_LOT;
 use crate::stock::context::Context;
@@ -27,8 +27,6 @@ const RETRY_AFTER: Micros = 200 * MILLISECOND;
 const RETRY_WITHIN: Micros = 4 * SECOND;
 /// Keys are idle if they would last this many seconds.
 const IDLE_S: u64 = 8;
-/// A call can wait for a booking, a shipment and a bind that take this long.
-const QUICK_FETCH: Micros = 130 * MILLISECOND;
 
 impl Source {
     pub(super) fn on_asked(&mut self, now: Micros) {
@@ -95,9 +93,4 @@ impl Source {
         }
         need
     }
-}
-
-/// That takes a round trip, after one for the session.
-pub(super) fn can_wait_for_renumbering(shared: &Shared) -> bool {
-    2 * shared.round_trip() <= QUICK_FETCH
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use super::Source;
-use super::ahead::can_wait_for_renumbering;
 use super::ready::ReadyKeys;
 use super::second_path::patience_ends;
 use super::supply::{Need, TRY_RELAY_AGAIN_AFTER};
@@ -31,6 +30,8 @@ const JUST_HEARD: Micros = 200 * MILLISECOND;
 /// Otherwise it is asked, and gets this long to answer.
 const ANSWER_WITHIN: Micros = 40 * MILLISECOND;
 const ROUTE_AGAIN_AFTER: Micros = 2 * MILLISECOND;
+/// A call can wait for round trips that take this long in all.
+pub(super) const QUICK_FETCH: Micros = 130 * MILLISECOND;
 
 impl Source {
     /// Binds keys for the waiting requests, orders what is lacking, and refuses those that
@@ -252,4 +253,9 @@ fn explain_no_path(env: &mut Env, channel: &mut Channel, arrived: Micros) -> Opt
         channel.probe(env);
         None
     }
+}
+
+/// That takes a round trip, after one for the session.
+pub(super) fn can_wait_for_renumbering(shared: &Shared) -> bool {
+    2 * shared.round_trip() <= QUICK_FETCH
 }
