@@ -40,7 +40,8 @@ fn a_first_call_on_the_mainland_sends_no_lane_overseas() {
 /// Two cities 10 ms apart, whose links hold `head_start` of key, and a pair that has asked once.
 fn slow_pair(head_start: Micros) -> (Net, Pair) {
     let spokes = [0, 6].into_iter().flat_map(|hub| (1..6).map(move |it| (hub, hub + it)));
-    let (links, areas) = (Vec::from_iter(spokes.chain([(1, 7), (2, 8)])), Vec::from_iter((0..12).map(|it| it / 6)));
+    let (links, areas) =
+        (Vec::from_iter(spokes.chain([(1, 7), (2, 8)])), Vec::from_iter((0..12).map(|it| it / 6)));
     let mut net = divided(&links, &areas, |node| 1000.0 * (node / 6) as f64, 0);
     net.world().add_standby(NodeId(0));
     net.wait(head_start);

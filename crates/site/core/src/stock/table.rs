@@ -55,7 +55,8 @@ impl Table {
 
     /// The same for the stocks between two nodes.
     pub fn each_between(&mut self, [a, b]: [NodeId; 2], mut action: impl FnMut(&mut End) -> bool) {
-        let grades = |(source, destination)| Grade::all().map(move |grade| StockId { source, destination, grade });
+        let grades =
+            |(source, destination)| Grade::all().map(move |grade| StockId { source, destination, grade });
         for id in BTreeSet::from_iter([(a, b), (b, a)].into_iter().flat_map(grades)) {
             self.active.extend(self.ends.get_mut(&id).is_some_and(&mut action).then_some(id));
         }

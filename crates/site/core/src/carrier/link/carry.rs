@@ -53,7 +53,8 @@ impl Link {
             Some(level) => self.strain.review(&env.config.limits, Quote { level, burst, ..last }, env.now),
             None => self.strain.on_unusable(env.now),
         }
-        let is_long_haul = self.round_trip() >= LONG_HAUL && levels.topology.areas.is_backbone(self.spec.ends);
+        let is_long_haul =
+            self.round_trip() >= LONG_HAUL && levels.topology.areas.is_backbone(self.spec.ends);
         let terms = Terms { is_long_haul, ..self.strain.terms };
         Some(Reading { level, burst, terms })
     }

@@ -62,7 +62,8 @@ impl Source {
         if self.is_behind && now >= self.next_order_ahead && !shared.channel.liveness.is_suspect(now) {
             let can_bind = is_in_step && self.can_bind_ahead(cx);
             if let Err(refusal) = self.supply.meet(cx, shared, need, can_bind) {
-                self.next_order_ahead = now + ((now - self.last_asked.max(cx.env.started_at)) / 2).clamp(RETRY_AFTER, RETRY_WITHIN);
+                self.next_order_ahead = now
+                    + ((now - self.last_asked.max(cx.env.started_at)) / 2).clamp(RETRY_AFTER, RETRY_WITHIN);
                 if refusal == Refusal::Shortage {
                     self.ration.on_lack(now);
                 }
