@@ -487,6 +487,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P212](P212.md) (**open**): modest pairs are refused when links deliver in bursts
 - [P250](P250.md): key went by one path while its destination changed machines
 - [P260](P260.md) (**open**): links that a lost disk has left dry serve late
+- [P300](P300.md): a mainland pair's second lane went overseas
+- [P301](P301.md): keys bound ahead drained the trunks that calls needed
+- [P302](P302.md): after a takeover, a stock's only key waited for another
 - [P310](P310.md): in a stream, revocations waited for earlier moves and for handshakes
 - [P311](P311.md): being one delta behind cost a node as much as a new map
 
