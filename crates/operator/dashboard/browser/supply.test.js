@@ -24,7 +24,9 @@ describe("supply", { concurrency: 3 }, () => {
         .first()
         .innerText();
       const [forecast, from] = [Number(row.match(/(\d+) s$/)?.[1]), Date.now()];
-      await sees(page, "#verdict.bad", "short of key");
+      // A slow client's key lasts longer, so this waits for as long as the forecast could still be right.
+      const timeout = 1500 * (forecast + 5);
+      await page.locator("#verdict.bad", { hasText: "short of key" }).waitFor({ timeout });
       const truth = (Date.now() - from) / 1000;
       assert.ok(Math.abs(forecast - truth) < 5 + truth / 3, `it said ${forecast} s, and it took ${truth}`);
     },
