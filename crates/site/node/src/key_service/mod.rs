@@ -1,21 +1,22 @@
 //! Decides who may ask for what, and puts the question to the core. It knows no HTTP: each interface
 //! for applications is an adapter that makes a [`Call`] and words the [`Answer`].
 
-mod bulk;
 mod call;
 mod finality;
 mod guaranteed;
+mod large;
 mod shedding;
 mod shut_out;
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use keybraid_config::Loaded;
 use keybraid_config::admin_api::RefusedPairs;
-use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, KeyId, MIN_KEY_BYTES, Refusal};
+use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, KeyId, MIN_KEY_BYTES, Priority, Refusal};
 use keybraid_https::{Backlog, Standing, Turn};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
@@ -42,7 +43,8 @@ pub struct KeyService {
     refused: Arc<Refused>,
     shut_out: ShutOutCallers,
     shed: AtomicU64,
-    bulk: bulk::BulkCalls,
+    large_bulk: large::LargeCalls,
+    large_normal: large::LargeCalls,
     guaranteed: guaranteed::GuaranteedCalls,
     noted_blind: Mutex<HashSet<(AppName, u32)>>,
 }
@@ -55,7 +57,7 @@ pub fn stock_grade(
 ) -> Grade {
     let grade = master.grade_with(slave);
     match config.core.topology.guarantees.rate(names, [master.node, slave.node], grade.shielded) {
-        Some(_) => Grade { priority: keybraid_core::Priority::Guaranteed, ..grade },
+        Some(_) => Grade { priority: Priority::Guaranteed, ..grade },
         None => grade,
     }
 }
@@ -69,7 +71,8 @@ impl KeyService {
             refused,
             shut_out: ShutOutCallers::default(),
             shed: 0.into(),
-            bulk: Default::default(),
+            large_bulk: Default::default(),
+ large_normal: Default::default(),
             guaranteed: Default::default(),
             noted_blind: Mutex::default(),
         }
@@ -301,10 +304,11 @@ impl KeyService {
         };
         shedding::wait_if_large(&mut turn, &request, priority).await;
         let room = match &request {
-            KeyRequest::Issue(asked) if priority == keybraid_core::Priority::Bulk => {
-                self.bulk.enter(&asked.master, asked.count * asked.key_bytes, &mut turn).await
+            KeyRequest::Issue(asked) if matches!(priority, Priority::Bulk | Priority::Normal) => {
+                let class = if priority == Priority::Bulk { &self.large_bulk } else { &self.large_normal };
+                class.enter(&asked.master, asked.count * asked.key_bytes, &mut turn).await
             }
-            _ => Some(None),
+            _ => Some(large::Room::default()),
         };
         let answer = if room.is_none() || !is_slave && is_shed(&turn) {
             self.shed.fetch_add(1, Ordering::Relaxed);
@@ -315,7 +319,7 @@ impl KeyService {
         {
             Err(denied)
         } else {
-            self.engine.call(request, came).await
+            room.unwrap_or_default().hold_for(pin!(self.engine.call(request, came))).await
         };
         if let Err(Denied::Refused(reason)) = answer {
             let cause = Cause { priority: ends[0].priority, nodes: ends.map(|end| end.node), reason };
