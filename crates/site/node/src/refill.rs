@@ -135,7 +135,9 @@ impl Refill {
         while role.wait_for(|role| matches!(role, Role::Active | Role::Standby)).await.is_ok() {
             tokio::select! {
                 biased;
-                _ = role.changed() => {}
+                changed = role.changed() => if changed.is_err() {
+                    return;
+                },
                 () = self.keep_whole() => {}
             }
             self.is_copying.store(true, Ordering::SeqCst);
