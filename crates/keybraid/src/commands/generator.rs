@@ -21,6 +21,9 @@ pub struct ConductArgs {
     /// Take this many keys in each rekey. The history has the first ID, and a digest of them all
     #[arg(long, value_name = "KEYS", value_parser = clap::value_parser!(u32).range(1..=128))]
     batch: Option<u32>,
+    /// Call by Cisco's SKIP, in place of ETSI 014
+    #[arg(long, conflicts_with = "batch")]
+    skip: bool,
     /// Send an Idempotency-Key with every call
     #[arg(long)]
     idempotent: bool,
@@ -48,6 +51,7 @@ impl From<ConductArgs> for Conduct {
             closed_loop,
             batch,
             threads,
+            skip,
             idempotent,
             odd_size,
             reconnect_at,
@@ -59,6 +63,7 @@ impl From<ConductArgs> for Conduct {
             cold,
             closed_loop,
             batch,
+            interface: if skip { keybraid_drill::Interface::Skip } else { keybraid_drill::Interface::Etsi },
             idempotent,
             odd_bits: odd_size,
             reconnect_at_s: reconnect_at,

@@ -38,6 +38,9 @@ pub(super) struct TwoPaths {
     /// The size that half of the pairs use instead.
     pub other_key_bits: Option<u32>,
     pub link_kbps: f64,
+    pub shielded: bool,
+    /// The slaves are at the masters' site.
+    pub within_node: bool,
 }
 
 /// These links carry over 150,000 such keys a second.
@@ -48,7 +51,11 @@ pub(super) const SMALL_KEYS: TwoPaths = TwoPaths {
     key_bits: 256,
     other_key_bits: None,
     link_kbps: 20_000.0,
+    shielded: false,
+    within_node: false,
 };
+/// As many of those that cost twice the link key.
+const FAST_LINKS: TwoPaths = TwoPaths { link_kbps: 40_000.0, ..SMALL_KEYS };
 /// These links carry 48,800 such keys a second.
 const LARGE_KEYS: TwoPaths = TwoPaths { key_bits: 8192, link_kbps: 200_000.0, ..SMALL_KEYS };
 /// Each rekey is a batch.
@@ -90,7 +97,7 @@ pub(super) const CAPACITY: Case = Case {
 };
 pub(super) const OVERLOAD_CORES: usize = 2;
 
-pub const CASES: [Case; 25] = [
+pub const CASES: [Case; 28] = [
     tidewater("steady", "steady", 8),
     Case { duration_s: 10.0, options: &["--cold"], ..tidewater("cold", "steady", 8) },
     Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 16) },
@@ -108,6 +115,9 @@ pub const CASES: [Case; 25] = [
     Case { workload: Workload::DoNothing(SMALL_KEYS), ..two_paths("do-nothing", 2, 256, &[]) },
     on_two_paths("batches", BATCHES, &["--closed-loop", "--batch=128", "--threads=4"]),
     on_two_paths("large-keys", LARGE_KEYS, &["--closed-loop"]),
+    on_two_paths("shielded", TwoPaths { shielded: true, ..FAST_LINKS }, &["--closed-loop"]),
+    on_two_paths("within-node", TwoPaths { within_node: true, ..FAST_LINKS }, &["--closed-loop"]),
+    two_paths("skip", 2, 256, &["--closed-loop", "--skip"]),
     on_two_paths("two-clients", TWO_CLIENTS, &["--closed-loop", "--threads=2"]),
     on_two_paths(
         "two-sizes",

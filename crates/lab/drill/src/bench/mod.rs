@@ -164,7 +164,7 @@ fn aligned() -> Result<Scenario> {
 
 /// A ring, with the sites opposite each other.
 fn two_paths(load: TwoPaths, duration_s: f64) -> Scenario {
-    let TwoPaths { hops, pairs, rekeys_per_s, key_bits, other_key_bits, link_kbps } = load;
+    let TwoPaths { hops, pairs, rekeys_per_s, key_bits, other_key_bits, link_kbps, shielded, within_node } = load;
     let node = |place: u16| match place % hops {
         0 => Node { name: SITES[usize::from(place / hops)].into(), ..Node::default() },
         _ => Node { name: format!("r{place}"), relay_only: true, ..Node::default() },
@@ -174,7 +174,8 @@ fn two_paths(load: TwoPaths, duration_s: f64) -> Scenario {
     let traffic = Traffic {
         rekey_hz: rekeys_per_s / f64::from(pairs),
         key_bits,
-        ..Traffic::new(NodeId(0), NodeId(hops), pairs)
+        shielded,
+        ..Traffic::new(NodeId(0), NodeId(if within_node { 0 } else { hops }), pairs)
     };
     let traffic = match other_key_bits {
         Some(other) => {

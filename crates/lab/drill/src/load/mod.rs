@@ -3,6 +3,7 @@
 mod application;
 mod calls;
 mod hasty;
+mod interface;
 mod pair;
 mod tally;
 
@@ -28,6 +29,7 @@ use application::Application;
 pub use calls::CallReport;
 use calls::CallTimes;
 use hasty::Hasty;
+pub use interface::Interface;
 use pair::PairTask;
 pub(crate) use tally::Tally;
 pub use tally::{Cause, GeneratorReport};
@@ -56,6 +58,7 @@ pub struct Conduct {
     pub closed_loop: bool,
     /// Each rekey takes this many keys in one call, in place of one.
     pub batch: Option<u32>,
+    pub interface: Interface,
     /// Every call has an `Idempotency-Key`.
     pub idempotent: bool,
     /// The first pair asks for keys of this many bits in one rekey of a hundred.

@@ -17,7 +17,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::application::{Application, Fetched};
-use super::{Conduct, Shared};
+use super::{Conduct, Interface, Shared};
 use crate::clock::Clock;
 use crate::journal::Event;
 
@@ -75,7 +75,7 @@ impl PairTask {
     pub async fn run(&mut self, clock: Clock, closed_loop_until_s: Option<f64>) {
         let Self { pair, conduct, ref master, ref mut slave, ref wrong_slave, ref shared } = *self;
         let (batch, master_name, mut rekeys) = (conduct.batch.unwrap_or(1), pair.master_name(), 0u64);
-        let enc_keys = |bits| Request::enc_keys(&pair.slave_name(), batch, bits);
+        let enc_keys = |bits| conduct.interface.new_keys(&pair.slave_name(), batch, bits);
         let (usual, odd) =
             (enc_keys(pair.key_bits), conduct.odd_bits.filter(|_| pair.index == 0).map(enc_keys));
         // A node remembers an earlier run's names, and would give that run's keys again.
@@ -128,13 +128,13 @@ impl PairTask {
                         issuing.set(
                             async move {
                                 let _timed = shared.calls.begin();
-                                master.lock().await.fetch(named.as_ref().unwrap_or(request)).await
+                                conduct.interface.fetch(&mut *master.lock().await, named.as_ref().unwrap_or(request)).await
                             }
                             .fuse(),
                         );
                     }
                     Step::Make(call @ (Call::Collect(id) | Call::Retry(id))) => {
-                        let mut request = Request::dec_keys(&master_name, &batches[&id]);
+                        let mut request = conduct.interface.collect(&master_name, &batches[&id]);
                         if conduct.idempotent {
                             request = request.with_idempotency_key(&id.to_string());
                         }
@@ -153,7 +153,7 @@ impl PairTask {
                                 shared.journal.push(Event::WrongSlave { at_s: now_s, id, handed_over });
                             }
                             let _timed = shared.calls.begin();
-                            let answer = collect(&mut caller, &request, batch).await;
+                            let answer = collect(conduct.interface, &mut caller, &request, batch).await;
                             (call, caller, answer)
                         });
                     }
@@ -166,9 +166,9 @@ impl PairTask {
 }
 
 /// With the library, only connecting can be given up. A call that has been sent goes on for as long as it takes.
-async fn collect(slave: &mut Application, request: &Request, batch: u32) -> Answer {
+async fn collect(interface: Interface, slave: &mut Application, request: &Request, batch: u32) -> Answer {
     while let Application::Hasty(_) = slave {
-        match slave.fetch(request).await {
+        match interface.fetch(slave, request).await {
             Err(ClientError::Api(api)) if api.status != StatusCode::SERVICE_UNAVAILABLE => {
                 return answer(&Err(api.into()), batch);
             }
@@ -177,7 +177,7 @@ async fn collect(slave: &mut Application, request: &Request, batch: u32) -> Answ
         }
     }
     match timeout(Duration::from_micros(CALL_PATIENCE), slave.connect()).await {
-        Ok(Ok(())) => answer(&slave.fetch(request).await, batch),
+        Ok(Ok(())) => answer(&interface.fetch(slave, request).await, batch),
         Ok(Err(error)) => answer(&Err(error), batch),
         Err(_) => Answer::Silence,
     }
