@@ -42,13 +42,15 @@ pub struct Door {
     /// The most that may be unfinished.
     pub handshakes: usize,
     pub patience: Duration,
+    /// It has at least as many as the runtime on which it is opened.
+    pub threads: usize,
 }
 
 impl Door {
-    /// With as many threads as the caller's runtime. Dropping the future ends the handshakes under way.
+    /// Dropping the future ends the handshakes under way.
     pub async fn open(self, listener: TcpListener, host: impl Host) -> Infallible {
         let inside = Handle::current();
-        let count = inside.metrics().num_workers();
+        let count = inside.metrics().num_workers().max(self.threads);
         let runtime =
             Builder::new_multi_thread().worker_threads(count).thread_name("handshakes").enable_all().build();
         let threads = Threads(Some(runtime.expect("the system has a thread and a few files to spare")));

@@ -29,6 +29,8 @@ pub struct ServeLimits {
     pub prompt_close: Duration,
     /// Past this, the address that has the most unfinished handshakes loses its oldest.
     pub handshakes: usize,
+    /// See [`Door::threads`].
+    pub handshake_threads: usize,
     /// Past this, the caller's oldest connection is closed, so a flood hurts only its sender.
     pub connections_per_identity: usize,
     /// Past this, the caller that has the most connections loses its oldest.
@@ -44,6 +46,7 @@ impl Default for ServeLimits {
             patience: Duration::from_secs(10),
             prompt_close: Duration::from_millis(50),
             handshakes: 8192,
+ handshake_threads: 1,
             connections_per_identity: 256,
             connections: 16_384,
         }
@@ -158,7 +161,8 @@ impl Server {
     {
         // Open connections need it even once no more are accepted.
         tokio::spawn(self.0.line.clone().run());
-        let door = Door { handshakes: self.0.limits.handshakes, patience: self.0.limits.patience };
+        let ServeLimits { handshakes, patience, handshake_threads: threads, .. } = self.0.limits;
+let door = Door { handshakes, patience, threads };
         door.open(listener, Reception { server: self, inside: Handle::current(), handler }).await
     }
 

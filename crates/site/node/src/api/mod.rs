@@ -51,6 +51,13 @@ pub struct Api {
     pub gate: watch::Sender<Gate>,
 }
 
+/// Enough for all of these to reconnect within a fifth of a second, on up to three quarters of the cores.
+fn handshake_threads(applications: usize) -> usize {
+    const PER_THREAD: usize = 250;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    applications.div_ceil(PER_THREAD).min(3 * cores / 4)
+}
+
 impl Api {
     pub fn new(
         (engine, refused): (EngineHandle, Arc<Refused>),
@@ -63,6 +70,7 @@ impl Api {
         let loaded = config.borrow().clone();
         let limits = ServeLimits {
             handshakes: allowance.handshakes,
+            handshake_threads: handshake_threads(loaded.directory.applications_here),
             connections: allowance.connections,
             connections_per_identity: loaded.settings.server.connections_per_application,
             ..ServeLimits::default()

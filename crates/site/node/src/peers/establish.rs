@@ -120,7 +120,7 @@ pub async fn accept_peers(
 ) {
     let reception =
         Reception { config, events, others, audit, log: Arc::default(), inside: Handle::current() };
-    Door { handshakes, patience: HANDSHAKE_LIMIT }.open(listener, reception).await;
+    Door { handshakes, patience: HANDSHAKE_LIMIT, threads: 1 }.open(listener, reception).await;
 }
 
 #[derive(Clone)]
