@@ -1,7 +1,5 @@
 # P4: large bulk calls made critical ones miss
 
-**Known issue.** A burst of large normal calls makes critical rekeys late, and two bulk masters whose far node hangs can have a third refused.
-
 **Found by** a model testing the node under stress.
 
 **How it showed.** 600 bulk calls for 128 keys of 8,192 bits were all let in, and a critical pair beside them was late.
@@ -20,7 +18,8 @@ So large bulk calls may now have only 2 MiB of key unanswered, and one master's 
 
 The links must be that fast, since keys within one node now cost link key ([L33](L33.md)), and slower ones refuse the burst.
 
-**Still open.** Large normal calls have no such bound, and a burst of them made 15 of 300 critical rekeys late. And two bulk masters whose slaves' node has just hung can hold all of the bound,
-so that a third's large call is refused. The same bound for normal calls would mend the first and give them the second. [Both scripts](../../bugs/cases/p4_large_calls.py) show it by timing.
+**Two more causes.** Large normal calls had no such bound, and a burst of them made 15 of 300 critical rekeys late. And two bulk masters whose slaves' node had just hung held all of the bound,
+so that a third's large call was refused. Normal calls now have a bound of their own, and a call holds its room for 80 ms at most, which is less than another will wait for it.
 
-**Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `only_a_few_large_calls_are_unanswered_…` in `crates/site/node/src/key_service/bulk.rs`.
+**Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `only_a_few_large_calls_are_unanswered_…` and `calls_that_wait_for_a_hung_node_…` in `crates/site/node/src/key_service/large.rs`.
+Of the [two scripts](../../bugs/cases/p4_large_calls.py), the hung node's fails without the fix. The burst's did so only by timing, and not in the one run beside the fix.
