@@ -15,6 +15,7 @@ from collections import Counter
 
 from bugs.rig import KEYBRAID, Net
 from bugs.rig.launch import up_from
+from bugs.rig.machine import Machine
 
 SITES, DURATION_S, KILL_AT_S, CONNECT_S = 20, 14, 5, 12
 
@@ -34,8 +35,8 @@ def write(net: Net, members: int) -> None:
     )
 
 
-def confine(pid: int, cores: list[int]) -> None:
-    for thread in os.listdir(f"/proc/{pid}/task"):
+def confine(machine: Machine, cores: list[int]) -> None:
+    for thread in os.listdir(f"/proc/{machine.pid}/task"):
         os.sched_setaffinity(int(thread), cores)
 
 
@@ -49,7 +50,7 @@ def main(members: int) -> None:
     with up_from(net, "--scenario", scenario):
         os.sched_setaffinity(0, rest)
         for name in net.nodes:
-            confine(net[name].pid, own.get(name, rest))
+            confine(net[name], own.get(name, rest))
         start = time.time() + CONNECT_S
         files = {"both": 2 * members - members // 4 + 300, "one": members + 300}
         for shard, (name, limit) in enumerate(files.items()):

@@ -27,7 +27,7 @@ mod workers;
 
 pub use clock::unix_now_s;
 pub use drill::{Drill, Settings};
-pub use load::{CallReport, Cause, Conduct, Interface, GeneratorReport};
+pub use load::{CallReport, Cause, Conduct, GeneratorReport, Interface};
 pub use part::take_part;
 pub use play::{Share, play};
 pub use rehearsal::{Rehearsal, RehearsalStep};

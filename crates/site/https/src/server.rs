@@ -46,7 +46,7 @@ impl Default for ServeLimits {
             patience: Duration::from_secs(10),
             prompt_close: Duration::from_millis(50),
             handshakes: 8192,
- handshake_threads: 1,
+            handshake_threads: 1,
             connections_per_identity: 256,
             connections: 16_384,
         }
@@ -162,7 +162,7 @@ impl Server {
         // Open connections need it even once no more are accepted.
         tokio::spawn(self.0.line.clone().run());
         let ServeLimits { handshakes, patience, handshake_threads: threads, .. } = self.0.limits;
-let door = Door { handshakes, patience, threads };
+        let door = Door { handshakes, patience, threads };
         door.open(listener, Reception { server: self, inside: Handle::current(), handler }).await
     }
 

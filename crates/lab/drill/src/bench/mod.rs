@@ -164,7 +164,8 @@ fn aligned() -> Result<Scenario> {
 
 /// A ring, with the sites opposite each other.
 fn two_paths(load: TwoPaths, duration_s: f64) -> Scenario {
-    let TwoPaths { hops, pairs, rekeys_per_s, key_bits, other_key_bits, link_kbps, shielded, within_node } = load;
+    let TwoPaths { hops, pairs, rekeys_per_s, key_bits, other_key_bits, link_kbps, shielded, within_node } =
+        load;
     let node = |place: u16| match place % hops {
         0 => Node { name: SITES[usize::from(place / hops)].into(), ..Node::default() },
         _ => Node { name: format!("r{place}"), relay_only: true, ..Node::default() },

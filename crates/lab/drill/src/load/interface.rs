@@ -38,12 +38,21 @@ impl Interface {
     }
 
     /// A call whose reply must hold keys.
-    pub(super) async fn fetch(self, caller: &mut Application, request: &Request) -> Result<Fetched, ClientError> {
+    pub(super) async fn fetch(
+        self,
+        caller: &mut Application,
+        request: &Request,
+    ) -> Result<Fetched, ClientError> {
         if let Self::Etsi = self {
             return caller.fetch(request).await;
         }
         let SkipKey { id, key } = caller.call(request).await?.json()?;
         let id = id.parse().map_err(|_| ClientError::Malformed("its keyId is no ID".into()))?;
-        Ok(Fetched { ids: vec![KeyId(id)], digest: Digest::of(key.as_bytes()), single_path: false, possible_repeat: false })
+        Ok(Fetched {
+            ids: vec![KeyId(id)],
+            digest: Digest::of(key.as_bytes()),
+            single_path: false,
+            possible_repeat: false,
+        })
     }
 }

@@ -128,7 +128,10 @@ impl PairTask {
                         issuing.set(
                             async move {
                                 let _timed = shared.calls.begin();
-                                conduct.interface.fetch(&mut *master.lock().await, named.as_ref().unwrap_or(request)).await
+                                conduct
+                                    .interface
+                                    .fetch(&mut *master.lock().await, named.as_ref().unwrap_or(request))
+                                    .await
                             }
                             .fuse(),
                         );

@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 
 use keybraid_config::Loaded;
 use keybraid_config::admin_api::RefusedPairs;
-use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, KeyId, MIN_KEY_BYTES, Priority, Refusal};
+use keybraid_core::{
+    AppName, CollectRequest, Denied, Grade, IssueRequest, KeyId, MIN_KEY_BYTES, Priority, Refusal,
+};
 use keybraid_https::{Backlog, Standing, Turn};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
@@ -72,7 +74,7 @@ impl KeyService {
             shut_out: ShutOutCallers::default(),
             shed: 0.into(),
             large_bulk: Default::default(),
- large_normal: Default::default(),
+            large_normal: Default::default(),
             guaranteed: Default::default(),
             noted_blind: Mutex::default(),
         }
