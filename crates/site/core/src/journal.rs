@@ -190,6 +190,10 @@ impl Journal {
         queue.pop_front_if(|pending| self.is_done(pending)).map(|pending| pending.value)
     }
 
+    pub fn is_committing(&self) -> bool {
+        self.durable < self.committed
+    }
+
     pub fn awaits_witnesses(&self) -> bool {
         self.wanted_witnessed > self.witnessed
     }

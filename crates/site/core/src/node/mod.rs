@@ -385,9 +385,11 @@ impl Node {
 
     fn commit(&mut self, out: &mut Vec<Output>) {
         let env = &mut self.env;
-        if !self.holds_commit
-            && let Some(batch) = env.journal.take_batch(env.now)
-        {
+        if self.holds_commit || env.journal.is_committing() {
+            return;
+        }
+        self.stocks.common.ledger.store_owners(env);
+        if let Some(batch) = env.journal.take_batch(env.now) {
             env.counters.commits += 1;
             out.push(Output::Commit(batch));
         }

@@ -388,7 +388,6 @@ impl Stocks {
         let mut cx = Context { env, carrier, common: &mut self.common };
         let has_run = self.table.run_active(|end| end.advance(&mut cx));
         let has_moved_orders = self.advance_wrapping(env);
-        self.common.ledger.store_owners(env);
         has_run || has_moved_orders
     }
 }
