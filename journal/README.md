@@ -22,6 +22,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [recovery-sites](decisions/recovery-sites.md): fencing a lost site, and moving its applications with no operator.
 - [wrapped-keys](decisions/wrapped-keys.md): a second copy of keys within one node, and of tokens.
 - [deposits](decisions/deposits.md): such a key rests only on its keepers, across an upgrade too.
+- [recording-ahead](decisions/recording-ahead.md): why every reply still waits for a sync.
 - [link-devices](decisions/link-devices.md): drawing from devices that disagree.
 
 ## Routing and shortage
