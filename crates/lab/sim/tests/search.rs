@@ -390,3 +390,11 @@ mod planted {
         is_caught(Bug::UnmarkedSinglePath, &[UnmarkedSinglePath]);
     }
 }
+
+#[test]
+fn the_seeds_of_s300_would_answer_every_call() {
+    for seed in [AREA_SEEDS + 1848, AREA_SEEDS + 101_117] {
+        let violations = Trial::draw(seed).run(None).violations;
+        keybraid_bugs::timing_bug("S300", "left a call unanswered", || assert_eq!(violations, []));
+    }
+}

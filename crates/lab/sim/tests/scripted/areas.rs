@@ -77,3 +77,16 @@ fn a_new_pair_gets_the_only_key_that_a_takeover_has_carried_over() {
     assert_eq!(net.pad_used_since(before), 0, "the takeover cost link key");
     net.rekey(&Pair::new(1, NodeId(0), NodeId(6)));
 }
+
+#[test]
+fn a_slow_pair_would_get_95_percent_of_the_link_key_that_it_costs() {
+    let (mut net, pair) = slow_pair(25 * SECOND);
+    let before = net.sent.len();
+    for _ in 0..8 {
+        net.wait(45 * SECOND);
+        net.rekey(&pair);
+    }
+    net.wait(SECOND);
+    let (least, used) = (8 * 32 * 3, net.pad_used_since(before));
+    keybraid_bugs::open_bug("P303", "bytes of pad", || assert!(95 * used <= 100 * least, "{used} bytes of pad"));
+}
