@@ -5,7 +5,7 @@
 **Found by** simulating the continent. [Performance](../../docs/performance.md#a-continent) has the figures.
 
 **Cause.** A stock with few pairs ships one key at a time, which costs 4 bytes of check value for 32, and a byte on a longer second lane. A new stock also costs 20 bytes for its secret, and its first lot usually holds a second key.
-At 500 nodes, the hub's trunks carried 113 kB in 40 s for 56 kB of calls: 18 of idle key, 17 of secrets, 12 of other cities' traffic, and 8 of check values and second lanes.
+At 500 nodes, the hub's trunks carried 111 kB in 40 s for 56 kB of calls: 18 of idle key, 17 of secrets, 12 of other cities' traffic, and 8 of check values and second lanes.
 At 5,000 they carried about 3.7 times the calls' key in 15 s, which has not been broken down.
 
 **Fix to try.** Ship only what is awaited over thin links, and lots of four keys or more over rich ones. Let the stocks between two cities share a shipment.
