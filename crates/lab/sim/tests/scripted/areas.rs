@@ -88,5 +88,7 @@ fn a_slow_pair_would_get_95_percent_of_the_link_key_that_it_costs() {
     }
     net.wait(SECOND);
     let (least, used) = (8 * 32 * 3, net.pad_used_since(before));
-    keybraid_bugs::open_bug("P303", "bytes of pad", || assert!(95 * used <= 100 * least, "{used} bytes of pad"));
+    keybraid_bugs::open_bug("P303", "bytes of pad", || {
+        assert!(95 * used <= 100 * least, "{used} bytes of pad")
+    });
 }
