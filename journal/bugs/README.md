@@ -420,6 +420,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S251](S251.md): a proposal that was never chosen held up a move
 - [S252](S252.md): a lone node on long, lossy lines replaced its recorder without end
 - [S253](S253.md): a copy stopped a healthy node whose witnesses were far
+- [S300](S300.md) (**open**): a call just after a restore goes unanswered
 - [S320](S320.md): the history could take the room that the store needs
 
 ## Not served in 200 ms, or not refused at once
@@ -490,6 +491,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P300](P300.md): a mainland pair's second lane went overseas
 - [P301](P301.md): keys bound ahead drained the trunks that calls needed
 - [P302](P302.md): after a takeover, a stock's only key waited for another
+- [P303](P303.md) (**open**): slow far pairs cost much more trunk key than they get
 - [P310](P310.md): in a stream, revocations waited for earlier moves and for handshakes
 - [P311](P311.md): being one delta behind cost a node as much as a new map
 
