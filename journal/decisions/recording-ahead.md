@@ -1,7 +1,7 @@
 # Recording ahead
 
 **Decision.** Every reply still waits for the sync of its audit entry. Replies that need no sync were built, and lost: they save 3% of Tidewater's CPU, and cost 15% of the peak rate.
-The code is in [recording-ahead.patch](recording-ahead.patch), made just before the commit that added it.
+The code is in [recording-ahead.patch](recording-ahead.patch), which applies to commit `5829c95c`.
 
 ## The problem, and its bound
 
@@ -17,7 +17,7 @@ Flat out, replies share their syncs already: the disk's thread and the fold were
 | Reply first, and sync later | Not taken. A power cut would lose entries. |
 | Set keys aside for pairs that keep asking | Built, below |
 | **Encode a page of keys once for each commit,** and not in every turn | Kept. It changes no byte that is stored. Its gain was not timed by itself. |
-| Several commits in flight; gathering replies on a busy machine; small records for owners, in place of pages | Not built |
+| Several commits in flight; gathering replies on a busy machine; small records for owners, in place of pages | Not built. With 70 ms syncs, `simulate steady --duration 15 --sync-ms 70` misses 33,642 of 45,000 rekeys. |
 
 ## What was built
 
