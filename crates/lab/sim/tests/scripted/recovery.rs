@@ -1,10 +1,12 @@
 //! `A` is lost, and its applications go to `R4`.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::{MachineMessage, Packet, RecoveryMessage};
-use keybraid_core::{Event, Line, MILLISECOND, MachineId, NodeId, Recovery, Refusal, SECOND, Side};
+use keybraid_core::{Denied, Event, Line, MILLISECOND, MachineId, NodeId, Recovery, Refusal, SECOND, Side};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, DiskFate, Fault, FaultId, Partition, Which};
 
+use crate::moves::retire;
 use crate::net::*;
 
 const HEIR: NodeId = R4;
@@ -187,4 +189,65 @@ fn a_recorder_confirms_nothing_more_in_the_view_that_it_has_ended() {
     assert!(confirms(&mut net));
     net.within(3 * SECOND, |net| is_recovered(net, HEIR));
     assert!(!confirms(&mut net));
+}
+
+/// An operator moves one that has been recovered, and vouches that `A` has stopped.
+fn move_on(net: &mut Net, mover: &mut Mover, name: &str, to: NodeId) {
+    mover.give_refuge(&name.into(), A, None);
+    mover.relocate(&name.into(), A, to);
+    mover.tell_all(net.world());
+    net.wait(MILLISECOND);
+    mover.settle(net.world(), name, true, |_| true).unwrap();
+    mover.tell_all(net.world());
+}
+
+#[test]
+fn retiring_a_recovered_site_loses_none_of_its_keys() {
+    let (mut net, mut mover) = guarded(true);
+    let waiting = pairs().map(|pair| (net.ask(&pair).unwrap(), recovered(&pair)));
+    destroy(&mut net);
+    net.wait(5 * SECOND);
+    NAMES.iter().for_each(|name| move_on(&mut net, &mut mover, name, HEIR));
+    retire(&mut net, A);
+    for (keys, pair) in &waiting {
+        net.wait(SECOND);
+        net.collect_within(SECOND, pair, keys);
+    }
+    for pause in [SECOND, 10 * SECOND] {
+        net.wait(pause);
+        for (keys, pair) in &waiting {
+            assert_eq!(net.collect(pair, keys).unwrap_err(), Denied::NotFound);
+        }
+    }
+}
+
+#[test]
+fn a_retry_whose_slave_has_left_the_recovery_node_gets_its_key_from_the_site() {
+    let (mut net, mut mover) = guarded(true);
+    let pair = pairs()[2].clone().with(|it| it.retry = Some([7; 16]));
+    let first = net.ask(&pair).unwrap();
+    let cut = net.begin(Fault::Partition(Partition::of(vec![A])));
+    net.wait(5 * SECOND);
+    net.end(cut);
+    net.wait(5 * SECOND);
+    move_on(&mut net, &mut mover, "slave-2", B);
+    let pair = recovered(&pair).with(|it| it.slave_node = B);
+    net.within(3 * SECOND, |net| net.ask(&pair).inspect(|again| assert_eq!(again.keys, first.keys)).is_ok());
+}
+
+#[test]
+fn a_key_within_a_lost_site_follows_its_slave_beyond_the_recovery_node() {
+    open_bug("S350", "the key waits for the lost site", || {
+        let (mut net, mut mover) = guarded(true);
+        let waiting = net.ask(&pairs()[2]).unwrap();
+        destroy(&mut net);
+        net.wait(5 * SECOND);
+        move_on(&mut net, &mut mover, "slave-2", B);
+        let pair = recovered(&pairs()[2]).with(|it| it.slave_node = B);
+        let is_collected = (0..10).any(|_| {
+            net.wait(SECOND);
+            net.collect(&pair, &waiting).is_ok()
+        });
+        assert!(is_collected, "the key waits for the lost site");
+    });
 }

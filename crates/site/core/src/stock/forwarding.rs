@@ -264,29 +264,22 @@ impl Seeker {
         }
     }
 
-    /// Takes in a key that this node has rebuilt for a claim that it has checked. `home` had it.
-    pub fn adopt(
-        &mut self,
-        env: &mut Env,
-        ledger: &mut Ledger,
-        home: NodeId,
-        claim: KeyClaim,
-        key: StoredKey,
-    ) {
+    /// Takes in a key that this node has rebuilt for a claim that it has checked.
+    pub fn adopt(&mut self, env: &mut Env, ledger: &mut Ledger, claim: KeyClaim, key: StoredKey) {
         let (id, unheard) = (claim.id.untagged(), BTreeMap::new());
         self.promises
             .insert(id, Promise { claim, since: env.now, arrived: None, ends_at: Micros::MAX, unheard });
-        self.admit(env, ledger, home, id, key);
+        self.admit(env, ledger, env.me(), id, key);
     }
 
-    /// Takes in a key that `from` has shipped, if it was promised.
+    /// Takes in a key that `from` has shipped or this node has rebuilt, if it was promised.
     pub fn admit(&mut self, env: &mut Env, ledger: &mut Ledger, from: NodeId, id: KeyId, mut key: StoredKey) {
         let Some(Promise { claim, arrived: arrived @ None, .. }) = self.promises.get_mut(&id) else { return };
         let (Some(history), Some(guests)) = (env.config.moves.of(&claim.slave), StockId::of_guest(id)) else {
             return;
         };
         let visit = self.visits.get(id).cloned().unwrap_or_default();
-        if holders(env, history, guests.source).contains(&from)
+        if (from == env.me() || holders(env, history, guests.source).contains(&from))
             && ledger.locate(env.me(), id).is_none()
             && !visit.is_finished
         {

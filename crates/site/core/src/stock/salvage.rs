@@ -79,13 +79,7 @@ impl Stocks {
             Salvaged::Here(stored) => {
                 let (tag_key, stage) = (TagKey::default(), Stage::of(false, false, deed.facts.read_under));
                 let Common { seeker, ledger, .. } = &mut self.common;
-                seeker.adopt(
-                    env,
-                    ledger,
-                    stock.source,
-                    claim.clone(),
-                    StoredKey { tag_key, stage, ..*stored },
-                );
+                seeker.adopt(env, ledger, claim.clone(), StoredKey { tag_key, stage, ..*stored });
                 false
             }
             Salvaged::Awaited => true,
@@ -102,7 +96,9 @@ impl Stocks {
     ) -> Salvaged {
         let (facts, one_path) = (&deed.facts, one_path && !deed.facts.refuses_single_path);
         let heir = deed.heir().filter(|heir| heir.node == env.me());
-        let (Some(heir), Some(wrap), Some(issued)) = (heir, facts.wrap.as_deref(), &facts.issued) else {
+        // Keepers send a pad only to its slave's home.
+        let issued = facts.issued.as_ref().filter(|it| env.config.moves.home(&it.slave) == Some(env.me()));
+        let (Some(heir), Some(wrap), Some(issued)) = (heir, facts.wrap.as_deref(), issued) else {
             return self.fetch(env, (stock, untagged), deed, one_path);
         };
         let (mut pads, mut is_awaited) = (Vec::new(), false);
