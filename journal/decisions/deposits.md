@@ -36,7 +36,7 @@ Take a call with a token that neither the node's disk nor any node that answers 
 
 The node's inputs are the same in both, so serving the first gives new keys in the second. More copies only raise the number of lost and silent machines that this takes.
 A node that can tell the two apart waits with no limit: its disk is behind its view, and its recorder is no longer the named run.
-So it takes two lost disks, which is past the fault budget, a disk or view that passes for current, and silence from all of the key's keepers. The first key is not lost: its slave gets it once they are back.
+So it takes two lost disks, which is past the fault budget, a disk or view that passes for current, and silence from each keeper that has the deposit. For the newest keys that can be just one. The first key is not lost: its slave gets it once they are back.
 
 Release 0.2.0 made no copy at a recorder, and that cannot be changed now. So across the upgrade one lost disk would do, and a disk that is known to be old or empty waits with no limit.
 What is left there is a copy that is later than the witnesses' last stamp. That has the inputs of a clean upgrade with one node missing, which must serve.
