@@ -145,6 +145,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L235](L235.md): a wrapped key was lost if its node and its recorder both failed it
 - [L250](L250.md): a restored standby passed for an heir, and erased issued keys
 - [L260](L260.md): a key with one pad and no mask lost its token with the disk
+- [L350](L350.md): retiring a recovered site lost the keys between its applications
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -422,6 +423,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S253](S253.md): a copy stopped a healthy node whose witnesses were far
 - [S300](S300.md) (**open**): a call just after a restore goes unanswered
 - [S320](S320.md): the history could take the room that the store needs
+- [S350](S350.md) (**open**): a key within a lost site does not follow its slave beyond the recovery node
+- [S351](S351.md): a retry waited for pads that no keeper would send
 
 ## Not served in 200 ms, or not refused at once
 
