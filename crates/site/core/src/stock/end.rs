@@ -344,10 +344,6 @@ impl End {
         self.take_landed();
         let shared = &mut self.shared;
         self.landing.ask_for_waybills(cx.env, &shared.channel);
-        let moves = cx.env.config.moves.count();
-        if shared.channel.leads && std::mem::replace(&mut shared.known_moves, moves) != moves {
-            shared.send(ForwardingMessage::KnownMoves(moves));
-        }
         if !shared.channel.leads && shared.channel.is_open() {
             for (name, revoked) in cx.env.blind.own_news(&mut self.blind_told) {
                 shared.send(TermsMessage::Blind(name.clone(), *revoked));

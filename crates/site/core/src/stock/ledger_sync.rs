@@ -239,6 +239,10 @@ impl LedgerSync {
         ledger.count_replies_under_way(env, shared.id);
         self.report_at = Some(env.now);
         self.report(env.now, ledger, shared);
+        let moves = env.config.moves.count();
+        if shared.channel.leads && replace(&mut shared.known_moves, moves) != moves {
+            shared.send(crate::wire::ForwardingMessage::KnownMoves(moves));
+        }
         // A destination's later answers are only for a quota, which must not cost a sync for each refusal.
         match shared.channel.leads || !replace(&mut self.has_recounted, true) {
             true => shared.deny(env, LedgerMessage::Recounted),
