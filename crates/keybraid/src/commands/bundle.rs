@@ -7,6 +7,7 @@ use keybraid_cluster::{Deployment, Options, Placement};
 use keybraid_model::Node;
 
 use super::setup::Setup;
+use super::waiting::waiting;
 
 /// Make a bundle for each node, to run a network on separate machines
 ///
@@ -66,7 +67,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         groups.into_iter().try_for_each(|((region, _), nodes)| spread(nodes, &regions[region].hosts))?;
     }
     let placement = Placement::Hosts { base_port, monitor_ip, simulator_hosts: link_hosts };
+    let line = waiting(format!("making certificates and bundles for {} nodes", network.nodes.len()));
     let deployment = Deployment::create(&setup.dir, &network, Options { placement, ..options })?;
+    drop(line);
     let list = deployment.layout().bundle_list();
     println!(
         "Made bundles for {} nodes. {} says which machine gets each.",

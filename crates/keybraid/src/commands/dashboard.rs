@@ -91,7 +91,7 @@ impl LiveNetwork {
         Ok(Self(Opened::new(dir)?.into()))
     }
 
-    fn operator(&self) -> Arc<Operator> {
+    pub fn operator(&self) -> Arc<Operator> {
         self.0.lock().expect("no holder panics").operator.clone()
     }
 }

@@ -34,3 +34,4 @@ mod thaw;
 mod trace;
 pub mod tunnel;
 pub mod up;
+mod waiting;

@@ -10,6 +10,7 @@ use keybraid_model::{Exposure, Scenario};
 use keybraid_plan::{Options, Plan};
 
 use super::scenario::load_scenario;
+use super::waiting::waiting;
 
 /// Work out the most that a scenario's links could carry, what limits it and what would help
 #[derive(clap::Args)]
@@ -59,8 +60,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         scenario.network.add_standbys();
     }
     let scenario = scenario.with_load(args.load)?;
-    let mut plan =
-        Plan::new(&scenario, Options { reserve_s: args.reserve_s as f64, all_phases: args.all_phases });
+    let line = waiting(String::new());
+    let mut plan = Plan::showing(
+        &scenario,
+        Options { reserve_s: args.reserve_s as f64, all_phases: args.all_phases },
+        &|doing| line.set_message(doing.to_string()),
+    );
+    drop(line);
     plan.nodes -= retired;
     if let Some(dir) = &args.dir {
         plan.guarantees = guarantee_report(&Operator::open(dir)?.map, &[])?;

@@ -3,12 +3,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use keybraid_cluster::{Operator, drift, guarantee_report};
+use keybraid_cluster::{drift, guarantee_report};
 use keybraid_core::AlarmKind;
 use keybraid_dashboard::{Watcher, printable, status_table};
 use keybraid_model::{first_lines, listed};
 
 use super::dashboard::LiveNetwork;
+use super::waiting::waiting;
 
 /// Show a running network's nodes, links and alarms
 ///
@@ -36,14 +37,18 @@ pub struct Args {
     json: bool,
 }
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let watcher = Watcher::new(LiveNetwork::open(&args.dir)?);
+    let line = waiting("reading the directory".into());
+    let network = LiveNetwork::open(&args.dir)?;
+    let (operator, watcher) = (network.operator(), Watcher::new(network));
     let period = std::time::Duration::from_secs(args.seconds);
-    let operator = Operator::open(&args.dir)?;
+    operator.connect_ahead(|done, all| line.set_message(format!("calling machine {done} of {all}"))).await;
+    line.set_message("measuring");
     let (overview, (exposure, changing)) = tokio::join!(watcher.measure(period), operator.exposure());
     let overview = overview?;
-    let drift = drift(&args.dir, args.network.as_deref()).await?;
+    let drift = drift(&operator, args.network.as_deref()).await?;
+    drop(line);
     let at_risk = overview.alarms.iter().filter(|alarm| alarm.kind == AlarmKind::GuaranteeAtRisk);
     let failing = at_risk.filter_map(|alarm| <&[String; 2]>::try_from(&alarm.about[..]).ok());
     let guarantees = guarantee_report(&operator.map, &Vec::from_iter(failing.map(|[a, b]| [&**a, &**b])))?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use keybraid_cluster::{Host, Operator};
@@ -14,7 +15,8 @@ use crate::load::COLLECTION_PATIENCE_S;
 
 /// Roles are read this long before a fault. Read at its time, a host with a slow clock would find that its standby had
 /// just taken over, and strike that too.
-const AIM_AHEAD_S: f64 = 0.5;
+const AIM_AHEAD_S: f64 = 2.0;
+const ASK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Stage {
@@ -64,6 +66,10 @@ pub async fn take_part(
                 let target = faults[index].kind.target().expect("it is a fault of one node");
                 let found =
                     timeout_at(clock.instant(faults[index].at_s), aim(&operator, &host, target)).await;
+                if found.is_err() {
+                    let what = faults[index].kind.describe(&scenario.network);
+                    tell(clock.now_s(), &format!("spared, since it showed no role in time: {what}"));
+                }
                 aimed.insert(index, found.unwrap_or_default());
                 continue;
             }
@@ -90,17 +96,26 @@ pub async fn take_part(
     Ok(ended.is_empty())
 }
 
-/// This host's machines that have the role. One that does not answer has none.
+/// This host's machines that have the role.
 async fn aim(operator: &Operator, host: &Host, (node, target): (NodeId, Target)) -> Vec<MachineId> {
     let (mut found, is_alone) = (Vec::new(), operator.machines_of(node).count() == 1);
     for machine in operator.machines_of(node).filter(|machine| host.has(*machine)) {
-        let has_role = |role: Role| (role == Role::Active) == (target == Target::Active);
         if is_alone
             || target == Target::Both
-            || operator.machine_status(machine).await.is_ok_and(|report| has_role(report.status.machine.role))
+            || is_active(operator, machine).await == (target == Target::Active)
         {
             found.push(machine);
         }
     }
     found
+}
+
+/// Waits until it leads or follows.
+async fn is_active(operator: &Operator, machine: MachineId) -> bool {
+    loop {
+        match operator.machine_status(machine).await.map(|report| report.status.machine.role) {
+            Ok(Role::Waiting) | Err(_) => tokio::time::sleep(ASK_EVERY).await,
+            Ok(role) => return role == Role::Active,
+        }
+    }
 }

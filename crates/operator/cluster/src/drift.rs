@@ -16,15 +16,14 @@ use crate::{Deployment, Layout, Operator, files};
 const NAMES_SHOWN: usize = 8;
 
 /// One line for each difference. `network` defaults to the file that was last applied, if it is there.
-pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
-    let operator = Operator::open(dir)?;
+pub async fn drift(operator: &Operator, network: Option<&Path>) -> Result<Vec<String>> {
     let layout = &operator.layout;
     let reports = join_all(operator.map.machines().map(|id| operator.machine_status(id))).await;
     // An auditor's folder has only its map to compare with.
     if !layout.is_provisioned() && network.is_none() {
         let outdated = operator.map.machines().zip(reports).find_map(|(machine, report)| {
             let report = report.ok()?;
-            check_folder(&operator, machine, report.nodes, report.status.machine.has_standby).err()
+            check_folder(operator, machine, report.nodes, report.status.machine.has_standby).err()
         });
         return Ok(outdated.iter().map(ToString::to_string).collect());
     }
@@ -66,7 +65,7 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
     let applied = files::read_json(&layout.applied_from()).ok().filter(|file: &PathBuf| file.exists());
     if let Some(file) = network.map(PathBuf::from).or(applied) {
         let apply = || {
-            let (mut wanted, mut deployment) = (Network::load(&file)?, Deployment::open(dir)?);
+            let (mut wanted, mut deployment) = (Network::load(&file)?, Deployment::open(layout.root())?);
             deployment.respell_network(&mut wanted);
             deployment.apply(&wanted)
         };

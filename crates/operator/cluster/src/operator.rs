@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
-use keybraid_config::admin_api::{CERTIFICATES_PATH, CertificatesReport, STATUS_PATH, StatusReport};
+use keybraid_config::admin_api::{
+    CERTIFICATES_PATH, CertificatesReport, HEALTH_PATH, STATUS_PATH, StatusReport,
+};
 use keybraid_config::{Application, NetworkMap, NodeSettings, parse_directory};
 use keybraid_core::{MachineId, NodeId};
 use keybraid_etsi::{Endpoint, KeepAlive, Reply, Request};
@@ -139,6 +141,25 @@ impl Operator {
 
     pub async fn machine_status(&self, machine: MachineId) -> Result<StatusReport> {
         Ok(self.call_machine(machine, &Request::get(STATUS_PATH)).await?.json()?)
+    }
+
+    /// In a large network, makes the connections on every core. One thread would use up the first calls' time on handshakes.
+    pub async fn connect_ahead(self: &Arc<Self>, mut progress: impl FnMut(usize, usize)) {
+        if self.machines.len() > NODES_AT_ONCE {
+            let connect = |machine| {
+                let this = self.clone();
+                tokio::spawn(
+                    async move { this.call_machine(machine, &Request::get(HEALTH_PATH)).await.is_ok() },
+                )
+            };
+            // A call to a machine that hangs goes on behind.
+            let briefly = |machine| tokio::time::timeout(Duration::from_secs(1), connect(machine));
+            let mut done =
+                stream::iter(self.map.machines()).map(briefly).buffer_unordered(NODES_AT_ONCE).enumerate();
+            while let Some((before, _)) = done.next().await {
+                progress(before + 1, self.machines.len());
+            }
+        }
     }
 
     /// Asks every machine, many at a time.

@@ -9,14 +9,42 @@ use tabwriter::TabWriter;
 use crate::{GoingWithout, NodeState, Overview, Trouble, Waits, Want};
 
 const MAX_ADVICE: usize = 3;
+/// With more nodes, only those that need attention are listed, and each table is cut to so many lines.
+const MAX_NODES_LISTED: usize = 300;
+const MAX_LINES: usize = 21;
 
 /// The totals, every node, the links that need attention (or all of them), and the alarms.
 pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io::Result<()> {
-    let mut out = TabWriter::new(out);
+    let (mut out, mut text, is_large) =
+        (TabWriter::new(out), Vec::new(), overview.nodes.len() > MAX_NODES_LISTED);
+    tables(overview, !is_large, all_links, &mut text)?;
+    for (index, table) in String::from_utf8_lossy(&text).split("\n\n").enumerate() {
+        let is_whole = !is_large || index == 0 || all_links && table.starts_with("LINK\t");
+        let mut lines = table.lines();
+        out.write_all(if index > 0 { b"\n" } else { b"" })?;
+        lines
+            .by_ref()
+            .take(if is_whole { usize::MAX } else { MAX_LINES })
+            .try_for_each(|it| writeln!(out, "{it}"))?;
+        if let more @ 1.. = lines.count() {
+            writeln!(out, "and {more} more, which --json lists")?;
+        }
+    }
+    out.flush()
+}
+
+/// A blank line comes between them.
+fn tables(overview: &Overview, all_nodes: bool, all_links: bool, mut out: impl Write) -> io::Result<()> {
     summary(overview, &mut out)?;
 
-    writeln!(out, "\nNODE\tSTATE\tKEYS/S\tREFUSED/S\tSTOCK KB\tUNCOLLECTED\tVERSION")?;
-    for node in overview.nodes.iter().filter(|node| node.state != NodeState::Retired) {
+    let nodes = overview
+        .nodes
+        .iter()
+        .filter(|node| all_nodes || node.state != NodeState::Ready || node.refused_per_s > 0.0);
+    for (index, node) in nodes.filter(|node| node.state != NodeState::Retired).enumerate() {
+        if index == 0 {
+            writeln!(out, "\nNODE\tSTATE\tKEYS/S\tREFUSED/S\tSTOCK KB\tUNCOLLECTED\tVERSION")?;
+        }
         write!(out, "{}\t{}\t", printable(&node.name), word(node.state))?;
         let note = printable(node.error.as_ref().or(node.version.as_ref()).map_or("", String::as_str));
         let (issued, refused, stock) = (node.issued_per_s, node.refused_per_s, kilobytes(node.stock_bytes));
@@ -26,7 +54,9 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
         }
     }
 
-    for (index, node) in overview.nodes.iter().filter(|node| node.covered.is_some()).enumerate() {
+    for (index, node) in
+        overview.nodes.iter().filter(|node| node.covered.is_some_and(|it| all_nodes || !it)).enumerate()
+    {
         if index == 0 {
             writeln!(out, "\nWITH STANDBY\tFIRST MACHINE\tSECOND MACHINE\tCOVER")?;
         }
@@ -89,7 +119,7 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
         writeln!(out, "\nCERTIFICATES TO RENEW")?;
         overview.expiring.iter().try_for_each(|line| writeln!(out, "{}", printable(line)))?;
     }
-    out.flush()
+    Ok(())
 }
 
 fn going_without(GoingWithout { count, wants, .. }: &GoingWithout, out: &mut impl Write) -> io::Result<()> {

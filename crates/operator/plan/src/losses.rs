@@ -1,9 +1,12 @@
 //! The single links and nodes whose loss would cause a shortage, and how long reserves would last.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use keybraid_core::{LinkEnds, NodeId};
 use rayon::prelude::*;
 
-use crate::flow::{Bound, Flow};
+use crate::flow::{Bound, Detours, Flow};
+use crate::report::{Progress, STUDIED_LINKS};
 
 /// There are thousands of cases in a large network, so each is solved less finely.
 const LOSS_GAP: f64 = 0.005;
@@ -29,19 +32,21 @@ pub(crate) fn losses(
     flow: &Flow,
     links: &[(LinkEnds, f64)],
     nodes: impl Iterator<Item = NodeId>,
+    progress: Progress,
 ) -> Vec<Loss> {
     let parts: Vec<_> = (0..links.len()).map(Part::Link).chain(nodes.map(Part::Node)).collect();
+    let (detours, count, begun) = (Detours::new(flow), parts.len(), AtomicUsize::new(0));
     let assess = |part: Part| {
-        let mut without = flow.clone();
-        if let Part::Node(node) = part {
-            without.scale_demands(|need| f64::from(!need.ends.contains(&node)));
-        }
-        let is_lost = |link: usize| match part {
-            Part::Link(lost) => link == lost,
-            Part::Node(node) => links[link].0.leader == node || links[link].0.follower == node,
+        progress(format_args!("weighing loss {} of {count}", 1 + begun.fetch_add(1, Ordering::Relaxed)));
+        let (lost, node) = match part {
+            Part::Link(link) => (vec![link], None),
+            Part::Node(node) => (links_of(links, node), Some(node)),
         };
-        without.change_capacities(|link, capacity| if is_lost(link) { 0.0 } else { capacity });
-        let supply = without.solve_to(LOSS_GAP, 1.0).bound;
+        let (supply, without) = if links.len() > STUDIED_LINKS {
+            detours.shortage(&lost, node, LOSS_GAP)?
+        } else {
+            solved_again(flow, &lost, node)
+        };
         (supply.lower < 1.0).then(|| {
             // For a time T and reserves R, each link gives its rate times T + R, so λ(T + R) = T.
             let ride = supply.lower / (1.0 - supply.lower);
@@ -55,6 +60,17 @@ pub(crate) fn losses(
     losses
 }
 
+fn links_of(links: &[(LinkEnds, f64)], node: NodeId) -> Vec<usize> {
+    (0..links.len()).filter(|it| [links[*it].0.leader, links[*it].0.follower].contains(&node)).collect()
+}
+
+fn solved_again(flow: &Flow, lost: &[usize], node: Option<NodeId>) -> (Bound, Flow) {
+    let mut without = flow.clone();
+    without.scale_demands(|need| f64::from(node.is_none_or(|node| !need.ends.contains(&node))));
+    without.change_capacities(|link, capacity| if lost.contains(&link) { 0.0 } else { capacity });
+    (without.solve_to(LOSS_GAP, 1.0).bound, without)
+}
+
 /// A cut link's own reserve stays good, which lengthens the ride from `at_least`. Any prices say
 /// when the key will have run out, and the prices for that time say it better (Dinkelbach's method).
 fn ride_with_link(mut flow: Flow, lost: usize, whole: &Flow, at_least: f64) -> f64 {
@@ -65,7 +81,7 @@ fn ride_with_link(mut flow: Flow, lost: usize, whole: &Flow, at_least: f64) -> f
         let solution = flow.approximate(LOSS_GAP, f64::INFINITY);
         let held: f64 = solution.prices.iter().zip(rates).map(|(price, rate)| price * rate).sum();
         let made = held - solution.prices[lost] * rates[lost];
-        let spent: f64 = flow.needs().zip(&solution.costs).map(|((_, rate), cost)| rate * cost).sum();
+        let spent = flow.spending(&solution.prices, &solution.costs);
         let next = if spent > made { held / (spent - made) } else { 4.0 * ride }.min(LONGEST_RIDE);
         if (next - ride).abs() <= 0.01 * ride {
             return next.max(at_least);
@@ -73,4 +89,38 @@ fn ride_with_link(mut flow: Flow, lost: usize, whole: &Flow, at_least: f64) -> f
         ride = next;
     }
     at_least
+}
+
+#[cfg(test)]
+mod tests {
+    use keybraid_model::Scenario;
+
+    use super::*;
+
+    #[test]
+    fn detours_miss_no_shortage_and_their_bounds_hold() {
+        let scenario = Scenario::load("steady").unwrap().with_load(1.2).unwrap();
+        let phase = crate::phase::phases(&scenario).remove(0);
+        let (mut flow, links) = (phase.flow(), &phase.capacities);
+        flow.solve();
+        let of_node = |node| (links_of(links, node), Some(node));
+        let cases =
+            (0..links.len()).map(|it| (vec![it], None)).chain(scenario.network.node_ids().map(of_node));
+        let (detours, mut cleared, mut proven) = (Detours::new(&flow), 0, 0);
+        for (lost, node) in cases.step_by(3) {
+            let (truth, _) = solved_again(&flow, &lost, node);
+            match detours.shortage(&lost, node, LOSS_GAP) {
+                None => {
+                    assert!(truth.upper >= 1.0, "{lost:?}: {truth:?}");
+                    cleared += 1;
+                }
+                Some((bound, _)) => {
+                    let (lower, upper) = (bound.lower.max(truth.lower), bound.upper.min(truth.upper));
+                    assert!(lower <= upper + 1e-6, "{lost:?}: {bound:?}, {truth:?}");
+                    proven += usize::from(bound.upper < 1.0);
+                }
+            }
+        }
+        assert!(cleared > 0 && proven > 0, "{cleared}, {proven}");
+    }
 }

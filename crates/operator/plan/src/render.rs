@@ -176,6 +176,12 @@ impl Study<'_> {
                 "Single losses that would cause a shortage, with {reserve_s} s of key in each link's reserve:"
             );
             blocks.extend([Block::Text(text), Block::Table(head, losses.iter().map(loss_row).collect())]);
+            if let unsure @ 1.. = losses.iter().filter(|loss| loss.supply + loss.supply_error > 1.0).count() {
+                blocks.push(Block::Text(format!(
+                    "{unsure} of those {} may cause none: no way round was found, but none was ruled out.",
+                    losses.len()
+                )));
+            }
         } else if meets_demand {
             blocks.push(Block::Text("No single lost link or node would cause a shortage.".into()));
         }
@@ -213,6 +219,9 @@ fn upgrade_row(upgrade: &Upgrade) -> Vec<String> {
 
 /// An approximation is shown as the range that the truth lies in.
 fn ratio(least: f64, error: f64) -> String {
+    if error.is_infinite() {
+        return format!("{least:.3} or more");
+    }
     let [least, most] = [least, least + error].map(|value| format!("{value:.3}"));
     if least == most || error < 1e-5 { least } else { format!("{least} to {most}") }
 }

@@ -11,8 +11,11 @@ use crate::phase::{Phase, phases};
 use crate::what_if;
 
 /// Losses and upgrades take a solve for each link and node. Unless asked for all, a plan studies as
-/// many phases as keep their links together within this, and always one.
-const STUDIED_LINKS: usize = 4000;
+/// many phases as keep their links together within this, and always one. A larger network is studied more roughly.
+pub(crate) const STUDIED_LINKS: usize = 4000;
+
+/// Told what is being worked on, from any thread.
+pub type Progress<'a> = &'a (dyn Fn(std::fmt::Arguments) + Sync);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -107,6 +110,10 @@ pub struct Upgrade<'a> {
 
 impl<'a> Plan<'a> {
     pub fn new(scenario: &'a Scenario, options: Options) -> Self {
+        Self::showing(scenario, options, &|_| ())
+    }
+
+    pub fn showing(scenario: &'a Scenario, options: Options, progress: Progress) -> Self {
         let (phases, network) = (phases(scenario), &scenario.network);
         // A phase that repeats an earlier one, as after a repair, is solved once.
         let original = |phase: &Phase| {
@@ -128,7 +135,7 @@ impl<'a> Plan<'a> {
 
         let solve = |(index, phase): (usize, &Phase<'a>)| {
             let reserve_s = studied.contains(&index).then_some(options.reserve_s);
-            (originals[index] == index).then(|| PhasePlan::new(phase, reserve_s))
+            (originals[index] == index).then(|| PhasePlan::new(phase, reserve_s, progress))
         };
         let solved: Vec<_> = phases.par_iter().enumerate().map(solve).collect();
         let plans = phases.iter().zip(originals).filter_map(|(phase, original)| {
@@ -155,7 +162,8 @@ impl<'a> Plan<'a> {
 
 impl<'a> PhasePlan<'a> {
     /// It is studied in depth if `reserve_s` is given.
-    fn new(phase: &Phase<'a>, reserve_s: Option<f64>) -> Self {
+    fn new(phase: &Phase<'a>, reserve_s: Option<f64>, progress: Progress) -> Self {
+        progress(format_args!("finding the bound from {} s", phase.from_s));
         let mut flow = phase.flow();
         let solution = flow.solve();
         let supply = solution.bound;
@@ -181,13 +189,14 @@ impl<'a> PhasePlan<'a> {
                 solution.scarce_links()
             }),
             shortage,
-            study: reserve_s.map(|reserve_s| Study::new(phase, &flow, &solution, reserve_s)),
+            study: reserve_s.map(|reserve_s| Study::new(phase, &flow, &solution, reserve_s, progress)),
         }
     }
 }
 
 impl<'a> Study<'a> {
-    fn new(phase: &Phase<'a>, flow: &Flow, solution: &Solution, reserve_s: f64) -> Self {
+    fn new(phase: &Phase<'a>, flow: &Flow, solution: &Solution, reserve_s: f64, progress: Progress) -> Self {
+        progress(format_args!("finding the bound with second paths"));
         let network = &phase.scenario.network;
         let (braided, single_path_pairs) = what_if::with_second_path(phase);
         let cost = (1.0 - braided.lower / solution.bound.lower).max(0.0);
@@ -195,8 +204,11 @@ impl<'a> Study<'a> {
             SecondPath { supply: braided.lower, supply_error: braided.error(), cost, single_path_pairs };
 
         let is_short = solution.bound.lower < 1.0;
-        let losses =
-            if is_short { Vec::new() } else { losses::losses(flow, &phase.capacities, network.node_ids()) };
+        let losses = if is_short {
+            Vec::new()
+        } else {
+            losses::losses(flow, &phase.capacities, network.node_ids(), progress)
+        };
         let loss = |losses::Loss { part, supply, ride }| Loss {
             of: match part {
                 Part::Link(link) => Lost::Link(phase.link_names(link)),
@@ -206,6 +218,7 @@ impl<'a> Study<'a> {
             supply_error: supply.error(),
             reserves_last_s: ride * reserve_s,
         };
+        progress(format_args!("trying upgrades"));
         let upgrades = what_if::upgrades(flow, solution).into_iter().map(|(link, supply)| Upgrade {
             link: phase.link_names(link),
             add_kbps: flow.capacities()[link] / 1000.0,

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 
 use crate::flow::{Bound, Flow, Need, Routing, Solution};
 use crate::phase::{Phase, need};
+use crate::report::STUDIED_LINKS;
 
 /// The least share of each key that takes a second path.
 const SECOND_PATH_SHARE: f64 = 1.0 / 32.0;
@@ -20,7 +21,7 @@ pub(crate) fn upgrades(flow: &Flow, solution: &Solution) -> Vec<(usize, Bound)> 
     let worth = |link: &usize| solution.prices[*link] * flow.capacities()[*link];
     let mut links = solution.scarce_links();
     links.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
-    links.truncate(UPGRADES_TRIED);
+    links.truncate(if flow.capacities().len() > STUDIED_LINKS { UPGRADES_SHOWN } else { UPGRADES_TRIED });
     let double = |doubled| {
         let mut flow = flow.clone();
         flow.change_capacities(|link, capacity| if link == doubled { 2.0 * capacity } else { capacity });

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::builder::PossibleValuesParser;
+use futures_util::future::join_all;
 use keybraid_cluster::Operator;
 use keybraid_config::admin_api::{AUDIT_PATH, AuditAnswer};
 use keybraid_core::{KeyId, MachineId};
@@ -17,6 +18,9 @@ use keybraid_store::{AuditPage, AuditQuery};
 use super::answer::Answer;
 use super::exports::{Export, Signers};
 use super::{Period, check_folder};
+
+/// Each may send a full page.
+const MACHINES_AT_ONCE: usize = 256;
 
 #[derive(clap::Args)]
 pub struct Query {
@@ -78,12 +82,24 @@ impl Query {
         let named = self.node.iter().map(|name| operator.node_id(name)).collect::<Result<Vec<_>>>()?;
         let (names, mut all_answered, mut outdated) = (names_in(operator), true, None);
         let mut searched = Vec::new();
-        for node in if named.is_empty() { operator.node_ids().collect() } else { named.clone() } {
-            answer.expect_copies(operator.machines_of(node).count() > 1);
-            for machine in operator.machines_of(node) {
+        let nodes = if named.is_empty() { operator.node_ids().collect() } else { named.clone() };
+        let machines = Vec::from_iter(nodes.into_iter().flat_map(|node| operator.machines_of(node)));
+        let first_query = self.filters(0);
+        // No call is under way while entries are printed, since a slow reader would use up its time.
+        for some in machines.chunks(MACHINES_AT_ONCE) {
+            let first_pages =
+                join_all(some.iter().map(|machine| page(operator, *machine, &first_query))).await;
+            for (&machine, mut first) in some.iter().zip(first_pages.into_iter().map(Some)) {
+                if machine == MachineId::first(machine.node) {
+                    answer.expect_copies(operator.machines_of(machine.node).count() > 1);
+                }
                 let (name, mut next) = (operator.map.machine_name(machine), Some(0));
                 while let Some(from) = next.take() {
-                    match page(operator, machine, &self.filters(from)).await {
+                    let reply = match first.take() {
+                        Some(first) => first,
+                        None => page(operator, machine, &self.filters(from)).await,
+                    };
+                    match reply {
                         Ok(AuditAnswer { page, nodes, has_partner }) => {
                             let nodes = if named.is_empty() { nodes } else { 0 };
                             outdated = outdated.or(check_folder(operator, machine, nodes, has_partner).err());

@@ -6,6 +6,7 @@
 //! of the two methods found the routes and prices.
 
 mod balance;
+mod detour;
 mod exact;
 mod fair;
 mod graph;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use keybraid_core::{LinkEnds, NodeId};
 use rayon::prelude::*;
 
+pub(crate) use detour::Detours;
 pub use fair::{Shares, water_level};
 use graph::Graph;
 pub use prices::{Demand, Prices, Solver};
@@ -143,6 +145,8 @@ struct Map {
 pub(crate) struct Flow {
     map: Arc<Map>,
     capacities: Vec<f64>,
+    /// What each link carries besides, on routes that may not move.
+    fixed: Vec<f64>,
     /// Sorted by need, so those that share a search are neighbours.
     commodities: Vec<Commodity>,
 }
@@ -159,8 +163,13 @@ impl Flow {
         let named = links.iter().map(|ends| ends.follower).chain(rates.keys().map(|need| need.ends[1]));
         let nodes = named.max().map_or(0, |last| last.index() + 1);
         let map = Map { plain: Graph::plain(nodes, &links), split: Graph::split(nodes, &links), links };
+        let fixed = vec![0.0; map.links.len()];
+        Self::of(map.into(), capacities, fixed, rates)
+    }
+
+    fn of(map: Arc<Map>, capacities: Vec<f64>, fixed: Vec<f64>, rates: BTreeMap<Need, f64>) -> Self {
         let commodities = rates.into_iter().map(|(need, rate)| Commodity { need, rate, routes: Vec::new() });
-        let mut flow = Self { map: map.into(), capacities, commodities: commodities.collect() };
+        let mut flow = Self { map, fixed, capacities, commodities: commodities.collect() };
         flow.reroute();
         flow
     }
@@ -237,7 +246,7 @@ impl Flow {
 
     /// What each link carries.
     pub fn loads(&self) -> Vec<f64> {
-        let mut loads = vec![0.0; self.capacities.len()];
+        let mut loads = self.fixed.clone();
         for Commodity { rate, routes, .. } in &self.commodities {
             for route in routes {
                 route.links.iter().for_each(|link| loads[*link as usize] += rate * route.share);
@@ -311,9 +320,15 @@ impl Flow {
             *rate > 0.0 && routes.iter().any(|route| cost(&route.links, &prices) > 0.0)
         };
         let costs = self.add_routes(&lengths, pays);
-        let demand: f64 = self.needs().zip(&costs).map(|((_, rate), cost)| rate * cost).sum();
+        let demand = self.spending(&lengths, &costs);
         let upper = if demand > 0.0 { supply / demand } else { f64::INFINITY };
         Solution { bound: Bound { lower: 1.0 / peak, upper }, prices, costs }
+    }
+
+    /// What all the demand pays, given the links' prices and each need's cost.
+    pub fn spending(&self, prices: &[f64], costs: &[f64]) -> f64 {
+        let fixed = self.fixed.iter().copied().zip(prices).filter(|(_, price)| price.is_finite());
+        self.needs().map(|(_, rate)| rate).zip(costs).chain(fixed).map(|(rate, cost)| rate * cost).sum()
     }
 
     /// Adds the shortest route to each `wanted` commodity. Returns its length, and 0 for the others.
