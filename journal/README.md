@@ -97,6 +97,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 
 - [baseline](measurements/baseline.md): the first commit that passed a full drill.
 - [far-news](measurements/far-news.md): what a takeover costs the far nodes, and why 1,000 nodes still miss rekeys.
+- [continent](measurements/continent.md): 1,000 nodes in three regions, through kills and changes.
 - [flat-out](measurements/flat-out.md): pages of keys, a leaner server, and a runtime for each thread.
 - [figures-at-7c3bf81](measurements/figures-at-7c3bf81.md): that release's figures, with their methods.
 - [figures-at-98dc2bc](measurements/figures-at-98dc2bc.md): the figures before savings, the ration and quicker takeovers.

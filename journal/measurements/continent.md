@@ -20,3 +20,53 @@ TLS, no real disks and no operator. [The last such run](far-news.md), in one reg
 | `report` | `check` over every history, and the time from each `revoke` line until the machines held it |
 
 A generator plays both applications of a pair, so a far slave's call crosses to its region, and that round trip is part of its wait.
+
+## The runs
+
+Sixty AMD EPYC virtual machines held about 30 processes and one generator each: 30 in the west, 24 in the east and 6 overseas, with round trips of 60, 115 and 150 ms. The operator had a machine in
+the east. Disks were ext4 with real syncs, and the network a tunnel that uses the machines' cores. Changes came at 20 a second: the continent's rate, for a fifth of its nodes. That makes no whole
+edition in ten minutes, so [P195](../bugs/P195.md) was not met. Both builds had the fix of [P312](../bugs/P312.md).
+
+| | Trial: seed 2, 90 s, 4 cores each | Seed 3, 600 s, 8 cores each, at `b2555a8c` |
+|---|---|---|
+| Violations | 0 | 0 |
+| Local rekeys missed | **84,810** of 972,397 | **45,480** of 6,479,999 |
+| Far rekeys missed | **4,016** of 10,529 | **5,998** of 67,631 |
+| Median wait | 43 ms | 25 ms |
+| A machine's CPU in use or stolen: median, most | 66%, 90% | 40%, 64% |
+| Stolen alone | 8%, 49% | 10%, 31% |
+| Seconds in which some sleep, sync or echo took 60 ms | 90 | 385 |
+| Seconds until the first machine held a revocation: median, p99, longest | 0.76, 1.45, 1.65 | 0.54, 1.00, 3.06 |
+| Until 99% did | **1.18**, 1.88, 2.15 | 0.74, **1.20**, 3.33 |
+| Until all did, with those that were dead for 5 s | 5.98, 7.91, 8.56 | 5.53, 6.61, 8.08 |
+| Until a revoked caller's last 200 | 0.68, 1.20, 1.35 | 0.48, 1.01, 2.58 |
+
+**The target is missed, and by more than last time.** The runs do not show whether steady machines would meet it.
+
+| Most CPU stolen from any of a local pair's five machines, in the long run | Missed | Of | Share |
+|---|---|---|---|
+| Under 10% | 260 | 295,957 | 0.09% |
+| 10% to 20% | 2,374 | 2,014,722 | 0.12% |
+| More | 42,846 | 4,169,320 | 1.03% |
+
+- **Takeovers miss too.** In the second around a kill, the node's own local pairs missed 481 of 12,669. Machines became active 747 times for 600 kills, some of which struck relays.
+- **The hub missed 2,663 of its 14,644 far rekeys.** The commonest refusal of the run was `shortage`, and the hub's trunks are the bottleneck by design. That was not traced.
+- **Most of a revocation's time is the operator's:** it waits for the batch before it, and then for two round trips. Spreading takes about 0.2 s.
+- The mean process used 0.045 cores, and held 94 MB at the end.
+
+## What went wrong
+
+- The trial was sized from 64 processes on four cores, which took 0.05 cores each. That held, but left out the tunnel, the generators and stolen time. Doubling the cores did not lower the stolen share.
+- One of the trial's generators finished connecting 54 s late, which adds to its misses. The long run gave them three threads and more time.
+- The first border between west and east ran through a city. That was noticed before any run.
+- The trial's machines stood idle for about 28 minutes, so it cost 150 core-hours. The long run cost 115.
+- Rehearsals on one busy machine, with 64 to 107 processes on six loopback hosts, had no violation but missed 8% to 70% for want of cores.
+
+## The tools
+
+| Tool | Before | Now |
+|---|---|---|
+| `plan`, 5,000 nodes | Stopped after 760 s of CPU, since each of 16,000 losses solved the whole flow again | 580 s of CPU at `opt-level = 2`, which was **5 minutes** on a full machine. Losses are weighed by detours, which clear all but 1,432. **1,063 of those are neither proven nor ruled out.** Freeing whole chains of relays cut such cases from 315 to 293 at 1,000 nodes. |
+| `bundle`, 5,000 nodes | 49 s | The same |
+| `status`, after the long run | 5.1 s and 1,891 lines, with three connections to most machines | One connection to each, made on every core. Not timed at this size, or at 5,000 nodes. |
+| `audit query` | One machine after another | 256 at a time. Not timed. |

@@ -105,7 +105,7 @@ def take_part(folder: Path, results: Path, start: float, name: str) -> None:
     drill = begin("drill", "--dir", net, "--host", name)
     time.sleep((start - time.time()) / 2)
     share = "--masters-at", ",".join(sites), "--shard", f"{hosts.index(name)}/{len(hosts)}"
-    begin("load", "--kit", net / "load", *share, "--history", own / "history.csv").wait()
+    begin("load", "--kit", net / "load", *share, "--threads", 3, "--history", own / "history.csv").wait()
     usage = subprocess.run(["ps", "-o", "rss,times,etimes,args", "--ppid", str(drill.pid)], capture_output=True, check=False)
     (own / "processes.txt").write_bytes(usage.stdout)
     drill.wait()

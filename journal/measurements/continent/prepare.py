@@ -5,6 +5,7 @@ import random
 import subprocess
 import tomllib
 from dataclasses import asdict, dataclass
+from itertools import pairwise
 from pathlib import Path
 
 # A directory of this many applications changes by deltas.
@@ -42,10 +43,11 @@ def prepare(folder: Path, regions: list[str], nodes: int, seconds: int, seed: in
     scenario = folder / "scenario.toml"
     scenario.write_text(scenario.read_text().replace("fault = [", "fault = [\n" + "".join(kills)))
 
-    # The mainland is cut in two. A small continent has nothing overseas, and is cut in three.
-    places = sorted(it["at_km"][0] for it in network)
+    # The mainland is cut in two, between cities. A small continent has nothing overseas, and is cut in three.
+    places = sorted(it["at_km"][0] for it in network if not it.get("relay_only"))
     coast = max(x for x in places if x < 10_000)
-    centres = [coast / 4, 3 * coast / 4, places[-1]] if coast < places[-1] else [coast / 6, coast / 2, 5 * coast / 6]
+    cut = min(((a + b) / 2 for a, b in pairwise(places) if b - a > 100), key=lambda x: abs(x - coast / 2), default=0)
+    centres = [cut - 500, cut + 500, places[-1]] if coast < places[-1] else [coast / 6, coast / 2, 5 * coast / 6]
     where = [f"--region={x},0={hosts}" for x, hosts in zip(centres, regions, strict=True)]
     subprocess.run(keybraid("bundle", "--scenario", folder / "scenario.toml", "--standbys", "--dir", folder / "net", *where), check=True)
     if 100 * nodes < LARGE:
