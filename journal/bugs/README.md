@@ -497,6 +497,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P303](P303.md) (**open**): slow far pairs cost much more trunk key than they get
 - [P310](P310.md): in a stream, revocations waited for earlier moves and for handshakes
 - [P311](P311.md): being one delta behind cost a node as much as a new map
+- [P312](P312.md): each move made every stock in the network send a message
 
 ## Checks that judge wrongly
 
