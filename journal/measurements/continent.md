@@ -68,5 +68,5 @@ edition in ten minutes, so [P195](../bugs/P195.md) was not met. Both builds had 
 |---|---|---|
 | `plan`, 5,000 nodes | Stopped after 760 s of CPU, since each of 16,000 losses solved the whole flow again | 580 s of CPU at `opt-level = 2`, which was **5 minutes** on a full machine. Losses are weighed by detours, which clear all but 1,432. **1,063 of those are neither proven nor ruled out.** Freeing whole chains of relays cut such cases from 315 to 293 at 1,000 nodes. |
 | `bundle`, 5,000 nodes | 49 s | The same |
-| `status`, after the long run | 5.1 s and 1,891 lines, with three connections to most machines | One connection to each, made on every core. Not timed at this size, or at 5,000 nodes. |
+| `status`, after the long run | 5.1 s and 1,891 lines, with three connections to most machines | One connection to each, made on every core. Not timed again. On 5,000 nodes of which none answers, it takes 4.7 s and about 100 lines. |
 | `audit query` | One machine after another | 256 at a time. Not timed. |
