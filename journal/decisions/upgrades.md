@@ -10,7 +10,8 @@ Views changed the protocol too much to speak both. So a machine with an old fold
 |---|---|
 | Always | Not built. It breaks 0.2.0's procedure, and `up` on an old directory. |
 | While it sees an old machine | Not built. The last to start would convert with no check that all are there. |
-| If it sees an old or a waiting machine, or half of the hosts are silent | Chosen. A waiting machine hangs up on peers, so the first to wait makes all later ones wait. |
+| If it sees an old or a waiting machine, or half of the hosts are silent | Built first. A refused connection counted as no obstacle, so a power cut converted the standbys ([A370](../bugs/A370.md)). |
+| Until its partner and most machines say that they are upgraded and have met no old one | Chosen. One that has met an old one hangs up on peers, which holds them too. |
 
 Tidewater with standbys, from the real 0.2.0 programs: `SCENARIO=tidewater/steady.toml HEAD_START=30 LOAD_OPTIONS="--threads 8" examples/runbooks.sh DIR from-0.2.0 FOLDER`.
 Other work kept the 32-core host saturated, and each row is one run, so the differences are only indicative. In the timed runs every site was active 2 to 4 s after the stop.

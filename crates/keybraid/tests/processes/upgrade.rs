@@ -94,9 +94,22 @@ impl Released {
         App::enrolled(&self.path("operator"), name.as_str().unwrap())
     }
 
+    /// For a machine that would wait for others. It is told to convert, as by `admin finalise`, with no new edition.
+    async fn convert(&self, name: &str) -> Daemon {
+        let (daemon, operator) = (self.start("node", name), Operator::open(&self.path("operator")).unwrap());
+        let machine = operator.map.machine_named(name).unwrap();
+        let order = Request::post(keybraid_config::admin_api::RELEASE_PATH, Vec::new());
+        let runs = async || {
+            let _ = operator.call_machine(machine, &order).await;
+            operator.machine_status(machine).await.is_ok()
+        };
+        until("it has converted", runs).await;
+        daemon
+    }
+
     /// Starts a machine with no other running, and returns its status once it runs the node.
     async fn start_alone(&self, name: &str) -> (Daemon, Value) {
-        let (daemon, operator) = (self.start("node", name), Operator::open(&self.path("operator")).unwrap());
+        let (daemon, operator) = (self.convert(name).await, Operator::open(&self.path("operator")).unwrap());
         let machine = operator.map.machine_named(name).unwrap();
         let status = eventually(async || {
             let status = operator.machine_status(machine).await?.status;
@@ -446,7 +459,8 @@ async fn enrol_again_during_the_upgrade() -> Vec<u16> {
         }
     }
     // Until its standby starts, `east` takes changes but does not run its node.
-    let [_west, _north, _south, east] = NODES.map(|machine| released.start("node", machine));
+    let _rest = ["west", "north", "south"].map(|machine| released.start("node", machine));
+    let east = released.convert("east").await;
     let operator = Operator::open(&released.path("operator")).unwrap();
     let answer = async || operator.statuses().await.iter().filter(|(_, report)| report.is_ok()).count();
     until("they answer", async || answer().await == NODES.len()).await;
@@ -485,8 +499,7 @@ async fn a_name_that_is_revoked_at_the_upgrade_leaves_no_key_to_its_next_holder(
 #[tokio::test]
 async fn a_search_that_matches_nothing_still_names_the_old_trails_restart() {
     let released = Released::format_2();
-    let _west = released.start("node", "west");
-    released.status("west").await;
+    let _west = released.convert("west").await;
     let dir = released.path("operator");
     let query = ["audit", "query", "--node", "west", "--master", "nobody", "--dir", dir.to_str().unwrap()];
     let warnings = keybraid(&query).succeeds().stderr;

@@ -1,67 +1,115 @@
 //! This release cannot serve beside 0.2.0, or from its data folder, and converting that cannot be undone.
-//! So while machines of that release may be running, this one writes nothing, and waits for `admin finalise`.
+//! So a machine writes nothing until `admin finalise`, or until its partner and most machines say that they are
+//! upgraded and have met none that is not. Silence says nothing, since a stopped machine may have either release.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use keybraid_config::admin_api::{HEALTH_PATH, RELEASE_PATH, Release};
 use keybraid_config::{Formats, Loaded};
-use keybraid_core::{NodeId, Refusal};
+use keybraid_core::{MachineId, NodeId, Refusal};
 use keybraid_etsi::ApiError;
 use keybraid_https::{HttpRequest, Method, Response, ServeLimits, Server, StatusCode, Strangers, response};
 use keybraid_tls::{Identity, Role};
 use tokio::sync::Notify;
+use tokio::time::sleep;
+use tokio_rustls::TlsAcceptor;
 
 use crate::api::serve_scrapers;
+use crate::framing::HISTORY_PROTOCOL;
 use crate::peers::{Found, probe};
 use crate::ports::Ports;
 
 const WAITS: &str = "upgraded, and waiting for `keybraid admin finalise`";
 const PROBES_AT_ONCE: usize = 16;
+const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(300);
+const GREETING_LIMIT: Duration = Duration::from_secs(5);
 /// For the reply to the operator to leave.
 const LINGER: Duration = Duration::from_millis(50);
 
-/// Returns at once if most machines are seen to be stopped or upgraded, and none to be old or waiting.
 pub fn wait_for_the_rest(config: Loaded, ports: &Ports) -> Result<()> {
-    let (config, runtime) =
-        (Arc::new(config), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
-    let why = runtime.block_on(obstacle(&config));
-    if let Some(why) = &why {
-        tracing::warn!(
-            "{WAITS}, since {why}. Nothing is written until then, so the earlier release can be put back"
-        );
-        runtime.block_on(wait(config, ports))?;
-    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let has_waited = runtime.block_on(wait(Arc::new(config), ports))?;
     runtime.shutdown_timeout(LINGER);
-    if why.is_some() {
+    if has_waited {
         [&ports.api, &ports.peer].into_iter().chain(&ports.monitor).for_each(|port| port.take_back());
     }
     Ok(())
 }
 
-async fn obstacle(config: &Arc<Loaded>) -> Option<String> {
-    // Each begins with its own node, so that they do not all call the same ones.
-    let count = config.names().len();
-    let nodes = (0..count).map(|step| NodeId(((config.core.id.index() + step) % count) as u16));
-    let others = Vec::from_iter(nodes.flat_map(|node| config.other_machines(node)));
-    let probes = stream::iter(&others).map(async |other| (*other, probe(config.clone(), *other).await));
-    let (mut probes, mut silent) = (probes.buffer_unordered(PROBES_AT_ONCE), 0);
-    while let Some((other, found)) = probes.next().await {
-        silent += usize::from(found == Found::Nothing);
-        if found == Found::Unwilling {
-            return Some(format!("{:?} runs an earlier release, or waits too", config.machine_name(other)));
-        } else if 2 * silent > others.len() {
-            return Some("half of the machines do not answer".into());
-        }
-    }
-    None
+#[derive(PartialEq)]
+enum Verdict {
+    Convert,
+    TooFewAnswer,
+    /// Only the operator can end this.
+    HeldBy(MachineId),
 }
 
-async fn wait(config: Arc<Loaded>, ports: &Ports) -> Result<()> {
-    let word = Arc::new(Notify::new());
-    let (callers, peers) = (ports.api.lend()?, ports.peer.lend()?);
+/// Returns whether it has had to, with the ports lent.
+async fn wait(config: Arc<Loaded>, ports: &Ports) -> Result<bool> {
+    // It has no word to give until it has looked.
+    let mut verdict = look_around(&config).await;
+    if verdict == Verdict::Convert {
+        return Ok(false);
+    }
+    tracing::warn!("{WAITS}. Nothing is written meanwhile, so the earlier release can be put back");
+    let mut peers = Strangers::new(ports.peer.lend()?, ports.allowance.peer_handshakes);
+    let word = serve_callers(config.clone(), ports)?;
+    let agreed = async {
+        while verdict == Verdict::TooFewAnswer {
+            let look = sleep(PROBE_AGAIN_AFTER).then(|()| look_around(&config));
+            verdict = tokio::select! { verdict = look => verdict, never = greet(&config, &mut peers) => never };
+        }
+        if let Verdict::HeldBy(other) = verdict {
+            tracing::warn!("{:?} runs an earlier release, or has met one", config.machine_name(other));
+            // Hanging up holds the others too.
+            loop {
+                drop(peers.accept().await);
+            }
+        }
+    };
+    tokio::select! { () = word.notified() => {}, () = agreed => {} }
+    sleep(LINGER).await;
+    Ok(true)
+}
+
+async fn look_around(config: &Arc<Loaded>) -> Verdict {
+    // Each begins with its own node, so that they do not all call the same ones.
+    let (own, count) = (config.core.id, config.names().len());
+    let nodes = (0..count).map(|step| NodeId(((own.index() + step) % count) as u16));
+    let others = Vec::from_iter(nodes.flat_map(|node| config.other_machines(node)));
+    let ask = async |&other: &MachineId| match probe(config.clone(), other).await {
+        // One that stops, or begins to convert, hangs up once.
+        Found::Unwilling => (other, sleep(PROBE_AGAIN_AFTER).then(|()| probe(config.clone(), other)).await),
+        found => (other, found),
+    };
+    let mut probes = stream::iter(&others).map(ask).buffer_unordered(PROBES_AT_ONCE);
+    let (mut silent, mut is_partner_silent) = (0, false);
+    while let Some((other, found)) = probes.next().await {
+        match found {
+            Found::Upgraded => {}
+            Found::Unwilling => return Verdict::HeldBy(other),
+            Found::Nothing => (silent, is_partner_silent) = (silent + 1, is_partner_silent || other.node == own),
+        }
+    }
+    if is_partner_silent || 2 * silent > others.len() { Verdict::TooFewAnswer } else { Verdict::Convert }
+}
+
+/// A finished handshake is this machine's word.
+async fn greet(config: &Loaded, peers: &mut Strangers) -> ! {
+    let mut tls = config.peer_tls.clone();
+    Arc::make_mut(&mut tls).alpn_protocols.push(HISTORY_PROTOCOL.into());
+    loop {
+        let (socket, stranger) = peers.accept().await;
+        tokio::spawn(stranger.allow(GREETING_LIMIT, TlsAcceptor::from(tls.clone()).accept(socket)));
+    }
+}
+
+/// Returns what tells of `admin finalise`.
+fn serve_callers(config: Arc<Loaded>, ports: &Ports) -> Result<Arc<Notify>> {
+    let (word, callers) = (Arc::new(Notify::new()), ports.api.lend()?);
     if let Some(port) = &ports.monitor {
         let scrapers = Strangers::new(port.lend()?, ports.allowance.scrapers);
         tokio::spawn(serve_scrapers(scrapers, async |path: String| {
@@ -69,21 +117,12 @@ async fn wait(config: Arc<Loaded>, ports: &Ports) -> Result<()> {
             Ok((status, format!("{WAITS}\n")))
         }));
     }
-    // Hanging up makes a machine that starts later wait too.
-    tokio::spawn(async move {
-        let mut peers = Strangers::new(peers, PROBES_AT_ONCE);
-        loop {
-            drop(peers.accept().await);
-        }
-    });
     let (server, heard) = (Server::new(config.api_tls.clone(), ServeLimits::default()), word.clone());
     tokio::spawn(server.serve(callers, move |caller, request| {
         std::future::ready(answer(&config, &caller, &request, &heard))
     }));
     sd_notify::notify(&[sd_notify::NotifyState::Ready])?;
-    word.notified().await;
-    tokio::time::sleep(LINGER).await;
-    Ok(())
+    Ok(word)
 }
 
 fn answer(config: &Loaded, caller: &Identity, request: &HttpRequest, word: &Notify) -> Response {

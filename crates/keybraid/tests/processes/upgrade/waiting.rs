@@ -50,3 +50,26 @@ async fn machines_that_start_among_the_last_releases_write_nothing_until_it_is_f
         released.assert_is_collected(key).await;
     }
 }
+
+/// A370: after a power cut, the machines that have yet to boot may have the last release.
+#[tokio::test]
+async fn a_machine_converts_unasked_only_once_its_partner_and_most_others_answer() {
+    let released = Released::signed("format-5", "127.0.45.1").await;
+    let (before, operator) = (contents(&released), Operator::open(&released.path("operator")).unwrap());
+    let status = async |name| operator.machine_status(operator.map.machine_named(name).unwrap()).await;
+    let waits = async |name| status(name).await.is_err_and(|it| format!("{it:#}").contains("finalise"));
+    let several_looks = || tokio::time::sleep(std::time::Duration::from_secs(1));
+
+    let _two_of_five = ["east.standby", "west"].map(|name| released.start("node", name));
+    until("both wait", async || waits("east.standby").await && waits("west").await).await;
+    several_looks().await;
+    assert!(contents(&released) == before);
+
+    let _third = released.start("node", "north");
+    until("most convert", async || status("west").await.is_ok() && status("north").await.is_ok()).await;
+    several_looks().await;
+    assert!(waits("east.standby").await);
+
+    let _partner = released.start("node", "east");
+    until("the standby converts", async || status("east.standby").await.is_ok()).await;
+}

@@ -1,6 +1,5 @@
 //! Dials and accepts connections between nodes, and authenticates them.
 
-use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +21,7 @@ use super::connection::{self, Drain};
 use super::names::Names;
 use super::{PeerEvent, PeerEvents};
 use crate::current::Current;
-use crate::framing::agree_within;
+use crate::framing::{HISTORY_PROTOCOL, agree_within};
 use crate::logging::{Throttle, explain};
 
 /// The kernel drops a connection whose data goes unacknowledged this long. Left alone it would back
@@ -85,22 +84,18 @@ pub async fn dial_for(protocol: &[u8], config: Arc<Loaded>, peer: MachineId) -> 
 
 #[derive(PartialEq, Eq)]
 pub enum Found {
-    /// It speaks our protocol, or its host says that it is not running.
-    NoObstacle,
-    /// It takes a connection, but will not speak our protocol.
+    /// It speaks a protocol that release 0.2.0 lacks.
+    Upgraded,
+    /// It takes a connection, but will not speak that.
     Unwilling,
     Nothing,
 }
 
 pub async fn probe(config: Arc<Loaded>, peer: MachineId) -> Found {
     let look = async {
-        let addresses = Names::default().resolve(config.dial_address(peer)?).await.ok()?;
-        let socket = match timeout(CONNECT_LIMIT, TcpStream::connect(&addresses[..])).await.ok()? {
-            Ok(socket) => socket,
-            Err(cause) => return (cause.kind() == ErrorKind::ConnectionRefused).then_some(Found::NoObstacle),
-        };
-        let greeted = handshake_out(socket, config.clone(), peer, None, None).await;
-        Some(greeted.map_or(Found::Unwilling, |_| Found::NoObstacle))
+        let socket = connect(&config, &Names::default(), peer).await.ok()?;
+        let greeted = handshake_out(socket, config.clone(), peer, Some(HISTORY_PROTOCOL), None).await;
+        Some(greeted.map_or(Found::Unwilling, |_| Found::Upgraded))
     };
     timeout(HANDSHAKE_LIMIT, look).await.ok().flatten().unwrap_or(Found::Nothing)
 }
