@@ -56,6 +56,38 @@ async fn a_followed_trail_has_each_entry_once_through_restarts_of_both_ends_and_
     assert_eq!(fs::read_to_string(&cursor).unwrap(), "my notes");
 }
 
+/// S370. A limit on the file's size ends the export at a chosen byte.
+#[tokio::test]
+async fn an_export_that_crashes_in_the_middle_of_a_line_resumes_to_a_file_that_verifies() {
+    let net = Net::start(SMALL).await;
+    let (mut pair, [dir, cursor, out]) = (net.pair(), ["", "cursor", "out"].map(|name| net.dir().join(name)));
+    let export = format!("audit export --dir {} --node west", dir.display());
+    let (mut ids, mut whole) = (Vec::new(), String::new());
+    for _ in 0..4 {
+        ids.push(pair.issue().await.0.id.to_string());
+        whole = keybraid(&Vec::from_iter(export.split(' '))).stdout;
+    }
+    let append = |prefix: &str| {
+        let line = format!("{prefix} {KEYBRAID} {export} --cursor {} >>{}", cursor.display(), out.display());
+        std::process::Command::new("sh").args(["-c", &line]).output().unwrap().status.success()
+    };
+    let (ca, file) = (net.layout().ca(), out.to_str().unwrap());
+    let verify = || keybraid(&["audit", "verify", "--allow-partial", "--ca", ca.to_str().unwrap(), file]);
+
+    let in_third_line = whole.match_indices('\n').nth(1).unwrap().0 + 100;
+    assert!(!append(&format!("prlimit --core=0 --fsize={in_third_line}")));
+    verify().fails(2, "line 3");
+    assert!(append(""));
+    verify().succeeds();
+    let found = keybraid(&["audit", "query", "--json", "--ca", ca.to_str().unwrap(), "--export", file]).stdout;
+    assert!(ids.iter().all(|id| found.matches(id).count() == 1), "{found}");
+
+    // A torn line that is not written again is still a gap.
+    let tear = |(number, line): (usize, &str)| format!("{}\n", if number == 1 { &line[..100] } else { line });
+    fs::write(&out, String::from_iter(whole.lines().enumerate().map(tear))).unwrap();
+    assert_eq!(verify().code, Some(1));
+}
+
 #[tokio::test]
 async fn an_alarm_has_fields_in_the_log_as_it_comes_and_as_it_goes() {
     let mut net = Net::start(SMALL).await;

@@ -349,6 +349,15 @@ fn a_signed_export_cannot_be_rewritten_or_shortened() {
     let is_badly_signed = |found: Vec<Finding>| matches!(found[..], [Finding::BadSignature { .. }]);
     assert_eq!(after(&|blocks| rehash(blocks)), []);
     assert_eq!(after(&|blocks| blocks.extend(blocks.clone())), [], "two exports may share a file");
+    let repeat_early = |blocks: &mut Vec<Block>| drop(blocks.splice(5..5, blocks[2..5].to_vec()));
+    assert_eq!(after(&repeat_early), [], "an export resumes after a crash");
+    assert_eq!(after(&|blocks| blocks.extend_from_within(2..)), [], "or after one that follows the signature");
+    let slip_in = |blocks: &mut Vec<Block>| {
+        repeat_early(blocks);
+        blocks[3].entries[5] = Entry::Key(entry(0, 0));
+        rehash(&mut blocks[..5]);
+    };
+    assert_eq!(after(&slip_in), [Finding::NotAsSigned], "only the same lines may come again");
 
     assert_eq!(after(&|blocks| drop(blocks.pop())), [Finding::CutShort]);
     assert_eq!(after(&|blocks| drop(blocks.remove(0))), [Finding::NotAsSigned]);

@@ -101,6 +101,7 @@ impl<'a> Export<'a> {
     /// `visit` also gets the block's place in the file.
     pub fn for_each(&self, mut visit: impl FnMut(Block, &str) -> Result<()>) -> Result<()> {
         let (mut file, mut is_empty) = (BufReader::new(&self.file), true);
+        let mut torn = Ok(());
         for number in 1.. {
             let (place, mut line) = (format!("{}, line {number}", self.path.display()), String::new());
             match file.by_ref().take(MAX_LINE_BYTES).read_line(&mut line).context(place.clone())? {
@@ -108,11 +109,19 @@ impl<'a> Export<'a> {
                 length => ensure!((length as u64) < MAX_LINE_BYTES, "{place} is over 16 MiB"),
             }
             let line = line.trim_start_matches('\u{feff}').trim();
-            if !line.is_empty() {
-                visit(serde_json::from_str(line).context(place.clone())?, &place)?;
-                is_empty = false;
+            match serde_json::from_str(line) {
+                _ if line.is_empty() => {}
+                // A crash of the export leaves one, and the next run writes it again. Signatures show if it did not.
+                Err(cause) if cause.is_eof() => torn = Err(cause).context(place),
+                block => {
+                    let block: Block = block.context(place.clone())?;
+                    std::mem::replace(&mut torn, Ok(())).or_else(|cause| block.node.as_ref().map(drop).ok_or(cause))?;
+                    visit(block, &place)?;
+                    is_empty = false;
+                }
             }
         }
+        torn?;
         ensure!(!is_empty, "{} is empty", self.path.display());
         Ok(())
     }

@@ -9,7 +9,6 @@ use keybraid_cluster::Operator;
 use keybraid_store::ExportQuery;
 use keybraid_store::audit::{Block, Hash};
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 use uuid::Uuid;
 
 use super::fetch_page;
@@ -52,6 +51,10 @@ impl Follow {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let mut cursor = self.cursor.as_deref().map_or(Ok(None), Cursor::read)?;
         let mut operator = Operator::open(&self.dir)?;
+        if self.cursor.as_deref().is_some_and(|path| draft_of(path).exists()) {
+            // The last run crashed while it wrote, perhaps in the middle of a line.
+            writeln!(out)?;
+        }
         if !self.follow {
             return self.catch_up(&operator, &mut cursor, out).await?;
         }
@@ -101,13 +104,16 @@ impl Follow {
                 from = 0;
                 continue;
             }
-            let has_news = blocks.len() > 0;
+            let path = self.cursor.as_deref().filter(|_| blocks.len() > 0);
+            if let Some(draft) = path.map(draft_of) {
+                std::fs::write(&draft, "").with_context(|| format!("cannot write {}", draft.display()))?;
+            }
             for block in blocks {
                 writeln!(out, "{}", serde_json::to_string(block)?)?;
                 *cursor = Some(Cursor::after(*cursor, block));
             }
             out.flush()?;
-            if let (true, Some(path), Some(cursor)) = (has_news, &self.cursor, &cursor) {
+            if let (Some(path), Some(cursor)) = (path, &cursor) {
                 cursor.write(path).with_context(|| format!("cannot write {}", path.display()))?;
             }
             if page.next.is_none() {
@@ -141,8 +147,14 @@ impl Cursor {
     }
 
     fn write(&self, path: &Path) -> Result<()> {
-        let mut file = NamedTempFile::new_in(std::path::absolute(path)?.parent().context("it is no file")?)?;
-        writeln!(file, "{}", serde_json::to_string(self)?)?;
-        Ok(file.persist(path).map(drop)?)
+        std::fs::write(draft_of(path), serde_json::to_string(self)? + "\n")?;
+        Ok(std::fs::rename(draft_of(path), path)?)
     }
+}
+
+/// It exists from before a page's first byte is written until the cursor is past that page.
+fn draft_of(cursor: &Path) -> PathBuf {
+    let mut name = cursor.as_os_str().to_owned();
+    name.push(".keybraid-draft");
+    name.into()
 }

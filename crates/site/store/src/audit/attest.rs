@@ -3,11 +3,13 @@
 //! Each block's hash covers the block before, so one signature on the last line covers them all. Every
 //! line names the node, so an export that has lost its last line is still known to have had one.
 
+use std::collections::HashSet;
+
 use keybraid_tls::{Credentials, Identity, Role, Signature, Trust};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{Block, Entry, ExportPage, Finding, Hash};
+use super::{Block, Entry, ExportPage, Finding};
 
 const PURPOSE: &str = "audit export";
 
@@ -56,11 +58,18 @@ pub struct Signed {
     pub attestation: Attestation,
 }
 
+/// Between two blocks: the node, trail, entry number and hash.
+type Point = (String, Uuid, u64, [u8; 32]);
+
 /// The lines since the last signature.
 struct Run {
     start: u64,
-    /// What the next line must follow: the node, trail, entry number and hash.
-    tip: (String, Uuid, u64, Hash),
+    /// That of the run before, if this one begins inside it.
+    earlier_start: Option<u64>,
+    /// What the next new line must follow.
+    tip: Point,
+    /// The ends of its unsigned lines. An export that resumes after a crash repeats some.
+    passed: HashSet<Point>,
     is_whole: bool,
 }
 
@@ -71,6 +80,7 @@ pub struct Signatures<'a> {
     trust: Option<&'a Trust>,
     allow_unsigned: bool,
     run: Option<Run>,
+    last_signed: Option<Run>,
     is_reported: bool,
     pub signed: Vec<Signed>,
     /// Some lines were taken for those of release 0.1.0, which did not sign.
@@ -84,23 +94,27 @@ impl<'a> Signatures<'a> {
 
     pub fn check(&mut self, block: &Block) -> Option<Finding> {
         let Some(node) = &block.node else { return self.check_unsigned(block) };
-        let follows = (node.clone(), block.trail, block.first, block.previous);
-        let before =
-            self.run.take().unwrap_or(Run { start: block.first, tip: follows.clone(), is_whole: true });
-        let run = Run {
-            start: before.start,
-            tip: (node.clone(), block.trail, block.end(), block.hash),
-            is_whole: before.is_whole && before.tip == follows,
-        };
-        let Some(attestation) = &block.attestation else {
+        let follows = (node.clone(), block.trail, block.first, block.previous.0);
+        let end = (node.clone(), block.trail, block.end(), block.hash.0);
+        let mut run = self.run.take().unwrap_or_else(|| {
+            let earlier = self.last_signed.take().filter(|earlier| earlier.passed.contains(&follows));
+            let (earlier_start, tip) = (earlier.map(|earlier| earlier.start), follows.clone());
+            let passed = HashSet::from_iter(earlier_start.map(|_| follows.clone()));
+            Run { start: block.first, earlier_start, tip, passed, is_whole: true }
+        });
+        if block.attestation.is_some() || run.passed.insert(end.clone()) {
+            run.is_whole &= std::mem::replace(&mut run.tip, end) == follows;
+        }
+        let Some(attestation @ &Attestation { start, .. }) = block.attestation.as_ref() else {
             self.run = Some(run);
             return None;
         };
         match self.signer(block, attestation) {
             Err(cause) => Some(Finding::BadSignature { cause }),
-            Ok(_) if !run.is_whole || run.start != attestation.start => Some(Finding::NotAsSigned),
+            Ok(_) if !run.is_whole || run.start != start && run.earlier_start != Some(start) => Some(Finding::NotAsSigned),
             Ok(by) => {
                 self.signed.push(Signed { by, attestation: attestation.clone() });
+                self.last_signed = Some(Run { start, ..run });
                 None
             }
         }
