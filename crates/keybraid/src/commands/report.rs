@@ -67,8 +67,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 }
 
 pub(super) async fn ask(operator: &Operator, machine: MachineId, period: Span) -> Result<Answer> {
-    let request = Request::post(HISTORY_PATH, serde_json::to_vec(&period)?);
-    Ok(operator.call_machine(machine, &request).await?.json()?)
+    let ask_for = |part: Span| async move {
+        let request = Request::post(HISTORY_PATH, serde_json::to_vec(&part)?);
+        Ok(operator.call_machine(machine, &request).await?.json()?)
+    };
+    Answer::in_parts(period, ask_for).await
 }
 
 async fn gather(operator: &Operator, period: Span) -> Report {

@@ -255,6 +255,24 @@ mod tests {
         assert_eq!((sum.conditions.len(), sum.left_out), (60_002, 60_000));
     }
 
+    /// P370.
+    #[test]
+    fn a_long_period_is_asked_for_in_short_parts_that_add_up_to_the_whole() {
+        let mut book = book();
+        (1000..1200).for_each(|hour| book.put(&page(hour, hour, u64::from(hour % 7))).unwrap());
+        for from in [0, 1010 * HOUR + 5] {
+            let (period, calls) = (Span { from, until: 1190 * HOUR + 5 }, std::cell::Cell::new(0));
+            let ask = |part: Span| {
+                assert!(part.length() <= 48 * HOUR && calls.replace(calls.get() + 1) < 5);
+                std::future::ready(book.answer(part))
+            };
+            let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+            let sum = std::pin::pin!(Answer::in_parts(period, ask)).poll(&mut context);
+            let json = |answer: Result<Answer>| serde_json::to_string(&answer.unwrap()).unwrap();
+            assert_eq!(sum.map(json), json(book.answer(period)).into());
+        }
+    }
+
     /// With `--nocapture` it prints the time that a month takes.
     #[test]
     fn a_hub_of_500_pairs_fits_400_days_for_both_its_machines() {

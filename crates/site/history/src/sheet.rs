@@ -17,6 +17,8 @@ pub const LONGEST_SILENCE: Millis = 3000;
 /// Refusals no further apart are one episode, even if the pair was served in between.
 pub const EPISODE_GAP: Millis = 5000;
 const USUAL_KEY_BITS: u64 = 256;
+/// A call has a few seconds, and a machine's work grows with the period.
+const ASKED_AT_ONCE: Millis = 48 * HOUR;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -166,6 +168,27 @@ pub struct Answer {
     pub damaged: u64,
 }
 
+impl Answer {
+    /// Asks a machine for one part of the period after another, and adds them up.
+    pub async fn in_parts<F: Future<Output = anyhow::Result<Self>>>(
+        period: Span,
+        ask: impl Fn(Span) -> F,
+    ) -> anyhow::Result<Self> {
+        let (mut whole, mut from) = (Self::default(), period.from);
+        loop {
+            let until = (from / HOUR * HOUR).saturating_add(ASKED_AT_ONCE).min(period.until);
+            let part = ask(Span { from, until }).await?;
+            whole.begins = whole.begins.or(part.begins);
+            whole.damaged += part.damaged;
+            part.runs.into_iter().for_each(|(id, run)| whole.runs.entry(id).or_default().add(run));
+            from = until.max(whole.begins.map_or(0, |begins| begins / HOUR * HOUR));
+            if from >= period.until {
+                return Ok(whole);
+            }
+        }
+    }
+}
+
 /// One run's sheets for every hour that a period touches, added up.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Run {
@@ -174,6 +197,20 @@ pub struct Run {
     pub sheet: Sheet,
     /// Each hour's pairs together.
     pub hours: Vec<(u32, Totals)>,
+}
+
+impl Run {
+    fn add(&mut self, Self { versions, sheet, hours }: Self) {
+        self.versions += versions;
+        self.hours.extend(hours);
+        self.sheet.machine = sheet.machine;
+        self.sheet.left_out += sheet.left_out;
+        self.sheet.refusals.extend(sheet.refusals);
+        self.sheet.conditions.extend(sheet.conditions);
+        self.sheet.totals.extend(sheet.totals);
+        self.sheet.totals.sort_by(|a, b| a.0.cmp(&b.0));
+        self.sheet.totals.dedup_by(|next, last| (next.0 == last.0).then(|| last.1 += next.1).is_some());
+    }
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
