@@ -91,6 +91,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [service-under-views](reviews/service-under-views.md): what views refuse that was served before.
 - [deltas-and-guarantees](reviews/deltas-and-guarantees.md): a model's test of both.
 - [tunnels-and-python](reviews/tunnels-and-python.md): a model's trials of the agent and the client.
+- [upgrades-and-history](reviews/upgrades-and-history.md): a model's trials of both, with forecasts and the followed trail.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
 
 ## Measurements

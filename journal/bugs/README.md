@@ -211,6 +211,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A190](A190.md): a revoked application is served across a cut that has healed
 - [A192](A192.md): `pull --force` undoes a revocation of which nodes have only the head
 - [A260](A260.md): a stream of revocations put off an erasure for as long as it lasted
+- [A370](A370.md): a power cut during an upgrade took away the way back
 
 ## Wrong answers
 
@@ -425,6 +426,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S320](S320.md): the history could take the room that the store needs
 - [S350](S350.md) (**open**): a key within a lost site does not follow its slave beyond the recovery node
 - [S351](S351.md): a retry waited for pads that no keeper would send
+- [S370](S370.md): an export that was killed and resumed left a file that could not be read
 
 ## Not served in 200 ms, or not refused at once
 
@@ -498,6 +500,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P310](P310.md): in a stream, revocations waited for earlier moves and for handshakes
 - [P311](P311.md): being one delta behind cost a node as much as a new map
 - [P312](P312.md): each move made every stock in the network send a message
+- [P370](P370.md): a long report named healthy machines as silent
 
 ## Checks that judge wrongly
 

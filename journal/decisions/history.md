@@ -43,4 +43,4 @@ It was tried on real Tidewater processes at full load, in a test build on four c
 The first row chose the 2 s, and both have one scenario and seed. An error of 3 s is over 20% once under 15 s are left. `past.test.js` holds it to 20% on a network of four.
 
 In the second run the report had exactly the clients' 383,408 keys and 6,592 refusals. In the first, a build overloaded the nodes, and it had 380 more keys and 923 more refusals than the clients'
-rows. A call that is refused after its commit has an entry, and a slave's retries have no row, but it was not shown that those are all of it.
+rows. A call that is refused after its commit has an entry, and a slave's retries have no row, and [a record of every call](../reviews/upgrades-and-history.md) later showed both.
