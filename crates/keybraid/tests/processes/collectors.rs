@@ -79,7 +79,8 @@ async fn an_export_that_crashes_in_the_middle_of_a_line_resumes_to_a_file_that_v
     verify().fails(2, "line 3");
     assert!(append(""));
     verify().succeeds();
-    let found = keybraid(&["audit", "query", "--json", "--ca", ca.to_str().unwrap(), "--export", file]).stdout;
+    let found =
+        keybraid(&["audit", "query", "--json", "--ca", ca.to_str().unwrap(), "--export", file]).stdout;
     assert!(ids.iter().all(|id| found.matches(id).count() == 1), "{found}");
 
     // A torn line that is not written again is still a gap.

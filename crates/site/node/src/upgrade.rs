@@ -60,7 +60,8 @@ async fn wait(config: Arc<Loaded>, ports: &Ports) -> Result<bool> {
     let agreed = async {
         while verdict == Verdict::TooFewAnswer {
             let look = sleep(PROBE_AGAIN_AFTER).then(|()| look_around(&config));
-            verdict = tokio::select! { verdict = look => verdict, never = greet(&config, &mut peers) => never };
+            verdict =
+                tokio::select! { verdict = look => verdict, never = greet(&config, &mut peers) => never };
         }
         if let Verdict::HeldBy(other) = verdict {
             tracing::warn!("{:?} runs an earlier release, or has met one", config.machine_name(other));
@@ -91,7 +92,9 @@ async fn look_around(config: &Arc<Loaded>) -> Verdict {
         match found {
             Found::Upgraded => {}
             Found::Unwilling => return Verdict::HeldBy(other),
-            Found::Nothing => (silent, is_partner_silent) = (silent + 1, is_partner_silent || other.node == own),
+            Found::Nothing => {
+                (silent, is_partner_silent) = (silent + 1, is_partner_silent || other.node == own)
+            }
         }
     }
     if is_partner_silent || 2 * silent > others.len() { Verdict::TooFewAnswer } else { Verdict::Convert }

@@ -351,7 +351,11 @@ fn a_signed_export_cannot_be_rewritten_or_shortened() {
     assert_eq!(after(&|blocks| blocks.extend(blocks.clone())), [], "two exports may share a file");
     let repeat_early = |blocks: &mut Vec<Block>| drop(blocks.splice(5..5, blocks[2..5].to_vec()));
     assert_eq!(after(&repeat_early), [], "an export resumes after a crash");
-    assert_eq!(after(&|blocks| blocks.extend_from_within(2..)), [], "or after one that follows the signature");
+    assert_eq!(
+        after(&|blocks| blocks.extend_from_within(2..)),
+        [],
+        "or after one that follows the signature"
+    );
     let slip_in = |blocks: &mut Vec<Block>| {
         repeat_early(blocks);
         blocks[3].entries[5] = Entry::Key(entry(0, 0));

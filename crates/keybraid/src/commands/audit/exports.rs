@@ -115,7 +115,8 @@ impl<'a> Export<'a> {
                 Err(cause) if cause.is_eof() => torn = Err(cause).context(place),
                 block => {
                     let block: Block = block.context(place.clone())?;
-                    std::mem::replace(&mut torn, Ok(())).or_else(|cause| block.node.as_ref().map(drop).ok_or(cause))?;
+                    std::mem::replace(&mut torn, Ok(()))
+                        .or_else(|cause| block.node.as_ref().map(drop).ok_or(cause))?;
                     visit(block, &place)?;
                     is_empty = false;
                 }

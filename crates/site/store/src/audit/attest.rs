@@ -111,7 +111,9 @@ impl<'a> Signatures<'a> {
         };
         match self.signer(block, attestation) {
             Err(cause) => Some(Finding::BadSignature { cause }),
-            Ok(_) if !run.is_whole || run.start != start && run.earlier_start != Some(start) => Some(Finding::NotAsSigned),
+            Ok(_) if !run.is_whole || run.start != start && run.earlier_start != Some(start) => {
+                Some(Finding::NotAsSigned)
+            }
             Ok(by) => {
                 self.signed.push(Signed { by, attestation: attestation.clone() });
                 self.last_signed = Some(Run { start, ..run });
