@@ -300,9 +300,9 @@ impl KeyService {
         }
         let at = |node| self.engine.busy_nodes.backlog_at(node, Instant::now);
         let priority = self.guaranteed.rank(&config.core, &request, came).unwrap_or(own.priority);
-        let is_shed = |turn: &Turn| {
+        let backlogs = |turn: &Turn| {
             let here = Backlog { waited: turn.waited.max(turn.backlog.waited), ..turn.backlog };
-            shedding::is_shed([here, at(own.node), at(other.node)], priority, has_partner)
+            [here, at(own.node), at(other.node)]
         };
         shedding::wait_if_large(&mut turn, &request, priority).await;
         let room = match &request {
@@ -312,7 +312,7 @@ impl KeyService {
             }
             _ => Some(large::Room::default()),
         };
-        let answer = if room.is_none() || !is_slave && is_shed(&turn) {
+        let answer = if room.is_none() || !is_slave && shedding::is_shed(backlogs(&turn), priority, has_partner) {
             self.shed.fetch_add(1, Ordering::Relaxed);
             Err(Denied::Refused(Refusal::Overloaded))
         } else if !is_slave
@@ -321,6 +321,10 @@ impl KeyService {
         {
             Err(denied)
         } else {
+            // With a partner it gained nothing, and more critical calls were refused.
+            if !has_partner {
+                shedding::gather(backlogs(&turn)).await;
+            }
             room.unwrap_or_default().hold_for(pin!(self.engine.call(request, came))).await
         };
         if let Err(Denied::Refused(reason)) = answer {

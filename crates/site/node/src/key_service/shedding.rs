@@ -5,11 +5,12 @@
 //! a call's cost comes after it is admitted: a sharp limit swings between serving all and none. A slave is
 //! never refused, since its master has the key already.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use keybraid_core::Priority;
 use keybraid_https::{Backlog, Turn};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::engine::KeyRequest;
 
@@ -27,6 +28,7 @@ const SHARP_MS: f32 = 30.0;
 const BULK_BAND: f32 = 0.25;
 /// Bulk, normal and critical calls are refused between these times spent waiting for a core.
 const FOR_CORE_MS: [f32; 4] = [12.0, 21.0, 45.0, 150.0];
+const GATHER_US: u64 = 10_000;
 
 /// A key costs as much work as this many of its bytes do, and a whole small call as this many.
 const BYTES_PER_KEY: u32 = 512;
@@ -48,6 +50,17 @@ pub(super) async fn wait_if_large(turn: &mut Turn, request: &KeyRequest, priorit
     let (work, limit) = (bytes / BYTES_PER_CALL, Duration::from_secs_f32(limit_ms / 1e3));
     if work > 1 && timeout(limit.saturating_sub(turn.waited), turn.extend(work, weight)).await.is_err() {
         turn.waited = turn.waited.max(limit) + Duration::from_millis(1);
+    }
+}
+
+/// A machine that refuses calls admits the rest in a trickle, and each would pay for its own commits, confirmations and
+/// wakings, at every machine on its way. So those go on together, at the next tick of a shared clock.
+pub(super) async fn gather(backlogs: [Backlog; 3]) {
+    static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let [here, ..] = backlogs;
+    if millis(here.waited) < BURST_MS && backlogs.iter().any(|it| it.pressure >= BURST_PRESSURE) {
+        let tick_us = (EPOCH.elapsed().as_micros() as u64 + 1).next_multiple_of(GATHER_US);
+        Box::pin(sleep_until(*EPOCH + Duration::from_micros(tick_us))).await;
     }
 }
 
@@ -110,6 +123,18 @@ mod tests {
                 assert!(shares.windows(2).all(|pair| pair[0] == 1.0 || pair[1] == 0.0), "{shares:?}");
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn under_pressure_calls_go_on_together_unless_they_are_late() {
+        let began = Instant::now();
+        let call = async |at_ms, waited_ms, pressure| {
+            sleep_until(began + Duration::from_millis(at_ms)).await;
+            gather([Backlog { waited: Duration::from_millis(waited_ms), pressure }; 3]).await;
+            began.elapsed().as_millis()
+        };
+        let left = tokio::join!(call(0, 25, 0.5), call(6, 25, 0.5), call(3, 25, 0.1), call(4, 120, 0.5));
+        assert_eq!(left, (10, 10, 3, 4));
     }
 
     #[test]
