@@ -312,21 +312,22 @@ impl KeyService {
             }
             _ => Some(large::Room::default()),
         };
-        let answer = if room.is_none() || !is_slave && shedding::is_shed(backlogs(&turn), priority, has_partner) {
-            self.shed.fetch_add(1, Ordering::Relaxed);
-            Err(Denied::Refused(Refusal::Overloaded))
-        } else if !is_slave
-            && would_be_misled
-            && let Err(denied) = self.note_blind(&asker.pair[0], came).await
-        {
-            Err(denied)
-        } else {
-            // With a partner it gained nothing, and more critical calls were refused.
-            if !has_partner {
-                shedding::gather(backlogs(&turn)).await;
-            }
-            room.unwrap_or_default().hold_for(pin!(self.engine.call(request, came))).await
-        };
+        let answer =
+            if room.is_none() || !is_slave && shedding::is_shed(backlogs(&turn), priority, has_partner) {
+                self.shed.fetch_add(1, Ordering::Relaxed);
+                Err(Denied::Refused(Refusal::Overloaded))
+            } else if !is_slave
+                && would_be_misled
+                && let Err(denied) = self.note_blind(&asker.pair[0], came).await
+            {
+                Err(denied)
+            } else {
+                // With a partner it gained nothing, and more critical calls were refused.
+                if !has_partner {
+                    shedding::gather(backlogs(&turn)).await;
+                }
+                room.unwrap_or_default().hold_for(pin!(self.engine.call(request, came))).await
+            };
         if let Err(Denied::Refused(reason)) = answer {
             let cause = Cause { priority: ends[0].priority, nodes: ends.map(|end| end.node), reason };
             self.refused.note_refusal(Instant::now(), asker, cause);
