@@ -49,6 +49,8 @@ pub(crate) struct Size {
     pub needs_two_paths: bool,
     /// Its stock may take a dear detour.
     pub has_credit: bool,
+    /// Its stock is in a lasting shortage, and must not empty a link long before its next burst.
+    pub is_paced: bool,
 }
 
 /// The size at which the check values of so many bytes cost as much key as lies idle in a lot, which makes their sum
@@ -97,7 +99,7 @@ impl Demand {
         };
         Size {
             trusts_old_news: is_short,
-            has_credit: self.has_credit(tuning, now),
+            has_credit: self.debt_s(now) < tuning.credit_s,
             ..self.size(tuning, now, least.max(worthwhile), short.clamp(lot.most, MAX_LOT).max(least))
         }
     }
@@ -158,6 +160,7 @@ impl Demand {
             guessed_from: Some(rate as f32),
             needs_two_paths,
             age_s,
+            is_paced: self.debt_s(now) > tuning.lasting_s,
             ..Size::default()
         }
     }
