@@ -35,6 +35,9 @@ Stopping only at links that ration still took bulk's worst share in a rush from 
 
 The cause was not traced. The grid got no better with 0.2.0's `dry_s` and `aim_power` (941), `first_softness_s` at 2 (1,050), `horizon_s` at 3 or 100 (1,588 and 1,301), or `credit_detour` at 3 (1,100).
 
-**Fix to try.** More credit. At 10, two new seeds went from 223 and 445 to 220 and 251, and one overload at 0.85 was unchanged. An overload with long bursts, where credit costs most, has yet to be measured.
+**More credit is no fix.** At 12 s the grid's first 60 s go from 594 refusals to 393, against 356 in release 0.2.0. But a rush on links that burst then refuses 18,712 normal rekeys, against 15,254 to 16,387.
+
+**Where the key goes.** By 60 s the grid's links hold 2.6% less of all key made than in that release: 0.9% more is in stocks, 0.6% in check values, and 1.6% was burnt for keys served.
+Smaller lots made no gain. A `low_stock_s` of 0.7 halved the refusals in one run, and is the next thing to try, with its cost in waits.
 
 **Test.** `and_as_well_as_in_the_last_release`, beside the first, is expected to fail.

@@ -85,6 +85,14 @@ So the aim of 99% is met on the hub and on P48's diamond only, and a wide overlo
 | Normal refusals | | −4%, −2%, −25%, −5% |
 | The same with a tenth critical, for which links now hold half of their key | | +54%, +40%, +38%, +40% |
 
+**The held key is all of that rise.** These are the same four networks at `86234301`, with a tenth of the flows critical and three tenths bulk, at 90% of the bound and 180% from 20 to 100 s of 130.
+With a head start of 30 s, ten minutes of critical traffic is more than half of what a link has, so that half is held.
+
+| Against release 0.2.0 | Normal refusals | Bulk refusals |
+|---|---|---|
+| As built | +33%, +27%, +91%, +42% | +20%, +36%, +57%, +28% |
+| With nothing held | −14%, −1%, −26%, −10% | −2%, +6%, +7%, −1% |
+
 A flood of 30 s on the young triangle got 97% of its share, and no refusal took 10 ms.
 
 | Refused in longer runs | Release 0.2.0 | Now |
