@@ -500,6 +500,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P310](P310.md): in a stream, revocations waited for earlier moves and for handshakes
 - [P311](P311.md): being one delta behind cost a node as much as a new map
 - [P312](P312.md): each move made every stock in the network send a message
+- [P340](P340.md): refusals outlasted a repair by 6 s
 - [P370](P370.md): a long report named healthy machines as silent
 
 ## Checks that judge wrongly
