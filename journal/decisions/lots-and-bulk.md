@@ -95,11 +95,20 @@ With a head start of 30 s, ten minutes of critical traffic is more than half of 
 
 A flood of 30 s on the young triangle got 97% of its share, and no refusal took 10 ms.
 
-| Refused in longer runs | Release 0.2.0 | Now |
+| Refused in longer runs | Release 0.2.0 | `86234301` or `800a237a` |
 |---|---|---|
-| A supply of 0.85 for 1,800 s | 211,508, at 97.5% of the bound | 219,901, at 96.1% |
-| A supply of 0.6, with critical pairs | 76,609, at 96.1% | 82,105, at 93.9% |
-| A bulk flood, and then a rush | 37,881 bulk | 37,235 bulk |
+| A supply of 0.85 for 1,800 s | 211,508, at 97.5% of the bound | 219,546, at 96.0% |
+| A supply of 0.6, with critical pairs | 76,609, and the worst pair gets 63% of its share | 81,222, and 49% |
+| A bulk flood, and then a rush | 37,881 bulk | 37,207 bulk |
+| A long bulk flood | 143,224 bulk | 144,353 bulk |
+| A rush with bursts 300 s apart | 171,438 | 170,923 |
+| A rush on full reserves; shielded keys | None | None |
 
-Check values still take about 1% more of the key in a wide overload than one byte did. Tidewater's 1,800 s at 97.5% of the bound was not run to its end.
-For seeds 11 to 15 that is `simulate saturation --load` 1.2653, 1.2654, 1.2708, 1.2681 and 1.2697.
+Check values still take about 1% more of the key in a wide overload than one byte did.
+
+Tidewater misses the aim of no refusal in 1,800 s at 97.5% of the bound. The cause was not traced, and release 0.2.0 was not run on these seeds. Check values take 0.6% of all key, of a margin of 2.5%.
+
+| `simulate saturation`, `86234301` | Seed 11 | 12 | 13 | 14 | 15 |
+|---|---|---|---|---|---|
+| `--load` | 1.2653 | 1.2654 | 1.2708 | 1.2681 | 1.2697 |
+| Missed, of 6.8 million | 2,722 | 11,547 | 2,964 | 390 | 4,888 |
