@@ -3,7 +3,7 @@
 # Needs root, `keybraid` on the path, and Debian's wireguard-go, wireguard-tools, nftables, iputils-ping, curl and jq.
 # Usage: examples/wireguard.sh NEW_DIRECTORY
 # shellcheck source-path=SCRIPTDIR source=tunnels/sites.sh
-source "$(dirname "$0")/tunnels/sites.sh"
+source "$(dirname "${BASH_SOURCE[0]}")/tunnels/sites.sh"
 # shellcheck source-path=SCRIPTDIR source=tunnels/tour.sh
 source "$examples/tunnels/tour.sh"
 start_network "$examples/small.toml"
@@ -29,13 +29,23 @@ session() {
     ((handshake > 0)) && echo "$(sha256sum <<<"$key" | cut -c -16) $handshake"
 }
 
+has_rules() { at west nft list table inet keybraid_alice | grep drop >/dev/null; }
+
 without_the_interface() {
     say "taking west's interface down, with its agent and then as at boot"
     ip -n west link set wg-west down
     ! passes || fail "traffic passes without the interface"
+    at west nft flush table inet keybraid_alice
+    await has_rules
     crash_agent west
-    at west nft delete table inet keybraid_alice
+    at west nft flush table inet keybraid_alice
     guard west
+    has_rules || fail "the guard left an empty table"
+    at west nft delete table inet keybraid_alice
+    # The guard must work where the agent could not start.
+    mv net/apps/alice.key .
+    guard west
+    mv alice.key net/apps
     # This one has the wire's address for its source.
     ! at west ping -c 1 -W 0.3 10.2.0.1 >/dev/null 2>&1 || fail "traffic passes without the interface"
     (($(in_clear) == 0)) || fail "$(in_clear) packets left in clear"
@@ -46,4 +56,4 @@ without_the_interface() {
     rekeyed
 }
 
-tour without_the_interface
+[[ ${BASH_SOURCE[0]} != "$0" ]] || tour without_the_interface

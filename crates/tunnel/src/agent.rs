@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keybraid_client::{Client, Uuid, Want};
 use keybraid_https::listen;
-use keybraid_tls::{Credentials, Role, Trust, application_client, peer_server};
+use keybraid_tls::{Credentials, Identity, Role, Trust, application_client, peer_server, read_pem};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::Semaphore;
@@ -46,6 +46,14 @@ struct Shared {
     metrics: Metrics,
 }
 
+fn firewall_of(own: &Identity, config: &Config) -> Result<Firewall> {
+    let mut guarded = Vec::new();
+    for tunnel in &config.tunnels {
+        guarded.extend(tunnel.firewall_rules()?.map(|rules| (tunnel.name.clone(), rules)));
+    }
+    Ok(Firewall::new(&own.name, guarded))
+}
+
 impl Agent {
     /// Reads the certificates, and changes nothing.
     pub fn new(config: Config) -> Result<Self> {
@@ -53,9 +61,7 @@ impl Agent {
         ensure!(own.identity.role == Role::Application, "`cert` is for {}, not an application", own.identity);
         let client = Client::new(&config.url, &own, &Trust::load([&config.ca])?).context("`url`")?;
         let peers_trust = Trust::load([config.peer_ca.as_ref().unwrap_or(&config.ca)])?;
-        let mut guarded = Vec::new();
         for tunnel in &config.tunnels {
-            guarded.extend(tunnel.firewall_rules()?.map(|rules| (tunnel.name.clone(), rules)));
             ensure!(
                 tunnel.peer != *own.identity.name,
                 "tunnel {:?}: `peer` is this agent's own name",
@@ -65,13 +71,15 @@ impl Agent {
                 ipsec.with_files().with_context(|| format!("tunnel {:?}", tunnel.name))?;
             }
         }
-        let firewall = Firewall::new(&own.identity.name, guarded).into();
+        let firewall = firewall_of(&own.identity, &config)?.into();
         Ok(Self { config, own, peers_trust, client, firewall })
     }
 
-    /// Has the kernel drop the tunnels' traffic until an agent runs.
-    pub async fn guard(&self) -> Result<()> {
-        self.firewall.shut().await
+    /// Has the kernel drop the tunnels' traffic until an agent runs. That matters most when none can start, so it
+    /// reads only the certificate that names the table.
+    pub async fn guard(config: &Config) -> Result<()> {
+        let own = Identity::from_pem(&read_pem(&config.cert)?).context("`cert`")?;
+        firewall_of(&own, config)?.shut().await
     }
 
     /// Returns only if it cannot start. Dropping it leaves the tunnels as they are, for the next run.

@@ -29,13 +29,14 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let agent = Agent::new(Config::read(&args.config)?)?;
+    let config = Config::read(&args.config)?;
+    if args.guard {
+        return Agent::guard(&config).await.map(|()| ExitCode::SUCCESS);
+    }
+    let agent = Agent::new(config)?;
     if args.check {
         println!("{} is valid", args.config.display());
         return Ok(ExitCode::SUCCESS);
-    }
-    if args.guard {
-        return agent.guard().await.map(|()| ExitCode::SUCCESS);
     }
     tokio::select! {
         _ = interruption()? => Ok(ExitCode::SUCCESS),

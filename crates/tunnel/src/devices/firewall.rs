@@ -91,12 +91,15 @@ impl Firewall {
         }
     }
 
-    /// Keeps every tunnel shut until its agent runs. A table that is there already stays.
+    /// Keeps every tunnel shut until its agent runs. A table that has its rules already stays.
     pub async fn shut(&self) -> Result<()> {
-        match run("nft", &["list", "chain", "inet", &self.table, "before_nat"], "").await {
-            Ok(_) => Ok(()),
-            Err(_) => self.raise(|_| None).await,
-        }
+        if self.has_rules().await { Ok(()) } else { self.raise(|_| None).await }
+    }
+
+    /// A table that has been flushed keeps its chains and sets.
+    async fn has_rules(&self) -> bool {
+        let chain = run("nft", &["list", "chain", "inet", &self.table, "before_nat"], "").await;
+        chain.is_ok_and(|text| text.contains("jump outward"))
     }
 
     /// Replaces what the last run of this agent left. With nothing to guard, that is only removed.
@@ -139,10 +142,10 @@ impl Firewall {
     }
 
     async fn renew(&self, leases: &mut Leases) -> Result<()> {
-        match self.write(leases, String::new()).await {
-            Ok(()) => Ok(()),
-            Err(_) => self.write(leases, self.whole()).await,
+        if self.write(leases, String::new()).await.is_ok() && self.has_rules().await {
+            return Ok(());
         }
+        self.write(leases, self.whole()).await
     }
 
     fn whole(&self) -> String {
