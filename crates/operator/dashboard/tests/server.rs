@@ -121,3 +121,15 @@ async fn a_large_network_is_asked_and_judged_one_city_at_a_time() {
 
     assert_eq!([ask("400").await.0, ask("west").await.0], [502, 400]);
 }
+
+#[tokio::test]
+async fn a_city_would_count_the_pairs_that_come_from_another() {
+    let server = Server::start(400);
+    server.ring.state.lock().unwrap().has_cities = true;
+    // The first city begins at 395, and each link carries two pairs.
+    assert_eq!(server.json("/api/routes?a=396&b=397").await["count"], 2);
+    let at_the_edge = server.json("/api/routes?a=395&b=396").await;
+    keybraid_bugs::open_bug("W380", "a pair is left out", || {
+        assert!(at_the_edge["count"] == 2, "a pair is left out");
+    });
+}

@@ -1,11 +1,12 @@
 // How long each site's key would last: now, after its worst link's loss, and with no supply at all.
 
+import { ownPairsOnly } from "./cities.js";
 import { button, byId, heading, html, keyed, list, MAX_ROWS, show, span } from "./dom.js";
 import * as format from "./format.js";
 
 /** @param {Overview} overview @param {Actions} actions */
-export function showForecasts({ forecasts }, actions) {
-  const rows = forecasts
+export function showForecasts(overview, actions) {
+  const rows = overview.forecasts
     .slice(0, MAX_ROWS)
     .map(({ site, lasts_s, worst_link, after_loss_s, on_reserves_s }) => {
       const now = span(format.lasts(lasts_s), lasts_s === null ? "good" : lasts_s < 60 ? "bad" : "warn");
@@ -19,6 +20,7 @@ export function showForecasts({ forecasts }, actions) {
   const columns = ["Site", "Now", "Worst link cut", "All links cut"].map((name) => span(name));
   show(byId("forecasts"), [
     heading("How long key lasts"),
+    ...ownPairsOnly(overview, "Key can run out sooner: keybraid status counts them all."),
     ...(rows.length ? [html("div", "columns", ...columns)] : []),
     list("all", rows, "No site is asking another for keys."),
   ]);
