@@ -39,6 +39,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K182](K182.md): a WireGuard tunnel outlives its key once both agents are stopped
 - [K183](K183.md): a tunnel's traffic leaves in clear while nothing claims it
 - [K250](K250.md): a replaced machine's disk gave a retry the key that its heir had issued
+- [K380](K380.md): a tunnel's table stayed empty after it was flushed
+- [K381](K381.md): the guard failed at boot whenever the agent could not start
+- [K382](K382.md) (**open**): a lease covers a WireGuard device that has lost its key
 
 ## Saved data is lost
 
@@ -315,6 +318,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W210](W210.md): a far stock in a shortage said `warming_up`
 - [W250](W250.md): a moved pair's call overtook one that waited for its keepers
 - [W270](W270.md): an idle site with a standby said `catching_up` for any wait that ran out
+- [W380](W380.md) (**open**): a city's dashboard leaves out pairs that start in another city
 
 ## Limits of the design
 
