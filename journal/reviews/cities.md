@@ -14,7 +14,7 @@ Eleven keys whose slave's node was stopped were collected later. Any from the la
 | A foreign city split from one of its trunks, by three paused nodes | Plain pairs got marked keys, and the others were refused once their stocks ran out. All were back within 1 s of its end. |
 | A city cut off | Its pairs were refused as `shortage`, and were back within 1 s. Its dashboard did not list them: [W380](../bugs/W380.md). |
 | Two cities merged while three nodes were paused | Those caught up by themselves. Then 3 of 4,044 calls were refused. |
-| From 330 linked nodes to 298, while three were dead | Pairs that had a path were refused for 5 s as the change spread |
+| From 330 linked nodes to 298, while three were dead | Pairs that had a path were refused for up to 5 s as the change spread: [P380](../bugs/P380.md) |
 | 1% of packets lost; then foreign links cut and diverging; then two foreign relays killed | 1 refusal in 1,844 calls. The cut link still had a reserve. |
 
 A drill with slow lines did not become ready within its 60 s, so those ran only in virtual time: three trunks with 10 ms, 2 Mbit/s and 2% loss, with cuts, kills and a partition.
