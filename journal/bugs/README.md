@@ -506,6 +506,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P312](P312.md): each move made every stock in the network send a message
 - [P340](P340.md): refusals outlasted a repair by 6 s
 - [P370](P370.md): a long report named healthy machines as silent
+- [P380](P380.md) (**open**): far pairs are refused while a map without areas spreads
 
 ## Checks that judge wrongly
 
