@@ -18,6 +18,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [lost-replies](decisions/lost-replies.md): when a reply counts as read, and whom a quota stops.
 - [moving-applications](decisions/moving-applications.md): keeping keys and the order of IDs through a move.
 - [upgrades](decisions/upgrades.md): keeping a way back until `finalise`, and evacuating a node.
+- [history](decisions/history.md): the record of use and refusals, and forecasts.
+- [dashboard-by-city](decisions/dashboard-by-city.md): watching one part of a large network.
 - [hybrid-keys](decisions/hybrid-keys.md): hiding every key from its relays and keepers.
 - [recovery-sites](decisions/recovery-sites.md): fencing a lost site, and moving its applications with no operator.
 - [wrapped-keys](decisions/wrapped-keys.md): a second copy of keys within one node, and of tokens.
@@ -32,6 +34,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [classes-and-rations](decisions/classes-and-rations.md): key kept for critical pairs, bulk and the reserves, and why bystanders are refused.
 - [explicit-ration](decisions/explicit-ration.md): a ration in place of a steep floor, and critical pairs between bursts.
 - [lots-and-bulk](decisions/lots-and-bulk.md): lots that follow what links hold, a ration for bulk, and pairs that ask for little.
+- [pacing-between-bursts](decisions/pacing-between-bursts.md): leaving key for modest pairs on links that burst.
+- [areas](decisions/areas.md): routing a continent without hearing of every link.
 - [long-runs](decisions/long-runs.md): why bursts and shielded keys collapsed, and how large a reserve is.
 - [guarantees](decisions/guarantees.md): key held for critical pairs, and rates that are reserved.
 - [distance](decisions/distance.md): far pairs that wait for nothing far.
@@ -48,6 +52,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [daemon](decisions/daemon.md): driving the core, and connecting ahead.
 - [http-and-certificates](decisions/http-and-certificates.md): the HTTP server, the client, and roles in certificates.
 - [overload](decisions/overload.md): refusing the excess, cheaper standbys, and 1,000 nodes with them.
+- [gathering](decisions/gathering.md): sharing commits on an overloaded machine.
+- [simulator-threads](decisions/simulator-threads.md): one history on any number of threads.
 - [handshake-storms](decisions/handshake-storms.md): callers who hang up and dial again.
 - [store](decisions/store.md): a journal in front of SQLite.
 - [audit-trail](decisions/audit-trail.md): a trail that outlives a node, and signed exports.
@@ -92,6 +98,9 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [deltas-and-guarantees](reviews/deltas-and-guarantees.md): a model's test of both.
 - [tunnels-and-python](reviews/tunnels-and-python.md): a model's trials of the agent and the client.
 - [upgrades-and-history](reviews/upgrades-and-history.md): a model's trials of both, with forecasts and the followed trail.
+- [lost-sites](reviews/lost-sites.md): a model's trials of recovery sites, evacuation and deposits.
+- [cities](reviews/cities.md): a model's trials of areas, and of the tunnels' guard.
+- [older-scripts](reviews/older-scripts.md): the scripts of earlier bugs, run again under views.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
 
 ## Measurements
