@@ -1,12 +1,13 @@
-# S350: a key within a lost site does not follow its slave beyond the recovery node
+# S350: a key within a lost site did not follow its slave beyond the recovery node
 
-**Known issue.** If a recovered slave is moved on to a third node, its waiting keys from masters of the same lost site get 503 until that site is back. If the site is retired instead, they get 400. Collect them before such a move.
+**Found by** [a test of lost sites](../reviews/lost-sites.md), on real processes.
 
-**Found by** [a test of lost sites](../reviews/lost-sites.md), on real processes: 40 of 40 such keys. Keys from other nodes were all collected.
+**How it showed.** A recovered slave was moved on to a third node. All 40 of its waiting keys from masters of the same lost site got 503, and 400 once that site was retired.
 
-**Cause.** Only the recovery node has the wrap and its mask, and keepers send pads only to the slave's present home. A former home forwards only the keys in its ledger.
-So the slave fares as one with no recovery node does.
+**Cause.** Only the recovery node had the wrap and its mask, and keepers send pads only to the slave's present home.
 
-**A fix** would have the recovery node rebuild the key when the new home seeks it, ship it, and note that it has been read. Keepers would then have to send pads to a former home, which the threat model does not trust with them.
+**Fix.** The wrap follows the slave, and its present home opens it. The recovery node answers that home's search with the deed, and the wrap's text without the mask. Keepers send pads by the same rule as before.
+The recovery node stores what becomes of the key at each home, as any holder does. A former home that knows a key to be finished says so.
 
-**Test.** `a_key_within_a_lost_site_follows_its_slave_beyond_the_recovery_node` in `crates/lab/sim/tests/scripted/recovery.rs`.
+**Tests.** `a_key_within_a_lost_site_follows_its_slave_beyond_the_recovery_node` and the next in `crates/lab/sim/tests/scripted/recovery.rs`, and
+`keys_within_a_lost_site_are_collected_beyond_its_recovery_node_after_it_is_retired` in `crates/keybraid/tests/processes/moves/evacuation.rs`.

@@ -30,6 +30,8 @@ Nothing outside a site can tell a fire from a cut, and a site's two machines wou
 | The recovery lists its applications | It would grow with the directory, in every view |
 | The recovery node gets `mask.key` itself | As a site's only neighbour and its recorder, it could read every key there. It gets a mask for its own slaves. |
 | The recovery node gets the pads' tag keys | They serve whole binds, so it could claim other keys. A wrap for it leaves them out. |
+| The recovery node rebuilds a key for a slave that has moved on | Keepers would send pads to a former home. It [hands on the wrap](../bugs/S350.md) instead. |
+| It rebuilds every key at the recovery | That spends link key when it is scarcest, and a quick move would still outrun it |
 
 ## Evidence
 

@@ -13,7 +13,7 @@ Every request and reply was recorded, over 410,000 in all. The record was checke
 |---|---|
 | [L350](../bugs/L350.md), fixed | Retiring a recovered site lost the keys between its applications |
 | [S351](../bugs/S351.md), fixed | A retry waited for pads that no keeper would send |
-| [S350](../bugs/S350.md), open | Such keys do not follow a slave beyond its recovery node |
+| [S350](../bugs/S350.md), fixed | Such keys did not follow a slave beyond its recovery node |
 
 The manual lacked these, and now has them:
 

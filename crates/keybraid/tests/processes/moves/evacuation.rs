@@ -117,3 +117,34 @@ async fn only_those_that_were_evacuated_come_back_and_a_silent_node_needs_the_op
     net.run("admin evacuate n0 --to n1 --stopped").succeeds();
     pair.rekey().await;
 }
+
+#[tokio::test]
+async fn keys_within_a_lost_site_are_collected_beyond_its_recovery_node_after_it_is_retired() {
+    let mut network = Network::parse(&ring(5, 200.0), "ring.toml").unwrap();
+    let app = |name: &str| keybraid_model::App {
+        name: name.into(),
+        recovery: Some("n3".into()),
+        ..Default::default()
+    };
+    network.nodes[0].apps.extend(["carol", "dave"].map(app));
+    let mut net = Net::start(&network.to_toml()).await;
+    let map = net.cluster.operator().unwrap().map;
+    let [carol, recovered, dave] = [("carol", 0), ("carol", 3), ("dave", 2)].map(|(name, at): (_, usize)| {
+        let (files, node) = (net.layout().application(name), &map.nodes[at]);
+        let url = node.sides().find_map(|side| node.url_of(side)).unwrap();
+        Client::open(url, net.layout().ca(), files.cert, files.key).unwrap().with_deadline(PATIENCE)
+    });
+    let mut waiting = Vec::new();
+    for _ in 0..40 {
+        waiting.push(carol.new_key("dave").await.unwrap());
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    net.kill("n0");
+    recovered.new_key("dave").await.unwrap();
+    for (words, keys) in ["evacuate n0 --to n2 --stopped", "retire-node n0"].iter().zip(waiting.chunks(20)) {
+        net.run(&format!("admin {words}")).succeeds();
+        for key in keys {
+            assert_eq!(dave.collect_key("carol", key.id).await.unwrap().bytes, key.bytes);
+        }
+    }
+}

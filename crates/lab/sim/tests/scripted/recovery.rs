@@ -1,6 +1,5 @@
 //! `A` is lost, and its applications go to `R4`.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::wire::{MachineMessage, Packet, RecoveryMessage};
 use keybraid_core::{Denied, Event, Line, MILLISECOND, MachineId, NodeId, Recovery, Refusal, SECOND, Side};
 use keybraid_sim::mover::Mover;
@@ -191,10 +190,16 @@ fn a_recorder_confirms_nothing_more_in_the_view_that_it_has_ended() {
     assert!(!confirms(&mut net));
 }
 
-/// An operator moves one that has been recovered, and vouches that `A` has stopped.
+/// An operator moves one that has been recovered, and vouches that `A` has stopped. Its stay there ends by way of `HEIR`.
 fn move_on(net: &mut Net, mover: &mut Mover, name: &str, to: NodeId) {
-    mover.give_refuge(&name.into(), A, None);
-    mover.relocate(&name.into(), A, to);
+    let home = mover.history(name).map(|history| history.home);
+    if home.is_none() {
+        mover.give_refuge(&name.into(), A, None);
+        mover.relocate(&name.into(), A, HEIR);
+    }
+    if home.unwrap_or(HEIR) != to {
+        mover.relocate(&name.into(), home.unwrap_or(HEIR), to);
+    }
     mover.tell_all(net.world());
     net.wait(MILLISECOND);
     mover.settle(net.world(), name, true, |_| true).unwrap();
@@ -237,17 +242,37 @@ fn a_retry_whose_slave_has_left_the_recovery_node_gets_its_key_from_the_site() {
 
 #[test]
 fn a_key_within_a_lost_site_follows_its_slave_beyond_the_recovery_node() {
-    open_bug("S350", "the key waits for the lost site", || {
+    // Some of these are keepers.
+    for home in EVERY_NODE.into_iter().filter(|node| ![A, HEIR].contains(node)) {
         let (mut net, mut mover) = guarded(true);
-        let waiting = net.ask(&pairs()[2]).unwrap();
+        let [early, late] = [(); 2].map(|()| net.ask(&pairs()[2]).unwrap());
         destroy(&mut net);
         net.wait(5 * SECOND);
-        move_on(&mut net, &mut mover, "slave-2", B);
-        let pair = recovered(&pairs()[2]).with(|it| it.slave_node = B);
-        let is_collected = (0..10).any(|_| {
-            net.wait(SECOND);
-            net.collect(&pair, &waiting).is_ok()
-        });
-        assert!(is_collected, "the key waits for the lost site");
-    });
+        move_on(&mut net, &mut mover, "slave-2", home);
+        let pair = recovered(&pairs()[2]).with(|it| it.slave_node = home);
+        net.collect_within(SECOND, &pair, &early);
+        retire(&mut net, A);
+        net.collect_within(SECOND, &pair, &late);
+    }
+}
+
+#[test]
+fn a_key_within_a_lost_site_that_was_read_at_one_home_is_finished_at_the_next() {
+    let (mut net, mut mover) = guarded(true);
+    let waiting = [HEIR, B, R1, HEIR].map(|home| (home, net.ask(&pairs()[2]).unwrap()));
+    destroy(&mut net);
+    net.wait(5 * SECOND);
+    NAMES.iter().for_each(|name| move_on(&mut net, &mut mover, name, HEIR));
+    retire(&mut net, A);
+    for (place, (home, keys)) in waiting.iter().enumerate() {
+        move_on(&mut net, &mut mover, "slave-2", *home);
+        let pair = recovered(&pairs()[2]).with(|it| it.slave_node = *home);
+        net.collect_within(SECOND, &pair, keys);
+        for (_, read) in &waiting[..place] {
+            assert_eq!(net.collect(&pair, read).unwrap_err(), Denied::NotFound);
+        }
+        net.wait(SECOND);
+        net.restart(&[HEIR], DiskFate::Kept);
+        net.wait(6 * SECOND);
+    }
 }

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::env::Env;
 use crate::hybrid::Mixer;
 use crate::journal::{self, Record};
-use crate::wire::{Deed, Place};
-use crate::{KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, StockId};
+use crate::wire::{Deed, KeyClaim, Place};
+use crate::{KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, Secret, StockId};
 
 const ENDED_PER_STEP: usize = 4096;
 
@@ -43,7 +43,7 @@ impl Estates {
         }
     }
 
-    pub fn mask(&self, node: NodeId, name: [u8; 16]) -> Option<&Mixer> {
+    fn mask(&self, node: NodeId, name: [u8; 16]) -> Option<&Mixer> {
         self.masks.get(&node).filter(|(known, _)| *known == name).map(|(_, mask)| mask)
     }
 
@@ -73,8 +73,21 @@ impl Estates {
         self.whole_up_to.insert(recovery.node, recovery.up_to);
     }
 
-    pub fn get(&self, untagged: KeyId) -> Option<&(StockId, Deed)> {
-        self.deeds.get(&untagged)
+    /// The deed of this pair's key, if that is wrapped for this node.
+    pub fn heirloom(&self, env: &Env, claim: &KeyClaim) -> Option<&Deed> {
+        let (_, deed) = self.deeds.get(&claim.id.untagged())?;
+        let issued = deed.facts.issued.as_ref()?;
+        let is_claimed = (issued.id, &issued.master, &issued.slave, deed.facts.revoked)
+            == (claim.id, &claim.master, &claim.slave, claim.revoked);
+        (is_claimed && deed.heir()?.node == env.me()).then_some(deed)
+    }
+
+    /// The text of a wrap for this node, under its pads alone. `None` without its mask.
+    pub fn unmask(&self, deed: &Deed) -> Option<Secret> {
+        let (untagged, wrap) = (deed.facts.issued.as_ref()?.id.untagged(), deed.facts.wrap.as_ref()?);
+        let (mask, mut text) = (self.mask(untagged.origin()?.0, wrap.mask?)?, Secret::copy_of(&wrap.text));
+        mask.key_streams().mix(untagged, text.expose_mut());
+        Some(text)
     }
 
     pub fn of_call(&self, call: (RetryToken, Revoked)) -> impl Iterator<Item = &(StockId, Deed)> {

@@ -23,15 +23,14 @@ pub(super) enum Salvaged {
 }
 
 pub(super) struct Fetch {
-    pub holder: NodeId,
     pub next_ask: Micros,
     pub outcome: Salvaged,
 }
 
-/// The keys that have lately been asked for, by untagged ID. They are only in memory.
+/// The keys that have lately been asked for, by holder and untagged ID. They are only in memory.
 #[derive(Default)]
 pub(super) struct Salvage {
-    pub fetches: BTreeMap<KeyId, Fetch>,
+    pub fetches: BTreeMap<(NodeId, KeyId), Fetch>,
     /// Those that a retry has just put in the trail, each until when that counts.
     pub trailed: BTreeMap<KeyId, Micros>,
 }
@@ -47,7 +46,7 @@ pub(super) fn copy_of(stored: &StoredKey) -> Salvaged {
 impl Salvage {
     /// `from` has shipped this key, or said that it is gone.
     pub fn on_answer(&mut self, from: NodeId, untagged: KeyId, key: Option<&StoredKey>) {
-        if let Some(fetch) = self.fetches.get_mut(&untagged).filter(|fetch| fetch.holder == from) {
+        if let Some(fetch) = self.fetches.get_mut(&(from, untagged)) {
             fetch.outcome = key.map_or(Salvaged::Gone, copy_of);
         }
     }

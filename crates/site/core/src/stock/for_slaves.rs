@@ -45,7 +45,7 @@ impl Stocks {
             return Finding::Unsure(WaitingFor::Recovery);
         }
         let may_come = self.may_be_bound_unheard(env, inbound, id.untagged(), asked_at);
-        match self.seek_at_former_homes(env, claim) {
+        match self.seek_at_former_homes(env, claim, is_heirloom) {
             Denied::NotFound | Denied::Refused(_) if is_heirloom => Finding::Unsure(WaitingFor::Recovery),
             Denied::NotFound if may_come => Finding::Unsure(WaitingFor::Recovery),
             Denied::Refused(Refusal::PeerUnreachable) => Finding::Unsure(WaitingFor::Peer),
@@ -143,9 +143,10 @@ impl Stocks {
         !end.is_current(env, since) || end.shared.known_moves > env.config.moves.count()
     }
 
-    fn seek_at_former_homes(&mut self, env: &mut Env, claim: KeyClaim) -> Denied {
+    fn seek_at_former_homes(&mut self, env: &mut Env, claim: KeyClaim, is_heirloom: bool) -> Denied {
         let Common { ledger, seeker, serials, .. } = &mut self.common;
-        seeker.seek(env, |env, to, ask| self.table.activate(env, to).tell(env, ask), (ledger, serials), claim)
+        let tell = |env: &mut Env, to, ask| self.table.activate(env, to).tell(env, ask);
+        seeker.seek(env, tell, (ledger, serials), claim, is_heirloom)
     }
 
     /// Every key must have just been found [`Ready`](Finding::Ready) or [`Unconfirmed`](Finding::Unconfirmed).

@@ -18,7 +18,7 @@ use super::shared::Shared;
 use super::visits::{Visits, holders};
 use crate::env::{Env, MAX_WAITING};
 use crate::serials::Serials;
-use crate::wire::{ForwardingMessage, Issued, KeyClaim, Sighting, StockId};
+use crate::wire::{ForwardingMessage, Heirloom, Issued, KeyClaim, Sighting, StockId, Visit};
 use crate::{
     AppName, AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, Moves, NodeId, Progress, Refusal,
     SECOND,
@@ -47,10 +47,25 @@ impl Sighting {
     }
 }
 
+#[derive(Default)]
 struct Search {
     started: Micros,
     holders: BTreeMap<NodeId, Holder>,
     is_reported: bool,
+    /// It lasts as long as its sender's word that it lacks the key itself.
+    heirloom: Option<Box<Heirloom>>,
+}
+
+impl Search {
+    fn is_finished(&self) -> bool {
+        self.holders.values().any(|holder| holder.said == Some(Sighting::Finished))
+    }
+
+    /// The other nodes that have yet to answer, each with when to ask it again.
+    fn unheard(&self, me: NodeId) -> BTreeMap<NodeId, Micros> {
+        let silent = self.holders.iter().filter(|(node, holder)| holder.said.is_none() && **node != me);
+        silent.map(|(node, holder)| (*node, holder.next_ask)).collect()
+    }
 }
 
 /// A holder has checked this claim. A guest comes without its tag key, which would let this node claim others.
@@ -122,6 +137,7 @@ impl Seeker {
         mut tell: impl FnMut(&mut Env, StockId, ForwardingMessage) -> bool,
         (ledger, serials): (&mut Ledger, &Serials),
         claim: KeyClaim,
+        is_being_rebuilt: bool,
     ) -> Denied {
         let moves = env.config.moves.clone();
         let (Some(history), Some((source, grade))) = (moves.of(&claim.slave), claim.id.origin()) else {
@@ -140,9 +156,9 @@ impl Seeker {
         if searches.len() >= MAX_WAITING && !searches.contains_key(&claim) {
             return Denied::Refused(Refusal::CatchingUp);
         }
-        let new = || Search { started: env.now, holders: BTreeMap::new(), is_reported: false };
+        let new = || Search { started: env.now, ..Search::default() };
         let search = searches.entry(claim.clone()).or_insert_with(new);
-        let (mut is_coming, mut is_unanswered) = (false, false);
+        let (mut is_coming, mut is_unanswered) = (is_being_rebuilt, false);
         // One path is the last resort, so a holder that may have two gets a head start.
         let is_narrow = |holder: &Holder| matches!(holder.said, Some(Sighting::Narrow | Sighting::Lacking));
         let is_last_resort = search.holders.values().all(is_narrow);
@@ -193,12 +209,12 @@ impl Seeker {
             self.visits.mark(env, &claim);
         }
         let search = self.searches.get_mut(&claim.slave).and_then(|searches| searches.get_mut(&claim));
-        let Some(Search { holders, .. }) = search else { return };
-        let Some(holder) = holders.get_mut(&from) else { return };
+        let Some(search) = search else { return };
+        let Some(holder) = search.holders.get_mut(&from) else { return };
         holder.said = Some(sighting);
         let untagged = claim.id.untagged();
         // One holder may hear later than another that the key is finished, and ship it for nothing.
-        if holders.values().any(|holder| holder.said == Some(Sighting::Finished)) {
+        if search.is_finished() {
             if self.promises.get(&untagged).is_some_and(|promise| promise.claim == claim) {
                 self.call_off(untagged);
             }
@@ -206,8 +222,7 @@ impl Seeker {
             if sighting == Sighting::Marked {
                 self.visits.mark(env, &claim);
             }
-            let silent = holders.iter().filter(|(node, holder)| holder.said.is_none() && **node != env.me());
-            let unheard = silent.map(|(node, holder)| (*node, holder.next_ask)).collect();
+            let unheard = search.unheard(env.me());
             self.promises.entry(untagged).or_insert(Promise {
                 claim,
                 since: env.now,
@@ -216,6 +231,34 @@ impl Seeker {
                 unheard,
             });
         }
+    }
+
+    /// It is believed only of a holder that has been asked, which could as well have shipped the key.
+    pub fn on_heirloom(
+        &mut self,
+        env: &mut Env,
+        from: NodeId,
+        claim: KeyClaim,
+        heirloom: Box<Heirloom>,
+        visit: &Visit,
+    ) {
+        let search = self.searches.get_mut(&claim.slave).and_then(|searches| searches.get_mut(&claim));
+        if let Some(search) = search.filter(|search| search.holders.contains_key(&from)) {
+            search.heirloom = Some(heirloom);
+            self.visits.merge(env, &claim, visit);
+        } else if visit.single_path {
+            // If the key has come already, silence has it marked.
+            return;
+        }
+        self.on_sighting(env, from, claim, Sighting::Lacking);
+    }
+
+    pub fn heirloom(&self, claim: &KeyClaim) -> Option<&Heirloom> {
+        self.search(claim).filter(|search| !search.is_finished())?.heirloom.as_deref()
+    }
+
+    fn search(&self, claim: &KeyClaim) -> Option<&Search> {
+        self.searches.get(&claim.slave)?.get(claim)
     }
 
     /// Whether some copy of this guest may have taken one path. `None` while a holder's word is awaited, which is asked for.
@@ -266,7 +309,10 @@ impl Seeker {
 
     /// Takes in a key that this node has rebuilt for a claim that it has checked.
     pub fn adopt(&mut self, env: &mut Env, ledger: &mut Ledger, claim: KeyClaim, key: StoredKey) {
-        let (id, unheard) = (claim.id.untagged(), BTreeMap::new());
+        let (id, search) = (claim.id.untagged(), self.search(&claim).filter(|it| it.heirloom.is_some()));
+        // Any home since the lost one may have let it take one path, and has then stored that itself.
+        let mut unheard = search.map(|search| search.unheard(env.me())).unwrap_or_default();
+        unheard.retain(|node, _| id.origin().is_some_and(|(source, _)| source != *node));
         self.promises
             .insert(id, Promise { claim, since: env.now, arrived: None, ends_at: Micros::MAX, unheard });
         self.admit(env, ledger, env.me(), id, key);

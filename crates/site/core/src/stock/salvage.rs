@@ -6,6 +6,7 @@
 //! | A slave whose master was at the same node | Its wrap, and the keepers of its pads |
 //!
 //! A holder ships a key only for a deed that the lost node has sealed, and to the home of the master that this names.
+//! So only a slave's present home can open a wrap. If the slave moves on, the recovery node hands that an [`Heirloom`].
 
 use super::Stocks;
 use super::context::Common;
@@ -13,8 +14,8 @@ use super::fetches::{ANSWER_LASTS, Fetch, Salvaged, copy_of, is_sealed, sight};
 use super::ledger::{Replay, Stage, StoredKey, TagKey, open_wrap};
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::wire::{Deed, ForwardingMessage, Heir, KeyClaim, StockId};
-use crate::{AuditEvent, IssueRequest, KeyId, MILLISECOND, Micros, SECOND, Served, WaitingFor};
+use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, KeyClaim, StockId, Wrap};
+use crate::{AuditEvent, IssueRequest, KeyId, MILLISECOND, Micros, SECOND, Secret, Served, WaitingFor};
 
 const ASK_EVERY: Micros = 200 * MILLISECOND;
 
@@ -66,16 +67,13 @@ impl Stocks {
 
     /// Takes in a key from within a lost node as a guest, if there is such. Returns whether it is yet to come.
     pub(super) fn awaits_heirloom(&mut self, env: &mut Env, claim: &KeyClaim) -> bool {
-        let (Common { estates, ledger, .. }, untagged) = (&self.common, claim.id.untagged());
-        let is_claimed = |(_, deed): &&(StockId, Deed)| {
-            let mut issued = deed.facts.issued.iter();
-            deed.heir().is_some_and(|heir| heir.node == env.me())
-                && deed.facts.revoked == claim.revoked
-                && issued.any(|it| (it.id, &it.master, &it.slave) == (claim.id, &claim.master, &claim.slave))
-                && ledger.locate(env.me(), untagged).is_none()
-        };
-        let Some((stock, deed)) = estates.get(untagged).filter(is_claimed).cloned() else { return false };
-        match self.salvage(env, (stock, untagged), &deed, !claim.refuse_single_path) {
+        let (Common { estates, ledger, seeker, .. }, untagged) = (&self.common, claim.id.untagged());
+        let own = estates.heirloom(env, claim).map(|deed| (deed.clone(), estates.unmask(deed)));
+        let handed =
+            || seeker.heirloom(claim).cloned().map(|Heirloom { deed, unmasked }| (deed, Some(unmasked)));
+        let lacking = own.or_else(handed).filter(|_| ledger.locate(env.me(), untagged).is_none());
+        let Some((deed, unmasked)) = lacking else { return false };
+        match self.rebuild(env, untagged, &deed, unmasked, !claim.refuse_single_path) {
             Salvaged::Here(stored) => {
                 let (tag_key, stage) = (TagKey::default(), Stage::of(false, false, deed.facts.read_under));
                 let Common { seeker, ledger, .. } = &mut self.common;
@@ -94,12 +92,28 @@ impl Stocks {
         deed: &Deed,
         one_path: bool,
     ) -> Salvaged {
-        let (facts, one_path) = (&deed.facts, one_path && !deed.facts.refuses_single_path);
-        let heir = deed.heir().filter(|heir| heir.node == env.me());
         // Keepers send a pad only to its slave's home.
-        let issued = facts.issued.as_ref().filter(|it| env.config.moves.home(&it.slave) == Some(env.me()));
-        let (Some(heir), Some(wrap), Some(issued)) = (heir, facts.wrap.as_deref(), issued) else {
-            return self.fetch(env, (stock, untagged), deed, one_path);
+        let home = deed.facts.issued.as_ref().and_then(|it| env.config.moves.home(&it.slave));
+        if home == Some(env.me()) && deed.heir().is_some_and(|heir| heir.node == env.me()) {
+            self.rebuild(env, untagged, deed, self.common.estates.unmask(deed), one_path)
+        } else {
+            self.fetch(env, (stock, untagged), deed, one_path && !deed.facts.refuses_single_path)
+        }
+    }
+
+    /// Fetches a wrap's pads, and opens it. Its slave must live here.
+    fn rebuild(
+        &mut self,
+        env: &mut Env,
+        untagged: KeyId,
+        deed: &Deed,
+        unmasked: Option<Secret>,
+        one_path: bool,
+    ) -> Salvaged {
+        let (facts, one_path) = (&deed.facts, one_path && !deed.facts.refuses_single_path);
+        let wrap = facts.wrap.as_deref().filter(|wrap| !wrap.text.is_empty());
+        let (Some(heir), Some(wrap), Some(issued)) = (deed.heir(), wrap, &facts.issued) else {
+            return Salvaged::Gone;
         };
         let (mut pads, mut is_awaited) = (Vec::new(), false);
         for (&pad @ (_, id), &seal) in wrap.pads.iter().zip(&heir.seals).take(super::keepers::PADS) {
@@ -110,11 +124,9 @@ impl Stocks {
                 Salvaged::Gone => return Salvaged::Gone,
             }
         }
-        let mask = wrap.mask.and_then(|name| self.common.estates.mask(stock.source, name));
-        if is_awaited || mask.is_none() {
-            return Salvaged::Awaited;
-        }
-        let opened = open_wrap(untagged, wrap, &Vec::from_iter(&pads), mask).filter(|_| !pads.is_empty());
+        let Some(unmasked) = unmasked.filter(|_| !is_awaited) else { return Salvaged::Awaited };
+        let wrap = Wrap { text: unmasked.expose().to_vec(), ..wrap.clone() };
+        let opened = open_wrap(untagged, &wrap, &Vec::from_iter(&pads), None).filter(|_| !pads.is_empty());
         let Some(mut key) = opened.filter(|key| is_sealed(deed, untagged, key)) else {
             return Salvaged::Gone;
         };
@@ -137,8 +149,8 @@ impl Stocks {
         if env.is_retired(from.source) || stock.is_for_guests() {
             return Salvaged::Gone;
         }
-        let new = Fetch { holder: from.source, next_ask: 0, outcome: Salvaged::Awaited };
-        let fetch = self.common.salvage.fetches.entry(untagged).or_insert(new);
+        let new = Fetch { next_ask: 0, outcome: Salvaged::Awaited };
+        let fetch = self.common.salvage.fetches.entry((from.source, untagged)).or_insert(new);
         match &fetch.outcome {
             Salvaged::Here(stored) => return copy_of(stored),
             Salvaged::Gone => return Salvaged::Gone,

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::estates::Estates;
 use super::ledger::{Ending, Ledger};
 use super::shared::Shared;
 use crate::env::Env;
@@ -75,6 +76,17 @@ impl Visits {
         env.journal.put(Record::Visit(untagged), &(claim, &visit));
         let stored = env.journal.once_durable(());
         self.entries.insert(untagged, Entry { claim: claim.clone(), visit, changed_at: env.now, stored });
+    }
+
+    /// Adds what has become of the key at another home.
+    pub fn merge(&mut self, env: &mut Env, claim: &KeyClaim, other: &Visit) {
+        self.update(env, claim, |visit| {
+            visit.single_path |= other.single_path;
+            visit.is_sent |= other.is_sent;
+            visit.is_finished |= other.is_finished;
+            let new = Vec::from_iter(other.read_under.iter().filter(|it| !visit.read_under.contains(it)));
+            visit.read_under.extend(new);
+        });
     }
 
     /// Some copy of the key has taken one path, or is about to. Returns whether that is durable.
@@ -165,7 +177,7 @@ pub(super) fn holders(env: &Env, history: &History, source: NodeId) -> BTreeSet<
 /// At a holder. The sender knows of `stays`, and is believed if the slave has ever lived there.
 pub(super) fn on_visited(
     env: &mut Env,
-    ledger: &mut Ledger,
+    (ledger, estates, visits): (&mut Ledger, &Estates, &mut Visits),
     shared: &mut Shared,
     (claim, stays, visit): (KeyClaim, u32, Visit),
 ) {
@@ -194,6 +206,9 @@ pub(super) fn on_visited(
             }
             ledger.store_changes(env);
         }
+    }
+    if has_lived_at(shared.id.destination) && estates.heirloom(env, &claim).is_some() {
+        visits.merge(env, &claim, &visit);
     }
     shared.unsent.push_back(env.journal.once_durable(ForwardingMessage::Noted(untagged, visit).into()));
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Deed;
-use crate::{AppName, KeyId, RetryToken, Revoked};
+use crate::{AppName, KeyId, RetryToken, Revoked, Secret};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ForwardingMessage {
@@ -26,6 +26,16 @@ pub enum ForwardingMessage {
     Salvage(Box<Deed>, bool),
     /// Answers that for a key that is finished. Any other comes in a `Restore`.
     Unsalvageable(KeyId),
+    /// Answers a `Seek` in place of `Lacking`, from a recovery node that has the key's wrap.
+    HandedOn(KeyClaim, Box<Heirloom>, Visit),
+}
+
+/// All that a slave's home needs to rebuild a key from within a lost node, apart from its pads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heirloom {
+    pub deed: Deed,
+    /// The wrap's text under its pads alone. It says nothing of the mask of any other key.
+    pub unmasked: Secret,
 }
 
 /// What has become of a key at a home that fetched it for a slave that had moved.

@@ -7,7 +7,7 @@ use crate::stock::fetches::{self, Salvaged};
 use crate::stock::forwarding;
 use crate::stock::restoring;
 use crate::stock::visits;
-use crate::wire::{ForwardingMessage, Sighting};
+use crate::wire::{ForwardingMessage, Heirloom, Sighting};
 
 impl End {
     pub(super) fn on_forwarding_message(&mut self, cx: &mut Context, message: ForwardingMessage) {
@@ -17,6 +17,10 @@ impl End {
             (Sighted(claim, seen), None) => common.seeker.on_sighting(env, shared.id.source, claim, seen),
             (Seek(claim, stays, allows_one_path), Some(_)) => {
                 let has_one_path = |env: &Env| restoring::has_one_path(env, cx.carrier, shared);
+                // The node that made a wrap gets it back by itself.
+                let is_source = claim.id.origin().is_some_and(|(source, _)| source == shared.id.destination);
+                let heirloom = common.estates.heirloom(env, &claim).filter(|_| !is_source);
+                let visit = common.seeker.visits.get(claim.id.untagged()).cloned().unwrap_or_default();
                 match forwarding::sight(
                     env,
                     (&mut common.ledger, &common.serials),
@@ -31,15 +35,26 @@ impl End {
                         shared.send(Sighted(claim, sighting));
                         forwarding::tell_time_left(env, &common.ledger, shared, untagged);
                     }
+                    Some(Sighting::Lacking) if visit.is_finished => {
+                        shared.deny(env, Sighted(claim, Sighting::Finished))
+                    }
+                    Some(Sighting::Lacking) if heirloom.is_some() => {
+                        if let Some(deed) = heirloom.cloned()
+                            && let Some(unmasked) = common.estates.unmask(&deed)
+                        {
+                            shared.deny(env, HandedOn(claim, Heirloom { deed, unmasked }.into(), visit));
+                        }
+                    }
                     // Silence has the new home mark the key.
-                    Some(Sighting::Lacking) if common.seeker.visits.is_marked(claim.id.untagged()) => {}
+                    Some(Sighting::Lacking) if visit.single_path => {}
                     Some(sighting) => shared.deny(env, Sighted(claim, sighting)),
                     None => {}
                 }
             }
             (Visited(claim, stays, visit), Some(_)) => {
                 forwarding::tell_time_left(env, &common.ledger, shared, claim.id.untagged());
-                visits::on_visited(env, &mut common.ledger, shared, (claim, stays, visit))
+                let records = (&mut common.ledger, &common.estates, &mut common.seeker.visits);
+                visits::on_visited(env, records, shared, (claim, stays, visit))
             }
             (Salvage(deed, allows_one_path), Some(_)) => {
                 match fetches::sight(env, &common.ledger, shared.id, &deed) {
@@ -48,6 +63,9 @@ impl End {
                     Some((_, Salvaged::Awaited)) | None => {}
                 }
             }
+            (HandedOn(claim, heirloom, visit), None) => {
+                common.seeker.on_heirloom(env, shared.id.source, claim, heirloom, &visit)
+            }
             (Unsalvageable(id), None) => common.salvage.on_answer(shared.id.source, id, None),
             (Lasts(id, left), None) => common.seeker.on_time_left(env, shared.id.source, id, left),
             (Strays(claims), None) => common.ledger.on_strays(env, shared.id, claims),
@@ -55,6 +73,7 @@ impl End {
             (KnownMoves(count), None) => shared.known_moves = count,
             // These are for the other end.
             (Sighted(..) | Noted(..) | Lasts(..) | Strays(_) | KnownMoves(_) | Unsalvageable(_), Some(_))
+            | (HandedOn(..), Some(_))
             | (Seek(..) | Visited(..) | Salvage(..), None) => {}
         }
     }
