@@ -428,7 +428,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S253](S253.md): a copy stopped a healthy node whose witnesses were far
 - [S300](S300.md) (**open**): a call just after a restore goes unanswered
 - [S320](S320.md): the history could take the room that the store needs
-- [S350](S350.md) (**open**): a key within a lost site does not follow its slave beyond the recovery node
+- [S350](S350.md): a key within a lost site did not follow its slave beyond the recovery node
 - [S351](S351.md): a retry waited for pads that no keeper would send
 - [S370](S370.md): an export that was killed and resumed left a file that could not be read
 
