@@ -4,7 +4,7 @@
 
 **Found by** a model [testing](../reviews/gathering-and-the-promises.md) the bound of [P4](P4.md).
 
-Eight normal pairs keep 80 calls for 128 KiB open at a node with one core, on a busy machine. A critical pair beside them rekeys 150 times in 5 s.
+Eight normal pairs keep 80 calls for up to 128 KiB open at a node with one core, on a busy machine. A critical pair beside them rekeys 150 times in 5 s.
 
 | Conditions | Critical rekeys missed | In release 0.2.0 |
 |---|---|---|
