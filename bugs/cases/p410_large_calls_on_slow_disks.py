@@ -6,7 +6,17 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.synchronize import Event
 
-from bugs.rig import Faults, Net, bug, misses, rekeys_on_schedule, sites, stage, tally, up
+from bugs.rig import (
+    Faults,
+    Net,
+    bug,
+    misses,
+    rekeys_on_schedule,
+    sites,
+    stage,
+    tally,
+    up,
+)
 from bugs.rig.client import rekey
 from bugs.rig.load import FORK
 from bugs.rig.shapes import App
