@@ -507,6 +507,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P340](P340.md): refusals outlasted a repair by 6 s
 - [P370](P370.md): a long report named healthy machines as silent
 - [P380](P380.md) (**open**): far pairs are refused while a map without areas spreads
+- [P410](P410.md) (**open**): a lasting flood of large normal calls makes critical ones miss
 
 ## Checks that judge wrongly
 
