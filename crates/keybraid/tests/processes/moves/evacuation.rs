@@ -118,8 +118,8 @@ async fn only_those_that_were_evacuated_come_back_and_a_silent_node_needs_the_op
     pair.rekey().await;
 }
 
-#[tokio::test]
-async fn keys_within_a_lost_site_are_collected_beyond_its_recovery_node_after_it_is_retired() {
+/// Kills `n0`. Returns `carol` as a caller of its recovery node `n3`, `dave` as one of `n2`, and the keys that wait for him.
+async fn lose_a_site() -> (Net, [Client; 2], Vec<keybraid_client::Key>) {
     let mut network = Network::parse(&ring(5, 200.0), "ring.toml").unwrap();
     let app = |name: &str| keybraid_model::App {
         name: name.into(),
@@ -140,6 +140,12 @@ async fn keys_within_a_lost_site_are_collected_beyond_its_recovery_node_after_it
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     net.kill("n0");
+    (net, [recovered, dave], waiting)
+}
+
+#[tokio::test]
+async fn keys_within_a_lost_site_are_collected_beyond_its_recovery_node_after_it_is_retired() {
+    let (net, [recovered, dave], waiting) = lose_a_site().await;
     recovered.new_key("dave").await.unwrap();
     for (words, keys) in ["evacuate n0 --to n2 --stopped", "retire-node n0"].iter().zip(waiting.chunks(20)) {
         net.run(&format!("admin {words}")).succeeds();
@@ -147,4 +153,26 @@ async fn keys_within_a_lost_site_are_collected_beyond_its_recovery_node_after_it
             assert_eq!(dave.collect_key("carol", key.id).await.unwrap().bytes, key.bytes);
         }
     }
+}
+
+#[tokio::test]
+async fn a_recovery_node_would_not_be_retired_with_the_last_wraps() {
+    let (net, [recovered, dave], waiting) = lose_a_site().await;
+    recovered.status("dave").await.unwrap();
+    net.run("admin evacuate n0 --to n2 --stopped").succeeds();
+    net.run("admin retire-node n0").succeeds();
+    let mut network = Network::parse(&net.run("admin export").stdout, "export").unwrap();
+    network.nodes.iter_mut().flat_map(|node| &mut node.apps).for_each(|app| app.recovery = None);
+    // So that both keepers still reach `n2`.
+    let place = |name| network.nodes.iter().position(|node| node.name == name).unwrap() as u16;
+    let ends = ["n2", "n4"].map(place).map(keybraid_core::NodeId);
+    network.links.push(keybraid_model::Link { ends, ..network.links[0].clone() });
+    let file = net.layout().root().join("without-recovery.toml");
+    std::fs::write(&file, network.to_toml()).unwrap();
+    net.run(&format!("admin apply {}", file.display())).succeeds();
+    assert_eq!(dave.collect_key("carol", waiting[0].id).await.unwrap().bytes, waiting[0].bytes);
+    // It may refuse.
+    net.run("admin retire-node n3");
+    let collected = dave.with_deadline(Duration::from_secs(5)).collect_key("carol", waiting[1].id).await;
+    keybraid_bugs::open_bug("L420", "the key was lost", || assert!(collected.is_ok(), "the key was lost: {:?}", collected.as_ref().err()));
 }
