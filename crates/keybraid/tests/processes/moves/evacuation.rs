@@ -174,5 +174,7 @@ async fn a_recovery_node_would_not_be_retired_with_the_last_wraps() {
     // It may refuse.
     net.run("admin retire-node n3");
     let collected = dave.with_deadline(Duration::from_secs(5)).collect_key("carol", waiting[1].id).await;
-    keybraid_bugs::open_bug("L420", "the key was lost", || assert!(collected.is_ok(), "the key was lost: {:?}", collected.as_ref().err()));
+    keybraid_bugs::open_bug("L420", "the key was lost", || {
+        assert!(collected.is_ok(), "the key was lost: {:?}", collected.as_ref().err())
+    });
 }
