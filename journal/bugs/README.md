@@ -42,6 +42,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K380](K380.md): a tunnel's table stayed empty after it was flushed
 - [K381](K381.md): the guard failed at boot whenever the agent could not start
 - [K382](K382.md) (**open**): a lease covers a WireGuard device that has lost its key
+- [K420](K420.md) (**open**): a collected key stays at its master's node
 
 ## Saved data is lost
 
@@ -149,6 +150,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L250](L250.md): a restored standby passed for an heir, and erased issued keys
 - [L260](L260.md): a key with one pad and no mask lost its token with the disk
 - [L350](L350.md): retiring a recovered site lost the keys between its applications
+- [L420](L420.md) (**open**): a recovery node is retired with the last wraps
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -431,6 +433,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S350](S350.md): a key within a lost site did not follow its slave beyond the recovery node
 - [S351](S351.md): a retry waited for pads that no keeper would send
 - [S370](S370.md): an export that was killed and resumed left a file that could not be read
+- [S420](S420.md) (**open**): a pair gets no keys on poor lines
 
 ## Not served in 200 ms, or not refused at once
 
@@ -508,6 +511,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P370](P370.md): a long report named healthy machines as silent
 - [P380](P380.md) (**open**): far pairs are refused while a map without areas spreads
 - [P410](P410.md) (**open**): a lasting flood of large normal calls makes critical ones miss
+- [P420](P420.md) (**open**): a restarted node's first refusals are late
 
 ## Checks that judge wrongly
 
