@@ -1,0 +1,76 @@
+# Overlapping commits
+
+[commits.patch](commits.patch) applies with `git am -3`. It includes its tests and its changes to the manual.
+
+**The goal, no miss with 70 ms syncs, is not met.** Of 45,000 simulated rekeys, 317 to 405 still miss, where 29,919 to 33,642 did.
+
+## The problem
+
+A rekey waits for a sync at each end. With one commit in flight, each call first waits for the rest of another's sync, so the median was three syncs: 218 ms.
+Once that was mended, first rekeys still took three, since their keys had to be bound.
+
+## Design
+
+1. **Overlap** (`machine/in_flight.rs`). While commits take 10 to 95 ms, up to eight are in flight, 10 ms apart, and they end in order. A quicker or slower disk has one at a time.
+   The gap grows on a machine that runs late. Overlap pauses for 2 s if it keeps making commits an eighth slower than one alone.
+2. **One round trip to the standby.** Keys leave only after a commit that began after their call came. So the standby's storing of that is also its confirmation. A refusal still needs its own.
+3. **Issue beside the bind.** With syncs over 47 ms, a call at a near stock takes a key whose bind is under way. Its reply waits for `Bound` too, and the call starts again if the bind fails.
+   Calls with a token, pads and nodes with no second member do not. The trail may name more keys that no caller got.
+
+Asking the `Check` beside the commit was not built. Under views the second member's confirmation already goes beside it, and only a node with none asks a `Check`.
+
+In the store:
+
+- Writes are in order under one lock. Syncs overlap, and none is reported before all earlier ones. A failure fails every later commit.
+- Each sync in flight has its own open file, since Linux reports a failed write once to each. That takes 14 more descriptors, and the daemon has seven more threads.
+- A power cut can tear one commit and keep a later one. So each ends with a byte that counts those in flight before it. A gap is damage if any header or commit knows that it was synced, and otherwise all after it is dropped.
+  Release 0.2.0 ignores the byte, but would call such a gap damage: start this release once before going back.
+- One header is left alone until the other has been synced.
+
+## Figures
+
+`keybraid simulate steady --duration 15 --sync-ms 70 --seed 7`, on `abcb3e89` or, with the pause, `8b3502da`. The work was done on seed 1. No run had a violation.
+
+| | Missed of 45,000 | Median, ms | p99, ms |
+|---|---|---|---|
+| Before | 31,401 | 218 | 303 |
+| Only issue beside the bind | 31,190 | 219 | 279 |
+| Only overlap | 2,629 | 150 | 231 |
+| **Both** | **317** | 149 | 161 |
+| Seeds 1, 8 and 9 | 369, 317, 324 | 149 | 161 |
+| `--standbys`: before, without the early issue, with all | 29,919; 2,012; **405** | 214; 151; 151 | 285; 235; 161 |
+| `--idempotent`: before, after | 39,885; 2,615 | 236; 152 | 280; 236 |
+| 25 ms syncs: before, after | 9; 0 | 76; 59 | 124; 96 |
+| 0.5 ms syncs: before, after | 0; 0 | 1.40; 1.40 | 4.07; 4.07 |
+| The same with standbys: two round trips, one | 0; 0 | 2.20; 1.80 | 5.37; 4.99 |
+
+In four runs without standbys, all but two misses were in the first 3 s, when 3,000 pairs begin with no notice. About a third were `shortage`.
+The likely cause, not traced, is that links use up their working pad, and a grant from the reserve takes several syncs.
+
+A wrong guess was that overlap costs nothing on a disk whose syncs queue. The simulator's disk was changed for a moment to flush one group after another:
+
+| Missed, and median in ms | 25 ms syncs | 45 ms | 60 ms |
+|---|---|---|---|
+| Before | 9, 76 | 1,656, 141 | 16,918, 190 |
+| Without the pause | 11, 87 | 523, 147 | 27,440, 208 |
+| With it | 12, 78 | 1,601, 141 | 17,503, 190 |
+
+On real processes, with syncs slowed to 70 ms by `slow_sync.c` and the files in memory, `drill steady --load 0.1 --head-start 12 --duration 8` missed 5 of 2,389 on a busy machine, with a median of 151 ms.
+
+## What has run
+
+- **Before the last commit, the pause:** the core's, store's and node's tests, 644 scripted tests, the search's 48 and 422 on processes, of which nine others need missing tools. All passed. Those builds also had temporary switches, left unset.
+- 1,500 new seeds of the search passed with overlap and the early issue forced on for every disk.
+- Each of the five new scripted tests fails with its change turned off. The store's five were not tried so.
+- Clippy passes on the whole patch.
+- **Not run:** CI as a whole, the timed tests, the models, `bugs/`, the fuzzers, a real slow disk, and any review by someone else.
+
+No check was loosened. One test of the store follows a renamed field. The simulator's check for a second outstanding commit now allows eight.
+
+## Next
+
+1. Have someone else attack the early issue and the store's recovery, and repeat the check of the promises under load.
+2. Size a link's working pad by the time that a grant takes, and see whether the cold start's misses go.
+3. Issue early for calls with a token. A retry must then wait for the bind too.
+4. Give the search trials with slow disks throughout, and the model in `models/commits.rs` several commits and the single round trip.
+5. A commit about a pledged stock still holds up the next until the standby has received it.
