@@ -434,6 +434,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S351](S351.md): a retry waited for pads that no keeper would send
 - [S370](S370.md): an export that was killed and resumed left a file that could not be read
 - [S420](S420.md) (**open**): a pair gets no keys on poor lines
+- [S421](S421.md) (**open**): a recovered pair stops when its recovery node loses its disk
 
 ## Not served in 200 ms, or not refused at once
 
