@@ -117,6 +117,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [peers](measurements/peers.md): side by side with `pqkd-relay`.
 - [separate-machines](measurements/separate-machines.md): up to 1,000 nodes on real machines.
 - [hybrid-and-calls](measurements/hybrid-and-calls.md): drills and `demo` with hybrid keys, beside 0.2.0.
+- [beside-0.2.0](measurements/beside-0.2.0.md): cost and peak rates beside 0.2.0, a cheaper build, and a lost site at full load.
 
 ## Unfinished
 

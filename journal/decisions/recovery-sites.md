@@ -47,7 +47,7 @@ After that, 3,000 new ones passed, and 2,180 of them served at a recovery node. 
 | The same with seed 9, tokens and one recovery node for all | The same |
 | Every site guarded, and each loses a machine at once, three times | No miss in 66,000 rekeys |
 | That with a head start of 20 s for 60, guarded and not | 875 and 963 shortages. The median wait is 2.2 ms in both. The busiest node sends 3,127 packets a second for 1,666. |
-| `drill lost-site`, on 4 cores of a saturated machine | Fails twice, overloaded from the start: 42% and 8% of all rekeys were in time. It needs a quiet machine. |
+| `drill lost-site`, on 4 cores of a saturated machine | Fails twice, overloaded from the start: 42% and 8% of all rekeys were in time. It [passes on 32 quiet cores](../measurements/beside-0.2.0.md#a-lost-site). |
 | The same with all of the site's pairs, and a fifth of the others | 520 of 520 within 7.2 s, and every key collected. It was still short of CPU: 10 of their next 5,200 rekeys were missed, and 519 of the others'. |
 | `evacuate --back` on real processes, three times | The longest gap between rekeys was 0.16 to 0.22 s |
 
