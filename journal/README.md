@@ -100,6 +100,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [upgrades-and-history](reviews/upgrades-and-history.md): a model's trials of both, with forecasts and the followed trail.
 - [lost-sites](reviews/lost-sites.md): a model's trials of recovery sites, evacuation and deposits.
 - [cities](reviews/cities.md): a model's trials of areas, and of the tunnels' guard.
+- [gathering-and-the-promises](reviews/gathering-and-the-promises.md): a model's floods of an overloaded node, and its check of each promise under faults.
 - [older-scripts](reviews/older-scripts.md): the scripts of earlier bugs, run again under views.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
 
