@@ -55,17 +55,27 @@ A wrong guess was that overlap costs nothing on a disk whose syncs queue. The si
 | Without the pause | 11, 87 | 523, 147 | 27,440, 208 |
 | With it | 12, 78 | 1,601, 141 | 17,503, 190 |
 
-On real processes, with syncs slowed to 70 ms by `slow_sync.c` and the files in memory, `drill steady --load 0.1 --head-start 12 --duration 8` missed 5 of 2,389 on a busy machine, with a median of 151 ms.
+On real processes, `8b3502da` and the patched build ran at once on the halves of a quiet 32-core machine, three times, without LTO. Drills were `steady --head-start 12 --duration 8`.
+
+| | Before | After |
+|---|---|---|
+| Missed of 24,000, with syncs slowed to 70 ms by `slow_sync.c` | 17,008; 17,076; 17,122 | **33; 29; 32** |
+| `four-cores`, thousand rekeys/s | 20.7, 22.2, 21.8 | 23.1, 20.8, 21.7 |
+| With standbys | 16.2, 15.5, 16.4 | 17.9, 15.8, 16.2 |
+
+So the peak rate has no clear gain. **Gathering** was tried by spacing a late machine's commits up to 20 ms apart, and left out. The whole drill on two cores missed 22,330, 14,842 and 21,656 with it, and 10,171, 20,807 and 13,820 without.
+
+**Two of those six starved runs reported violations:** 104 with gathering, and 41 without. Their kind was not kept. Both had waits of over 1.3 s, so they may be hung calls. The unpatched build was not run on two cores. Settle that before landing.
 
 ## What has run
 
-- **Before the last commit, the pause:** the core's, store's and node's tests, 644 scripted tests, the search's 48 and 422 on processes, of which nine others need missing tools. All passed. Those builds also had temporary switches, left unset.
-- 1,500 new seeds of the search passed with overlap and the early issue forced on for every disk.
+- **On the whole patch:** clippy, 649 scripted tests, 55 scenarios, the search's 48 tests and 2,000 new seeds. All passed.
+- With overlap and the early issue forced on for every disk, 300 seeds with poor lines and 300 with lost sites passed, as did 1,500 plain ones before the pause was added.
+- **Only before the pause:** the core's, store's and node's tests, and 422 on processes, with nine ignored. All passed. These builds and the new seeds' had temporary switches.
 - Each of the five new scripted tests fails with its change turned off. The store's five were not tried so.
-- Clippy passes on the whole patch.
-- **Not run:** CI as a whole, the timed tests, the models, `bugs/`, the fuzzers, a real slow disk, and any review by someone else.
+- **Not run:** CI as a whole, the timed tests, the models, `bugs/`, the fuzzers, a real slow disk, a build after the last rebase, and any review by someone else.
 
-No check was loosened. One test of the store follows a renamed field. The simulator's check for a second outstanding commit now allows eight.
+One test of the store follows a renamed field. The simulator's check for a second outstanding commit now allows eight.
 
 ## Next
 
