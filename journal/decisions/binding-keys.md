@@ -51,3 +51,24 @@ What it costs is in the last four rows above.
   back to binding on request and never recovered. In simulation with 5 ms syncs the median wait was 8.0 ms
   with that fault, and 0.4 ms without.
 - The quota counted only issued keys, so requests that waited for stock overshot it (526 against 500).
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/protocol.md#stocks-and-binding) leaves out.
+
+- A machine could have a [copy](../../docs/takeover.md#one-process-at-a-time), which its follower or [recorder](../../docs/recorders.md) rules out. With neither, it issues only once the destination has answered a `Check` sent after the call,
+  with the highest serial that it has bound from that node. If that is a copy's, the source takes a new lease and renumbers.
+- A destination marks keys as [possible repeats](../../docs/api.md#lost-replies) if nothing confirms its reply in 100 ms. It also marks those from before its session with the source, since a copy may have had one in between.
+- The source must have heard the destination in the last 3 s. It refuses with `peer_unreachable` if no answer comes.
+- A pair's IDs increase, so one that changes size or grade passes keys that were ready. `Renumber` binds those again under new IDs, and costs no link key.
+- A destination that lacks an ID may only be behind, or have missed its slave's move. So unless it remembers the key, it says "not found" once the source has answered a question sent after the call
+  and knows of no later move, and otherwise `catching_up`.
+- A destination may also have missed a rise of the lifetime. So when a key's time is up there, it erases the bytes, keeps the ID and sends `Dropped`. The source ships the key again if it has promised longer, or has given it to a retry since a restart, and otherwise ends it as expired.
+  Until then the slave gets `catching_up`. The destination ends the key itself once the source is retired, or after 30 days, which a restart begins again. A disk that may be old drops a revoked key too, since it cannot tell whether that was collected.
+- News of collected keys can lag by 1.4 s. So before it refuses a pair for its quota, the source waits up to 100 ms for a fresh count, and says `peer_unreachable` if none comes.
+
+The tag's 128-bit key is drawn for each bind, and travels in `Bind` under a mask made from the session's secret.
+
+So a revoked holder's keys are dead once Bob's node knows of the revocation, whatever became of the source. The source also stores each key's pair and
+counts as it issues it, and no reply leaves before its second member has them or, with none, the destination. That is also told if the key still waits 2 s later. Either end erases the key when a count rises. A name that a node does not know erases nothing. Keys from store format 4 have no counts in their tags, and count
+as those of whoever had last held each name at the upgrade. A node whose disk may be old takes the other node's counts if they are lower.

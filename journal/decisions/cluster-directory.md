@@ -77,3 +77,27 @@ A network file's `App` and the directory's `Application` both list `priority`, `
 struct for the three, under serde's `flatten`, was tried. A misspelt key on line 4 was then reported on line 1, without
 the list of valid keys, and so was a value of the wrong type. The two stay apart. Enrolling takes an `App` apart field by
 field, so a new one cannot be forgotten.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/operations.md#how-a-machine-leaves) leaves out.
+
+`retire-node`, `replace`, `remove-standby`, `apply`, `pull` and an edit of `map.json` all take a running machine out in one order:
+
+1. A node's last machine must be active, and each of its [unfinished](../../docs/api.md#lost-replies) keys must be at a second node that serves, stays, and has compared its keys with it.
+   So stop any pair that has both ends there, and install one new machine before you replace the next. A pair's last keys may stay for their lifetime if they were not seen to be read, or were read under an `Idempotency-Key`.
+   A node does not retire while its applications are still moving, a machine that serves alone needs it as a witness, or it [keeps a pad](../../docs/keepers.md#wrapped-keys) of an unfinished key. If it goes on getting new pads, remove its link to their node first.
+   One that has had applications also needs each present or former neighbour that stays to answer, and to keep no pad of its keys.
+2. A [partner](../../docs/standbys.md) finishes copying the audit trail, and becomes active. If any partner cannot, or stops serving before step 4, the roles go back and the change is refused.
+3. A last machine refuses calls from here on, and is checked again. A standby that gets no successor waits until the keys between its node's own applications are [wrapped](../../docs/standbys.md#remove-a-standby).
+   Any machine's trail is then [exported](../../docs/storage.md#export) to `trail-NAME-EDITION.jsonl` in the directory.
+4. The change is saved. The machine is told first, and serves no more. Then the rest are told.
+
+If the command is killed before step 4, a last machine serves again within 10 s, and a pair is covered again within a minute.
+A machine that does not answer is taken for dead, unless it completes a handshake or its partner still follows it. So switch off one whose disk has hung, which can give no trail. `apply --dry-run` makes the checks of step 1.
+`--force` goes ahead whatever is lost, and keeps no trail: use it for a machine in hostile hands. With `replace` or `remove-standby`, it also erases the pad that the machine or its link simulator held,
+and the unissued key that crossed those links, so expect a short shortage.
+
+A removal that was made `--offline`, cut short or kept by `pull` takes the same steps at the next command, unless some machine enforces it already. Run `sync` before you start its new bundle, which would spread it.
+While it is refused, so is every later change, and only `--force` on `sync`, `apply` or a removal overrides that. But revocations of applications, auditors and callers' certificates, and `retire-link`, go ahead first, in an edition of their own: the command then exits with 1, and nodes raise `config-conflict` until the rest follows.
+If another machine dies meanwhile, `replace` it from a copy or a [backup](../../docs/operations.md#back-up-and-restore) that lacks the removal, and then `pull`.

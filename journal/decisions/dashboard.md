@@ -39,3 +39,13 @@ reads every node's settings and certificate to sign them, links two files into e
 
 With 1,000 real nodes and 2,200 links on one busy 32-core machine, at 450 rekeys a second, a refresh took 45 to 95 ms and 650 kB.
 The page kept Chromium's main thread 36% busy, with no GPU.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/monitoring.md#the-dashboard) leaves out.
+
+Those who are going without include a pair that got a 503, until either of its node's machines has served it for 15 s, it has been silent for twice the time between its refusals (30 s to 10 minutes), or the caller is moved or revoked. A machine that cannot store its partner's trail, as when it is cut off or its disk hangs, still lists the pairs that the partner serves.
+
+Rates cover the last 8 s, and supply also falls when reserves are full. A node reports up to 64 rows of refusals, names 256 pairs in each, and counts up to 10,000.
+"Time until dry" lists links that spend over a tenth more than they get, have lost their supply, limit a refused pair, or hold under a second of key.
+Traffic moves between links, so a link gets a time only where a site has no supply left.

@@ -40,3 +40,17 @@ So it takes two lost disks, which is past the fault budget, a disk or view that 
 
 Release 0.2.0 made no copy at a recorder, and that cannot be changed now. So across the upgrade one lost disk would do, and a disk that is known to be old or empty waits with no limit.
 What is left there is a copy that is later than the witnesses' last stamp. That has the inputs of a clean upgrade with one node missing, which must serve.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/keepers.md#deposits) leaves out.
+
+Each run fetches its deposits from every node that is or [was](../../docs/configuration.md#mapjson) its neighbour, unless that is retired. While one is silent, these get `catching_up`:
+
+| Call | For |
+|---|---|
+| `dec_keys`, for an earlier run's key that `west` lacks | As long as that lasts |
+| `enc_keys` within the node, with a token that `west` lacks | 1 s, or 20 ms after a takeover. There is no limit if its disk was found to be old or empty when its recorder had restarted too. |
+
+Release 0.2.0's shares, and the tokens that it left at slaves' nodes, become deposits too. Until `west` has run with a mask for `key_lifetime_s` and 10 minutes, it therefore also asks each home of a call's slave.
+If its disk is found to be old or empty in that time, a token waits for all of those with no limit.

@@ -34,3 +34,20 @@ A far stock sends a probe every 2 s, and stores one small record with each reply
 - **A rush of cold stocks on a slow line.** Tidewater's first second on 10 Mbit/s lines misses 402 rekeys with standbys, and 2,030 without. The queues then look like distance, so some are told `warming_up` or `shortage`.
   In that second the nodes sent 27,000 packets with bookings, 14,000 `Hello`s, and about 15,000 with the answers that come back over the links. Sending those answers only for lanes of 30 ms or more has not been tried.
 - **A first call on real processes.** At 55 ms through the proxy, on a machine whose near rekeys took 19 ms, 3 of 48 cold rekeys were refused.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/protocol.md#far-stocks) leaves out.
+
+A stock is **far** from a measured round trip of 3 ms. Its timers grow by that, and its calls wait for nothing from the other node.
+
+- Each pair that has asked, called `status` or been named in the last 18 minutes is a **regular**, and has its last request bound ahead. So has what the stock is asked for in 1 s and eight round trips. A lot adds at most 40 s of demand.
+- Keys that would lie idle for 8 s, and that a call could fetch in 130 ms, are bound ahead only over links that hold 15 s of key.
+- In a shortage, from 47 ms, a call that the bound keys do not cover is refused at once, and the last of them are kept for modest pairs.
+- The source asks for a sign of life after 1.8 s of silence.
+- A regular's last ID is stored with its keys. So after a change of machine at either end it takes ready keys as they are, marked as possible repeats, until they have been renumbered.
+- The source also stores which keys are ready, and takes one off that list, durably, before it tells the destination to renumber or erase it. A standby that takes over in the same lineage has every commit, so it issues the listed keys that have no owner. A new lineage discards them.
+- A first booking is also answered back along its lane, with the destination's `Hello`. If neither end has a key of the stock, the source then sends its `Proof` and a `Bind` with the waybill.
+  Those are the first bytes on a connection that took two round trips to open, so `Bound` comes after three.
+
+A lane of 16 nodes or more that carries at most 256 bytes may skip booking, to save a waiting request a round trip. If a hop then has no pad, the shipment is lost and the next one books.

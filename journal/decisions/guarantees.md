@@ -47,3 +47,16 @@ So Tidewater has yet to pass in `drill`, and the 23 are unexplained.
 **No change is refused for an existing guarantee.** A link may be retired because it is tapped, and an application moved because its site is on fire. So the guarantee is put at risk or suspended, with an alarm. Those that had room keep it before one that has moved.
 
 **A wrong guess.** The alarm first measured a link's yield before its period was known, and went off at 90 healthy links with bursts.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/planning.md#guarantees) leaves out.
+
+| | |
+|---|---|
+| Room | Each books a path and a backup, in pieces if it is large. A link gives 70% of its nominal rate to its paths and to the backups that any one loss would call on. A pair that is shielded or refuses single paths books two paths and a backup. |
+| Rank | A call is covered unless it would put its pair over 2 s and one key ahead of the rate. Others are served in the master's own class, as is one that asks for shielding when its pair has none. Caps and quotas still apply. |
+| Held key | A booked link hides from all classes 3 s of the rate, enough until its next burst, and one key. Its unused inflow goes to them. |
+| A move, new terms, or a removed or slower link | The change always goes through, and guarantees are booked again. Where they no longer fit they lose their backups, and one is suspended only if the paths alone do not fit, which the removal of one link never causes. A moved one comes last. The command says so, and each later change tries again. |
+| A revocation | Ends the application's guarantees. After a [delta](../../docs/operations.md#how-a-change-spreads), their rates stay booked until the next whole edition. |
+| `guarantee-at-risk` | Raised for a booked link that is down, yields nothing, or gave less than is booked over 20 s or eight bursts. A node raises it for itself while a guarantee from there is not fully booked. |

@@ -71,3 +71,22 @@ Tidewater with one burst in hand refuses 15,481 of 216,000, against 12,108 with 
 In a local shortage the worst-off pair of sites gets 77% of a fair share, where its test asks for 80%.
 
 The nodes' CPU has not been measured. The simulator, whose checker also unmixes every key, took 14% and 20% longer on two seeds with lots of 160, on a machine whose load had risen meanwhile.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/protocol.md#mixing) leaves out.
+
+Besides key, a block has these parts, all under pad:
+
+| Part | Plain | Shielded |
+|---|---|---|
+| Check value: HMAC-SHA-256 of the manifest and the rest, once that is mixed | 4 bytes, or 8 with a secret | 8 bytes |
+| Receipt: random bytes that `Arrived` repeats, so that no relay can pass off a block of its own | None | 8 bytes |
+| A new HMAC secret, now and then | 16 bytes | 16 bytes |
+
+- The name covers the whole waybill, so one that has been altered matches no lane. `east` takes the manifest and paths only from there.
+- A lane whose waybill is 5 ms late has `east` ask for it. That clears its path of suspicion.
+- A block that fails its check is dropped, and raises `bad-path` for each link of its two paths.
+- Each `Bind` has a mixer too, whose stream for each ID goes over that key. So stock that has lain on a disk, even from before mixing, makes hybrid keys.
+
+These mixers are never stored, and are wiped once the shipment has arrived or the bind is acknowledged. A waybill that comes again after that stays in memory for 30 s.

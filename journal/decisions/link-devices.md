@@ -101,3 +101,15 @@ What is left looks like CPU: each end node keeps 3.4 of its 4 threads' cores bus
 build, the links' whole rate was used. A fixed load of 45,000 single keys a second from 1,000 pairs, with each end node
 pinned to 4 cores, is more than the nodes serve, and its queue grows until nearly every rekey is late. So the benchmark's case is a
 closed loop.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/devices.md) leaves out.
+
+- A small store at either end: both empty theirs as often as every 20 ms. While keys are late for a smaller far store, more follow at the link's nominal rate. If that overruns the store, it stops for five minutes, and twice as long each time.
+- A far end that has dropped keys, and answers any 4xx but 408 or 429 for them. A 401 or 403 counts unless its status gets the same. The near end's backlog is thrown away: 8 s of the link's rate, and eight times more each time the next block is lacking too. Each try takes 2.5 s, and each flush at most 2 s or a quarter of the time so far.
+
+A dry link raises [`no-key`](../../docs/monitoring.md#answering-an-alarm), and after 15 s the log quotes the device's refusal. If the status counts the store truly, a backlog there does not delay the alarm. A count that is refreshed only now and then delays it by up to two refreshes.
+
+When a device leaves a link, the link gets a new `generation` in the map. Each node then erases what it holds of the link's pad
+and secrets, and of the unissued key that crossed it. One that was down does so when it hears. Keys that were issued stay, and relays that have yet to hear carry nothing over that link for a node that has.

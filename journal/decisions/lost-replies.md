@@ -153,3 +153,14 @@ such a key were found, and each lost a key in a test.
 The third was the first guess. It does not fit, since the audit's client closes with no `close_notify`, but Python's asyncio and HAProxy send one.
 
 Two simpler fixes were set aside. Not answering a closed caller breaks clients that half-close and then read, which the release serves. Treating the reply as unsent would keep their keys in the quota, and lock them out after 10,000.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/api.md#lost-replies) leaves out.
+
+A client that pipelines `dec_keys` seems to have read each reply that reached its machine before its next request, so it needs an `Idempotency-Key`.
+Once a request has overtaken a reply, nothing more on that connection is evidence, since its client may stay a reply behind for good. Such a client should open a new connection.
+
+For `enc_keys`, a retry gets the same keys, not new ones, until 3 s after they are finished, also [after a lost disk](../../docs/keepers.md#deeds).
+Keys that were taken for a call which a slow disk then refused wait 10 s for the retry. Those, and keys at the end of their lifetime, are erased once a quorum of witnesses has noted that.
+A retry gets `catching_up` from 0.5 s before a lifetime ends until 3 s after the erasure, and then new keys.

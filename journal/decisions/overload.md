@@ -214,3 +214,15 @@ At `d2f4c30`, three runs each. The hosts were slow and drifted: `7c3bf81`'s capa
 
 Earlier, on a quiet machine, the demo missed only at its kill: 13 and 42 rekeys. The new active machine's first keys take about 25 turns in a row, when the cores have nothing to spare.
 Idle cost was 17% to 35% below `7c3bf81`'s, and 7% above that of `1c5170d` beside it. The quicker heartbeat after a call is the likely cause.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/api.md#past-capacity) leaves out.
+
+Bulk pairs go first, normal ones once the queue reaches 90 ms (50 with a standby, 25 if it lasts), and critical ones at 155 ms. Time in the queue counts against a call's 200 ms, but a `dec_keys` always has 40 ms left, and up to 900 on a machine that is starved of CPU.
+While it refuses, a node with no standby holds other calls for up to 10 ms, so that they share commits.
+
+Every reply waits for a commit, which large calls make slow. So bulk and normal `enc_keys` calls for 8 KiB of key or more may each have only 2 MiB unanswered at a machine, and one master's half of that.
+A call counts for its first 80 ms. The rest wait, and are refused as `overloaded` after 90 ms. Higher classes have no such bound.
+
+Source addresses take turns at handshakes, and in a rush each one's newest caller goes first.

@@ -48,3 +48,18 @@ That is about 5% more CPU, since the confirmation takes the place of a `Check`. 
 | The first witness that answers | It was often a keeper or the pair's other end, so one failure held up both | It prefers no neighbour, and then no peer ([S200](../bugs/S200.md)) |
 | Asking a recorder only for a call | One that had died silently added 40 ms to a rekey that was nearly late | It is asked every 25 ms while there are calls |
 | A machine that gives way tries again after 80 ms | On disks of 85 and 110 ms it outbid its heir, and 48 of 570 calls were refused | It also allows two syncs |
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/recorders.md) leaves out.
+
+The leader names another in its next view, which takes one sync at the witnesses. It prefers a near one that is no neighbour, and moves to one when it can.
+
+| It is replaced once it has owed | For |
+|---|---|
+| A confirmation. It is asked every 25 ms while there are calls. | 40 ms and two round trips |
+| A sync | 95 ms, two round trips and two of the leader's own syncs |
+| Any answer, at an idle node | 1 s |
+
+It gets ten round trips if every other witness has failed within a minute. The next serves at once, and is sent the older facts meanwhile. Until it has them all, the view lists the last as a **former** recorder.
+When a standby returns, the recorder stays listed so, and keeps its facts, until the last wrapped key is finished.

@@ -88,3 +88,17 @@ others do not. So the directory lists those that it has known, and takes in one 
 
 The directory held new certificates for everyone, and so saw no reason to keep the old CA while applications still called with old ones. Requiring each to be seen with a new certificate
 would let one idle application block the change for ever. So nodes remember the CA of each caller's latest connection, and only what is seen stops it.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/certificates.md) leaves out.
+
+`revoke-cert` revokes every certificate for that public key, or all that a CA has signed. With an operator's key go the earlier ones that it replaced under the same name,
+except one that another copy of the directory is known to have: that copy has made a change with it, or this one came from `restore`. It lists both kinds.
+A plain copy that has made no change is unknown, so run `renew --operator` in each new copy.
+
+- Nodes fetch no CRLs, so run `trust-ca` with each new one. A stale list is still obeyed, and what it revoked stays revoked: each entry that comes or goes is put in `map.json`.
+- No CRL entry ever leaves the map, so a new CRL is refused once they would come to 12 MiB: about 130,000 in all. No other change is refused for its size.
+
+- A name that was once revoked accepts only certificates issued or installed since. `sign` and `install-cert` refuse every key that was issued or installed for it before, and each that the nodes last saw it call with.
+  `install-cert` also refuses any certificate whose validity began before the revocation, unless it answers the directory's own request. If the CA has only dated a new one back, add `--force`.

@@ -169,3 +169,86 @@ rule for that was tried.
 With these rules load 1.27 has no miss, where it had 5,882. It burns 807 link bits a key. Thinner second lanes with smaller lots
 gave 806, and a steeper price 824. Blending each price with its average over 20 s gave 802, but bursty networks missed 7% more,
 and it needs another number in every report, so it was left out.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/routing.md) leaves out.
+
+A link's ends outrank any false report of it that reaches them. One whose version is too high to outrank lapses, and they report afresh after 20 s.
+
+A link is dearer the less it has to spare
+now, which answers a dip, and the less it has usually had over 100 s (40 s in a shortage), which shows what is scarce. Both ends keep that figure, so it outlasts a restart of either. In a node's first minute its prices are sharper, since after a blackout all links are nearly empty. Nodes within 8 hops hear when a level moves by 5%, and the rest when it halves, doubles or fails. They hear of a failure 200 ms later, by when a takeover is over and costs them little.
+
+A link expects the longest of its recent gaps. A burst counts once, however many draws it takes. Until it has seen two, it expects the longest gap in the network, and at least 20 s.
+
+### Reserves
+
+A link keeps up to [`reserve_s`](../../docs/configuration.md#nodetoml) of key for a rush or a cut fibre. Reserves last longest if all the scarce links run out together, so large ones are priced more steeply.
+A nearly full one takes its device's backlog slowly, so that a rush shows in its price at once.
+A link **holds** for its critical and guaranteed stocks what they would take in ten minutes, up to half of its peak. Normal and bulk traffic see only the rest. A peak that critical stocks have spent no longer counts, nor one from before its leader restarted.
+The top 90 s of a reserve, or its top sixth if that is less, is **surplus**: key that would soon be thrown away.
+
+### Paths
+
+A shipment has two lanes, and every key has bytes from both. The first takes the cheapest path. The second takes the cheapest that shares no link
+with it, and no relay either unless that costs 10% more. It carries one byte in 32, and must leave the [floors](../../docs/routing.md#who-is-refused) of a stock of its class with a quarter of its stock's rate. So keys take one path before other pairs go short, and a request does not wait for a second lane that only those floors keep from it.
+For a pair that refuses one path, the lane counts only what it burns, and so gets its fair share like any flow.
+
+Where links have a surplus, each key is split in half between two paths with no relay in common. `spread_keys_total` counts those keys. This is a best effort. A shielded
+shipment is the guarantee: it sends a full-length share down each of two such paths.
+
+If a request has waited 80 ms for a second path, or has only that long left, its keys take one path. The reply says so and an alarm is raised. Their bytes go ahead by the first path meanwhile,
+so a second that comes in time need only bring a few more. A drained relay, or one on a path that has just stalled, is used only where there is no other way.
+
+### Hitches
+
+A takeover or a slow disk holds key up, and is not a lack of it.
+
+| What happens | What the source does |
+|---|---|
+| The only way with key is over a link that went down or came up in the last 100 ms | It keeps the request, and routes again every 2 ms |
+| A shipment stalls | It books another, and from 40 ms also sends the key by one path |
+| A request reaches its deadline, and no link has declined | It refuses that one, and holds no other pair back |
+| A link's reserve has not yielded a grant for 100 ms | It routes around the link, whose level counts only the working pool |
+
+### Areas
+
+A map of over 300 linked nodes is divided into areas, with no setting. An area is what rings of up to six links hold together, with the sites that hang from it by one link. Links between areas are the backbone.
+A node hears only of the backbone and of its own area, or of its own part if failures split the area. It takes any other link to be up and to hold 60 s of key, so a far shortage takes a round trip to refuse.
+If such a link turns a booking back, that is believed for as long again as it has lasted, from 5 ms to 1 s, and other ways are tried first for 10 s. Keys between areas are not spread, and bulk is not paced by an unheard link's ration.
+A backbone link with a round trip of 60 ms or more is a last resort.
+
+Routes to one area share a **corridor** for 10 s: the two end areas and the relays of earlier routes. The whole map is searched only if it may have a path, or a less doubtful one, that the corridor lacks.
+
+A hop that cannot set pad aside sends `Declined` back, and nothing has been burnt. If it says that its link is down, the source avoids that link for 5 ms, and does not take it for empty. One that hears nothing from the next for a round trip and 20 ms tells the source, which books
+round that relay. A shipment that stalls is replaced by fresh bytes, on paths that avoid its relays.
+
+### Floors
+
+| Class | Must leave |
+|---|---|
+| [guaranteed](../../docs/planning.md#guarantees) | Nothing. No other class sees the key that is held for it. |
+| critical | Next to nothing |
+| normal | The key [held for critical stocks](../../docs/routing.md#reserves), what they take in 4 s and until a quarter of a period after the next burst, and up to 6 s for stocks that get less |
+| bulk | What both higher classes need until the next burst, and stored key: the reserve, or up to 9 s where there is none |
+
+- **Stocks under the ration must always find key.** So a link rations enough to keep 0.25 s in hand, and up to 2.2 s in a long, deep shortage. One of under 1.8 kbit/s does not while it carries under half of its inflow.
+- **The links of one bottleneck should have one ration.** So a link is dearer the tighter its ration has been over 40 s. It forgets that as soon as it has plenty, and drops the ration too once traffic has left it.
+- **Bulk gets the inflow that others leave.** It may draw a link down by 22 s, or by up to 72 s and a sixth of the rest if the reserve is large. A link that holds 500 s when a flood starts still has over 350 s for a rush.
+- **Bulk must not wait for links to refill.** So it leaves only key that a link already has, and a link that trickles shares its inflow by a ration for bulk alone. A source refuses whatever is beyond the least on its cheapest path.
+- **A shortage that left the pools empty would come back with the next dip in a link's rate.** So while its normal stocks are being refused a fifth or more of what they are asked for, a link
+  saves 6% of what it carries, up to 8 s. Only critical stocks may use that, until the refusals ease.
+- **A burst must not all go to the greedy.** So a stock whose refusals have lately cost 15 s of its demand leaves up to 60% of what must last until the next one, and less the less it gets.
+- **An overload must not spread.** So a refused stock that is not critical takes a dearer path only if that has key to spare.
+- **But a dry spell is worth going around.** So a stock has **credit**: it may take a path of up to three times the price, until such detours and its refusals have cost 6 s of its demand in about five minutes.
+  There is none around or over a link that rations, or that trickles and carries 85% of its rate.
+- **An empty link need not be short.** One that is new, or ran dry in an outage, is **recovering** until it holds 1.5 s or has carried 90% of its inflow for a second. Meanwhile it sets no ration, keeps little for stocks that get less, and is asked however low it last was.
+- **A refusal must be quick.** So the source works out the floors from gossip, and asks nobody. Links enforce them too, unless a shipment [does not book](../../docs/protocol.md#relay).
+- **Thin supply should stay in the links,** where any request can use it. So shipments ahead of need leave 5 s more, unless they are critical.
+
+Within one stock, pairs of applications share max-min too, by what each has had in about 10 s, or since its last key if that is longer. One that has had under 70% of what the greediest has is **modest**: if links refuse its stock, it asks again for itself, with that part of the stock's rate. An operator can also [cap](../../docs/operations.md#applications) an application.
+
+### Stock
+
+A source tops up a stock when it falls below 1.5 s of demand. Each shipment spends 4 bytes on a check value, and a large one leaves key idle, so a **lot** is sized to make the sum of the two least. It holds up to 20 s of demand over a rich path and shrinks as the path drains, to a single key for a new stock on empty links. A stock that has just been refused waits until its path can carry 128 bytes.
+Requests that were refused, for any reason, stop counting as demand 2 s after the last of about their size. A destination that is asked for once gets that one key. Before its first request, each `status` call earns it one key, and up to 19 while links are rich.

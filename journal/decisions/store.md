@@ -117,3 +117,19 @@ machine on an AMD EPYC that was busy with other work. CPU includes the kernel's 
 
 On Tidewater at 3,000 rekeys a second, the 60 nodes made 550 commits a second. Their disk threads took 0.12
 of a core, and their folds 0.11.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/storage.md) leaves out.
+
+A header in each journal gives its length and the commit before the last, so a journal that has lost more is called damaged. Commits wait for a fold only if the disk falls 128 MB behind.
+
+Waiting keys of up to 1,024 bits are stored 64 to a record, which is rewritten within 0.2 s of one being finished.
+
+A returning machine copies the entries about keys that it lacks, as `refilled`. It finds them both by their dates and by their numbers, so a wrong clock hides none. Its partner first waits for its own queued writes.
+
+Entries go in the order of storing, and a new machine stores its partner's old ones after the new ones that it gets meanwhile. So an entry that the size limit would drop well ahead of older ones is stored again.
+Successive exports then have it twice, with the same time, and `audit` counts it once. A node that starts on a full disk stores nothing again.
+
+Before format 5, replies left up to half a second ahead of their entries, and after a crash the node recorded every key on its disk as `in-doubt`.
+`verify` lists those that no other entry settles. It names a gap where such a release had crashed just before the upgrade.

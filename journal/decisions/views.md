@@ -100,3 +100,63 @@ After those fixes, 20,000 fresh seeds from 34,000,000 into the same ranges lost 
 | A grant with no new base | `GrantWithoutBase` | Yes |
 | One restarted member suffices; a copy overwrites later bytes | `ClaimWithAnyDisk` | Yes |
 | A retry with no commit | `RetryWithoutCommit` | Yes |
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/takeover.md) leaves out.
+
+A disk's **position** is the number of its last leader's first view, and a count of commits.
+
+A leader's first try needs no promises, so it costs one sync. Any other run's costs two.
+
+A witness's report of a later view is dropped if a named quorum denies it within 150 ms, so no one witness can depose a leader.
+
+A leader also proposes a view for each grant, for a new lease, to name a witness that has restarted, and every 4 s. It names a witness's second machine while the first is silent.
+
+It **gives way** to a follower that could win, if its own disk is behind, it is stopping, or its certificate has under a minute left. It sends its last commit and stops, and the follower proposes a view of both.
+For a handover, or a disk that is less than 100 ms behind, it first needs a quorum to store a view, and otherwise serves on.
+
+| Timer | Length |
+|---|---|
+| A leader beats every | 20 ms, or 45 after 2 s with no call |
+| A follower stops once a beat is overdue by | 50 ms |
+| A follower is dropped once it has owed an answer for | 48 ms |
+| A disk is behind if a commit takes it | 100 ms longer than the other, or over 95 ms and 2.5 times as long, or over 95 ms for half a second |
+| A machine that has given way proposes itself again after | 80 ms |
+| One that may be behind lets its partner go first for | 300 ms |
+| A silent named run is waited for, before a wide quorum, by a newcomer; by a leader | 1 s; 5.5 s |
+
+Each new session waits for a confirmation too. Otherwise a machine that woke among restored neighbours could tell them that key is unspent, which its successor has spent.
+
+An heir issues a [far stock's](../../docs/protocol.md#far-stocks) ready keys, if it has a commit of the leader that it followed. So that no disk can contradict it, a leader writes a commit about such a stock only once the follower has received it, or has been dropped.
+
+The follower keeps the ledger built, so a backlog of keys does not slow a takeover. After it rejoins, that takes a few seconds for each million keys.
+
+Either machine takes calls. The follower passes them on, and keeps them through a takeover. A call that cannot be served within 192 ms is refused with `catching_up`. So are those that a follower finds waiting after a pause. A machine that is starved of CPU refuses `enc_keys` as `overloaded` instead, and keeps `dec_keys` [for longer](../../docs/api.md#past-capacity).
+
+A lease is worth 32 ms of the clock, and is renewed while 33 million serials are left. None may begin more than 17 minutes ahead of the clock. A start without first-hand witnesses begins at that bound, so it is above every earlier ID even if all records are lost.
+A start straight after that waits up to 48 ms for the clock.
+
+### Busy machines
+
+A machine that is short of CPU probably shares the cause with its partner, and a change of role would add to the load. So each measures how late it has been running. While that is over 3 ms, it waits
+40 times the excess longer for its partner, up to 5 s. From 7 ms it also lets replies gather for one confirmation. A closed connection still acts at once, and a healthy machine still replaces a starved partner.
+
+### A machine that is losing its peers
+
+An isolation seldom parts a machine from all its peers at once. If it became the only member meanwhile, its partner would fall behind, and could not take over later. So when a peer or the partner is slow to answer, both
+machines ping up to 24 near peers. The active one hands over only for a peer that sends it nothing, and that has answered the standby for 5 s since its last miss. At the witnesses, one that reaches less is heard last. If the partner is the very first to go, nothing shows which machine is being cut off.
+
+In a split between all first and all second machines, sites try to take one side. First machines claim first, unless about three quarters of the sites were active on their second.
+A site can end on the other side if the split parts its own machines first, or if its standby has heard from no other site that has one ([P46](../../journal/bugs/P46.md)).
+
+### A second copy
+
+1. A peer talks to one process, the **holder**. A later incarnation on the node's other machine takes its place at once. Any other rival makes the peer challenge the holder.
+2. A holder that answers within 150 ms, or a few round trips, keeps the node, and the rival is told `Replaced`. Otherwise it is the other way round. A restart does not wait for that, since the old connection closes.
+3. A process that any peer calls replaced asks its witnesses, and for 5 s answers `catching_up` for keys that it does not know.
+4. One that half of its witnesses call replaced stops. If its partner replaced it, it follows that one. Half of a list that it is [changing to](../../docs/takeover.md#changing-the-list) can stop it too, by saying for 450 ms that a copy holds the node.
+5. If a copy of itself did, it refuses calls with `catching_up`, and raises `second-copy`, **until it is restarted**. Nothing can tell a copy that has gone from one that is paused, and that may hold keys which no other disk has.
+
+A machine of a pair starts without a role, so no peer would see it as a rival. While it waits, it asks its partner and its witnesses, who challenge the process of that machine that they deal with.
+If that one answers, and has a role, the waiting one stops as in step 5. It takes the partner's word, or that of half of the witnesses. A new process makes and takes no offer until 150 ms after it has reached its partner, so that the answers come first.

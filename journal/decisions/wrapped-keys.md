@@ -51,3 +51,27 @@ The test of hybrid keys had to leave the holder out of its attacker. It now leav
 
 With memos gone, 6 of 4,600 seeds failed, none of them among the 500 within the fault budget. In four the judge did not yet know that a recorder holds tokens, or that a returning standby takes its place.
 In the other two an empty disk never learnt its last view, so it asked no recorder: its sole witness had been emptied too (2199023256825), or it started under a wholly new list (2199023257465, as in [S70](../bugs/S70.md)). Keepers needed no view. Settings now keep their former lists, which mends the second. The first is a limit, past the budget.
+
+## The rules in detail
+
+These are the finer rules of release 0.3.0, which [the manual](../../docs/keepers.md) leaves out.
+
+A machine gets its deeds back before it serves again. Each is sealed under its key's tag key, and believed only once the key is back. Until then its slave and its master's retry get `catching_up`.
+
+| A deed | Is |
+|---|---|
+| Whose key is finished, or whose seal is wrong | Dropped. Its token is free 3 s later. |
+| That ties a token to a key of a node where the slave has never lived | Ignored by the retry, since a token can be guessed |
+
+A key with a token leaves its deed on the node's own disk for 3 s too, so no restart frees a token early.
+
+After a lost disk `west` gets the pads back as it does any key. If a pad has been altered, the key is lost, and never wrong. A key from an old disk waits until both keepers have said that its pads are unfinished.
+
+`west` asks first the neighbours that it has two paths to, by their links' rates, and another every 40 ms. It replaces a marked pad if it can. With 80 ms of the call left, it settles for what it has.
+`status` counts the key that two keepers' stocks have ready, or the quota where no pad is needed.
+
+A lone machine wraps every key that lacks a sound wrap: one that its standby had, one from an earlier release, and one whose keeper has retired or whose mask has changed.
+It begins 0.2 s after it is alone. The first 16 kB of keys go as normal traffic, and the rest as bulk. A retry's keys are wrapped at once, and it waits for that.
+
+After 3 s a key takes one pad if it cannot have two and its pair allows that, and is marked from then on. The trail has a `resent` entry with the pads' paths.
+A key has one copy until it is wrapped, and `one-copy` names the node itself after 2 s.
