@@ -61,3 +61,14 @@ file. With `--ca`, unsigned exports therefore fail unless asked for.
 Hashes cover the postcard form of the entries, so no entry can gain a field. Events have a kind and details in plain text, which
 needs no new format. Anything more for each key, such as its share on each path, needs a new variant at the end of `Entry`.
 A node's two machines fold at different moments, so their blocks differ: each has its own trail, and a search merges them.
+
+## The caller's certificate
+
+An application can have several certificates, so after a theft its name does not say which keys the thief took. An `issued` or `delivered` entry therefore has the first 8 bytes of
+the caller's SHA-256 fingerprint, in a new last variant of `Stored`. That is 9 bytes longer before compression, and every other entry keeps its form and hash.
+The engine cannot add it, since the core copies commits to the standby. So it travels in the request, as the last field.
+
+| Limit | Because |
+|---|---|
+| A retry under an `Idempotency-Key` with another of the application's certificates usually goes unrecorded | A retry adds no entry |
+| The holder of a certificate that was signed by ECDSA can show a second fingerprint | The signature has a twin. The entry then matches no issued certificate. |

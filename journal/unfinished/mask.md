@@ -1,6 +1,6 @@
 # Renewing `mask.key`
 
-Whoever has kept a finished key's wrap and pads can read it from the node's `mask.key` at any later time. [The patch](mask.patch) ends that, and has its manual. It has had no independent review. Apply it with `git am -3`, after [the callers' patch](callers.md).
+Whoever has kept a finished key's wrap and pads can read it from the node's `mask.key` at any later time. [The patch](mask.patch) ends that, and has its manual. It has had no independent review. Apply it with `git am -3`.
 
 ## Design
 

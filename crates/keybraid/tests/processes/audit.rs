@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use keybraid_config::admin_api::STATUS_PATH;
 use keybraid_core::{AuditEntry, AuditEvent, KeyId, MachineId};
@@ -357,6 +358,7 @@ async fn a_returning_machine_copies_the_entries_that_it_missed_whatever_their_da
         paths: Vec::new(),
         path_bits: Vec::new(),
         hybrid: false,
+        certificate: None,
     });
     let key = fs::read(first.join("storage.key")).unwrap();
     let (store, _) = Store::open(&first.join("data"), &key, Retention::default()).unwrap();
@@ -367,4 +369,53 @@ async fn a_returning_machine_copies_the_entries_that_it_missed_whatever_their_da
     until("it has compared", async || !fleet.report("west.standby").await.is_copying_trail).await;
     let copy = audit(&format!("export --node west.standby --dir {}", fleet.dir.display())).succeeds().stdout;
     assert_eq!(missed.map(|entry| copy.contains(&entry.id.to_string())), [true; 2]);
+}
+
+/// By the manual's command.
+fn short_fingerprint(cert: &Path) -> String {
+    let script = r#"openssl x509 -in "$0" -outform DER | sha256sum | cut -c-16"#;
+    let output = Command::new("bash").args(["-o", "pipefail", "-c", script]).arg(cert).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+#[tokio::test]
+async fn a_keys_entries_name_the_certificate_that_each_caller_showed() {
+    let fleet = Fleet::start(&SMALL.replace("apps = [\"alice", "standby = true, apps = [\"alice")).await;
+    let dir = fleet.dir.display();
+    let in_use =
+        || ["alice", "bob"].map(|app| short_fingerprint(&fleet.operator().layout.application(app).cert));
+    let mut pair = Pair::enrolled(&fleet.dir, "alice", "bob");
+    let (old, (first, _)) = (in_use(), pair.issue().await);
+    pair.collect(&first).await;
+
+    // The second is by SKIP, and through the standby.
+    fleet.admin("renew --app alice").succeeds();
+    let (new, alice, bob) = (in_use(), fleet.app_at("alice", "west.standby"), fleet.app_at("bob", "east"));
+    assert_ne!(old[0], new[0]);
+    let get = async |app: &App, target: &str| -> Value {
+        once_recovered(async || app.send(&Request::get(target)).await?.json()).await.unwrap()
+    };
+    let issued = get(&alice, "/key?remoteSystemID=bob").await;
+    let second: uuid::Uuid = issued["keyId"].as_str().unwrap().parse().unwrap();
+    assert_eq!(get(&bob, &format!("/key/{}?remoteSystemID=alice", second.simple())).await, issued);
+
+    let saved = Scratch::new();
+    for (machine, event, caller) in
+        [("west", "issued", 0), ("west.standby", "issued", 0), ("east", "delivered", 1)]
+    {
+        let text = audit(&format!("export --dir {dir} --node {machine}")).succeeds().stdout;
+        let file = save(saved.path(), machine, &text);
+        audit(&format!("verify --allow-partial --dir {dir} {file}")).succeeds();
+        for (id, shown) in [(first.id, &old[caller]), (second, &new[caller])] {
+            let found =
+                audit(&format!("query --json --dir {dir} --id {id} --export {file}")).succeeds().stdout;
+            let named =
+                Vec::from_iter(lines(&found).iter().map(|it| json!([it["event"], it["certificate"]])));
+            assert_eq!(named, [json!([event, shown])], "{machine}");
+            let live = audit(&format!("query --dir {dir} --id {id}")).succeeds().stdout;
+            let ending = format!("  certificate {shown}");
+            assert!(live.lines().any(|line| line.contains(event) && line.ends_with(&ending)), "{live}");
+        }
+    }
 }

@@ -19,6 +19,7 @@ fn request() -> IssueRequest {
         queued: 0,
         revoked: Default::default(),
         slave_accepts_single_path: false,
+        certificate: None,
     }
 }
 

@@ -57,6 +57,7 @@ fn local_request() -> IssueRequest {
         queued: 0,
         revoked: [0; 2],
         slave_accepts_single_path: false,
+        certificate: None,
         retry: None,
     }
 }

@@ -85,6 +85,7 @@ fn issue(shielded: bool) -> IssueRequest {
         queued: 0,
         revoked: [0; 2],
         slave_accepts_single_path: false,
+        certificate: None,
         retry: None,
     }
 }

@@ -84,6 +84,7 @@ pub fn entry_of(key: u8) -> AuditEntry {
         paths: vec![[NodeId(0), NodeId(1)].into()],
         path_bits: vec![8],
         hybrid: true,
+        certificate: key.is_multiple_of(2).then_some(keybraid_core::ShortFingerprint([key; 8])),
     }
 }
 

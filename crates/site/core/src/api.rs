@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::StockId;
-use crate::{Grade, KeyId, LinkEnds, Moves, NodeId, Path, Revocations, Topology, Tuning};
+use crate::{Grade, KeyId, LinkEnds, Moves, NodeId, Path, Revocations, ShortFingerprint, Topology, Tuning};
 
 /// No message between nodes is longer.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -231,6 +231,8 @@ pub struct IssueRequest {
     pub slave_accepts_single_path: bool,
     /// How much of its time had gone before its machine was given it.
     pub queued: Micros,
+    /// The caller's, for the trail.
+    pub certificate: Option<ShortFingerprint>,
 }
 
 impl IssueRequest {
@@ -257,6 +259,8 @@ pub struct CollectRequest {
     pub master_accepts_single_path: bool,
     /// How much of its time had gone before its machine was given it.
     pub queued: Micros,
+    /// The caller's, for the trail.
+    pub certificate: Option<ShortFingerprint>,
 }
 
 impl CollectRequest {
@@ -362,7 +366,7 @@ pub struct Batch {
     pub audit: Vec<AuditEntry>,
 }
 
-/// The trail's hashes cover this form, so it can gain no field. Record more in a new kind of entry.
+/// The trail's hashes cover the store's form of this, so a new field needs a new variant there.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditEntry {
     pub unix_ms: u64,
@@ -379,6 +383,9 @@ pub struct AuditEntry {
     /// No relay or keeper could read the key without breaking ML-KEM and X25519.
     #[serde(default)]
     pub hybrid: bool,
+    /// That of the caller to which the key was issued or delivered. Release 0.2.0 did not record that.
+    #[serde(default)]
+    pub certificate: Option<ShortFingerprint>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

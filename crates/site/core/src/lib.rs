@@ -17,7 +17,7 @@
 //! let request = IssueRequest {
 //!     master: "alice".into(), slave: "bob".into(), slave_node: id, grade: Grade::default(),
 //!     count: 1, key_bytes: 32, refuse_single_path: false, retry: None, max_bits_per_s: None, waited: 0, queued: 0,
-//!     revoked: [0; 2], slave_accepts_single_path: false,
+//!     revoked: [0; 2], slave_accepts_single_path: false, certificate: None,
 //! };
 //! machine.handle(now, Event::Node(Input::Issue(RequestId(1), request)));
 //!
@@ -54,6 +54,7 @@ mod allowances;
 mod api;
 mod blind;
 mod carrier;
+mod certificate;
 mod channel;
 mod decay;
 mod encoding;
@@ -93,6 +94,7 @@ pub mod wire;
 
 pub use allowances::Allowances;
 pub use api::*;
+pub use certificate::ShortFingerprint;
 pub use encoding::encode_secret;
 pub use guarantees::{Booked, Guarantee, Guarantees, Lanes};
 pub use inquiry::{Inquiry, Testimony, Unsettled};

@@ -221,6 +221,7 @@ mod tests {
             paths: vec![],
             path_bits: vec![],
             hybrid: true,
+            certificate: None,
         }
     }
 

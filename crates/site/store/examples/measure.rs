@@ -60,6 +60,7 @@ fn batch(commit: u64, rekeys: u64, life: u64) -> Outcome<Batch> {
             paths: vec![[1, 2, 3, 4].map(NodeId).into(), [1, 5, 6, 7, 4].map(NodeId).into()],
             path_bits: vec![248, 8],
             hybrid: true,
+            certificate: keybraid_core::ShortFingerprint::of("5d1c09e7b2a4f863"),
         });
     }
     Ok(batch)

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
-use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, NodeId};
+use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, NodeId, ShortFingerprint};
 use keybraid_store::audit::{Block, Entry, Event, Finding, GapCause, Signatures, Verifier};
 use keybraid_store::{AuditQuery, ExportQuery, Retention, Store};
 use keybraid_tls::{Authority, Role, Trust};
@@ -33,6 +33,7 @@ fn entry(index: u64, start_ms: u64) -> AuditEntry {
         paths: vec![[NodeId(1), NodeId(2)].into(), [NodeId(1), NodeId(3), NodeId(2)].into()],
         path_bits: vec![248, 8],
         hybrid: false,
+        certificate: None,
     }
 }
 
@@ -332,6 +333,30 @@ fn rehash(blocks: &mut [Block]) {
         let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &parts);
         (block.previous, block.hash.0) = (previous, digest.as_ref().try_into().unwrap());
         previous = block.hash;
+    }
+}
+
+#[test]
+fn a_callers_certificate_is_kept_beside_entries_with_none_and_cannot_be_changed() {
+    let (dir, authority) = (tempdir().unwrap(), Authority::create("test").unwrap());
+    let (store, trust) = (open(dir.path(), Retention::default()), authority.trust().unwrap());
+    let (digits, start_ms) = ("00112233445566ff", now_ms());
+    let audit = Vec::from_iter((0..4).map(|index| AuditEntry {
+        hybrid: index % 2 == 0,
+        certificate: ShortFingerprint::of(digits).filter(|_| index >= 2),
+        ..entry(index, start_ms)
+    }));
+    store.commit(&Batch { writes: vec![], audit: audit.clone() }).unwrap();
+    assert_eq!(search(&store, AuditQuery::default()), audit);
+
+    let text = serde_json::to_string(&signed_export(&store, &authority, Role::Node)).unwrap();
+    let with = |other: &str| serde_json::from_str::<Vec<Block>>(&text.replace(&format!("{digits:?}"), other));
+    assert_eq!(forgeries(&with(r#""00112233445566ff""#).unwrap(), &trust), []);
+    for other in [r#""00112233445566fe""#, "null"] {
+        assert_ne!(forgeries(&with(other).unwrap(), &trust), [], "{other}");
+    }
+    for other in [r#""00112233445566ff00""#, r#""00""#, r#""00112233445566fé""#] {
+        assert!(with(other).unwrap_err().to_string().contains("16 hex digits"), "{other}");
     }
 }
 

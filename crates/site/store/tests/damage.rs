@@ -29,6 +29,7 @@ fn fill(store: &Store, blocks: u64, start_ms: u64) -> Vec<AuditEntry> {
         paths: vec![],
         path_bits: vec![],
         hybrid: false,
+        certificate: None,
     };
     let entries = Vec::from_iter((0..blocks * 10).map(entry));
     for block in entries.chunks(10) {

@@ -129,7 +129,8 @@ impl<Out: Write> Answer<Out> {
     }
 
     fn print_key(&mut self, node: &str, names: &[String], number: u64, entry: AuditEntry) -> Result<()> {
-        let AuditEntry { unix_ms, event, id, master, slave, key_bits, paths, path_bits, hybrid } = entry;
+        let AuditEntry { unix_ms, event, id, master, slave, key_bits, paths, path_bits, hybrid, certificate } =
+            entry;
         let name = |id: &NodeId| names.get(id.index()).cloned().unwrap_or_else(|| format!("#{}", id.0));
         let paths: Vec<Vec<_>> = paths.iter().map(|path| path.iter().map(name).collect()).collect();
         let time = time_of(unix_ms);
@@ -138,7 +139,7 @@ impl<Out: Write> Answer<Out> {
         let line = if self.json {
             let entry = json!({ "time": time, "node": node, "number": number, "event": event, "id": id,
                 "master": master, "slave": slave, "key_bits": key_bits, "paths": paths, "path_bits": path_bits,
-                "hybrid": hybrid });
+                "hybrid": hybrid, "certificate": certificate });
             entry.to_string()
         } else {
             let pair = if master.is_empty() { String::new() } else { format!("{master} -> {slave}  ") };
@@ -146,7 +147,8 @@ impl<Out: Write> Answer<Out> {
                 |index| path_bits.get(index).map(|bits: &u32| format!(" ({bits})")).unwrap_or_default();
             let via = |(index, path): (usize, &Vec<_>)| format!("  via {}{}", path.join(" > "), share(index));
             let via: String = paths.iter().enumerate().map(via).collect();
-            printable(&format!("{time}  {node}  {event:9}  {id}  {pair}{key_bits} bits{via}"))
+            let caller = certificate.map(|it| format!("  certificate {it}")).unwrap_or_default();
+            printable(&format!("{time}  {node}  {event:9}  {id}  {pair}{key_bits} bits{via}{caller}"))
         };
         Ok(writeln!(self.out, "{line}")?)
     }
@@ -175,6 +177,7 @@ mod tests {
             let (id, master, slave, paths, path_bits) = Default::default();
             let entry = AuditEntry {
                 hybrid: false,
+                certificate: None,
                 unix_ms: 0,
                 event: AuditEvent::Lost,
                 id,

@@ -159,6 +159,7 @@ impl PairState {
                     queued: 0,
                     revoked: [0; 2],
                     slave_accepts_single_path: false,
+                    certificate: None,
                     retry: self
                         .tokens
                         .map(|used| (u128::from(self.schedule.index) << 64 | used).to_be_bytes()),

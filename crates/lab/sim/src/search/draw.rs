@@ -261,6 +261,7 @@ fn draw_pair(
         queued: 0,
         revoked: [0; 2],
         slave_accepts_single_path: false,
+        certificate: None,
         retry: None,
     };
     let mut other_request = request.clone();

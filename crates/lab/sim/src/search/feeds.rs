@@ -72,6 +72,7 @@ pub(super) fn light_pair(index: usize, ring: &[NodeId], rng: &mut impl Rng) -> H
         queued: 0,
         revoked: [0; 2],
         slave_accepts_single_path: false,
+        certificate: None,
         retry: None,
     };
     Habits {

@@ -63,6 +63,7 @@ impl Pair {
             queued: 0,
             revoked: [0; 2],
             slave_accepts_single_path: false,
+            certificate: None,
             retry: None,
         };
         Self { number, node, request }

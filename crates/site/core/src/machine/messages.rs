@@ -127,6 +127,7 @@ pub(crate) enum Call {
 
 impl Call {
     /// Gives back any other input.
+    #[expect(clippy::result_large_err, reason = "a call is as large")]
     pub fn of(input: Input) -> Result<Self, Input> {
         match input {
             Input::Issue(id, request) => Ok(Self::Issue(id, request)),

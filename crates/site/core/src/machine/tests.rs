@@ -84,6 +84,7 @@ fn a_full_stock_refuses_even_a_pair_that_has_no_keys() {
             queued: 0,
             revoked: [0; 2],
             slave_accepts_single_path: false,
+            certificate: None,
         };
         machine.handle(now, Event::Node(Input::Issue(RequestId(number as u64), request)));
         let (mut actions, mut reply) = (Vec::new(), None);

@@ -84,7 +84,7 @@ impl Stocks {
             None if let Some(what) = self.common.ledger.reclaiming.obstacle(env, request) => {
                 Replay::Wait(what)
             }
-            _ => self.common.ledger.replay(env, call, request.count),
+            _ => self.common.ledger.replay(env, call, request),
         }
     }
 

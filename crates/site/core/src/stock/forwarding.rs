@@ -197,7 +197,13 @@ impl Seeker {
         let both_are_gone = env.is_retired(source) && history.former_homes().any(|home| env.is_retired(home));
         if both_are_gone && !std::mem::replace(&mut search.is_reported, true) {
             let KeyClaim { id, master, slave, .. } = claim;
-            Issued { id, master, slave, retry: None }.audit(env, AuditEvent::Lost, 0, &Default::default());
+            Issued { id, master, slave, retry: None }.audit(
+                env,
+                AuditEvent::Lost,
+                None,
+                0,
+                &Default::default(),
+            );
         }
         Denied::NotFound
     }

@@ -377,6 +377,7 @@ fn note_paths(env: &mut Env, ledger: &Ledger, shared: &Shared, contents: &Conten
             paths: [&route.first].into_iter().chain(&route.second).cloned().collect(),
             path_bits,
             hybrid: copy(ledger, shared, key.id).is_some_and(|(_, stored)| stored.is_hybrid),
+            certificate: None,
         });
     }
 }

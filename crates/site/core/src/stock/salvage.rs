@@ -56,7 +56,7 @@ impl Stocks {
         for (issued, stored) in keys {
             let key = stored.key.clone()?;
             if salvage.trailed.insert(issued.id, env.now + ANSWER_LASTS).is_none() {
-                issued.audit(env, AuditEvent::Issued, key.len(), &stored);
+                issued.audit(env, AuditEvent::Issued, request.certificate, key.len(), &stored);
             }
             served.single_path |= stored.single_path;
             served.keys.push((issued.id, key));

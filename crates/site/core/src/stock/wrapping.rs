@@ -237,6 +237,7 @@ impl Passes {
             waited: 0,
             revoked: stored.revoked,
             slave_accepts_single_path: false,
+            certificate: None,
             queued: 0,
         };
         request.refuse_single_path = !stored.single_path

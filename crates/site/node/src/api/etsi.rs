@@ -1,6 +1,6 @@
 //! ETSI GS QKD 014, as an adapter on the key service.
 
-use keybraid_core::KeyId;
+use keybraid_core::{KeyId, ShortFingerprint};
 use keybraid_etsi::{Action, ApiError, ContainerExtension, KeyLimits, Status, extension, response};
 use keybraid_https::{HttpRequest, Response};
 use keybraid_tls::Identity;
@@ -15,6 +15,7 @@ pub async fn serve(keys: &KeyService, caller: &Identity, request: HttpRequest) -
 }
 
 async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Result<Response, ApiError> {
+    let certificate = ShortFingerprint::of(&caller.fingerprint);
     let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
     let keybraid_etsi::Call { peer, action } = keybraid_etsi::Call::of(&request, &LIMITS)?;
     let ask = match action {
@@ -29,6 +30,7 @@ async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> R
     let call = Call {
         caller: caller.clone(),
         peer: peer.as_str().into(),
+        certificate,
         ask,
         turn: request.turn.clone(),
         retry: retry_name(request),

@@ -3,7 +3,7 @@
 //! SKIP names key providers rather than applications, so each application is shown a provider of its
 //! own, whose system ID is its SAE ID.
 
-use keybraid_core::Secret;
+use keybraid_core::{Secret, ShortFingerprint};
 use keybraid_etsi::ApiError;
 use keybraid_etsi::response::error;
 use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
@@ -24,6 +24,7 @@ pub async fn serve(keys: &KeyService, caller: &Identity, request: HttpRequest) -
 }
 
 async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Result<Response, ApiError> {
+    let certificate = ShortFingerprint::of(&caller.fingerprint);
     let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
     let (peer, ask) = match Request::parse(request.path(), request.query())? {
         Request::Capabilities => {
@@ -41,6 +42,7 @@ async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> R
     let call = Call {
         caller,
         peer: peer.into(),
+        certificate,
         ask,
         turn: request.turn.clone(),
         retry: retry_name(request),

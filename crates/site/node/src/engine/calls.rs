@@ -122,6 +122,7 @@ mod tests {
             waited: 0,
             queued: 0,
             slave_accepts_single_path: false,
+            certificate: None,
             revoked: Default::default(),
         };
         let (caller, mut second) = oneshot::channel();

@@ -1,6 +1,6 @@
 //! A call and its answer. All of it is plain data, so that one machine can answer for another.
 
-use keybraid_core::{AppName, KeyId, Refusal, RetryToken, Served};
+use keybraid_core::{AppName, KeyId, Refusal, RetryToken, Served, ShortFingerprint};
 use keybraid_https::Turn;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -9,6 +9,8 @@ use sha2::{Digest, Sha256};
 pub struct Call {
     /// From [`KeyService::admit`](super::KeyService::admit).
     pub caller: AppName,
+    /// The one that it was admitted by. A retry may come with another.
+    pub certificate: Option<ShortFingerprint>,
     /// The other application of the pair.
     pub peer: AppName,
     pub ask: Ask,

@@ -206,7 +206,7 @@ impl KeyService {
 
     async fn decide(&self, config: &Loaded, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
         let retry = call.retry_token();
-        let Call { caller, peer, ask, shows_marks, mut turn, .. } = call;
+        let Call { caller, certificate, peer, ask, shows_marks, mut turn, .. } = call;
         let came = Instant::now() - turn.waited;
         let own = self.find(config, &caller).filter(|own| own.node == config.core.id);
         // It has only just been admitted, or is served at the other of its home and its recovery node.
@@ -268,6 +268,7 @@ impl KeyService {
                 waited: 0,
                 queued: 0,
                 slave_accepts_single_path: other.accept_single_path,
+                certificate,
                 revoked,
             }),
             // This machine has yet to hear that the master's home is lost.
@@ -291,6 +292,7 @@ impl KeyService {
                 refuse_single_path,
                 is_blind: would_be_misled,
                 master_accepts_single_path: other.accept_single_path,
+                certificate,
                 queued: 0,
             }),
         };

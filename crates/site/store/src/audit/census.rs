@@ -144,6 +144,7 @@ mod tests {
                 paths,
                 path_bits: vec![],
                 hybrid: true,
+                certificate: None,
             };
             census.add(node, entry);
         }

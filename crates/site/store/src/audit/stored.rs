@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::marker::PhantomData;
 
-use keybraid_core::{AuditEntry, AuditEvent, KeyId, NodeId, Path};
+use keybraid_core::{AuditEntry, AuditEvent, KeyId, NodeId, Path, ShortFingerprint};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Entry, Event};
@@ -21,6 +21,8 @@ pub enum Stored<'a, Paths = Cow<'a, [Path]>, Bits = Cow<'a, [u32]>> {
     SharedKey(Key<'a, Paths>, Bits),
     /// The same, of a key that is hybrid.
     HybridKey(Key<'a, Paths>, Bits),
+    /// With whether it is hybrid, and its caller's certificate.
+    CalledKey(Key<'a, Paths>, Bits, bool, [u8; 8]),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,12 +48,14 @@ impl<'a> From<&'a AuditEntry> for Stored<'a> {
             ref paths,
             ref path_bits,
             hybrid,
+            certificate,
         } = entry;
         let key = Key { unix_ms, event, id, master, slave, key_bits, paths: paths.into() };
-        match hybrid {
-            true => Self::HybridKey(key, path_bits.into()),
-            false if path_bits.is_empty() => Self::Key(key),
-            false => Self::SharedKey(key, path_bits.into()),
+        match (certificate, hybrid) {
+            (Some(certificate), _) => Self::CalledKey(key, path_bits.into(), hybrid, certificate.0),
+            (None, true) => Self::HybridKey(key, path_bits.into()),
+            (None, false) if path_bits.is_empty() => Self::Key(key),
+            (None, false) => Self::SharedKey(key, path_bits.into()),
         }
     }
 }
@@ -70,10 +74,15 @@ impl<'a> From<&'a Entry> for Stored<'a> {
 
 impl From<Stored<'_>> for Entry {
     fn from(stored: Stored) -> Self {
-        let hybrid = matches!(stored, Stored::HybridKey(..));
+        let (hybrid, certificate) = match stored {
+            Stored::CalledKey(_, _, hybrid, certificate) => (hybrid, Some(ShortFingerprint(certificate))),
+            _ => (matches!(stored, Stored::HybridKey(..)), None),
+        };
         let (Key { unix_ms, event, id, master, slave, key_bits, paths }, path_bits) = match stored {
             Stored::Key(key) => (key, Vec::new()),
-            Stored::SharedKey(key, path_bits) | Stored::HybridKey(key, path_bits) => (key, path_bits.into()),
+            Stored::SharedKey(key, path_bits)
+            | Stored::HybridKey(key, path_bits)
+            | Stored::CalledKey(key, path_bits, ..) => (key, path_bits.into()),
             Stored::Created(unix_ms) => return Self::Created { unix_ms },
             Stored::Restarted(unix_ms) => return Self::Restarted { unix_ms },
             Stored::RolledBack(unix_ms) => return Self::RolledBack { unix_ms },
@@ -90,6 +99,7 @@ impl From<Stored<'_>> for Entry {
             paths: paths.into(),
             path_bits,
             hybrid,
+            certificate,
         })
     }
 }
@@ -108,7 +118,10 @@ impl<'a> Encoded<'a> {
         type Skimmed<'a> = Stored<'a, Vec<Skipped<Vec<Skipped<NodeId>>>>, Vec<Skipped<u32>>>;
         let (stored, rest): (Skimmed, _) = postcard::take_from_bytes(bytes)?;
         let (unix_ms, is_gap) = match stored {
-            Stored::Key(key) | Stored::SharedKey(key, _) | Stored::HybridKey(key, _) => (key.unix_ms, false),
+            Stored::Key(key)
+            | Stored::SharedKey(key, _)
+            | Stored::HybridKey(key, _)
+            | Stored::CalledKey(key, ..) => (key.unix_ms, false),
             Stored::Event(event) => (event.unix_ms, false),
             Stored::Created(unix_ms) | Stored::Restarted(unix_ms) | Stored::RolledBack(unix_ms) => {
                 (unix_ms, true)

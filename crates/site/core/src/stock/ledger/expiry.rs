@@ -239,7 +239,7 @@ impl Ledger {
                 && !may_be_behind
             {
                 env.counters.keys_expired += 1;
-                issued.audit(env, AuditEvent::Expired, key_bytes, stored);
+                issued.audit(env, AuditEvent::Expired, None, key_bytes, stored);
             }
             self.finish(env, stock, untagged, Ending::Expired);
         }

@@ -30,7 +30,7 @@ impl Ledger {
                 Issued { id, master: request.master.clone(), slave: request.slave.clone(), retry: None };
             let is_one_of_several = matches!(state, State::Sent(_) | State::Dropped(_));
             let reply = state.retried_by(request).unwrap_or_else(|| {
-                taker.audit(env, AuditEvent::Delivered, key.len(), stored);
+                taker.audit(env, AuditEvent::Delivered, request.certificate, key.len(), stored);
                 let is_repeat = has_travelled || *state != State::Fresh || stored.stage.is_handed_over();
                 Reply { token: request.retry, is_repeat, is_one_of_several }
             });

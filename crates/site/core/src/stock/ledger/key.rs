@@ -7,6 +7,7 @@ use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::wire::{Issued, Shares, Wrap};
 use crate::{
     AppName, AuditEntry, AuditEvent, CollectRequest, KeyId, Micros, Path, RetryToken, Revoked, Secret,
+    ShortFingerprint,
 };
 
 /// A token belongs to the holders that the pair's names had when it was first used.
@@ -106,7 +107,14 @@ impl Issued {
         (self.master.clone(), self.slave.clone())
     }
 
-    pub(crate) fn audit(&self, env: &mut Env, event: AuditEvent, key_bytes: usize, stored: &StoredKey) {
+    pub(crate) fn audit(
+        &self,
+        env: &mut Env,
+        event: AuditEvent,
+        certificate: Option<ShortFingerprint>,
+        key_bytes: usize,
+        stored: &StoredKey,
+    ) {
         let paths = &stored.paths;
         if event == AuditEvent::Issued
             && (self.id.origin().is_some_and(|(_, grade)| grade.shielded)
@@ -124,6 +132,7 @@ impl Issued {
             paths: paths.iter().map(|(path, _)| path.clone()).collect(),
             path_bits: paths.iter().map(|(_, bytes)| 8 * bytes).collect(),
             hybrid: stored.is_hybrid,
+            certificate,
         });
     }
 }

@@ -225,7 +225,7 @@ impl Ledger {
         let key = entry.stored.key.clone().expect("a key is whole in the run that bound it");
         let id = entry.stored.tag_key.id_for(untagged, master, slave, *revoked);
         let issued = Issued { id, master: master.clone(), slave: slave.clone(), retry: *retry };
-        issued.audit(env, AuditEvent::Issued, key.len(), &entry.stored);
+        issued.audit(env, AuditEvent::Issued, request.certificate, key.len(), &entry.stored);
         self.pairs.add(env.now, &issued, request.slave_node);
         account.issued += 1;
         (entry.stored.issued, entry.stored.revoked) = (Some(issued), *revoked);
@@ -268,7 +268,7 @@ impl Ledger {
             let was_uncollected = self.pairs.remove(issued, ending) && !stored.stage.may_be_delivered();
             if let Some(key) = stored.key.as_ref().filter(|_| was_uncollected && ending == Ending::Expired) {
                 env.counters.keys_expired += 1;
-                issued.audit(env, AuditEvent::Expired, key.len(), &stored);
+                issued.audit(env, AuditEvent::Expired, None, key.len(), &stored);
             }
         }
         if stock.source == env.me() {

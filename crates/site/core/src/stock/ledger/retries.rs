@@ -188,14 +188,14 @@ impl Ledger {
         ))
     }
 
-    pub fn replay(&mut self, env: &mut Env, call: Call, count: u32) -> Replay {
+    pub fn replay(&mut self, env: &mut Env, call: Call, request: &IssueRequest) -> Replay {
         let Some(reply) = self.retries.replies.get(&call) else { return Replay::New };
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
             return Replay::Wait(WaitingFor::Answer);
         }
         let mut served = Served::default();
         // An old disk may have an earlier attempt's too.
-        let ids = &reply.ids[reply.ids.len().saturating_sub(count as usize)..];
+        let ids = &reply.ids[reply.ids.len().saturating_sub(request.count as usize)..];
         for &id in ids {
             let held = self.get(reply.stock, id.untagged()).map(|entry| &entry.stored);
             if let Some(stored) = held.or_else(|| self.retries.finished.get(&id.untagged())) {
@@ -206,7 +206,7 @@ impl Ledger {
                 served.single_path |= stored.single_path;
             }
         }
-        if served.keys.len() != count as usize {
+        if served.keys.len() != request.count as usize {
             return Replay::Gone;
         }
         let (stock, mut waiting) = (reply.stock, Vec::from_iter(ids.iter().map(|id| id.untagged())));
@@ -219,7 +219,7 @@ impl Ledger {
             return Replay::Wait(WaitingFor::Recovery);
         }
         for untagged in served.keys.iter().map(|(id, _)| id.untagged()) {
-            if self.renew(env, stock, untagged) {
+            if self.renew(env, request, stock, untagged) {
                 self.store_alone(env, stock, untagged);
                 self.retries.await_write(stock, call, env.journal.once_durable(()));
                 self.retries.reply(stock, call).renewed_after = env.journal.facts.last_ticket();
@@ -232,11 +232,11 @@ impl Ledger {
     }
 
     /// A retry is to have this key. Returns whether that must be stored.
-    fn renew(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> bool {
+    fn renew(&mut self, env: &mut Env, request: &IssueRequest, stock: StockId, untagged: KeyId) -> bool {
         let Some(stored) = self.get_mut(stock, untagged).map(|held| &mut held.stored) else { return false };
         let is_untrailed = std::mem::take(&mut stored.is_untrailed);
         if let (true, Some(issued), Some(key)) = (is_untrailed, &stored.issued, &stored.key) {
-            issued.audit(env, AuditEvent::Issued, key.len(), stored);
+            issued.audit(env, AuditEvent::Issued, request.certificate, key.len(), stored);
         }
         !stored.stage.is_handed_over()
             && std::mem::replace(&mut stored.promise, Promise::Renewed) != Promise::Renewed

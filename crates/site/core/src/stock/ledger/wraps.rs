@@ -133,7 +133,10 @@ impl Ledger {
         stored.single_path |= is_marked;
         stored.is_hybrid &= mask.is_some();
         stored.paths = paths;
-        stored.issued.iter().for_each(|issued| issued.audit(env, AuditEvent::Resent, key_bytes, stored));
+        stored
+            .issued
+            .iter()
+            .for_each(|issued| issued.audit(env, AuditEvent::Resent, None, key_bytes, stored));
         self.claim_pads(own, untagged);
         Some(())
     }
