@@ -7,7 +7,7 @@ keybraid=${KEYBRAID:-keybraid}
 dir=${1:?usage: examples/maintenance.sh NEW_DIRECTORY}
 net=$dir/net
 mkdir "$dir"
-trap 'jobs -p | xargs -r kill; wait' EXIT
+trap 'jobs -pr | xargs -r kill; wait' EXIT
 
 field() { jq -r --arg node "$1" ".nodes[\$node].$2" "$net/cluster.json"; }
 now() { jq -n "(now - $time_zero) * 1000 | floor / 1000"; }

@@ -5,7 +5,7 @@ set -euo pipefail
 mkdir "${1:?usage: examples/recovery.sh NEW_DIRECTORY}"
 cd "$1"
 declare -A pid
-trap 'kill -CONT "${pid[@]}" 2>/dev/null || true; jobs -p | xargs -r kill 2>/dev/null || true; wait' EXIT
+trap 'kill -CONT "${pid[@]}" 2>/dev/null || true; jobs -pr | xargs -r kill 2>/dev/null || true; wait' EXIT
 
 say() { printf '%3d s  %s\n' "$SECONDS" "$*"; }
 fail() { echo "FAILED: $*" >&2 && exit 1; }

@@ -10,7 +10,7 @@ dir=${1:?usage: examples/rollout.sh NEW_DIRECTORY [SCENARIO RELAY HEAD_START_S L
 scenario=${2:-steady} relay=${3:-r05} head_start_s=${4:-30} load_s=${5:-60}
 net=$dir/net
 mkdir "$dir" "$dir"/{ca,auditor}
-trap 'jobs -p | xargs -r kill; wait' EXIT
+trap 'jobs -pr | xargs -r kill; wait' EXIT
 trap 'echo "line $LINENO failed: $BASH_COMMAND" >&2; exit 2' ERR
 
 step() { printf '\n== %s\n' "$1"; }
@@ -98,7 +98,7 @@ export_trails() {
 eventually export_trails
 spare_s=$((time_zero + load_s - $(date +%s)))
 wait $load || (($? == 1))
-jobs -p | xargs -r kill && wait
+jobs -pr | xargs -r kill && wait
 rm -rf "$net"
 for trail in "$dir"/auditor/*.jsonl; do "$keybraid" audit verify --allow-partial --ca "$dir/ca/ca.pem" "$trail"; done
 "$keybraid" audit query --ca "$dir/ca/ca.pem" --export "$dir"/auditor/*.jsonl --id "${issued% *}"

@@ -10,7 +10,7 @@ here=$(dirname "$(realpath "$0")") dir=${1:?name a new directory} runbook=${2:?n
 scenario=$(realpath "${SCENARIO:-$here/runbooks/scenario.toml}") this=$(command -v keybraidd)
 mkdir "$dir" "$dir/pids"
 export KEYBRAID_DIR=$dir/net
-trap 'jobs -p | xargs -r kill 2>/dev/null || true; wait' EXIT
+trap 'jobs -pr | xargs -r kill 2>/dev/null || true; wait' EXIT
 
 fail() { echo "FAILED: $*" >&2 && exit 1; }
 follow() {

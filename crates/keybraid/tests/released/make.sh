@@ -9,7 +9,7 @@ keybraid=$(realpath "$1")
 here=$(realpath "$(dirname "$0")")
 archive=$here/$2.tar.gz
 scratch=$(mktemp -d)
-trap 'jobs -p | xargs -r kill -9; rm -rf "$scratch"' EXIT
+trap 'jobs -pr | xargs -r kill -9; rm -rf "$scratch"' EXIT
 cd "$scratch"
 
 # The map is signed, so the tests cannot move it. These addresses are unlikely to be in use.
