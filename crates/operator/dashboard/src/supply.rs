@@ -19,6 +19,8 @@ const SPENT_SHARE: f64 = 0.6;
 /// A pool with less than this much of its link's nominal yield is dry: what is left is kept for emergencies.
 const DRY_BELOW_S: f64 = 1.0;
 const STOP_SUPPLY: [AlarmKind; 3] = [AlarmKind::NoKey, AlarmKind::Eavesdropping, AlarmKind::Divergence];
+/// A node that starts gives up the little that it shelved before its witnesses answered. A link makes that again within this.
+const SLIGHT_LOSS_S: f64 = 5.0;
 const MAX_NAMED: usize = 3;
 /// Key comes in blocks, so what a link gives moves only this far toward each new reading.
 const SMOOTHING: f64 = 0.1;
@@ -158,7 +160,8 @@ pub(crate) fn weigh(nodes: &mut [NodeView], links: &mut [LinkView], routes: &[Ro
 
 /// A sentence on the reserves that have lately been given up.
 pub(crate) fn discards(links: &[LinkView]) -> Option<String> {
-    let emptied = Vec::from_iter(links.iter().filter(|link| link.discarded_bytes > 0));
+    let matters = |link: &&LinkView| kbps(link.discarded_bytes as f64) > SLIGHT_LOSS_S * link.nominal_kbps;
+    let emptied = Vec::from_iter(links.iter().filter(matters));
     let kb = emptied.iter().map(|link| link.discarded_bytes).reduce(|a, b| a + b)? as f64 / 1000.0;
     let names = first_few(&Vec::from_iter(emptied.iter().map(|link| link.ends.join(" - "))), MAX_NAMED);
     Some(format!("{kb:.0} kB of reserves were discarded in the last ten minutes, on {names}"))

@@ -135,6 +135,15 @@ async fn a_command_in_the_advice_gives_the_shell_the_very_names() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_reserve_is_a_warning_but_a_moments_key_is_not() {
+    let ring = Ring::new(4);
+    ring.state.lock().unwrap().discarded_bytes = 1000;
+    assert_eq!(measure(&ring).await.warnings, [""; 0]);
+    ring.state.lock().unwrap().discarded_bytes = 30_000;
+    assert!(measure(&ring).await.warnings[0].starts_with("120 kB of reserves were discarded"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_advice_calls_no_witness_gone_that_answers() {
     let ring = Ring::new(4);
     ring.state.lock().unwrap().waiting = Some(NodeId(0));

@@ -34,6 +34,8 @@ pub struct State {
     pub also_cut: Option<LinkEnds>,
     /// On the map, the first 90 of each hundred nodes are also linked to the next but one.
     pub has_cities: bool,
+    /// By each link.
+    pub discarded_bytes: u64,
 }
 
 impl Ring {
@@ -49,6 +51,7 @@ impl Ring {
             fault: None,
             also_cut: None,
             has_cities: false,
+            discarded_bytes: 0,
         };
         Self { names: (0..nodes).map(|id| format!("n{id}")).collect(), state: Arc::new(state.into()) }
     }
@@ -68,7 +71,7 @@ impl Ring {
             held_bytes: 0,
             full: false,
             is_supply_unknown: false,
-            discarded_bytes: 0,
+            discarded_bytes: state.discarded_bytes,
             peer,
             usable: ![state.dead, state.paused].contains(&Some(peer)),
             reserve_bytes: 29_000,
