@@ -84,15 +84,25 @@ export class Cluster {
     }
   }
 
-  /** Ten times a second, until `down` or a call to the result. @param {string} master @param {string} slave @param {number} bits */
+  /**
+   * Ten times a second, until `down` or a call to the result. It keeps to the clock however long calls take,
+   * since a forecast holds only while the demand does.
+   * @param {string} master @param {string} slave @param {number} bits
+   */
   keepRekeying(master, slave, bits) {
     let isStopping = false;
+    const rekey = async () => {
+      const [sent] = await this.keys(master, `${slave}/enc_keys?size=${bits}`);
+      const [got] = sent ? await this.keys(slave, `${master}/dec_keys?key_ID=${sent.key_ID}`) : [];
+      if (got) this[got.key === sent.key ? "matched" : "mismatched"]++;
+    };
     const rekeying = (async () => {
-      for (; !isStopping; await sleep(100)) {
-        const [sent] = await this.keys(master, `${slave}/enc_keys?size=${bits}`);
-        const [got] = sent ? await this.keys(slave, `${master}/dec_keys?key_ID=${sent.key_ID}`) : [];
-        if (got) this[got.key === sent.key ? "matched" : "mismatched"]++;
+      const rekeys = [];
+      for (let due = performance.now(); !isStopping; await sleep(Math.max(due - performance.now(), 0))) {
+        rekeys.push(rekey());
+        due += 100;
       }
+      await Promise.all(rekeys);
     })();
     const stop = () => {
       isStopping = true;

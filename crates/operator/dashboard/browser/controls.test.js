@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe } from "node:test";
 import { keybraid } from "./cluster.js";
-import { find, onNetwork, open, refreshed, sees } from "./pages.js";
+import { find, onNetwork, open, refreshed, sees, until } from "./pages.js";
 
 describe("controls", { concurrency: 4 }, () => {
   onNetwork(
@@ -28,11 +28,12 @@ describe("controls", { concurrency: 4 }, () => {
         .filter({ hasText: "west › south › east" });
       await rerouted.filter({ hasText: "west › <u>mid › east" }).waitFor();
 
-      const matchedWhileCut = cluster.matched;
+      const keysFlow = (before = cluster.matched) => until("keys flow", () => cluster.matched > before);
+      await keysFlow();
       await page.getByRole("button", { name: "Repair" }).click();
       await alarm.waitFor({ state: "detached" });
       await sees(page, "#pair li", "west › north › east");
-      assert.ok(matchedWhileCut > 0 && cluster.matched > matchedWhileCut, "keys stopped flowing");
+      await keysFlow();
       assert.equal(cluster.mismatched, 0);
     },
   );
@@ -43,7 +44,7 @@ describe("controls", { concurrency: 4 }, () => {
     async (page, cluster) => {
       await keybraid("fault", "--dir", cluster.dir, "link-cut", "r1", "s3");
       await page.locator("#alarm-layer circle").click({ force: true });
-      assert.match(await page.locator("#selection h3").innerText(), /^r1 – s3/);
+      await sees(page, "#selection h3", /^r1 – s3/);
       await page.getByRole("button", { name: "Repair" }).click();
       await sees(page, "#notice", "r1 – s3: Its faults have ended.");
       await page.getByRole("button", { name: "Repair" }).click();
@@ -53,8 +54,16 @@ describe("controls", { concurrency: 4 }, () => {
 
   onNetwork("network.toml", "Slow does not compound", async (page, cluster) => {
     await page.locator(".link", { hasText: "west – north" }).click();
+    /** @type {boolean[]} */
+    const changes = [];
+    page.on("response", async (reply) => reply.url().endsWith("/fault") && changes.push(await reply.json()));
     await page.getByRole("button", { name: "Slow" }).dblclick();
+    // They may come in either order.
+    await until("both clicks are answered", () => changes.length === 2);
+    assert.deepEqual(changes.toSorted(), [false, true]);
+    await page.getByRole("button", { name: "Slow" }).click();
     await sees(page, "#notice", "It is slowed already.");
+    await until("the third is answered", () => changes.length === 3);
     assert.equal(
       readFileSync(join(cluster.dir, "links/localhost/links.log"), "utf8").match(/link-slow/g)?.length,
       1,

@@ -3,10 +3,13 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 import { Cluster } from "./cluster.js";
 
 /** @typedef {import("playwright-core").Page} Page */
+
+const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 90_000);
 
 const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
@@ -15,10 +18,11 @@ after(() => browser.close());
 
 /** Also collects script errors, and requests that go anywhere else. @param {string} url */
 export async function open(url) {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 720 } });
+  // With no GPU, the pages' animations would take the cores that the nodes need.
+  const page = await browser.newPage({ viewport: { width: 1280, height: 720 }, reducedMotion: "reduce" });
   /** @type {string[]} */
   const problems = [];
-  page.setDefaultTimeout(Number(process.env.PATIENCE_MS ?? 90_000));
+  page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => problems.push(error.message));
   page.on(
     "console",
@@ -43,13 +47,25 @@ export function onNetwork(network, name, body) {
     const { page, problems } = await open(await cluster.up());
     context.after(() => page.close());
     await page.locator(".node").first().waitFor();
-    await body(page, cluster);
+    await body(page, cluster).catch(async (cause) => {
+      const said = await page
+        .locator("#verdict, #counts, #troubles, #selection, #pair, #past")
+        .allInnerTexts();
+      const line = cause.stack?.match(/\w+\.test\.js:\d+/);
+      throw new Error(`${line}: ${cause.message}\nThe page says ${JSON.stringify(said)}`, { cause });
+    });
     assert.deepEqual(problems, []);
   });
 }
 
 /** Waits for an element with this text. @param {Page} page @param {string} selector @param {string | RegExp} hasText */
 export const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
+/** @param {string} what @param {() => boolean | Promise<boolean>} holds */
+export async function until(what, holds) {
+  for (const deadline = Date.now() + PATIENCE_MS; !(await holds()); await sleep(100))
+    assert.ok(Date.now() < deadline, `gave up waiting until ${what}`);
+}
 
 /** Waits until the page has had a whole refresh. @param {Page} page */
 export async function refreshed(page) {

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { describe } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { keybraid } from "./cluster.js";
-import { cutOff, find, onNetwork, sees } from "./pages.js";
+import { cutOff, find, onNetwork, sees, until } from "./pages.js";
 
 const SITE = "exchange-primary-data-centre";
 
@@ -52,9 +52,9 @@ describe("past and future", { concurrency: 3 }, () => {
 
   onNetwork("thin.toml", "the charts survive a reload", async (page, cluster) => {
     const points = async () =>
-      (await page.locator(".trace").first().getAttribute("d"))?.split("L").length ?? 0;
+      (await page.locator(".trace").first().getAttribute("d"))?.match(/[ML]/g)?.length ?? 0;
     cluster.keepRekeying("m1", "bob", 256);
-    while ((await points()) < 15) await sleep(500);
+    await until("the chart has grown", async () => (await points()) >= 15);
     await page.reload();
     assert.ok((await points()) >= 15);
   });
@@ -63,7 +63,7 @@ describe("past and future", { concurrency: 3 }, () => {
     "thin.toml",
     "a site's forecast is within 20% from 30 s after a cut, and the headline warns",
     async (page, cluster) => {
-      await sleep(42_000);
+      await sleep(48_000);
       cluster.keepRekeying("m1", "bob", 1536);
       await find(page, SITE);
       await sees(page, "#selection", /Its supply keeps up. With .* cut, its key would last about/);
@@ -83,7 +83,8 @@ describe("past and future", { concurrency: 3 }, () => {
       );
       const saidAt = Date.now();
       await sees(page, "#verdict.bad", "short of key");
-      const truth = (Math.min(...cluster.shortages.filter((at) => at > cutAt)) - saidAt) / 1000;
+      const truth = ((cluster.shortages.find((at) => at > cutAt) ?? Number.NaN) - saidAt) / 1000;
+      console.log(`A site's forecast was ${said} s, and it took ${truth}`);
       assert.ok(Math.abs(said - truth) <= truth / 5, `it said ${said} s, and it took ${truth}`);
     },
   );

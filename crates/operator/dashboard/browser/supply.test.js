@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { describe } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { keybraid } from "./cluster.js";
-import { cutOff, find, onNetwork, refreshed, sees } from "./pages.js";
+import { cutOff, find, onNetwork, refreshed, sees, until } from "./pages.js";
 
 const SITE = "exchange-primary-data-centre";
 
@@ -28,6 +28,7 @@ describe("supply", { concurrency: 3 }, () => {
       const timeout = 1500 * (forecast + 5);
       await page.locator("#verdict.bad", { hasText: "short of key" }).waitFor({ timeout });
       const truth = (Date.now() - from) / 1000;
+      console.log(`A link's forecast was ${forecast} s, and it took ${truth}`);
       assert.ok(Math.abs(forecast - truth) < 5 + truth / 3, `it said ${forecast} s, and it took ${truth}`);
     },
   );
@@ -37,8 +38,10 @@ describe("supply", { concurrency: 3 }, () => {
     "a shortage is foretold, traced to its links, and names all",
     async (page, cluster) => {
       await sleep(30_000);
-      for (const n of [1, 2, 3, 4, 5, 6]) cluster.keepRekeying(`m${n}`, "bob", 1024);
+      // Any refusal hides the warning for 15 s, and all six would empty the reserves sooner than that.
+      for (const n of [1, 2, 3]) cluster.keepRekeying(`m${n}`, "bob", 1024);
       await sees(page, "#verdict.warn", `${SITE} needs more key than its links supply`);
+      for (const n of [4, 5, 6]) cluster.keepRekeying(`m${n}`, "bob", 1024);
       await sees(page, "#verdict.bad", "m1 → bob and 5 more pairs");
       await sleep(15_000);
       await sees(page, "#alarms", `Shortage at ${SITE}`);
@@ -59,12 +62,13 @@ describe("supply", { concurrency: 3 }, () => {
     await sees(page, "#pair h3", "shielded");
 
     await keybraid("admin", "--dir", cluster.dir, "cap", "m2", "256");
-    while ((await cluster.keys("m2", "bob/enc_keys")).length);
+    const reason = async () => (await cluster.call("m2", "bob/enc_keys")).details?.[0].keybraid_reason;
+    await until("m2 is over its cap", async () => (await reason()) === "rate_limit");
     await find(page, "m2 → bob");
     await sees(page, "#pair h3", "over its rate cap");
     await find(page, "m1 → bob");
-    await refreshed(page);
-    assert.match(await page.locator("#pair h3").innerText(), /in stock/);
+    await sees(page, "#pair h3", "in stock");
+    assert.match(await page.locator("#verdict").innerText(), /m2 → bob.*over its rate cap/);
     await sees(page, "#verdict.good", "no alarms");
   });
 

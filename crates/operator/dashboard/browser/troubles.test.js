@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { describe } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { keybraid } from "./cluster.js";
-import { cutOff, find, onNetwork, open, sees } from "./pages.js";
+import { cutOff, find, onNetwork, open, sees, until } from "./pages.js";
 
 describe("troubles", { concurrency: 4 }, () => {
   onNetwork(
@@ -17,11 +17,13 @@ describe("troubles", { concurrency: 4 }, () => {
       writeFileSync(settings, `${readFileSync(settings, "utf8")}\n[limits]\nquota_keys = 2\n`);
       await keybraid("admin", "--dir", cluster.dir, "sync");
       const keys = await cluster.insist("alice", "bob/enc_keys?number=2");
+      const askedAt = Date.now();
       assert.deepEqual(await cluster.keys("alice", "bob/enc_keys"), []);
       const headline = "alice → bob is going without: at its quota";
       await sees(page, "#verdict.bad", headline);
       await sees(page, "#alarms", /bob has not collected 2 keys from alice/);
-      for (let second = 0; second < 20; second++, await sleep(1000)) {
+      // A node lists a pair for 30 s after its refusal.
+      for (; Date.now() < askedAt + 25_000; await sleep(1000)) {
         assert.equal(await page.locator("#verdict.bad", { hasText: headline }).count(), 1);
       }
 
@@ -45,7 +47,7 @@ describe("troubles", { concurrency: 4 }, () => {
         await keybraid("fault", "--dir", cluster.dir, "link-cut", "exchange-primary", relay);
       await sees(page, "#verdict.bad", /ledger → bank1 and 3 more pairs are going without: short of key/);
       await sees(page, "#alarms .cause > button", "Shortage at exchange-primary: 2 of its 2 links failed");
-      assert.equal(await page.locator("#alarms > ul > li").count(), 1);
+      await until("it is the one cause", async () => (await page.locator("#alarms > ul > li").count()) === 1);
       await sees(page, "#alarms li li", /s4\s*shortage/);
       await sees(page, "#draining li", /exchange-primary – r1\s*dry/);
       await sees(page, "#counts", /applications get 0 kbit\/s of the [1-9]\S* that they ask for/);
@@ -107,6 +109,11 @@ describe("troubles", { concurrency: 4 }, () => {
 
   onNetwork("hub.toml", "each machine's role shows, and so does lost cover", async (page, cluster) => {
     await find(page, "s4");
+    await sees(page, "#selection", /covered\s*s4/);
+    // A stall may have swapped their roles already.
+    const metrics = await (await fetch(`${cluster.file.nodes.s4.monitor}/metrics`)).text();
+    if (!metrics.includes('role="active"} 1'))
+      await keybraid("admin", "--dir", cluster.dir, "hand-over", "s4");
     await sees(page, "#selection", /covered\s*s4\s*active\s*s4.standby\s*standby/);
     cluster.kill("s4");
     await sees(page, "#selection", /cover lost\s*s4\s*unreachable\s*s4.standby\s*active/);
