@@ -321,6 +321,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W250](W250.md): a moved pair's call overtook one that waited for its keepers
 - [W270](W270.md): an idle site with a standby said `catching_up` for any wait that ran out
 - [W380](W380.md) (**open**): a city's dashboard leaves out pairs that start in another city
+- [W470](W470.md): a healthy start turned the headline amber for ten minutes
 
 ## Limits of the design
 
@@ -531,3 +532,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T220](T220.md): the search expects a copy to forget its keys when the original reloads
 - [T230](T230.md): the search excused a lost deed only with its first recorder's disk
 - [T240](T240.md): an earlier shortage excuses a bystander's needless refusals
+- [T470](T470.md): the example scripts stopped strangers' processes as they ended
