@@ -47,6 +47,6 @@ impl Cities {
     }
 
     pub fn is_watched(&self, node: NodeId) -> bool {
-        self.around.is_none_or(|around| self.of(around) == self.of(node))
+        self.around.is_none_or(|around| self.by_node.get(node.index()) == Some(&self.of(around)))
     }
 }

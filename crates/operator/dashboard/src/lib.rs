@@ -5,6 +5,7 @@
 mod access;
 mod advice;
 mod cities;
+mod far;
 mod forecast;
 mod overview;
 mod readings;

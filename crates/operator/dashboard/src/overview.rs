@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use crate::advice::{self, Trouble};
 use crate::cities::Cities;
+use crate::far::FarPairs;
 use crate::readings::{Readings, Span, kbps};
 use crate::routes::{self, Route};
 use crate::{Forecast, GoingWithout, LinkView, Source, supply};
@@ -142,6 +143,7 @@ impl Overview {
         cities: &Cities,
         source: &impl Source,
         by_node: &[[Readings; 2]],
+        far: &FarPairs,
         earlier: Option<&Self>,
     ) -> Result<Self> {
         let (readings, applications) = (by_node.as_flattened(), source.applications());
@@ -193,10 +195,12 @@ impl Overview {
         for link in readings.iter().filter_map(Readings::latest).flat_map(|report| &report.status.links) {
             nodes.get_mut(link.peer.index()).into_iter().for_each(|peer| peer.is_heard |= link.usable);
         }
-        let mut refused = routes::refused(readings);
+        let ending_here = far.refused().filter(|group| group.nodes.iter().any(|end| cities.is_watched(*end)));
+        let mut refused = routes::refused(readings, ending_here);
         let earlier_routes = earlier.map_or(&[][..], |earlier| &earlier.routes);
         let routes = routes::routes(
             readings.iter().filter_map(Readings::latest),
+            far,
             earlier_routes,
             &nodes,
             &mut refused,
@@ -204,13 +208,14 @@ impl Overview {
         let forecasts = supply::weigh(&mut nodes, &mut links, &routes);
         let mut warnings = Vec::from_iter(forecasts.iter().filter_map(Forecast::warning));
         warnings.extend(supply::discards(&links));
+        warnings.extend(far.warning());
         // What a machine did in its last second as the active one is never reported, which is no loss of service.
         let has_taken_over = |(node, both): (&NodeView, &[Readings; 2])| {
             node.covered.is_some() && node.state != NodeState::Unreachable && foremost(both).is_first()
         };
         let totals = match earlier.filter(|_| nodes.iter().zip(by_node).any(has_taken_over)) {
             Some(earlier) if !earlier.totals.is_stale => Totals { is_stale: true, ..earlier.totals.clone() },
-            _ => Totals::new(&links, &routes, readings),
+            _ => Totals::new(&links, routes.iter().filter(|route| cities.is_watched(route.from)), readings),
         };
         let expiring =
             readings.iter().filter_map(Readings::latest).flat_map(|report| report.expiring.clone()).collect();
@@ -302,7 +307,7 @@ impl NodeView {
 }
 
 impl Totals {
-    fn new(links: &[LinkView], routes: &[Route], readings: &[Readings]) -> Self {
+    fn new<'a>(links: &[LinkView], routes: impl Iterator<Item = &'a Route>, readings: &[Readings]) -> Self {
         let working = links.iter().filter(|link| link.usable && link.alarms.is_empty());
         let windows = readings.iter().filter_map(Readings::window);
         let mut totals = Self {
@@ -311,7 +316,7 @@ impl Totals {
             ..Self::default()
         };
         working.for_each(|link| totals.capacity_kbps += link.nominal_kbps);
-        routes.iter().for_each(|route| totals.demand_kbps += route.demand_kbps);
+        routes.for_each(|route| totals.demand_kbps += route.demand_kbps);
         for link in links {
             totals.supply_kbps += link.supply_kbps;
             totals.spent_kbps += link.spent_kbps;

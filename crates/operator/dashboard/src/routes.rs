@@ -3,11 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
-use keybraid_config::admin_api::{RefusedPairs, StatusReport};
+use keybraid_config::admin_api::{RefusedGroup, RefusedPairs, StatusReport};
 use keybraid_core::{Grade, NodeId, Path, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeView;
+use crate::far::FarPairs;
 use crate::readings::{Readings, kbps};
 use crate::wants::in_words;
 
@@ -29,14 +30,25 @@ pub struct Route {
     pub hurt: Option<&'static str>,
 }
 
+impl Route {
+    /// Those where it starts, ends or passes.
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.paths.iter().flat_map(|(path, _)| path.iter().copied()).chain([self.from, self.to])
+    }
+}
+
 /// The pairs that all the machines name, the most urgent first. Both of a node's machines may name one pair.
-pub(crate) fn refused(readings: &[Readings]) -> RefusedPairs {
+pub(crate) fn refused<'a>(readings: &[Readings], far: impl Iterator<Item = &'a RefusedGroup>) -> RefusedPairs {
     let mut all = RefusedPairs::default();
     for StatusReport { refused, .. } in readings.iter().filter_map(Readings::latest) {
         all.pairs += refused.pairs;
         all.is_overloaded |= refused.is_overloaded;
         all.groups.extend_from_slice(&refused.groups);
         all.shut_out.extend_from_slice(&refused.shut_out);
+    }
+    for group in far {
+        all.pairs += group.pairs;
+        all.groups.push(group.clone());
     }
     without_repeats(all)
 }
@@ -59,6 +71,7 @@ fn without_repeats(mut all: RefusedPairs) -> RefusedPairs {
 /// `refused` is cut to a size fit to send, once every group has marked its route.
 pub(crate) fn routes<'a>(
     reports: impl Iterator<Item = &'a StatusReport>,
+    far: &FarPairs,
     earlier: &[Route],
     nodes: &[NodeView],
     refused: &mut RefusedPairs,
@@ -67,13 +80,15 @@ pub(crate) fn routes<'a>(
         nodes.get(id.index()).is_some_and(|node| node.state.is_down() && !node.is_out_of_sight())
     };
     let reasons: HashMap<_, _> =
-        refused.groups.iter().map(|group| ((group.nodes, group.priority), group.reason)).collect();
+        far.refused().chain(&refused.groups).map(|group| ((group.nodes, group.priority), group.reason)).collect();
     refused.groups.truncate(MAX_GROUPS);
     let remembered = earlier.iter().filter(|route| is_down(route.from)).cloned();
-    let mut routes: Vec<_> = reports.flat_map(routes_from).chain(remembered).collect();
+    let mut routes: Vec<_> = reports.flat_map(routes_from).chain(remembered).chain(far.routes().cloned()).collect();
     for route in &mut routes {
         route.hurt = if is_down(route.from) {
             Some("source down")
+        } else if far.is_silent(route.from) {
+            Some("source not answering")
         } else if is_down(route.to) {
             Some(in_words(Refusal::PeerUnreachable))
         } else {
@@ -86,7 +101,7 @@ pub(crate) fn routes<'a>(
     routes
 }
 
-fn routes_from(report: &StatusReport) -> impl Iterator<Item = Route> {
+pub(crate) fn routes_from(report: &StatusReport) -> impl Iterator<Item = Route> {
     report.status.stocks.iter().map(|stock| Route {
         from: report.id,
         to: stock.destination,
@@ -139,10 +154,9 @@ impl RouteFilter {
 
     fn matches(&self, route: &Route) -> bool {
         let mut hops = route.paths.iter().flat_map(|(path, _)| path.windows(2));
-        let mut nodes = route.paths.iter().flat_map(|(path, _)| path.iter()).chain([&route.from, &route.to]);
         self.from.is_none_or(|from| from == route.from)
             && self.to.is_none_or(|to| to == route.to)
-            && self.node.is_none_or(|node| nodes.any(|other| *other == node))
+            && self.node.is_none_or(|node| route.nodes().any(|other| other == node))
             && self.a.zip(self.b).is_none_or(|(a, b)| hops.any(|hop| hop == [a, b] || hop == [b, a]))
     }
 }
@@ -153,7 +167,7 @@ mod tests {
 
     #[test]
     fn a_pair_that_two_machines_refuse_is_one_pair() {
-        let group = |masters: &[&str]| keybraid_config::admin_api::RefusedGroup {
+        let group = |masters: &[&str]| RefusedGroup {
             priority: Default::default(),
             nodes: [NodeId(0), NodeId(1)],
             reason: Refusal::PeerUnreachable,

@@ -5,16 +5,18 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow};
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use keybraid_config::NetworkMap;
+use keybraid_config::admin_api::StatusReport;
 use keybraid_core::{MachineId, NodeId, Side};
-use keybraid_history::{HOUR, Millis, Span};
+use keybraid_history::{HOUR, Millis, Name, Span};
 use keybraid_model::LinkFault;
 use keybraid_report::Report;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cities::Cities;
+use crate::far::FarPairs;
 use crate::readings::Readings;
 use crate::{Overview, Source, Totals, gather};
 
@@ -39,8 +41,14 @@ pub struct Watcher<S> {
 }
 
 #[derive(Default)]
-struct State {
+struct Polled {
     readings: Vec<[Readings; 2]>,
+    far: FarPairs,
+}
+
+#[derive(Default)]
+struct State {
+    polled: Polled,
     latest: Option<(Instant, Arc<Overview>)>,
     samples: VecDeque<(Instant, Totals)>,
 }
@@ -80,13 +88,13 @@ impl<S: Source> Watcher<S> {
             Some((at, overview)) if at.elapsed() < MIN_INTERVAL => return Ok(overview.clone()),
             Some((at, _)) if at.elapsed() < MAX_INTERVAL => {}
             _ => {
-                state.readings.clear();
-                self.poll(&mut state.readings).await?;
+                state.polled = Polled::default();
+                self.poll(&mut state.polled).await?;
                 sleep(MIN_INTERVAL).await;
             }
         }
         let earlier = state.latest.as_ref().map(|(_, overview)| overview.clone());
-        let overview = Arc::new(self.update(&mut state.readings, earlier.as_deref()).await?);
+        let overview = Arc::new(self.update(&mut state.polled, earlier.as_deref()).await?);
         state.latest = Some((Instant::now(), overview.clone()));
         state.samples.retain(|(at, _)| at.elapsed() < CHARTED);
         state.samples.push_back((Instant::now(), overview.totals.clone()));
@@ -116,46 +124,74 @@ impl<S: Source> Watcher<S> {
         let period = Span { from: until.saturating_sub(Millis::from(hours) * HOUR), until };
         let (map, cities) = self.map()?;
         let machines = Vec::from_iter(map.machines().filter(|machine| cities.is_watched(machine.node)));
-        let report = gather(&map, machines, period, |machine| self.source.history(machine, period)).await;
+        let own = gather(&map, machines, period, |machine| self.source.history(machine, period));
+        let (mut report, far) = join(own, self.far_report(&map, &cities, period)).await;
+        if let Some(far) = far? {
+            report.episodes.extend(far.episodes);
+            report.missing.extend(far.missing);
+        }
         Ok(latest.insert((Instant::now(), hours, report.into())).2.clone())
+    }
+
+    /// The refusals of this city's pairs, at the nodes of other cities that now have such a pair.
+    async fn far_report(&self, map: &NetworkMap, cities: &Cities, period: Span) -> Result<Option<Report>> {
+        if map.machines().all(|machine| cities.is_watched(machine.node)) {
+            return Ok(None);
+        }
+        self.overview().await?;
+        let (state, ids) = (self.state.lock().await, map.ids()?);
+        let machines = Vec::from_iter(map.machines().filter(|machine| state.polled.far.has_pairs(machine.node)));
+        drop(state);
+        let is_here = |site: &Name| ids.get(&**site).is_some_and(|id| cities.is_watched(*id));
+        let ask = |machine: MachineId| async move {
+            let mut answer = self.source.history(machine, period).await?;
+            for run in answer.runs.values_mut() {
+                run.sheet.refusals.retain(|it| it.pair.sites.iter().any(is_here));
+                run.sheet.totals.clear();
+            }
+            Ok(answer)
+        };
+        Ok(Some(gather(map, machines, period, ask).await))
     }
 
     /// One overview, with its rates taken over `period`.
     pub async fn measure(&self, period: Duration) -> Result<Overview> {
-        let mut readings = Vec::new();
-        self.poll(&mut readings).await?;
+        let mut polled = Polled::default();
+        self.poll(&mut polled).await?;
         sleep(period).await;
-        self.update(&mut readings, None).await
+        self.update(&mut polled, None).await
     }
 
-    async fn update(
-        &self,
-        readings: &mut Vec<[Readings; 2]>,
-        earlier: Option<&Overview>,
-    ) -> Result<Overview> {
-        let (map, cities) = self.poll(readings).await?;
-        Overview::new(&map, &cities, &*self.source, readings, earlier)
+    async fn update(&self, polled: &mut Polled, earlier: Option<&Overview>) -> Result<Overview> {
+        let (map, cities) = self.poll(polled).await?;
+        Overview::new(&map, &cities, &*self.source, &polled.readings, &polled.far, earlier)
     }
 
-    async fn poll(&self, readings: &mut Vec<[Readings; 2]>) -> Result<(NetworkMap, Cities)> {
+    async fn poll(&self, Polled { readings, far }: &mut Polled) -> Result<(NetworkMap, Cities)> {
         let (map, cities) = self.map()?;
         readings.resize_with(map.nodes.len(), Default::default);
+        let ask = |machine: MachineId| self.ask(&map, machine);
         let reads = map.nodes.iter().zip(0..).zip(readings).flat_map(|((node, id), both)| {
             let is_asked = !node.retired && cities.is_watched(NodeId(id));
             let machines = [Side::First, Side::Second].map(|side| MachineId { node: NodeId(id), side });
             machines.into_iter().zip(both).map(move |(machine, readings)| {
-                self.read(machine, node.url_of(machine.side).filter(|_| is_asked), readings)
+                read(node.url_of(machine.side).filter(|_| is_asked).map(|_| ask(machine)), readings)
             })
         });
-        join_all(reads).await;
+        join(join_all(reads), far.poll(&map, &cities, ask)).await;
         Ok((map, cities))
     }
 
-    async fn read(&self, id: MachineId, url: Option<&str>, readings: &mut Readings) {
-        let Some(url) = url else {
-            return *readings = Readings::default();
-        };
+    async fn ask(&self, map: &NetworkMap, id: MachineId) -> Result<StatusReport> {
+        let url = map.nodes[id.node.index()].url_of(id.side).unwrap_or_default();
         let report = timeout(NODE_TIMEOUT, self.source.status(id)).await;
-        readings.add(report.unwrap_or_else(|_| Err(anyhow!("no answer from {url} within {NODE_TIMEOUT:?}"))));
+        report.unwrap_or_else(|_| Err(anyhow!("no answer from {url} within {NODE_TIMEOUT:?}")))
+    }
+}
+
+async fn read(report: Option<impl Future<Output = Result<StatusReport>>>, readings: &mut Readings) {
+    match report {
+        Some(report) => readings.add(report.await),
+        None => *readings = Readings::default(),
     }
 }

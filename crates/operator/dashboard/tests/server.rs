@@ -110,7 +110,7 @@ async fn a_large_network_is_asked_and_judged_one_city_at_a_time() {
     };
 
     let first = server.json("/api/overview").await;
-    assert_eq!(server.ring.state.lock().unwrap().calls, 2 * 100);
+    assert_eq!(server.ring.state.lock().unwrap().calls, 2 * 100 + 256 + (44 + 128), "two rounds, which reach all 300 others");
     assert_eq!((&first["troubles"], &first["going_without"]["wants"]), (&json!([]), &json!([])));
 
     let (_, reply) = ask("123").await;
@@ -123,13 +123,29 @@ async fn a_large_network_is_asked_and_judged_one_city_at_a_time() {
 }
 
 #[tokio::test]
-async fn a_city_would_count_the_pairs_that_come_from_another() {
+async fn a_city_counts_the_pairs_that_come_from_another() {
     let server = Server::start(400);
     server.ring.state.lock().unwrap().has_cities = true;
+    server.ring.state.lock().unwrap().short = vec![NodeId(200), NodeId(394)];
     // The first city begins at 395, and each link carries two pairs.
     assert_eq!(server.json("/api/routes?a=396&b=397").await["count"], 2);
     let at_the_edge = server.json("/api/routes?a=395&b=396").await;
-    keybraid_bugs::open_bug("W380", "a pair is left out", || {
-        assert!(at_the_edge["count"] == 2, "a pair is left out");
-    });
+    assert_eq!([&at_the_edge["count"], &at_the_edge["hurt"]], [2, 1]);
+
+    let overview = server.json("/api/overview").await;
+    assert_eq!(overview["going_without"]["headline"], json!(["at-394 → at-396 is going without: short of key"]));
+    let lasts_s = |site: &str| {
+        let forecast = overview["forecasts"].as_array().unwrap().iter().find(|it| it["site"] == site);
+        forecast.unwrap()["on_reserves_s"].as_f64().unwrap()
+    };
+    assert_eq!(lasts_s("n395"), lasts_s("n50"));
+}
+
+#[tokio::test]
+async fn a_city_says_so_until_it_has_asked_all_of_a_continent() {
+    let server = Server::start(2000);
+    server.ring.state.lock().unwrap().has_cities = true;
+    let warning = json!("Pairs from other cities are still being counted");
+    assert!(server.json("/api/overview").await["warnings"].as_array().unwrap().contains(&warning));
+    assert_eq!(server.ring.state.lock().unwrap().calls, 2 * (100 + 256));
 }

@@ -1,16 +1,10 @@
 // A large network is shown one city at a time.
 
-import { byId, hint } from "./dom.js";
+import { byId } from "./dom.js";
 
 /** Shows the city that holds this node. @param {number} node */
 export function openCity(node) {
   location.search = `city=${node}`;
-}
-
-/** Only a master's node reports a pair. @param {Overview} overview @param {string} so */
-export function ownPairsOnly({ nodes }, so = "") {
-  const isPart = nodes.some(({ state }) => state === "elsewhere");
-  return isPart ? [hint(`This counts only pairs that start in this city. ${so}`)] : [];
 }
 
 /** @param {Overview} overview */

@@ -1,6 +1,5 @@
 // How long each site's key would last: now, after its worst link's loss, and with no supply at all.
 
-import { ownPairsOnly } from "./cities.js";
 import { button, byId, heading, html, keyed, list, MAX_ROWS, show, span } from "./dom.js";
 import * as format from "./format.js";
 
@@ -20,7 +19,6 @@ export function showForecasts(overview, actions) {
   const columns = ["Site", "Now", "Worst link cut", "All links cut"].map((name) => span(name));
   show(byId("forecasts"), [
     heading("How long key lasts"),
-    ...ownPairsOnly(overview, "Key can run out sooner: keybraid status counts them all."),
     ...(rows.length ? [html("div", "columns", ...columns)] : []),
     list("all", rows, "No site is asking another for keys."),
   ]);

@@ -1,6 +1,5 @@
 // The panels that show what the user has chosen: a node or a link with its pairs, and one pair's paths.
 
-import { ownPairsOnly } from "./cities.js";
 import { bar, button, byId, figures, heading, hint, html, keyed, list, show, span } from "./dom.js";
 import * as format from "./format.js";
 
@@ -43,7 +42,6 @@ export function showSelection(overview, { subject, application }, routes, action
       heading("Link", close),
       ...details,
       heading("Pairs that cross it", count),
-      ...ownPairsOnly(overview),
       pairs,
     ]);
   } else if (node) {
@@ -54,7 +52,6 @@ export function showSelection(overview, { subject, application }, routes, action
       ...details,
       ...overview.forecasts.filter(({ site }) => site === node.name).map(outlook),
       heading("Pairs", count),
-      ...ownPairsOnly(overview, "So does its forecast."),
       shares,
       pairs,
       ...linksAt(overview, node, actions),

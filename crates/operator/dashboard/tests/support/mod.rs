@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, bail};
-use keybraid_config::admin_api::{StatusReport, WaitHistogram};
+use keybraid_config::admin_api::{RefusedGroup, RefusedPairs, StatusReport, WaitHistogram};
 use keybraid_config::{Application, MapLink, MapNode, NetworkMap};
 use keybraid_core::*;
 use keybraid_dashboard::Source;
@@ -36,6 +36,8 @@ pub struct State {
     pub has_cities: bool,
     /// By each link.
     pub discarded_bytes: u64,
+    /// They refuse their pairs.
+    pub short: Vec<NodeId>,
 }
 
 impl Ring {
@@ -52,6 +54,7 @@ impl Ring {
             also_cut: None,
             has_cities: false,
             discarded_bytes: 0,
+            short: Vec::new(),
         };
         Self { names: (0..nodes).map(|id| format!("n{id}")).collect(), state: Arc::new(state.into()) }
     }
@@ -97,6 +100,15 @@ impl Ring {
         // From 1 to 2 ms, and over 500 ms.
         (enc_waits.counts[4], enc_waits.counts[12]) = (total(995.0), total(5.0));
         let refusals = BTreeMap::from([(Refusal::Shortage, total(10.0))]);
+        let nodes = [id, stock.destination];
+        let groups = Vec::from_iter(state.short.contains(&id).then(|| RefusedGroup {
+            priority: stock.grade.priority,
+            nodes,
+            reason: Refusal::Shortage,
+            pairs: 1,
+            named: vec![nodes.map(|node| format!("at-{}", node.0).into())],
+            ago_s: 0.0,
+        }));
         StatusReport {
             name: self.names[id.index()].clone(),
             id,
@@ -120,7 +132,7 @@ impl Ring {
             dec_waits: WaitHistogram::default(),
             api_connections: 0,
             issued_bytes: total(100.0),
-            refused: Default::default(),
+            refused: RefusedPairs { pairs: groups.len(), groups, ..Default::default() },
             has_applications: true,
             has_new_disk: false,
             is_copying_trail: false,
