@@ -56,7 +56,8 @@ impl FarPairs {
         ask: impl Fn(MachineId) -> F,
     ) {
         let far = map.machines().filter(|machine| !cities.is_watched(machine.node));
-        self.machines = far.map(|machine| (machine, self.machines.remove(&machine).unwrap_or_default())).collect();
+        self.machines =
+            far.map(|machine| (machine, self.machines.remove(&machine).unwrap_or_default())).collect();
         let due = self.due();
         let answers = join_all(due.iter().copied().map(ask)).await;
         self.round += 1;

@@ -38,7 +38,10 @@ impl Route {
 }
 
 /// The pairs that all the machines name, the most urgent first. Both of a node's machines may name one pair.
-pub(crate) fn refused<'a>(readings: &[Readings], far: impl Iterator<Item = &'a RefusedGroup>) -> RefusedPairs {
+pub(crate) fn refused<'a>(
+    readings: &[Readings],
+    far: impl Iterator<Item = &'a RefusedGroup>,
+) -> RefusedPairs {
     let mut all = RefusedPairs::default();
     for StatusReport { refused, .. } in readings.iter().filter_map(Readings::latest) {
         all.pairs += refused.pairs;
@@ -79,11 +82,15 @@ pub(crate) fn routes<'a>(
     let is_down = |id: NodeId| {
         nodes.get(id.index()).is_some_and(|node| node.state.is_down() && !node.is_out_of_sight())
     };
-    let reasons: HashMap<_, _> =
-        far.refused().chain(&refused.groups).map(|group| ((group.nodes, group.priority), group.reason)).collect();
+    let reasons: HashMap<_, _> = far
+        .refused()
+        .chain(&refused.groups)
+        .map(|group| ((group.nodes, group.priority), group.reason))
+        .collect();
     refused.groups.truncate(MAX_GROUPS);
     let remembered = earlier.iter().filter(|route| is_down(route.from)).cloned();
-    let mut routes: Vec<_> = reports.flat_map(routes_from).chain(remembered).chain(far.routes().cloned()).collect();
+    let mut routes: Vec<_> =
+        reports.flat_map(routes_from).chain(remembered).chain(far.routes().cloned()).collect();
     for route in &mut routes {
         route.hurt = if is_down(route.from) {
             Some("source down")

@@ -140,7 +140,8 @@ impl<S: Source> Watcher<S> {
         }
         self.overview().await?;
         let (state, ids) = (self.state.lock().await, map.ids()?);
-        let machines = Vec::from_iter(map.machines().filter(|machine| state.polled.far.has_pairs(machine.node)));
+        let machines =
+            Vec::from_iter(map.machines().filter(|machine| state.polled.far.has_pairs(machine.node)));
         drop(state);
         let is_here = |site: &Name| ids.get(&**site).is_some_and(|id| cities.is_watched(*id));
         let ask = |machine: MachineId| async move {

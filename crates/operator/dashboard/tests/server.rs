@@ -110,7 +110,11 @@ async fn a_large_network_is_asked_and_judged_one_city_at_a_time() {
     };
 
     let first = server.json("/api/overview").await;
-    assert_eq!(server.ring.state.lock().unwrap().calls, 2 * 100 + 256 + (44 + 128), "two rounds, which reach all 300 others");
+    assert_eq!(
+        server.ring.state.lock().unwrap().calls,
+        2 * 100 + 256 + (44 + 128),
+        "two rounds, which reach all 300 others"
+    );
     assert_eq!((&first["troubles"], &first["going_without"]["wants"]), (&json!([]), &json!([])));
 
     let (_, reply) = ask("123").await;
@@ -133,7 +137,10 @@ async fn a_city_counts_the_pairs_that_come_from_another() {
     assert_eq!([&at_the_edge["count"], &at_the_edge["hurt"]], [2, 1]);
 
     let overview = server.json("/api/overview").await;
-    assert_eq!(overview["going_without"]["headline"], json!(["at-394 → at-396 is going without: short of key"]));
+    assert_eq!(
+        overview["going_without"]["headline"],
+        json!(["at-394 → at-396 is going without: short of key"])
+    );
     let lasts_s = |site: &str| {
         let forecast = overview["forecasts"].as_array().unwrap().iter().find(|it| it["site"] == site);
         forecast.unwrap()["on_reserves_s"].as_f64().unwrap()
