@@ -320,7 +320,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W210](W210.md): a far stock in a shortage said `warming_up`
 - [W250](W250.md): a moved pair's call overtook one that waited for its keepers
 - [W270](W270.md): an idle site with a standby said `catching_up` for any wait that ran out
-- [W380](W380.md) (**open**): a city's dashboard leaves out pairs that start in another city
+- [W380](W380.md): a city's dashboard left out pairs that start in another city
 - [W470](W470.md): a healthy start turned the headline amber for ten minutes
 
 ## Limits of the design
