@@ -55,6 +55,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [gathering](decisions/gathering.md): sharing commits on an overloaded machine.
 - [simulator-threads](decisions/simulator-threads.md): one history on any number of threads.
 - [handshake-storms](decisions/handshake-storms.md): callers who hang up and dial again.
+- [quick-build](decisions/quick-build.md): a release build for half the CPU.
 - [store](decisions/store.md): a journal in front of SQLite.
 - [audit-trail](decisions/audit-trail.md): a trail that outlives a node, and signed exports.
 

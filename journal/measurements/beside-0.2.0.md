@@ -37,7 +37,7 @@ None of those missed a rekey. `idempotent` has two clients, so it measures waits
 
 ## A cheaper build
 
-"Quick" is `55896a3f` with [the patch](../unfinished/quick-build.md). In each round of 72 s, the CPUs waited for the host's for 2.2, 0.7 and 0.8 s without it, and 3.2, 0.4 and 8.2 s with it.
+"Quick" is `55896a3f` with [the second profile](../decisions/quick-build.md). In each round of 72 s, the CPUs waited for the host's for 2.2, 0.7 and 0.8 s without it, and 3.2, 0.4 and 8.2 s with it.
 
 | | `55896a3f` | Quick |
 |---|---|---|
