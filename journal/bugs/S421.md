@@ -1,9 +1,11 @@
-# S421: a recovered pair stops when its recovery node loses its disk
+# S421: a recovered pair stopped when its recovery node lost its disk
 
-**Known issue.** If a recovery node's disk is emptied while the site is cut off, a pair within that site can get `catching_up` there for over 30 s, even with the site back.
+**Found by** the fault search, in 2 of 1,600 seeds that lose a site.
 
-**Found by** the fault search: `keybraid search --seed 21990233286704`.
+**How it showed.** A recovery node's disk was emptied while the site was cut off. A pair within that site got `catching_up` there for good, even with the site back.
 
-**Cause.** Not confirmed. The site seems to stop sending its mask after a recovery, so a node that has lost that never gets it again.
+**Cause.** A site sent its masks only while some application had yet to be recovered.
 
-**Test.** `the_seeds_of_s421_would_serve_a_recovered_pair` in `crates/lab/sim/tests/search.rs`.
+**Fix.** It sends them to each of its applications' recovery nodes, before a recovery and after.
+
+**Test.** `a_recovery_node_that_loses_its_disk_denies_no_key_and_has_each_once_the_site_is_back` in `crates/lab/sim/tests/scripted/recovery.rs`.

@@ -420,11 +420,3 @@ fn the_seeds_of_p420_would_refuse_in_time() {
         keybraid_bugs::open_bug("P420", "left a call unanswered", || assert_eq!(violations, []));
     }
 }
-
-#[test]
-fn the_seeds_of_s421_would_serve_a_recovered_pair() {
-    for seed in [21_990_233_286_704, 21_990_233_287_547] {
-        let violations = Trial::draw(seed).run(None).violations;
-        keybraid_bugs::open_bug("S421", "gets no keys", || assert_eq!(violations, []));
-    }
-}

@@ -152,7 +152,7 @@ pub struct StockStatus {
     pub paths: Vec<(Path, u32)>,
 }
 
-/// The unfinished keys that a node holds of one stock.
+/// The unfinished keys that a node holds of one stock. A recovery node also counts those of a lost node that it has wraps of.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub source: NodeId,
@@ -162,7 +162,7 @@ pub struct Holding {
     pub issued: u64,
     /// The rest, at the destination. It is not always told when one is issued.
     pub unclaimed: u64,
-    /// At the source, those that keys between its own applications are wrapped under.
+    /// At the source or its recovery node, those that keys between its own applications are wrapped under.
     #[serde(default)]
     pub pads: u64,
     /// Of the keys between this node's own applications, those that lack a wrap, although it has a link and a witness.

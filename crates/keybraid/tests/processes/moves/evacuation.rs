@@ -156,10 +156,13 @@ async fn keys_within_a_lost_site_are_collected_beyond_its_recovery_node_after_it
 }
 
 #[tokio::test]
-async fn a_recovery_node_would_not_be_retired_with_the_last_wraps() {
+async fn no_node_leaves_with_the_last_wraps_or_pads_of_a_lost_site() {
     let (net, [recovered, dave], waiting) = lose_a_site().await;
     recovered.status("dave").await.unwrap();
     net.run("admin evacuate n0 --to n2 --stopped").succeeds();
+    // So `n3` has the wraps by now.
+    assert_eq!(dave.collect_key("carol", waiting[0].id).await.unwrap().bytes, waiting[0].bytes);
+    net.run("admin replace n3").fails(2, "shares with \"n0\"");
     net.run("admin retire-node n0").succeeds();
     let mut network = Network::parse(&net.run("admin export").stdout, "export").unwrap();
     network.nodes.iter_mut().flat_map(|node| &mut node.apps).for_each(|app| app.recovery = None);
@@ -170,11 +173,10 @@ async fn a_recovery_node_would_not_be_retired_with_the_last_wraps() {
     let file = net.layout().root().join("without-recovery.toml");
     std::fs::write(&file, network.to_toml()).unwrap();
     net.run(&format!("admin apply {}", file.display())).succeeds();
-    assert_eq!(dave.collect_key("carol", waiting[0].id).await.unwrap().bytes, waiting[0].bytes);
-    // It may refuse.
-    net.run("admin retire-node n3");
-    let collected = dave.with_deadline(Duration::from_secs(5)).collect_key("carol", waiting[1].id).await;
-    keybraid_bugs::open_bug("L420", "the key was lost", || {
-        assert!(collected.is_ok(), "the key was lost: {:?}", collected.as_ref().err())
-    });
+    for words in ["retire-node n3", "replace n3", "retire-node n1", "replace n4"] {
+        net.run(&format!("admin {words}")).fails(2, "keys that \"n0\" issued");
+    }
+    for key in &waiting[1..] {
+        assert_eq!(dave.collect_key("carol", key.id).await.unwrap().bytes, key.bytes);
+    }
 }

@@ -276,3 +276,46 @@ fn a_key_within_a_lost_site_that_was_read_at_one_home_is_finished_at_the_next() 
         net.wait(6 * SECOND);
     }
 }
+
+#[test]
+fn a_recovery_node_counts_a_lost_sites_wraps_and_their_pads_until_they_are_collected() {
+    let (mut net, _) = guarded(true);
+    let keys = net.ask(&pairs()[2]).unwrap();
+    destroy(&mut net);
+    net.wait(5 * SECOND);
+    let held = |net: &mut Net| {
+        let all = net.world().machine(HEIR.into()).unwrap().node().unwrap().holdings();
+        all.iter().fold((0, 0), |(wraps, pads), it| (wraps + it.issued, pads + it.pads))
+    };
+    assert_eq!(held(&mut net), (1, 2));
+    net.collect_within(SECOND, &recovered(&pairs()[2]), &keys);
+    net.within(10 * SECOND, |net| held(net) == (0, 0));
+}
+
+#[test]
+fn a_recovery_node_that_loses_its_disk_denies_no_key_and_has_each_once_the_site_is_back() {
+    for is_destroyed in [false, true] {
+        let (mut net, _) = guarded(true);
+        let pair = pairs()[2].clone().with(|it| it.retry = Some([7; 16]));
+        let (keys, pair) = (net.ask(&pair).unwrap(), recovered(&pair));
+        let lost = if is_destroyed {
+            destroy(&mut net)
+        } else {
+            net.begin(Fault::Partition(Partition::of(vec![A])))
+        };
+        net.wait(5 * SECOND);
+        net.restart(&[HEIR], DiskFate::Empty);
+        net.wait(5 * SECOND);
+        assert!(refusal(&net.collect(&pair, &keys)).is_some());
+        // So the site has heard of its recovery before it reaches that node.
+        let cut = net.begin(Fault::Partition(Partition::of(vec![HEIR])));
+        net.end(lost);
+        net.wait(5 * SECOND);
+        net.restart(&[HEIR], DiskFate::Kept);
+        net.end(cut);
+        net.within(10 * SECOND, |net| {
+            net.ask(&pair).inspect(|again| assert_eq!(again.keys, keys.keys)).is_ok()
+        });
+        net.collect_within(SECOND, &pair, &keys);
+    }
+}

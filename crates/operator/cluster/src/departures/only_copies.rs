@@ -3,6 +3,9 @@
 //! A node's last machine may leave once each stock in which it has unfinished keys is in step with a node that stays. Both ends must name
 //! the same session for that, since neither notices at once that the other has lost its disk.
 //!
+//! A key within a lost site is in parts: its wrap at the recovery node, and its pads at the keepers. Each is the only copy
+//! until that site is back.
+//!
 //! A standby leaves for good once each key between its node's own applications is wrapped.
 
 use std::collections::BTreeSet;
@@ -125,9 +128,7 @@ impl Departure {
             let name = &self.former.map.nodes.get(other.index()).map_or("a new node", |it| &it.name);
             let leaving = all.last_machine_of(other);
             if other == node || is_retired(deployment, other) && leaving.is_none() {
-                let is_nobodys =
-                    deployment.inventory.nodes.get(other.index()).is_some_and(|it| it.left_no_keys);
-                let count = own.issued + if is_nobodys { 0 } else { own.unclaimed };
+                let count = own.issued + if has_left_no_keys(deployment, other) { 0 } else { own.unclaimed };
                 ensure!(
                     count == 0,
                     "it has the only copy of up to {count} keys that {:?} issued. Keep it until they are finished \
@@ -143,6 +144,13 @@ impl Departure {
                      node back first, on its new machine if it was replaced"
                 );
             };
+            if own.source == own.destination {
+                ensure!(
+                    leaving.is_none() && !is_leaving,
+                    "it has the wraps of keys within {name:?}, which is leaving too. Remove one node at a time"
+                );
+                return Ok(());
+            }
             let is_same = |it: &&Holding| (it.source, it.destination, it.grade) == (other, node, own.grade);
             let pads: u64 = theirs.iter().filter(is_same).map(|it| it.pads).sum();
             ensure!(
@@ -170,7 +178,42 @@ impl Departure {
             |it: &Holding| neighbours.contains(&it.source) && !is_retired(deployment, it.source);
         let at_stake =
             stocks.iter().filter(|it| it.issued > 0 || it.unclaimed > 0 && (has_slaves || may_be_pads(it)));
-        try_join_all(at_stake.map(check)).await.map(drop)
+        try_join_all(at_stake.map(check)).await?;
+        let sources = BTreeSet::from_iter(stocks.iter().filter(|it| it.unclaimed > 0).map(|it| it.source));
+        let lost = sources
+            .into_iter()
+            .filter(|it| is_retired(deployment, *it) && !has_left_no_keys(deployment, *it));
+        try_join_all(lost.map(|lost| self.check_pads_of(lost, deployment, all, staying))).await.map(drop)
+    }
+
+    /// Only a retired node's recovery nodes know which keys are pads, and its applications have lived at each of those.
+    async fn check_pads_of(
+        &self,
+        lost: NodeId,
+        deployment: &Deployment,
+        all: &Departures,
+        staying: &Operator,
+    ) -> Result<()> {
+        let check = async |home: NodeId| {
+            let (name, lost_name) = (deployment.name(home), deployment.name(lost));
+            // One that leaves with any wrap is refused itself.
+            if is_retired(deployment, home)
+                || all.all.iter().any(|it| it.machine.node == home && it.survivor.is_none())
+            {
+                return Ok(());
+            }
+            let (theirs, _) = staying.holdings_of(home).await.with_context(|| {
+                format!("only {name:?} can say whether keys within {lost_name:?} need its pads. Bring that node back first")
+            })?;
+            let is_here = |it: &&Holding| (it.source, it.destination) == (lost, self.machine.node);
+            let pads: u64 = theirs.iter().filter(is_here).map(|it| it.pads).sum();
+            ensure!(
+                pads == 0,
+                "it has the only copy of the pads of {pads} keys that {lost_name:?} issued. Keep it until they are finished or expire"
+            );
+            Ok(())
+        };
+        try_join_all(deployment.homes_of_those_from(lost).into_iter().map(check)).await.map(drop)
     }
 }
 
@@ -192,6 +235,10 @@ pub(super) fn ever_linked_to(map: &NetworkMap, node: NodeId) -> impl Iterator<It
 
 fn is_retired(deployment: &Deployment, node: NodeId) -> bool {
     deployment.map.nodes.get(node.index()).is_none_or(|it| it.retired)
+}
+
+fn has_left_no_keys(deployment: &Deployment, node: NodeId) -> bool {
+    deployment.inventory.nodes.get(node.index()).is_some_and(|it| it.left_no_keys)
 }
 
 /// The other end's record of the same stock, if the two are in step.

@@ -1,6 +1,6 @@
 //! Moving an application, and recording when its old node has stopped issuing keys to it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
@@ -97,6 +97,13 @@ impl Deployment {
             !app.revoked
                 && (app.node == node || app.moved_from.iter().any(|stay| stay.node == node && !stay.revoked))
         })
+    }
+
+    /// Every home, past or present, of the applications that have left this node.
+    pub(crate) fn homes_of_those_from(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let left = self.applications.iter().filter(|app| self.has_lived_at(&app.name, node));
+        let homes = left.flat_map(|app| app.moved_from.iter().map(|stay| &stay.node).chain([&app.node]));
+        homes.filter_map(|home| self.node_ids.get(home).copied()).collect()
     }
 
     /// Those whose node a race has retired. They get no key until they are moved.

@@ -7,7 +7,7 @@ use super::{Machine, State};
 use crate::wire::{MachineMessage, RecoveryMessage};
 use crate::{Config, Input, Micros, SECOND};
 
-/// So a recovery node that has lost its disk soon has the mask again.
+/// So a recovery node that has lost its disk soon has the mask again, before a recovery or after.
 const SEND_MASKS_EVERY: Micros = SECOND;
 
 impl Machine {
@@ -35,7 +35,7 @@ impl Machine {
         {
             recoveries.bequests.poll(port, node);
             let config = &port.config;
-            if config.moves.refuges.guard(config.id).is_some()
+            if config.moves.refuges.nodes_for(config.id).next().is_some()
                 && port.is_due(&mut recoveries.next_masks, SEND_MASKS_EVERY)
             {
                 let Config { id, moves, own_mask, .. } = port.config.clone();

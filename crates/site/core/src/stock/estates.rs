@@ -8,7 +8,7 @@ use crate::env::Env;
 use crate::hybrid::Mixer;
 use crate::journal::{self, Record};
 use crate::wire::{Deed, KeyClaim, Place};
-use crate::{KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, Secret, StockId};
+use crate::{Holding, KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, Secret, StockId};
 
 const ENDED_PER_STEP: usize = 4096;
 
@@ -88,6 +88,29 @@ impl Estates {
         let (mask, mut text) = (self.mask(untagged.origin()?.0, wrap.mask?)?, Secret::copy_of(&wrap.text));
         mask.key_streams().mix(untagged, text.expose_mut());
         Some(text)
+    }
+
+    /// The keys that are wrapped for this node, and their pads.
+    pub fn holdings(&self, env: &Env) -> impl Iterator<Item = Holding> {
+        let mut counts = BTreeMap::<StockId, (u64, u64)>::new();
+        for (stock, deed) in
+            self.deeds.values().filter(|(_, it)| it.heir().is_some_and(|it| it.node == env.me()))
+        {
+            counts.entry(*stock).or_default().0 += 1;
+            for (stock, _) in deed.facts.wrap.iter().flat_map(|wrap| &wrap.pads) {
+                counts.entry(*stock).or_default().1 += 1;
+            }
+        }
+        counts.into_iter().map(|(StockId { source, destination, grade }, (issued, pads))| Holding {
+            source,
+            destination,
+            grade,
+            issued,
+            pads,
+            unclaimed: 0,
+            unwrapped: 0,
+            in_step: None,
+        })
     }
 
     pub fn of_call(&self, call: (RetryToken, Revoked)) -> impl Iterator<Item = &(StockId, Deed)> {

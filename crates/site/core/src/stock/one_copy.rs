@@ -30,7 +30,7 @@ impl Stocks {
             in_step.iter_mut().for_each(|runs| runs.sort());
             Holding { in_step, ..counts }
         };
-        self.common.ledger.holdings(env).map(holding).collect()
+        self.common.ledger.holdings(env).map(holding).chain(self.common.estates.holdings(env)).collect()
     }
 
     fn owes(&self, End { shared, ledger_sync, .. }: &End) -> bool {
