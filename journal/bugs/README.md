@@ -150,7 +150,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L250](L250.md): a restored standby passed for an heir, and erased issued keys
 - [L260](L260.md): a key with one pad and no mask lost its token with the disk
 - [L350](L350.md): retiring a recovered site lost the keys between its applications
-- [L420](L420.md) (**open**): a recovery node is retired with the last wraps
+- [L420](L420.md): a recovery node was retired with the last wraps
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -435,7 +435,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S351](S351.md): a retry waited for pads that no keeper would send
 - [S370](S370.md): an export that was killed and resumed left a file that could not be read
 - [S420](S420.md) (**open**): a pair gets no keys on poor lines
-- [S421](S421.md) (**open**): a recovered pair stops when its recovery node loses its disk
+- [S421](S421.md): a recovered pair stopped when its recovery node lost its disk
 
 ## Not served in 200 ms, or not refused at once
 
