@@ -65,8 +65,11 @@ declare -A agents
 start_agent() {
     # The agent runs beside the nodes here, so its firewall has to be sent to its site.
     mkdir -p "$1-bin"
-    printf '#!/bin/sh\nexec ip netns exec %s %s "$@"\n' "$1" "$(command -v nft)" >"$1-bin/nft"
-    chmod +x "$1-bin/nft"
+    local program
+    for program in nft ip; do
+        printf '#!/bin/sh\nexec %s netns exec %s %s "$@"\n' "$(command -v ip)" "$1" "$(command -v $program)" >"$1-bin/$program"
+        chmod +x "$1-bin/$program"
+    done
     PATH=$PWD/$1-bin:$PATH keybraid tunnel --config "$1.toml" 2>>"$1-agent.log" &
     agents[$1]=$!
 }

@@ -1,11 +1,14 @@
-# K382: a lease covers a WireGuard device that has lost its key
+# K382: a lease covered a WireGuard device that had lost its key
 
-**Known issue.** If WireGuard restarts at both ends with no pre-shared key, or the same one, while both agents are stopped, traffic passes without the network's key for up to `max_age_s`. Give the two ends' own files different keys.
+**Found by** a model [testing the tunnels' guard](../reviews/cities.md). With both agents stopped, WireGuard that restarted at both ends with no pre-shared key passed traffic for up to `max_age_s`.
 
-**Found by** a model [testing the tunnels' guard](../reviews/cities.md).
+**Cause.** The kernel's lease named an interface, and cannot see its keys.
 
-**Cause.** The kernel's lease names an interface, and cannot see its keys. A running agent looks at those every 2 s.
+**Fix.** The kernel passes only what an agent has vouched for.
 
-**Fix to try.** Lease the interface's index, which changes when it is made anew. That leaves a peer that is replaced on the same interface, as in the test.
+- The agent puts an interface that it has keyed in group 27490, and the lease covers no other. One that is made anew is in group 0. Its index would do too, but that would have to outlive the table and the agent.
+- Another key can enter only by a handshake, so those pass only within 10 s of the agent's last renewal. [K490](K490.md) is what that leaves.
+
+**Cost.** The agent runs `ip`, and takes over the interface's group. If either agent stays down, its tunnels stop with their sessions, within 180 s, where they lasted until `max_age_s`.
 
 **Test.** `bugs/cases/k382_wireguard_unkeyed.py`.

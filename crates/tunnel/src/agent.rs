@@ -132,7 +132,7 @@ impl Agent {
                 let device = Ipsec { charon: charon.clone(), handshakes, name, settings, max_age };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             } else if let Some(settings) = &tunnel.wireguard {
-                let new = || Arc::new(Interface::new(&settings.interface));
+                let new = || Arc::new(Interface::new(&settings.interface, shared.firewall.clone()));
                 let interface = interfaces.entry(&settings.interface).or_insert_with(new).clone();
                 let device = WireGuard { interface, peer: settings.peer.clone(), is_master };
                 tasks.spawn(keeper.run(end, device, inbox, line));

@@ -3,6 +3,10 @@
 //! It drops a tunnel's traffic that is about to leave in clear. And a device passes traffic only under a **lease**: a
 //! set's elements, which time out as its oldest key passes its greatest age. An agent that is running has replaced
 //! that key or stopped its tunnel by then, and has renewed the lease for the rest.
+//!
+//! The kernel cannot see WireGuard's keys, so it goes by the agent's word. A lease covers only an interface that the
+//! agent has put in its group, which one that is made anew is not in. And since another key can enter only by a
+//! handshake, those pass only while an agent is there to watch the keys.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -25,6 +29,10 @@ const STOPPING_LEAD: Millis = 3 * SECOND;
 const LONGEST_STOP: Millis = 10 * SECOND;
 /// A kernel with a quick tick takes no timeout of months.
 const LONGEST_LEASE: Millis = 20 * 86_400 * SECOND;
+/// Handshakes pass for this long after each renewal.
+const WATCHED_FOR: Millis = 10 * SECOND;
+/// The group of the WireGuard interfaces that an agent has keyed.
+pub(super) const KEYED_GROUP: &str = "27490";
 
 /// Address translation can move a packet into a tunnel's subnets or out of them, so it is judged on both sides.
 const HOOKS: &str = "
@@ -44,6 +52,9 @@ const SPARED_INWARD: &str = r#"
     fib daddr type local udp dport { 500, 4500 } return
     icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert } return
 "#;
+/// WireGuard's initiations and responses.
+const UNWATCHED_HANDSHAKES: &str = "udp dport @wireguard_ports @th,64,32 { 0x01000000, 0x02000000 } \
+    meta nfproto != @watched fib daddr type local counter drop";
 
 #[derive(Default)]
 struct Lease {
@@ -51,6 +62,8 @@ struct Lease {
     expiries: HashMap<String, Millis>,
     /// What the kernel was last given.
     until: Millis,
+    /// Where a WireGuard device was last seen to listen.
+    port: Option<u16>,
 }
 
 impl Lease {
@@ -130,6 +143,17 @@ impl Firewall {
         self.renew(&mut leases).await
     }
 
+    /// It counts from the next renewal.
+    pub async fn note_port(&self, interface: &str, port: u16) {
+        if let Some(lease) = self.leases.lock().await.get_mut(&Gate::WireGuard(interface.into())) {
+            lease.port = Some(port);
+        }
+    }
+
+    pub fn guards(&self, interface: &str) -> bool {
+        self.gates.values().any(|gate| matches!(gate, Gate::WireGuard(name) if name == interface))
+    }
+
     pub async fn keep_up(self: Arc<Self>) {
         loop {
             sleep(Duration::from_millis(RENEW_EVERY)).await;
@@ -156,14 +180,20 @@ impl Firewall {
     /// The leases follow `script` in one transaction, so that no packet finds anything missing.
     async fn write(&self, leases: &mut Leases, mut script: String) -> Result<()> {
         let now = clock::now();
-        for (nth, lease) in leases.values().enumerate() {
-            let (set, left) =
-                (format!("inet {} lease_{nth}", self.table), lease.due(now).saturating_sub(now));
+        let left = leases.values().map(|lease| lease.due(now).saturating_sub(now));
+        let timed = left.enumerate().map(|(nth, left)| (format!("lease_{nth}"), left));
+        for (name, left) in timed.chain([("watched".into(), WATCHED_FOR)]) {
+            let set = format!("inet {} {name}", self.table);
             script += &format!("flush set {set}\n");
             if left > 0 {
                 let timeout = format!("timeout {}s{}ms", left / SECOND, left % SECOND);
                 script += &format!("add element {set} {{ ipv4 {timeout}, ipv6 {timeout} }}\n");
             }
+        }
+        let ports = format!("inet {} wireguard_ports", self.table);
+        script += &format!("flush set {ports}\n");
+        for port in leases.values().filter_map(|lease| lease.port) {
+            script += &format!("add element {ports} {{ {port} }}\n");
         }
         run("nft", &["-f", "-"], &script).await.context("cannot write the tunnels' firewall")?;
         leases.values_mut().for_each(|lease| lease.until = lease.due(now));
@@ -189,8 +219,10 @@ fn contents(leases: &Leases, tunnels: &[(String, Rules)]) -> String {
                 ipsec += "jump ipsec_outward\n";
             }
             Gate::WireGuard(name) => {
-                leaving += &format!("oifname {name:?} {has_lapsed} counter drop\n");
-                arriving += &format!("iifname {name:?} {has_lapsed} counter drop\n");
+                for (rules, side) in [(&mut leaving, "oif"), (&mut arriving, "iif")] {
+                    *rules += &format!("{side}name {name:?} {has_lapsed} counter drop\n");
+                    *rules += &format!("{side}name {name:?} {side}group != {KEYED_GROUP} counter drop\n");
+                }
                 interfaces += &format!(", {name:?}");
                 wireguard += &outward;
             }
@@ -198,7 +230,10 @@ fn contents(leases: &Leases, tunnels: &[(String, Rules)]) -> String {
     }
     format!(
         r#"{HOOKS}{parts}
+        set watched {{ type nf_proto; flags timeout; }}
+        set wireguard_ports {{ type inet_service; }}
         chain inward {{
+            {UNWATCHED_HANDSHAKES}
             {arriving}
         }}
         chain outward {{
@@ -221,7 +256,7 @@ mod tests {
     #[test]
     fn a_lease_ends_with_the_oldest_key_unless_a_running_agent_is_stopping_that() {
         let expiries = [("office".into(), 100 * SECOND), ("plant".into(), 900 * SECOND)].into();
-        let lease = Lease { expiries, until: 0 };
+        let lease = Lease { expiries, ..Lease::default() };
         assert_eq!([0, 97, 100, 500].map(|now| lease.due(now * SECOND) / SECOND), [100, 100, 103, 110]);
         assert_eq!(Lease::default().due(SECOND), 0);
     }

@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use zeroize::Zeroizing;
 
+use super::firewall::{Firewall, KEYED_GROUP};
 use super::rules::{Gate, Rules};
 use super::{Absent, Device, MAX_CALLS, SharedLook, run};
 use crate::clock;
@@ -71,8 +72,9 @@ pub struct Peer {
     keepalive: String,
 }
 
-/// Reads what `wg show INTERFACE dump` prints. No error quotes it, since it holds keys.
-pub fn parse_dump(text: &str) -> Result<HashMap<String, Peer>> {
+/// Reads the port and the peers that `wg show INTERFACE dump` prints. No error quotes it, since it holds keys.
+pub fn parse_dump(text: &str) -> Result<(u16, HashMap<String, Peer>)> {
+    let port = text.split('\t').nth(2).and_then(|port| port.parse().ok());
     let peer = |line: &str| {
         let fields: Vec<&str> = line.split('\t').collect();
         let [public, key, endpoint, allowed_ips, handshake, _, _, keepalive] = fields[..] else {
@@ -87,18 +89,33 @@ pub fn parse_dump(text: &str) -> Result<HashMap<String, Peer>> {
         };
         Ok((public.into(), peer))
     };
-    text.lines().skip(1).map(peer).collect()
+    Ok((port.context("`wg show` printed no port")?, text.lines().skip(1).map(peer).collect::<Result<_>>()?))
 }
 
 pub(crate) struct Interface {
     name: String,
     peers: SharedLook<HashMap<String, Peer>>,
     calls: Semaphore,
+    firewall: Arc<Firewall>,
 }
 
 impl Interface {
-    pub fn new(name: &str) -> Self {
-        Self { name: name.into(), peers: SharedLook::new(), calls: Semaphore::new(MAX_CALLS) }
+    pub fn new(name: &str, firewall: Arc<Firewall>) -> Self {
+        Self { name: name.into(), peers: SharedLook::new(), calls: Semaphore::new(MAX_CALLS), firewall }
+    }
+
+    async fn list_peers(&self) -> Result<HashMap<String, Peer>> {
+        let (port, peers) = parse_dump(&self.wg("show", &["dump"], "").await?)?;
+        self.firewall.note_port(&self.name, port).await;
+        Ok(peers)
+    }
+
+    /// The mark goes with the interface, as its keys do.
+    async fn mark_as_keyed(&self) -> Result<()> {
+        if self.firewall.guards(&self.name) {
+            run("ip", &["link", "set", "dev", &self.name, "group", KEYED_GROUP], "").await?;
+        }
+        Ok(())
     }
 
     async fn wg(&self, verb: &str, words: &[&str], input: &str) -> Result<Zeroizing<String>> {
@@ -115,7 +132,7 @@ pub(crate) struct WireGuard {
 impl WireGuard {
     async fn look<T>(&self, read: impl FnOnce(&Peer) -> T) -> Result<T> {
         let Interface { name, peers, .. } = &*self.interface;
-        let peers = peers.get(async { parse_dump(&self.interface.wg("show", &["dump"], "").await?) }).await?;
+        let peers = peers.get(self.interface.list_peers()).await?;
         peers
             .get(&self.peer)
             .map(read)
@@ -143,7 +160,8 @@ impl WireGuard {
     async fn change(&self, first: &[&str], key: &Key, rest: &[&str]) -> Result<()> {
         let words = [first, &["peer", &self.peer, "preshared-key", "/dev/stdin"], rest].concat();
         let _turn = self.interface.calls.acquire().await?;
-        self.interface.wg("set", &words, &encoded(key)).await.map(drop)
+        self.interface.wg("set", &words, &encoded(key)).await?;
+        self.interface.mark_as_keyed().await
     }
 }
 
@@ -178,7 +196,7 @@ impl Device for WireGuard {
             return self.reset(&unknown).await;
         };
         match self.look(|peer| peer.key.clone()).await? {
-            key if key == encoded(keep) => Ok(()),
+            key if key == encoded(keep) => self.interface.mark_as_keyed().await,
             key if Some(&key) == withdrawn.map(encoded).as_ref() => self.set(keep).await,
             _ => self.reset(keep).await,
         }
