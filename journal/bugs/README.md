@@ -41,8 +41,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K250](K250.md): a replaced machine's disk gave a retry the key that its heir had issued
 - [K380](K380.md): a tunnel's table stayed empty after it was flushed
 - [K381](K381.md): the guard failed at boot whenever the agent could not start
-- [K382](K382.md) (**open**): a lease covers a WireGuard device that has lost its key
+- [K382](K382.md): a lease covered a WireGuard device that had lost its key
 - [K420](K420.md) (**open**): a collected key stays at its master's node
+- [K490](K490.md) (**open**): WireGuard peers that are replaced as their agents stop pass traffic
 
 ## Saved data is lost
 
