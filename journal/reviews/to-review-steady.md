@@ -1,4 +1,4 @@
-# Changed checks to review: CI and the browser tests
+# Changed checks to review: CI, and the browser and process tests
 
 | Check | Before | Now | Why |
 |---|---|---|---|
@@ -15,3 +15,5 @@
 | The headline stays red | 20 looks, however long they took | Until 25 s after the refusal | A pair is listed for 30 s |
 | A shortage is one cause | Counted at once | Waits for one | Alarms come at different times |
 | Each machine's role | Assumed that the first machine is active | Hands over to it if not | A stall can swap them |
+| `a_node_that_was_down_has_the_deltas…` | The first final answer is 401 | The same, but one connection may be closed first | A revocation closes open connections, as documented |
+| `served_after_a_crash`, `a_lost_disk_does_not_forget_a_keeper…` | Failed on `overloaded` | Ask again after it. The keys, and three `catching_up`, are still required. | Any stall of the host gives that refusal |

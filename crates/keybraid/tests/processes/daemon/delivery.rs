@@ -153,7 +153,12 @@ async fn a_lost_disk_does_not_forget_a_keeper_whose_link_was_retired() {
     once_recovered(async || alice.enc_keys("bob").await).await.unwrap();
     let call = Request::dec_keys("alice", &[keys[0].id]);
     for _ in 0..3 {
-        assert_eq!(send(&anna, &call).await.success().unwrap_err().reason, Some(Refusal::CatchingUp));
+        // A stall of this machine is a reason of its own.
+        let reason = eventually(async || match send(&anna, &call).await.success().unwrap_err().reason {
+            stall @ Some(Refusal::Overloaded) => Err(stall),
+            reason => Ok(reason),
+        });
+        assert_eq!(reason.await, Some(Refusal::CatchingUp));
     }
     net.restart("relay");
     assert_eq!(served_after_a_crash(&anna, &call).await.keys, keys);

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use keybraid_cluster::IdentityFiles;
 use keybraid_config::admin_api::{CONFIGURATION_PATH, Update};
 use keybraid_config::{Application, NetworkMap, NodeSettings, directory_text, parse_directory};
-use keybraid_core::Refusal::{CatchingUp, PeerUnreachable};
+use keybraid_core::Refusal::{CatchingUp, Overloaded, PeerUnreachable};
 use keybraid_etsi::{ApiError, ClientError, KeyContainer, Reply, Request};
 use keybraid_tls::{Authority, Credentials, Trust};
 
@@ -97,7 +97,7 @@ async fn served_after_a_crash(app: &App, request: &Request) -> KeyContainer {
     let deadline = Instant::now() + Duration::from_secs(30);
     loop {
         match send(app, request).await.keys() {
-            Err(ClientError::Api(ApiError { reason: Some(CatchingUp | PeerUnreachable), .. }))
+            Err(ClientError::Api(ApiError { reason: Some(CatchingUp | PeerUnreachable | Overloaded), .. }))
                 if Instant::now() < deadline =>
             {
                 tokio::time::sleep(Duration::from_millis(50)).await
