@@ -97,11 +97,10 @@ async fn served_after_a_crash(app: &App, request: &Request) -> KeyContainer {
     let deadline = Instant::now() + Duration::from_secs(30);
     loop {
         match send(app, request).await.keys() {
-            Err(ClientError::Api(ApiError { reason: Some(CatchingUp | PeerUnreachable | Overloaded), .. }))
-                if Instant::now() < deadline =>
-            {
-                tokio::time::sleep(Duration::from_millis(50)).await
-            }
+            Err(ClientError::Api(ApiError {
+                reason: Some(CatchingUp | PeerUnreachable | Overloaded),
+                ..
+            })) if Instant::now() < deadline => tokio::time::sleep(Duration::from_millis(50)).await,
             outcome => return outcome.unwrap(),
         }
     }
