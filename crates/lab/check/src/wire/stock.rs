@@ -31,6 +31,8 @@ struct Wrapped {
     texts: BTreeMap<Vec<Place>, Vec<u8>>,
     pads: Vec<Place>,
     without_pads: Vec<u8>,
+    /// What single other nodes were given: the text, and each pad.
+    parts: Vec<Box<[u8]>>,
     is_masked: bool,
     has_two_paths: bool,
     is_shielded: bool,
@@ -241,6 +243,7 @@ impl Stocks {
         known.texts.insert(wrap.pads.clone(), wrap.text.clone());
         (known.pads, known.is_masked) = (wrap.pads.clone(), wrap.mask.is_some());
         known.without_pads = wrap.text.get(TAG_KEY_BYTES..).unwrap_or_default().to_vec();
+        known.parts = vec![known.without_pads[..].into()];
         let has_two_keepers = matches!(wrap.pads[..], [(a, _), (b, _)] if a.destination != b.destination);
         (known.has_two_paths, known.is_shielded) = (has_two_keepers, has_two_keepers);
         for (stock, pad) in &wrap.pads {
@@ -257,6 +260,7 @@ impl Stocks {
             known.is_shielded &= stock.grade.shielded;
             known.without_pads.iter_mut().zip(&bound.bytes).for_each(|(sum, byte)| *sum ^= byte);
             self.pad.in_keys_bytes += bound.pad_bytes;
+            known.parts.push(bound.bytes);
         }
         Ok(())
     }
@@ -288,6 +292,10 @@ impl Stocks {
         }
         if key.shielded && !wrapped.is_shielded {
             report(Kind::ShieldBroken, "which was to be shielded and is not");
+        }
+        let mut parts = wrapped.parts.iter().filter_map(|part| part.get(..key.key_bytes as usize));
+        if key.key_bytes >= 8 && parts.any(|part| Digest::of(part) == key.digest) {
+            report(Kind::KeyMismatch, "which its recorder or a keeper was given whole");
         }
         let bytes = wrapped.without_pads.get(..key.key_bytes as usize).unwrap_or_default();
         let is_right = match wrapped.is_masked {
@@ -353,5 +361,48 @@ impl StockPad {
             self.tag_bytes += tags;
             self.payload_bytes += payload;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: u8 = 5;
+
+    /// Judges a key that is wrapped under one pad, and then another under the same. Each byte stands for a run of it.
+    fn judge(keys: u128, text: u8, pad: u8, is_masked: bool) -> Vec<Kind> {
+        let (mut stocks, mut log, len) = (Stocks::default(), Log::new(Vec::new()), 32 + Wrap::CHECK_BYTES);
+        let id = |serial: u128| KeyId(uuid::Uuid::from_u128(serial << 96));
+        let to = |node| StockId { source: NodeId(0), destination: NodeId(node), grade: Default::default() };
+        stocks.bound.insert(id(0), CutKey::new(to(1), &vec![pad; len], Vec::new()));
+        let wrap = Wrap {
+            pads: vec![(to(1), id(0))],
+            former_pads: Vec::new(),
+            mask: is_masked.then(Default::default),
+            text: vec![text; TAG_KEY_BYTES + len],
+            heir: None,
+        };
+        let facts = Facts { wrap: Some(wrap.into()), ..Facts::default() };
+        for id in (1..=keys).map(id) {
+            if let Err((kind, _)) = stocks.note_deed((to(0), id), NodeId(2), &facts) {
+                return vec![kind];
+            }
+            let (digest, ends, [single_path, shielded, retry]) =
+                (Digest::of(&[KEY; 32]), (NodeId(0), NodeId(0)), [true, false, false]);
+            let key = Issued { at_s: 0.0, pair: 0, id, digest, key_bytes: 32, ends, single_path, shielded, retry };
+            stocks.check_wrap(&key, true, &mut log);
+        }
+        log.counts.into_keys().collect()
+    }
+
+    #[test]
+    fn a_wrap_that_is_wrong_or_shows_its_key_or_reuses_a_pad_is_caught() {
+        assert_eq!(judge(1, KEY ^ 3, 3, false), []);
+        assert_eq!(judge(1, 9, 3, true), []);
+        for (text, pad, is_masked) in [(9, 3, false), (KEY ^ 3, 3, true), (KEY, 3, true), (9, KEY, true)] {
+            assert_eq!(judge(1, text, pad, is_masked), [Kind::KeyMismatch], "{text} under {pad}");
+        }
+        assert_eq!(judge(2, 9, 3, true), [Kind::KeyBytesReused]);
     }
 }

@@ -164,7 +164,8 @@ fn storm_in_a_minority(seed: u64) -> usize {
             _ => {}
         }
         let reply = net.finish_asking(&pair, asking);
-        refused += usize::from(reply.as_ref().and_then(refusal) == Some(Refusal::CatchingUp));
+        let lacks_lease = net.world().node(A).is_some_and(|it| it.node().is_some() && !it.status().ready);
+        refused += usize::from(lacks_lease && reply.as_ref().and_then(refusal) == Some(Refusal::CatchingUp));
         net.wait(rng.random_range(0..SECOND));
     }
     refused

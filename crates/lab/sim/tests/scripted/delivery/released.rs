@@ -51,6 +51,6 @@ fn a_stored_reply_answers_its_retry_and_is_then_erased() {
     let served = collect(Some([1; 16]), [0, 0]).unwrap();
     assert!(served.keys[0].1.expose() == key && served.possible_repeat);
     net.end(source);
-    net.wait(700 * SECOND);
+    net.wait(30 * SECOND);
     assert!(!net.disk_holds(B, key) && !net.disk_holds(A, key));
 }
