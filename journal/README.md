@@ -103,6 +103,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [cities](reviews/cities.md): a model's trials of areas, and of the tunnels' guard.
 - [gathering-and-the-promises](reviews/gathering-and-the-promises.md): a model's floods of an overloaded node, and its check of each promise under faults.
 - [older-scripts](reviews/older-scripts.md): the scripts of earlier bugs, run again under views.
+- [changed-checks-0.3.0](reviews/changed-checks-0.3.0.md): every check that changed since 0.2.0, and which are looser.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
 
 ## Measurements
