@@ -390,7 +390,8 @@ mod tests {
             }
             let (digest, ends, [single_path, shielded, retry]) =
                 (Digest::of(&[KEY; 32]), (NodeId(0), NodeId(0)), [true, false, false]);
-            let key = Issued { at_s: 0.0, pair: 0, id, digest, key_bytes: 32, ends, single_path, shielded, retry };
+            let key =
+                Issued { at_s: 0.0, pair: 0, id, digest, key_bytes: 32, ends, single_path, shielded, retry };
             stocks.check_wrap(&key, true, &mut log);
         }
         log.counts.into_keys().collect()
