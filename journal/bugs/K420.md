@@ -1,9 +1,11 @@
-# K420: a collected key stays at its master's node
+# K420: a collected key stayed at its master's node
 
-**Known issue.** In about one seed in 15,000, a master's node keeps a collected key long past its lifetime, after the slave's node and another come back from old disks together.
+**Found by** the fault search, in about one seed in 15,000.
 
-**Found by** the fault search: `keybraid search --seed 51007586`.
+**How it showed.** The slave's node lost its record of a delivery. The master's node then kept the key for good, and sent it again each time that the other had dropped it.
 
-**Cause.** Not traced. The two nodes go on naming the key to each other, nine seconds apart.
+**Cause.** A sweep stops counting a key once it is due. One with a token then waits for the witnesses, and word of a possible rival calls its end off. Nothing brought another sweep, unless its stock had other keys.
 
-**Test.** `the_seed_of_k420_would_erase_every_collected_key` in `crates/lab/sim/tests/search.rs`.
+**Fix.** Calling an end off makes the stock due for a sweep.
+
+**Test.** `a_key_whose_end_is_called_off_still_expires` in `crates/lab/sim/tests/scripted/keepers/given_up.rs`.

@@ -1,9 +1,11 @@
-# P420: a restarted node's first refusals are late
+# P420: a restarted node's first refusals were late
 
-**Known issue.** A call that waits for a restarted node's admission can be refused just after 200 ms.
+**Found by** the fault search with poor lines.
 
-**Found by** the fault search: `keybraid search --seed 8796127022974`.
+**How it showed.** A call that waited for a restarted node's admission was refused after 208 ms.
 
-**Cause.** A run takes in its recorder's facts and its waiting calls in the one turn in which it is admitted, which lasts up to 28 ms.
+**Cause.** One seed was [S300](S300.md). In the other, a backlog of 13,000 keys ended in short steps, but nothing waited for their writes. One lazy commit then had them all.
 
-**Test.** `the_seeds_of_p420_would_refuse_in_time` in `crates/lab/sim/tests/search.rs`.
+**Fix.** The ledger commits once 1,024 keys have changed since its last tick, whatever changed them.
+
+**Test.** `a_backlog_that_ends_at_a_restart_holds_up_no_call` in `crates/lab/sim/tests/scripted/waits.rs`.

@@ -1,9 +1,12 @@
-# S300: a call just after a restore goes unanswered
+# S300: a call just after a restore went unanswered
 
-**Known issue.** In about one seed in 2,000, a node that has just restarted from an old disk leaves a call unanswered for over 200 ms.
+**Found by** the fault search, in about one seed in 2,000 with areas.
 
-**Found by** the fault search: `keybraid search --seed 9895604651832`, and 9895604751101. Both fail in the same way with the map undivided.
+**How it showed.** A node that had just restarted from an old disk refused a call after 203 ms.
 
-**Cause.** Not traced. In each, another node restarted within 200 ms of this one.
+**Cause.** It took in all of its recorder's facts in the turn that admitted it. With 22,000 deeds that turn lasted about 40 ms.
 
-**Test.** `the_seeds_of_s300_would_answer_every_call` in `crates/lab/sim/tests/search.rs`.
+**Fix.** A run that awaits admission takes them in steps of 512, [each committed as it goes](P420.md), and then proposes its view. That puts off its admission by 2 ms for each thousand.
+A machine that takes over from its partner starts its node only once it has won, so it still takes any facts that its disk lacks in that turn.
+
+**Test.** `a_backlog_that_comes_back_from_the_recorder_holds_up_no_call` in `crates/lab/sim/tests/scripted/waits.rs`.

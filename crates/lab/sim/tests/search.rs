@@ -390,33 +390,3 @@ mod planted {
         is_caught(Bug::UnmarkedSinglePath, &[UnmarkedSinglePath]);
     }
 }
-
-#[test]
-fn the_seeds_of_s300_would_answer_every_call() {
-    for seed in [AREA_SEEDS + 1848, AREA_SEEDS + 101_117] {
-        let violations = Trial::draw(seed).run(None).violations;
-        keybraid_bugs::timing_bug("S300", "left a call unanswered", || assert_eq!(violations, []));
-    }
-}
-
-#[test]
-fn the_seed_of_k420_would_erase_every_collected_key() {
-    let violations = Trial::draw(51_007_586).run(None).violations;
-    keybraid_bugs::open_bug("K420", "which was collected", || assert_eq!(violations, []));
-}
-
-#[test]
-fn the_seeds_of_s420_would_serve_every_pair_in_the_end() {
-    for seed in [8_796_113_026_338, 8_796_127_022_596, 8_796_127_023_279, 8_796_127_024_024] {
-        let violations = Trial::draw(seed).run(None).violations;
-        keybraid_bugs::open_bug("S420", "gets no keys", || assert_eq!(violations, []));
-    }
-}
-
-#[test]
-fn the_seeds_of_p420_would_refuse_in_time() {
-    for seed in [8_796_113_028_968, 8_796_127_022_974] {
-        let violations = Trial::draw(seed).run(None).violations;
-        keybraid_bugs::open_bug("P420", "left a call unanswered", || assert_eq!(violations, []));
-    }
-}

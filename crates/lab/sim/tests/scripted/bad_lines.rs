@@ -308,3 +308,43 @@ fn one_of_two_copies_stops_although_their_witnesses_are_far_off() {
     let roles = [net.world().machine(A.into()).unwrap().role(), net.world().second_copy(A).unwrap().role()];
     assert!(roles.contains(&Role::Active) && roles.contains(&Role::Replaced), "{roles:?}");
 }
+
+#[test]
+fn a_busy_site_is_served_though_its_recorder_is_far() {
+    let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 400.0))));
+    lay(&mut net, Place::Sites(vec![A]), 150.0, None, 0.0);
+    net.wait(10 * SECOND);
+    let pair = Pair::a_to_b().with(|it| it.key_bytes = 4);
+    let calls = Vec::from_iter((0..7000).map(|_| {
+        net.wait(MILLISECOND);
+        net.begin_asking(&pair)
+    }));
+    net.wait(DEADLINE);
+    let refused = calls[6000..].iter().filter(|call| !matches!(net.answers[call], Some(Ok(_))));
+    assert_eq!(refused.count(), 0);
+}
+
+#[test]
+fn large_batches_would_leave_a_lossy_line_to_the_recorder_to_other_pairs() {
+    let served_beside = |count: u32| {
+        let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 400.0))));
+        net.world().reconfigure(A, |config| config.limits.quota_keys = 100_000);
+        lay(&mut net, Place::Sites(vec![A]), 100.0, None, 0.01);
+        net.wait(10 * SECOND);
+        let calls = Vec::from_iter((0..300_u128).map(|call| {
+            net.wait(50 * MILLISECOND);
+            let retry = Some(call.to_be_bytes());
+            net.begin_asking(
+                &Pair::new(1, A, R4).with(|it| (it.count, it.key_bytes, it.retry) = (count, 4, retry)),
+            );
+            net.begin_asking(&Pair::a_to_b())
+        }));
+        net.wait(DEADLINE);
+        calls[200..].iter().filter(|call| matches!(net.answers[call], Some(Ok(_)))).count()
+    };
+    let [beside_small, beside_large] = [1, 128].map(served_beside);
+    assert!(beside_small >= 50, "{beside_small} of 100 were served");
+    timing_bug("S420", "it is starved", || {
+        assert!(beside_large >= 50, "it is starved: {beside_large} of 100")
+    });
+}

@@ -3,7 +3,7 @@
 use keybraid_core::wire::{MachineMessage, Packet, RecoveryMessage};
 use keybraid_core::{Denied, Event, Line, MILLISECOND, MachineId, NodeId, Recovery, Refusal, SECOND, Side};
 use keybraid_sim::mover::Mover;
-use keybraid_sim::world::{Crash, DiskFate, Fault, FaultId, Partition, Which};
+use keybraid_sim::world::{Crash, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
 use crate::moves::retire;
 use crate::net::*;
@@ -318,4 +318,19 @@ fn a_recovery_node_that_loses_its_disk_denies_no_key_and_has_each_once_the_site_
         });
         net.collect_within(SECOND, &pair, &keys);
     }
+}
+
+#[test]
+fn a_retrys_second_reply_that_is_not_sent_erases_no_key_at_the_recovery_node() {
+    let (mut net, _) = guarded(true);
+    let pair = Pair::new(0, A, HEIR).with(|it| it.retry = Some([7; 16]));
+    let (keys, pair) = (net.ask(&pair).unwrap(), recovered(&pair));
+    // The slave's node is told whose it is, but not its token.
+    net.wait(4 * SECOND);
+    destroy(&mut net);
+    net.wait(5 * SECOND);
+    assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
+    net.call(HEIR, Request::Issue(pair.request.clone()), Delivery::Broken);
+    net.wait(SECOND);
+    net.collect(&pair, &keys).expect("the key was acknowledged");
 }

@@ -1,6 +1,6 @@
 //! A call has one deadline from its arrival, and what it waits for gives its refusal and its metrics.
 
-use keybraid_core::{CollectRequest, MILLISECOND, Refusal, SECOND, WaitTotals, WaitingFor};
+use keybraid_core::{CollectRequest, MILLISECOND, Refusal, Revocations, SECOND, WaitTotals, WaitingFor};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request};
 
 use crate::net::*;
@@ -83,4 +83,57 @@ fn a_call_goes_on_as_soon_as_the_other_node_has_answered() {
     assert_eq!(net.collect(&pair, &keys).unwrap_err(), keybraid_core::Denied::NotFound);
     assert_eq!(net.status(B).counters.waits[&WaitingFor::Recovery].count, 1);
     assert!(net.now() - began < 2 * MILLISECOND);
+}
+
+/// `A` has issued some 40,000 keys under tokens.
+fn with_backlog() -> Net {
+    let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 400.0))));
+    net.world().reconfigure(A, |config| config.limits.quota_keys = 50_000);
+    net.wait(10 * SECOND);
+    for call in 0..320_u128 {
+        let pair =
+            Pair::a_to_b().with(|it| (it.count, it.key_bytes, it.retry) = (128, 4, Some(call.to_be_bytes())));
+        net.ask(&pair).unwrap();
+    }
+    net
+}
+
+/// Restarts `A`, whose recorder is slow to answer, and calls it all the while.
+fn every_call_is_answered_in_time_after_a_restart(
+    mut net: Net,
+    disk: DiskFate,
+    while_down: impl FnOnce(&mut Net),
+) {
+    const GAP: u64 = 2 * MILLISECOND;
+    let (recorder, pair) = (net.recorder(A).unwrap(), Pair::new(1, A, B));
+    let (pause, kill) = (net.begin(Fault::Pause(recorder)), net.kill(A, disk));
+    while_down(&mut net);
+    net.end(kill);
+    let mut calls = std::collections::VecDeque::new();
+    for step in 0..750 {
+        if step == 250 {
+            net.end(pause);
+        }
+        calls.push_back((net.now(), net.begin_asking(&pair)));
+        net.wait(GAP);
+        while let Some((_, call)) = calls.pop_front_if(|(at, _)| net.now() >= *at + DEADLINE) {
+            assert!(net.answers.contains_key(&call), "a call is overdue at step {step}");
+            net.finish_asking(&pair, call);
+        }
+    }
+    net.within(20 * SECOND, |net| net.try_rekey(&pair).is_ok());
+}
+
+#[test]
+fn a_backlog_that_comes_back_from_the_recorder_holds_up_no_call() {
+    every_call_is_answered_in_time_after_a_restart(with_backlog(), DiskFate::Empty, |_| {});
+}
+
+#[test]
+fn a_backlog_that_ends_at_a_restart_holds_up_no_call() {
+    let revoked =
+        Revocations { counts: [("master-0".into(), 1)].into_iter().collect(), ..Default::default() };
+    every_call_is_answered_in_time_after_a_restart(with_backlog(), DiskFate::Kept, |net| {
+        net.world().reconfigure(A, |config| config.revocations = revoked.clone().into());
+    });
 }

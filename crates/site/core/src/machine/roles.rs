@@ -42,7 +42,13 @@ impl Machine {
         let keeps_role = match &mut self.state {
             State::Waiting(waiting) => !waiting.poll(&mut self.parts),
             State::Following(following) => following.poll(&mut self.parts),
-            State::Active(active) => active.poll(&mut self.parts),
+            State::Active(active) => {
+                let Parts { port, election, recall, .. } = &mut self.parts;
+                if let (false, Some(node)) = (active.is_admitted(), &mut active.node) {
+                    recall.feed(port, election.view(), node);
+                }
+                active.poll(&mut self.parts)
+            }
         };
         match &self.state {
             _ if keeps_role => {}

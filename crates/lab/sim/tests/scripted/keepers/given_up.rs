@@ -1,6 +1,6 @@
 //! An old disk ties a token to keys that no reply carried, and that have since been given up and erased.
 
-use keybraid_core::{MILLISECOND, Refusal, SECOND};
+use keybraid_core::{Limits, MILLISECOND, Refusal, SECOND};
 use keybraid_sim::world::{DiskFate, Fault};
 
 use super::{KEEPERS, retry, with_token, within_a};
@@ -102,4 +102,16 @@ fn such_a_disk_gives_a_further_retry_the_same_keys_as_the_first() {
         run(&pair, false);
         run(&pair, true);
     }
+}
+
+/// Witnesses that have all restarted may have forgotten a copy of `A`, so it takes back what it was about to erase.
+#[test]
+fn a_key_whose_end_is_called_off_still_expires() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 5, ..Limits::default() });
+    let keys = net.ask(&with_token(Pair::a_to_b())).unwrap();
+    let down = [R1, R2, R3, R4, B].map(|node| net.kill(node, DiskFate::Kept));
+    net.wait(10 * SECOND);
+    assert!(net.disk_holds(A, keys.keys[0].1.expose()));
+    down.into_iter().for_each(|fault| net.end(fault));
+    net.within(30 * SECOND, |net| [A, B].iter().all(|node| !net.disk_holds(*node, keys.keys[0].1.expose())));
 }

@@ -4,7 +4,7 @@
 //! Any run of the recorder's machine will do. If that is not the named one, then either this machine is bad and the named
 //! run has ended, or that one is bad and this disk has everything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde_bytes::ByteBuf;
 
@@ -14,10 +14,13 @@ use crate::machine::port::Port;
 use crate::planted::{self, Bug};
 use crate::view::register::View;
 use crate::wire::{Incarnation, Position, RecorderMessage, Sealing};
-use crate::{MachineId, Micros, NodeId, SECOND};
+use crate::{MILLISECOND, MachineId, Micros, Node, NodeId, SECOND};
 
 /// A recorder is reported after this long, and an operator's word can then stand in for it.
 const SILENT_AFTER: Micros = SECOND;
+/// A node that awaits admission takes no more facts than this in one turn.
+const FACTS_PER_STEP: usize = 512;
+const STEP_SPACING: Micros = MILLISECOND;
 
 /// A question that a recorder has yet to answer.
 struct Open {
@@ -33,7 +36,8 @@ pub(in crate::machine) struct Recall {
     open: BTreeMap<MachineId, Open>,
     /// The latest position at which each former recorder may have been sent any.
     until: BTreeMap<MachineId, Position>,
-    facts: BTreeMap<MachineId, Vec<(ByteBuf, ByteBuf)>>,
+    facts: BTreeMap<MachineId, VecDeque<(ByteBuf, ByteBuf)>>,
+    next_step: Micros,
 }
 
 impl Recall {
@@ -75,7 +79,25 @@ impl Recall {
                 port.reached(repeat_at(*since, *asked_at.insert(now)));
             }
         }
-        self.open.is_empty()
+        self.open.is_empty() && port.reached(self.next_step)
+    }
+
+    /// Once every recorder has answered, gives the node a backlog in steps. Only the last is left for its admission.
+    pub fn feed(&mut self, port: &mut Port, view: &View, node: &mut Node) {
+        let left: usize = self.facts.values().map(VecDeque::len).sum();
+        let has_all = self.open.is_empty() && self.aim.is_some_and(|(name, ..)| name == view.name);
+        if has_all && left > FACTS_PER_STEP && port.reached(self.next_step) {
+            node.set_memos(view.recorders.memos);
+            self.take(FACTS_PER_STEP).iter().for_each(|(name, value)| node.recall(port.now, name, value));
+            self.next_step = port.time() + STEP_SPACING;
+        }
+    }
+
+    /// The latest recorder's come last.
+    fn take(&mut self, most: usize) -> Vec<(ByteBuf, ByteBuf)> {
+        let mut all = Vec::from_iter(&mut self.facts);
+        all.sort_by_key(|(from, _)| (!self.until.contains_key(from), self.until.get(from).copied()));
+        all.into_iter().flat_map(|(_, facts)| std::iter::from_fn(|| facts.pop_front())).take(most).collect()
     }
 
     pub fn on_sealed(&mut self, port: &Port, from: MachineId, answer: RecorderMessage) {
@@ -99,11 +121,8 @@ impl Recall {
         self.open.iter().find(|(_, open)| now >= open.since + SILENT_AFTER).map(|(it, _)| it.node)
     }
 
-    /// This run has taken a role. Returns what it had fetched, with the latest recorder's last.
+    /// This run has taken a role. Returns the facts that its node has yet to be given.
     pub fn end(&mut self) -> Vec<(ByteBuf, ByteBuf)> {
-        let Self { until, facts, .. } = std::mem::take(self);
-        let mut facts = Vec::from_iter(facts);
-        facts.sort_by_key(|(from, _)| (!until.contains_key(from), until.get(from).copied()));
-        facts.into_iter().flat_map(|(_, facts)| facts).collect()
+        std::mem::take(self).take(usize::MAX)
     }
 }

@@ -15,6 +15,8 @@ use crate::{MILLISECOND, Micros, Node, SECOND};
 
 /// While one confirmation is on its way, later replies gather for the next, for up to this long.
 const GATHER_FOR: Micros = MILLISECOND;
+/// They gather for longer if a round trip would otherwise hold more than this many, and leave no room for the next.
+const GATHERED_PER_ROUND_TRIP: Micros = MOST_UNCONFIRMED as Micros / 2;
 /// While there are calls, a recorder is asked at least this often. Its failure is then found before most have to wait.
 const BEAT: Micros = 25 * MILLISECOND;
 const BEATS_FOR: Micros = 2 * SECOND;
@@ -41,6 +43,7 @@ pub(in crate::machine) struct Session {
     sent_at: Micros,
     asked_at: Micros,
     beats_until: Micros,
+    least_round_trip: Option<Micros>,
     /// Each with its number and when it was first sent.
     unconfirmed: VecDeque<(u64, Micros, Entry)>,
     /// The urgent entries that it has yet to store, each with when it was sent and the last ticket that it covers.
@@ -69,6 +72,7 @@ impl Session {
             sent_at: now,
             asked_at: now,
             beats_until: now + BEATS_FOR,
+            least_round_trip: None,
             unconfirmed: VecDeque::new(),
             unstored: VecDeque::new(),
             last_ticket: Ticket::default(),
@@ -99,6 +103,7 @@ impl Session {
         (self.line, self.stored) = (Some(line), self.stored.max(stored.min(self.sent)));
         while let Some((_, sent_at, _)) = self.unconfirmed.pop_front_if(|(number, ..)| *number <= received) {
             self.confirmed = Some(sent_at);
+            self.least_round_trip = self.least_round_trip.into_iter().chain([port.time() - sent_at]).min();
             self.silent_since = (!self.unconfirmed.is_empty()).then_some(port.time());
         }
         while let Some((.., ticket)) = self.unstored.pop_front_if(|(number, ..)| *number <= stored) {
@@ -136,9 +141,10 @@ impl Session {
         if is_awaited {
             self.beats_until = port.time() + BEATS_FOR;
         }
+        let gather_for = GATHER_FOR.max(self.least_round_trip.unwrap_or(0) / GATHERED_PER_ROUND_TRIP);
         let pause = match is_awaited {
             true if self.unconfirmed.is_empty() => Some(port.lateness.spacing()),
-            true => Some(port.lateness.spacing().max(GATHER_FOR)),
+            true => Some(port.lateness.spacing().max(gather_for)),
             false if self.unconfirmed.is_empty() && port.time() < self.beats_until => {
                 Some(port.patience(BEAT))
             }

@@ -170,6 +170,7 @@ impl Ledger {
             && (deed.facts.wrap.is_none() || stock.destination == env.me())
             && deed.facts.issued.as_ref().is_none_or(|it| it.id.untagged() == untagged);
         if is_possible && !self.retries.has_ended(untagged) {
+            self.pages.keys_changed += 1;
             env.journal.put(Record::Deed(stock, untagged), &deed);
             self.parked.insert(place, deed);
             self.review_deed(env, place);

@@ -70,6 +70,8 @@ impl Ledger {
         for (stock, untagged) in std::mem::take(&mut self.sweeps.withdrawn).into_iter().map(Pending::cancel) {
             let Some(held) = self.get_mut(stock, untagged) else { continue };
             held.stored.promise = Promise::Renewed;
+            // The sweep that found it due has stopped counting it.
+            self.account(stock).first_expiry = 0;
             self.store_alone(env, stock, untagged);
         }
     }
@@ -123,6 +125,7 @@ impl Ledger {
 
     /// Takes a step if one is due. Returns the stocks in which it has ended keys.
     pub fn sweep(&mut self, env: &mut Env) -> Vec<StockId> {
+        self.commit_in_parts(env);
         let (mut stocks, mut seen, mut ended) = (Vec::new(), 0, 0);
         if !self.sweeps.has_steps(env)
             || self.is_finishing_reported(env)

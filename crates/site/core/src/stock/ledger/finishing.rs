@@ -16,6 +16,8 @@ use crate::planted::{self, Bug};
 use crate::wire::StockId;
 use crate::{AuditEvent, CollectRequest, KeyId, Progress, RetryToken, Served};
 
+const KEYS_PER_LAZY_COMMIT: usize = 1024;
+
 impl Ledger {
     /// Every key must be here, whole and this pair's. [`on_replied`](Self::on_replied) follows.
     pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> Served {
@@ -64,10 +66,16 @@ impl Ledger {
             let Some(stock) = self.locate(env.me(), untagged) else { continue };
             self.account(stock).sending.remove(&untagged);
             let HeldKey { stored, state, .. } = self.get_mut(stock, untagged).expect("it was just located");
+            // Only the source knows whether a master's call had a token. A recovery node answers none that had not.
+            let is_source = stock.source == env.me() && !stock.is_for_guests();
+            let may_be_retried = stored.issued.as_ref().is_some_and(|key| match is_source {
+                true => key.retry.is_some(),
+                false => env.config.moves.home(&key.master) == Some(env.me()),
+            });
             match (progress, *state) {
                 // No slave has asked for it, so the reply was its master's. Only a retry could learn its ID now.
                 (Progress::Unsent, State::Fresh)
-                    if stored.issued.as_ref().is_some_and(|key| key.retry.is_none()) =>
+                    if is_source && stored.issued.is_some() && !may_be_retried =>
                 {
                     self.finish(env, stock, untagged, Ending::Expired)
                 }
@@ -81,10 +89,8 @@ impl Ledger {
                         stored.stage.take_back();
                     }
                     // The report can also be of a second reply to its master, which has a token and is at this node.
-                    let may_be_masters = stock.source == env.me()
-                        && stored.issued.as_ref().is_some_and(|key| key.retry.is_some());
                     let is_another_out =
-                        progress == Progress::Unsent && (reply.is_one_of_several || may_be_masters);
+                        progress == Progress::Unsent && (reply.is_one_of_several || may_be_retried);
                     *state = if is_another_out { State::Dropped(reply.token) } else { State::InDoubt }
                 }
                 (Progress::Unsent | Progress::Unknown, _) | (_, State::Fresh) => {}
@@ -210,5 +216,14 @@ impl Ledger {
             self.store_alone(env, stock, untagged);
         }
         self.store_pages(env);
+        self.pages.keys_changed = 0;
+    }
+
+    /// Call in each turn, so that no lazy commit has a whole backlog's writes.
+    pub(super) fn commit_in_parts(&mut self, env: &mut Env) {
+        if self.pages.keys_changed + self.unstored.len() >= KEYS_PER_LAZY_COMMIT {
+            self.store_changes(env);
+            env.journal.hurry();
+        }
     }
 }

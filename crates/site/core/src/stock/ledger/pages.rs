@@ -52,6 +52,8 @@ pub(super) struct Pages {
     changed: Vec<(StockId, u64)>,
     /// Keys that have gone, and had records of their own.
     erased: Vec<(StockId, KeyId)>,
+    /// How many have been written or erased since the last tick.
+    pub keys_changed: usize,
 }
 
 impl Pages {
@@ -64,6 +66,7 @@ impl Pages {
 
     pub fn erase(&mut self, stock: StockId, untagged: KeyId, held: &HeldKey) {
         self.touch(stock, untagged);
+        self.keys_changed += 1;
         self.erased.extend(held.has_own_record.then_some((stock, untagged)));
     }
 
@@ -93,6 +96,7 @@ impl Ledger {
         if let Some(held) = self.get_mut(stock, untagged) {
             held.has_own_record = true;
             env.journal.put(Record::Key(stock, untagged), &held.stored);
+            self.pages.keys_changed += 1;
             self.tell_deed(env, stock, untagged);
         }
     }
