@@ -42,7 +42,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K380](K380.md): a tunnel's table stayed empty after it was flushed
 - [K381](K381.md): the guard failed at boot whenever the agent could not start
 - [K382](K382.md): a lease covered a WireGuard device that had lost its key
-- [K420](K420.md) (**open**): a collected key stays at its master's node
+- [K420](K420.md): a collected key stayed at its master's node
 - [K490](K490.md) (**open**): WireGuard peers that are replaced as their agents stop pass traffic
 
 ## Saved data is lost
@@ -152,6 +152,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L260](L260.md): a key with one pad and no mask lost its token with the disk
 - [L350](L350.md): retiring a recovered site lost the keys between its applications
 - [L420](L420.md): a recovery node was retired with the last wraps
+- [L430](L430.md): a retry's second reply erased its key at the recovery node
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -430,7 +431,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S251](S251.md): a proposal that was never chosen held up a move
 - [S252](S252.md): a lone node on long, lossy lines replaced its recorder without end
 - [S253](S253.md): a copy stopped a healthy node whose witnesses were far
-- [S300](S300.md) (**open**): a call just after a restore goes unanswered
+- [S300](S300.md): a call just after a restore went unanswered
 - [S320](S320.md): the history could take the room that the store needs
 - [S350](S350.md): a key within a lost site did not follow its slave beyond the recovery node
 - [S351](S351.md): a retry waited for pads that no keeper would send
@@ -514,7 +515,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P370](P370.md): a long report named healthy machines as silent
 - [P380](P380.md) (**open**): far pairs are refused while a map without areas spreads
 - [P410](P410.md) (**open**): a lasting flood of large normal calls makes critical ones miss
-- [P420](P420.md) (**open**): a restarted node's first refusals are late
+- [P420](P420.md): a restarted node's first refusals were late
 
 ## Checks that judge wrongly
 
