@@ -90,7 +90,7 @@ fn update_from(dir: &Path) -> Update {
 /// Waits for the node to answer. Its first answer is the one that counts.
 async fn is_admitted(app: &App) -> bool {
     let peer = if app.name == "alice" { "bob" } else { "alice" };
-    once_listening(async || app.send(&Request::status(peer)).await).await.unwrap().status != 401
+    ask_status(app, peer).await.unwrap().status != 401
 }
 
 #[tokio::test]

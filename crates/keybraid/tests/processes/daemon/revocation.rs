@@ -6,7 +6,7 @@ use std::process::Command;
 use keybraid_config::{Editions, SharedFile};
 
 use super::*;
-use crate::harness::{Daemon, Deployed, run_in, until};
+use crate::harness::{Daemon, Deployed, ask_status, run_in, until};
 
 const WEST: &str = "nodes/west";
 
@@ -32,7 +32,7 @@ impl West {
     }
 
     async fn admits_alice(&self) -> bool {
-        once_listening(async || self.alice.send(&Request::status("bob")).await).await.unwrap().status != 401
+        ask_status(&self.alice, "bob").await.unwrap().status != 401
     }
 
     /// What `admin` would send after this change.

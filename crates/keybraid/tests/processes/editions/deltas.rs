@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use keybraid_config::admin_api::DELTAS_PATH;
 
 use keybraid_cluster::ClusterFile;
+use keybraid_etsi::ClientError;
 
 use super::*;
 
@@ -104,13 +105,9 @@ async fn a_node_that_was_down_has_the_deltas_before_it_serves_though_its_last_wa
             run_in(net.dir(), &format!("admin {change}")).fails(1, "node \"east\"");
         }
         net.revive("east");
-        // The revocation closes whichever connection is open as it arrives.
-        let call = Request::status("alice");
-        match once_recovered(async || Ok(app.send(&call).await?.success()?.status)).await {
-            Err(keybraid_etsi::ClientError::Api(refusal)) => assert_eq!(refusal.status, 401),
-            outcome => assert!(outcome.is_err(), "{name} was served"),
-        }
-        assert_eq!(final_status(&app, &call).await, 401);
+        let call = async || Ok(ask_status(&app, "alice").await?.success()?.status);
+        let outcome = once_recovered(call).await;
+        assert!(matches!(&outcome, Err(ClientError::Api(refusal)) if refusal.status == 401), "{outcome:?}");
         let last = last_edition(net.dir()).0;
         until("it has them all", async || net.report("east").await.revision.editions == [last.id()]).await;
         assert_eq!(read(log).unwrap(), read(net.dir().join("edition/deltas.jsonl")).unwrap());

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use keybraid_core::Refusal::{CatchingUp, Overloaded, PeerUnreachable, Shortage, WarmingUp};
-use keybraid_etsi::{ApiError, ClientError, Request, StatusCode};
+use keybraid_etsi::{ApiError, ClientError, Reply, Request, StatusCode};
 
 use super::{App, eventually};
 
@@ -20,6 +20,15 @@ pub async fn once_listening<T>(
         outcome => Ok(outcome),
     })
     .await
+}
+
+/// For an application whose revocation may be arriving, which closes the one connection that is open then.
+pub async fn ask_status(app: &App, peer: &str) -> Result<Reply, ClientError> {
+    let request = Request::status(peer);
+    match once_listening(async || app.send(&request).await).await {
+        Err(ClientError::Io(_)) => app.send(&request).await,
+        outcome => outcome,
+    }
 }
 
 /// Also waits out the refusals that follow a start, a fault or a stall of this machine.

@@ -19,7 +19,7 @@ use keybraid_model::Network;
 use tempfile::TempDir;
 
 pub use application::{App, Pair};
-pub use calls::{final_status, once_listening, once_recovered};
+pub use calls::{ask_status, final_status, once_listening, once_recovered};
 pub use deployed::{Deployed, PORTS_NEEDED, claim_ports};
 pub use fleet::{Fleet, SIMULATOR, client_in};
 pub use program::{Daemon, KEYBRAID, Outcome, Up, keybraid};
