@@ -82,7 +82,7 @@ pub enum Input {
     Connected(NodeId),
     /// The connection to this node closed or could not be made. A hint for routing only.
     Disconnected(NodeId),
-    /// The last [`Output::Commit`] is durable.
+    /// The oldest outstanding [`Output::Commit`] is durable.
     Synced,
     /// Answers [`Output::Draw`] for one of the link's devices. No keys means that it had none or did
     /// not answer.
@@ -122,6 +122,9 @@ pub enum Progress {
     ReadUnder(RetryToken),
 }
 
+/// The most commits that a machine leaves outstanding.
+pub const COMMITS_IN_FLIGHT: usize = 8;
+
 #[derive(Debug)]
 pub enum Output {
     /// Send to any node, in order if possible. Drop it if that node's queue is full.
@@ -129,8 +132,8 @@ pub enum Output {
         to: NodeId,
         bytes: Vec<u8>,
     },
-    /// Write atomically and sync, then give [`Input::Synced`]. One is outstanding at a time.
-    /// If it fails, stop the node.
+    /// Write atomically and sync, then give [`Input::Synced`]. Up to [`COMMITS_IN_FLIGHT`] are outstanding, and a crash
+    /// must keep none without all before it. If one fails, stop the node.
     Commit(Batch),
     /// Call `enc_keys` on each device of the link to `peer`, for what it has up to about its size. Leave out
     /// any that has yet to answer a draw. A link's follower asks for 0 bytes, to hear how they are.

@@ -119,7 +119,10 @@ pub(crate) struct Journal {
     /// When the open batch was first seen to hold anything.
     open_since: Option<Micros>,
     committed: u64,
-    committed_at: Micros,
+    /// When each outstanding commit began.
+    outstanding: VecDeque<Micros>,
+    /// How long the last that ended took.
+    pub last_took: Micros,
     /// How many in a row have each outlasted a request's deadline.
     slow_commits: u32,
     durable: u64,
@@ -190,10 +193,6 @@ impl Journal {
         queue.pop_front_if(|pending| self.is_done(pending)).map(|pending| pending.value)
     }
 
-    pub fn is_committing(&self) -> bool {
-        self.durable < self.committed
-    }
-
     pub fn awaits_witnesses(&self) -> bool {
         self.wanted_witnessed > self.witnessed
     }
@@ -211,12 +210,16 @@ impl Journal {
 
     /// Whether a sync has been outstanding for long enough to hold up requests, or the next is sure to.
     pub fn is_stalled(&self, now: Micros) -> bool {
-        self.is_too_slow() || self.durable < self.committed && now >= self.committed_at + 100 * MILLISECOND
+        self.is_too_slow() || self.has_taken(now, 100 * MILLISECOND)
     }
 
     /// Whether no request should wait for the disk.
     pub fn has_hung(&self, now: Micros) -> bool {
-        self.is_too_slow() || self.durable < self.committed && now >= self.committed_at + SECOND
+        self.is_too_slow() || self.has_taken(now, SECOND)
+    }
+
+    fn has_taken(&self, now: Micros, time: Micros) -> bool {
+        self.outstanding.front().is_some_and(|began| now >= began + time)
     }
 
     /// Whether syncs keep taking longer than any reply may wait.
@@ -226,8 +229,9 @@ impl Journal {
 
     /// A commit that took `too_long` could have served no request.
     pub fn synced(&mut self, now: Micros, too_long: Micros) {
-        self.durable = self.committed;
-        self.slow_commits = if now >= self.committed_at + too_long { self.slow_commits + 1 } else { 0 };
+        let Some(began) = self.outstanding.pop_front() else { return };
+        (self.durable, self.last_took) = (self.durable + 1, now - began);
+        self.slow_commits = if self.last_took >= too_long { self.slow_commits + 1 } else { 0 };
         // Only another can show that the disk is quick again.
         if self.is_too_slow() {
             self.hurry();
@@ -238,17 +242,17 @@ impl Journal {
         self.open
     }
 
-    /// The next batch, if one is due and the last has been synced.
+    /// The next batch, if one is due.
     pub fn take_batch(&mut self, now: Micros) -> Option<Batch> {
         if !self.open.writes.is_empty() || !self.open.audit.is_empty() {
             self.open_since.get_or_insert(now);
         }
         let overdue = self.open_since.is_some_and(|since| now >= since + LAZY_DELAY);
-        if self.durable < self.committed || !(overdue || self.wanted > self.committed) {
+        if !(overdue || self.wanted > self.committed) {
             return None;
         }
         self.committed += 1;
-        self.committed_at = now;
+        self.outstanding.push_back(now);
         self.open_since = None;
         Some(std::mem::take(&mut self.open))
     }

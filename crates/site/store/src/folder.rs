@@ -4,8 +4,8 @@
 //! |---|---|---|
 //! | commits that the database includes | crash before or during a wipe | ignore them |
 //! | the next commits, with no gap | crash before a fold | fold them |
-//! | an unreadable commit with none after it | torn write, never acknowledged | drop it |
-//! | a gap before a readable commit | damage to a synced commit | refuse to start |
+//! | a gap that no header or later commit knows to have been synced | torn write, never acknowledged | drop it, and all after it |
+//! | any other gap | damage to a synced commit | refuse to start |
 //! | a journal that has no header, or less than its header says | synced commits may be lost | refuse to start |
 
 use std::borrow::Cow;
@@ -13,10 +13,9 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use keybraid_core::{RecordKey, Secret};
+use keybraid_core::{COMMITS_IN_FLIGHT, RecordKey, Secret};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde_bytes::Bytes;
 
@@ -47,11 +46,11 @@ pub struct Folder {
     pub(crate) front: Mutex<Front>,
     /// Wakes the thread that folds, when `front` is full or closing.
     due: Condvar,
+    /// Wakes those that wait for a commit in flight, when one has become durable or has failed.
+    settled: Condvar,
     /// Taken before `front` by whoever needs both.
     pub(crate) back: Mutex<Back>,
     pub(crate) refusals: Mutex<Refusals>,
-    /// After a failed sync the kernel may drop the data and report success next time, so never retry.
-    failure: OnceLock<StoreError>,
     _lock: Lock,
 }
 
@@ -59,7 +58,11 @@ pub struct Folder {
 pub struct Front {
     pub(crate) journal: Journal,
     committed: u64,
+    /// It and all before it have been synced.
+    durable: u64,
     closing: bool,
+    /// After a failed sync the kernel may drop the data and report success next time, so never retry.
+    failure: Option<StoreError>,
 }
 
 pub struct Back {
@@ -119,11 +122,17 @@ impl Folder {
         let folder = Self {
             dir: dir.clone(),
             sealer,
-            front: Mutex::new(Front { journal, committed, closing: false }),
+            front: Mutex::new(Front {
+                journal,
+                committed,
+                durable: committed,
+                closing: false,
+                failure: None,
+            }),
             due: Condvar::new(),
+            settled: Condvar::new(),
             back: Mutex::new(Back { database, spare, reserve }),
             refusals: Mutex::default(),
-            failure: OnceLock::new(),
             _lock: lock,
         };
         folder.commit(&[], start.iter().map(Stored::from).collect())?;
@@ -135,21 +144,35 @@ impl Folder {
         writes: &[(RecordKey, Option<Secret>)],
         audit: Vec<Stored>,
     ) -> Result<(), StoreError> {
+        self.commit_overlapping(writes, audit, || ())
+    }
+
+    /// Calls `on_written` once the commit has its place in the order, and before its sync.
+    pub fn commit_overlapping(
+        &self,
+        writes: &[(RecordKey, Option<Secret>)],
+        audit: Vec<Stored>,
+        on_written: impl FnOnce(),
+    ) -> Result<(), StoreError> {
         let writes = writes.iter().map(|(key, value)| (key, value.as_ref().map(Secret::expose)));
         let writes = writes.map(|(key, value)| (Bytes::new(key), value.map(Bytes::new))).collect();
-        let mut front = self.front.lock();
-        self.unless_failed(|| {
-            let commit = Commit { number: front.committed + 1, writes, audit };
-            front.journal.append(
-                &self.sealer,
-                &self.sealer.seal(Context::Commit, &commit),
-                commit.number - 1,
-            )?;
-            front.committed = commit.number;
-            Ok(())
+        let used = self.unless_failed(|| {
+            let mut front =
+                self.front_once(|front| front.committed - front.durable < COMMITS_IN_FLIGHT as u64)?;
+            let (number, synced) = (front.committed + 1, front.durable);
+            let commit = Commit { number, writes, audit, overlaps: (front.committed - synced) as u8 };
+            let sealed = self.sealer.seal(Context::Commit, &commit);
+            // Even a write that fails takes its number, so that no later commit can pass it.
+            front.committed = number;
+            let unsynced = front.journal.append(&self.sealer, &sealed, number, synced)?;
+            drop(front);
+            on_written();
+            unsynced.sync()?;
+            let mut front = self.front_once(|front| front.durable + 1 == number)?;
+            front.durable = number;
+            self.settled.notify_all();
+            Ok(front.journal.used())
         })?;
-        let used = front.journal.used();
-        drop(front);
         if used > FOLD_BYTES {
             self.due.notify_one();
         }
@@ -198,6 +221,7 @@ impl Folder {
                 std::mem::swap(&mut front.journal, spare);
                 front.committed
             };
+            drop(self.front_once(|front| front.durable >= committed)?);
             if !reserve.is_held() {
                 database.limit_growth(reserve.room(FREE_WHILE_RUNNING)?)?;
             }
@@ -207,11 +231,20 @@ impl Folder {
         Ok(back)
     }
 
-    fn unless_failed(&self, write: impl FnOnce() -> Result<(), StoreError>) -> Result<(), StoreError> {
-        match self.failure.get() {
-            Some(failure) => Err(failure.clone()),
-            None => write().map_err(|error| self.failure.get_or_init(|| error).clone()),
-        }
+    /// Waits until `is_ready`, or a failure.
+    fn front_once(&self, is_ready: impl Fn(&Front) -> bool) -> Result<MutexGuard<'_, Front>, StoreError> {
+        let mut front = self.front.lock();
+        self.settled.wait_while(&mut front, |front| !is_ready(front) && front.failure.is_none());
+        front.failure.clone().map_or(Ok(front), Err)
+    }
+
+    fn unless_failed<T>(&self, write: impl FnOnce() -> Result<T, StoreError>) -> Result<T, StoreError> {
+        drop(self.front_once(|_| true)?);
+        write().map_err(|error| {
+            let first = self.front.lock().failure.get_or_insert(error).clone();
+            self.settled.notify_all();
+            first
+        })
     }
 }
 
@@ -249,10 +282,10 @@ fn replay(
     let mut commits: Vec<_> = commits.map_err(|error| StoreError::damaged(dir, error))?;
     commits.retain(|commit| commit.number > database.folded());
     commits.sort_by_key(|commit| commit.number);
-    if let Some((_, missing)) = commits.iter().zip(database.folded() + 1..).find(|(c, due)| c.number != *due)
-    {
-        return Err(unreadable(dir, missing));
-    }
+    let synced = commits.iter().map(Commit::synced).fold(synced, u64::max);
+    let unbroken =
+        commits.iter().zip(database.folded() + 1..).take_while(|(it, due)| it.number == *due).count();
+    torn += commits.drain(unbroken..).count();
     let next = database.folded() + commits.len() as u64 + 1;
     if next <= synced {
         return Err(unreadable(dir, next));

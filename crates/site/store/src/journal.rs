@@ -5,8 +5,10 @@
 
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 
+use keybraid_core::COMMITS_IN_FLIGHT;
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
@@ -19,7 +21,7 @@ const STEP_BYTES: u64 = 128 << 10;
 /// Kernels cache a file in pieces as large as the writes that made it, and sync whole pieces.
 static ZEROS: [u8; 16 << 10] = [0; _];
 const HEADER_BYTES: u64 = 128;
-/// The headers are written in turn, so a torn write spares one.
+/// One header is left alone until the other has been synced, so a torn write spares one.
 pub const FIRST_COMMIT_AT: u64 = 2 * HEADER_BYTES;
 
 /// It is synced together with a commit, so it states only what was durable before that.
@@ -38,35 +40,66 @@ pub struct Commit<'a, Audit> {
     pub number: u64,
     pub writes: Vec<(&'a Bytes, Option<&'a Bytes>)>,
     pub audit: Vec<Audit>,
+    /// How many just before it were not yet durable. A text that ends without this had none.
+    pub overlaps: u8,
 }
 
 impl<'a> Commit<'a, Encoded<'a>> {
     pub fn parse(text: &'a [u8]) -> postcard::Result<Self> {
         let ((number, writes, entries), mut rest) = postcard::take_from_bytes::<(_, _, usize)>(text)?;
         let audit = (0..entries).map(|_| Encoded::take(&mut rest)).collect::<Result<_, _>>()?;
-        Ok(Self { number, writes, audit })
+        Ok(Self { number, writes, audit, overlaps: rest.first().copied().unwrap_or(0) })
+    }
+
+    /// The last commit that was durable when this one was written.
+    pub fn synced(&self) -> u64 {
+        self.number.saturating_sub(1 + u64::from(self.overlaps))
+    }
+}
+
+/// A commit that has been written, and can be synced while later ones are.
+pub struct Unsynced {
+    file: Arc<File>,
+    path: Arc<Path>,
+}
+
+impl Unsynced {
+    pub fn sync(self) -> Result<(), StoreError> {
+        self.file.sync_data().map_err(StoreError::io("sync", &self.path))
     }
 }
 
 pub struct Journal {
-    pub(crate) file: File,
+    /// The same file, opened for each sync that may be under way. The kernel reports a failure once to each, so of two
+    /// syncs that shared one, the wrong one might hear of it.
+    pub(crate) files: Vec<Arc<File>>,
     name: &'static str,
-    path: PathBuf,
+    path: Arc<Path>,
     /// Everything after this is zero.
     used: u64,
     size: u64,
+    /// All that a header may claim, since a power cut can keep it and undo the growth of an earlier commit in flight.
+    synced_size: u64,
+    /// The last commit that made the file longer.
+    grown_by: u64,
     /// Where the next header goes.
     header_at: u64,
+    /// The commit that the other header was written with.
+    last_commit: u64,
 }
 
 impl Journal {
     /// The whole of an existing file counts as used until it has been wiped.
     pub fn open(dir: &Path, name: &'static str, create: bool) -> Result<Self, StoreError> {
         let path = dir.join(name);
-        let file = OpenOptions::new().read(true).write(true).create(create).mode(0o600).open(&path);
-        let file = file.map_err(StoreError::io("open", &path))?;
-        let size = file.metadata().map_err(StoreError::io("read", &path))?.len();
-        Ok(Self { file, name, path, used: size, size, header_at: 0 })
+        let open = |_| {
+            OpenOptions::new().read(true).write(true).create(create).mode(0o600).open(&path).map(Arc::new)
+        };
+        let files: std::io::Result<Vec<_>> = (0..COMMITS_IN_FLIGHT).map(open).collect();
+        let files = files.map_err(StoreError::io("open", &path))?;
+        let size = files[0].metadata().map_err(StoreError::io("read", &path))?.len();
+        let (path, used, synced_size) = (path.into(), size, size);
+        Ok(Self { files, name, path, used, size, synced_size, grown_by: 0, header_at: 0, last_commit: 0 })
     }
 
     pub fn used(&self) -> u64 {
@@ -76,6 +109,7 @@ impl Journal {
     /// Gives headers to a file that holds no commit which is still needed.
     pub fn start(&mut self, sealer: &Sealer) -> Result<(), StoreError> {
         (self.used, self.size) = (FIRST_COMMIT_AT, self.size.max(STEP_BYTES));
+        self.synced_size = self.size;
         self.zero(0, self.size)?;
         self.write_header(sealer, 0)?;
         self.sync()
@@ -99,16 +133,28 @@ impl Journal {
         Ok(synced)
     }
 
-    /// `synced` is the number of the commit before this one.
-    pub fn append(&mut self, sealer: &Sealer, sealed: &[u8], synced: u64) -> Result<(), StoreError> {
+    /// `synced` is the number of the last durable commit, at most [`COMMITS_IN_FLIGHT`] below this one's.
+    pub fn append(
+        &mut self,
+        sealer: &Sealer,
+        sealed: &[u8],
+        number: u64,
+        synced: u64,
+    ) -> Result<Unsynced, StoreError> {
+        if std::mem::replace(&mut self.last_commit, number) > synced {
+            self.header_at = HEADER_BYTES - self.header_at;
+        }
+        if self.grown_by <= synced {
+            self.synced_size = self.size;
+        }
         self.write_header(sealer, synced)?;
-        self.file.write_all_at(sealed, self.used).map_err(StoreError::io("write", &self.path))?;
+        self.files[0].write_all_at(sealed, self.used).map_err(StoreError::io("write", &self.path))?;
         self.used += sealed.len() as u64;
         if self.used > self.size {
-            self.size = self.used.next_multiple_of(STEP_BYTES);
+            (self.size, self.grown_by) = (self.used.next_multiple_of(STEP_BYTES), number);
             self.zero(self.used, self.size)?;
         }
-        self.sync()
+        Ok(self.unsynced())
     }
 
     /// The commits.
@@ -132,14 +178,14 @@ impl Journal {
 
     fn read_between(&self, from: u64, to: u64) -> Result<Vec<u8>, StoreError> {
         let mut bytes = vec![0; (to - from) as usize];
-        self.file.read_exact_at(&mut bytes, from).map_err(StoreError::io("read", &self.path))?;
+        self.files[0].read_exact_at(&mut bytes, from).map_err(StoreError::io("read", &self.path))?;
         Ok(bytes)
     }
 
     fn write_header(&mut self, sealer: &Sealer, synced: u64) -> Result<(), StoreError> {
         let sealed =
-            sealer.seal(Context::JournalHeader, &Header { name: self.name, size: self.size, synced });
-        self.file.write_all_at(&sealed, self.header_at).map_err(StoreError::io("write", &self.path))?;
+            sealer.seal(Context::JournalHeader, &Header { name: self.name, size: self.synced_size, synced });
+        self.files[0].write_all_at(&sealed, self.header_at).map_err(StoreError::io("write", &self.path))?;
         self.header_at = HEADER_BYTES - self.header_at;
         Ok(())
     }
@@ -147,11 +193,16 @@ impl Journal {
     fn zero(&self, from: u64, to: u64) -> Result<(), StoreError> {
         (from..to).step_by(ZEROS.len()).try_for_each(|at| {
             let zeros = &ZEROS[..ZEROS.len().min((to - at) as usize)];
-            self.file.write_all_at(zeros, at).map_err(StoreError::io("write", &self.path))
+            self.files[0].write_all_at(zeros, at).map_err(StoreError::io("write", &self.path))
         })
     }
 
+    fn unsynced(&self) -> Unsynced {
+        let idle = self.files.iter().find(|file| Arc::strong_count(file) == 1);
+        Unsynced { file: idle.expect("each commit in flight has a file").clone(), path: self.path.clone() }
+    }
+
     fn sync(&self) -> Result<(), StoreError> {
-        self.file.sync_data().map_err(StoreError::io("sync", &self.path))
+        self.unsynced().sync()
     }
 }

@@ -101,7 +101,17 @@ impl Store {
     /// Makes the whole batch durable, or none of it. After an error, stop the node: every later
     /// commit fails too. A failure to erase in the background is also reported here.
     pub fn commit(&self, batch: &Batch) -> Result<(), StoreError> {
-        self.folder.commit(&batch.writes, batch.audit.iter().map(Stored::from).collect())
+        self.commit_overlapping(batch, || ())
+    }
+
+    /// The same, but once it has called `on_written`, another thread may begin the next commit. Their syncs overlap, yet
+    /// none succeeds, or outlasts a crash, without all before it.
+    pub fn commit_overlapping(&self, batch: &Batch, on_written: impl FnOnce()) -> Result<(), StoreError> {
+        self.folder.commit_overlapping(
+            &batch.writes,
+            batch.audit.iter().map(Stored::from).collect(),
+            on_written,
+        )
     }
 
     /// Every record, as of the last commit.

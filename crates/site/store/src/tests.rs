@@ -195,6 +195,110 @@ fn damage_to_any_byte_of_a_synced_commit_is_fatal() {
     }
 }
 
+/// Writes a commit for each key before any is synced. Returns where each ends, and its outcome.
+fn overlap(folder: &Folder, keys: &[u8]) -> Vec<(usize, Result<(), StoreError>)> {
+    let all_written = &std::sync::Barrier::new(keys.len());
+    std::thread::scope(|scope| {
+        let begin = |&key: &u8| {
+            let (written, end) = std::sync::mpsc::channel();
+            let thread = scope.spawn(move || {
+                folder.commit_overlapping(&[(vec![key], Some(Secret::copy_of(&[key; 40])))], vec![], || {
+                    written.send(folder.front.lock().journal.used() as usize).unwrap();
+                    all_written.wait();
+                })
+            });
+            (end.recv().unwrap(), thread)
+        };
+        let begun = Vec::from_iter(keys.iter().map(begin));
+        begun.into_iter().map(|(end, thread)| (end, thread.join().unwrap())).collect()
+    })
+}
+
+#[test]
+fn a_torn_commit_takes_those_that_overlapped_it_along_for_good() {
+    for torn in 0..4 {
+        let dir = tempdir().unwrap();
+        let ends = overlap(&open(dir.path()).unwrap().0, &[0, 1, 2, 3]);
+        edit(&dir.path().join(JOURNALS[0]), |bytes| bytes[ends[usize::from(torn)].0 - 1] ^= 1);
+        // Each start makes a commit, which takes the next of the dropped ones' numbers.
+        for _ in 0..3 {
+            assert_eq!(keys(dir.path()).unwrap().concat(), Vec::from_iter(0..torn));
+        }
+    }
+}
+
+/// Each sector that no sync has covered may be old or new, and so may the file's length.
+#[test]
+fn a_power_cut_among_overlapping_commits_leaves_all_that_were_synced_and_the_first_few_others() {
+    for seed in 0..60 {
+        let (mut rng, dir) = (ChaCha8Rng::seed_from_u64(seed), tempdir().unwrap());
+        let (folder, journal) = (open(dir.path()).unwrap().0, dir.path().join(JOURNALS[0]));
+        let room = fs::metadata(&journal).unwrap().len() - folder.front.lock().journal.used();
+        put(&folder, &[0], &vec![0; room as usize - rng.random_range(100..1500)]).unwrap();
+        let old = fs::read(&journal).unwrap();
+        overlap(&folder, &[1, 2, 3, 4, 5, 6, 7, 8]);
+        drop(folder);
+        edit(&journal, |bytes| {
+            bytes.truncate(if rng.random() { old.len() } else { usize::MAX });
+            for (nth, sector) in bytes.chunks_mut(512).enumerate().filter(|_| rng.random_ratio(1, 3)) {
+                sector.copy_from_slice(old.chunks(512).nth(nth).unwrap_or(&[0; 512]));
+            }
+        });
+        let kept = keys(dir.path()).unwrap().concat();
+        assert_eq!(kept, Vec::from_iter(0..kept.len().max(1) as u8), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_overlapping_commit_shows_what_was_synced_even_if_its_header_was_never_stored() {
+    let dir = tempdir().unwrap();
+    let (folder, journal) = (open(dir.path()).unwrap().0, dir.path().join(JOURNALS[0]));
+    let headers = fs::read(&journal).unwrap()[..FIRST_COMMIT_AT as usize].to_vec();
+    let (synced, torn) = (overlap(&folder, &[0])[0].0, overlap(&folder, &[1, 2])[0].0);
+    drop(folder);
+    edit(&journal, |bytes| {
+        bytes[..headers.len()].copy_from_slice(&headers);
+        [synced, torn].into_iter().for_each(|end| bytes[end - 1] ^= 1);
+    });
+    assert!(keys(dir.path()).unwrap_err().to_string().contains("commit 2 was synced"));
+}
+
+#[test]
+fn overlapping_commits_leave_one_header_alone() {
+    let dir = tempdir().unwrap();
+    let (folder, _) = open(dir.path()).unwrap();
+    let headers = || fs::read(dir.path().join(JOURNALS[0])).unwrap()[..FIRST_COMMIT_AT as usize].to_vec();
+    let before = headers();
+    overlap(&folder, &[0, 1, 2]);
+    let (after, half) = (headers(), before.len() / 2);
+    assert_eq!(before.chunks(half).zip(after.chunks(half)).filter(|(old, new)| old == new).count(), 1);
+}
+
+#[test]
+fn a_failed_sync_fails_every_commit_after_it_although_theirs_succeed() {
+    let dir = tempdir().unwrap();
+    let (folder, _) = open(dir.path()).unwrap();
+    folder.front.lock().journal.files[1] = File::open("/dev/null").unwrap().into();
+    for (_, outcome) in overlap(&folder, &[0, 1, 2, 3]).split_off(1) {
+        assert!(outcome.unwrap_err().to_string().contains("cannot sync"));
+    }
+    assert!(put(&folder, b"later", b"value").is_err() && folder.fold().is_err());
+}
+
+#[test]
+fn more_writers_than_may_overlap_lose_nothing_to_folds() {
+    let dir = tempdir().unwrap();
+    let (folder, _) = open(dir.path()).unwrap();
+    std::thread::scope(|scope| {
+        for (writer, folder) in (0..20).zip(std::iter::repeat(&folder)) {
+            scope.spawn(move || (0..20).for_each(|nth| put(folder, &[writer, nth], b"value").unwrap()));
+        }
+        (0..10).for_each(|_| drop(folder.fold().unwrap()));
+    });
+    drop(folder);
+    assert_eq!(keys(dir.path()).unwrap().len(), 400);
+}
+
 #[test]
 fn a_crash_during_a_wipe_brings_nothing_back() {
     let dir = tempdir().unwrap();
@@ -256,10 +360,10 @@ fn a_full_disk_or_a_failed_sync_stops_all_writing() {
         let (folder, _) = open(dir.path()).unwrap();
         put(&folder, b"kept", b"value").unwrap();
         let faulty = File::options().write(true).open(device).unwrap();
-        let sound = std::mem::replace(&mut folder.front.lock().journal.file, faulty);
+        let sound = std::mem::replace(&mut folder.front.lock().journal.files[0], faulty.into());
         let error = put(&folder, b"lost", b"value").unwrap_err();
         assert!(error.to_string().contains(message), "{error}");
-        folder.front.lock().journal.file = sound;
+        folder.front.lock().journal.files[0] = sound;
         assert_eq!(put(&folder, b"retried", b"value"), Err(error));
         drop(folder);
         assert_eq!(keys(dir.path()).unwrap(), [b"kept"]);

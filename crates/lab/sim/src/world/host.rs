@@ -1,6 +1,6 @@
 //! A machine: its process, clock and disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,10 +8,10 @@ use std::time::Duration;
 use foldhash::HashMap;
 use keybraid_core::wire::{Incarnation, MachineMessage, Packet, RecorderMessage};
 use keybraid_core::{
-    Action, AuditEntry, Batch, Config, Event as MachineEvent, Input, MILLISECOND, Machine, MachineId, Micros,
-    Moves, NodeId, Now, Output, RecordKey, Role, Secret,
+    Action, AuditEntry, Batch, COMMITS_IN_FLIGHT, Config, Event as MachineEvent, Input, MILLISECOND, Machine,
+    MachineId, Micros, Moves, NodeId, Now, Output, RecordKey, Role, Secret,
 };
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::engine::{Taken, Turn};
@@ -81,9 +81,10 @@ struct Running {
     started: Micros,
     /// The earliest wake-up on the agenda.
     wake_at: Micros,
-    unsynced: Option<Batch>,
-    /// Its sync would have ended, if the disk had not hung.
-    is_sync_overdue: bool,
+    /// Each with when its sync is to end. They overlap, and end in order.
+    unsynced: VecDeque<(Micros, Batch)>,
+    /// So many would have ended, if the disk had not hung.
+    overdue_syncs: usize,
     /// It has run beside a copy of itself, and may rightly have lost to that.
     may_lose: bool,
     /// Until then, a copy's peers may have yet to hear of it, or be challenging an original that had died silently.
@@ -262,8 +263,8 @@ impl World {
                     seconded_at: 0,
                     started,
                     wake_at,
-                    unsynced: None,
-                    is_sync_overdue: false,
+                    unsynced: VecDeque::new(),
+                    overdue_syncs: 0,
                     may_lose: false,
                     unheld_until,
                     backlog,
@@ -306,15 +307,16 @@ impl World {
     pub(super) fn stop(&mut self, id: HostId, crash: Crash) {
         let host = &mut self.hosts[id];
         host.is_powerless = crash.silent;
-        let unsynced = host.running.take().and_then(|running| running.unsynced);
-        match (crash.disk, unsynced) {
-            (DiskFate::Kept, Some(batch)) => {
+        let unsynced = host.running.take().map(|running| running.unsynced).unwrap_or_default();
+        match (crash.disk, unsynced.len()) {
+            (DiskFate::Kept, 0) => {}
+            (DiskFate::Kept, count) => {
                 self.notices.push_back(Notice::DiedInSync { write_kept: crash.unsynced_survives });
                 if crash.unsynced_survives {
-                    host.write(batch);
+                    let kept = if count > 1 { self.rng.random_range(1..=count) } else { count };
+                    unsynced.into_iter().take(kept).for_each(|(_, batch)| host.write(batch));
                 }
             }
-            (DiskFate::Kept, None) => {}
             (DiskFate::CopyFrom(at), _) => host.records = Some(host.copies[&at].clone()),
             (DiskFate::Empty, _) => host.records = Some(Records::default()),
         }
@@ -341,7 +343,7 @@ impl World {
             return;
         }
         let host = &mut self.hosts[process.host];
-        let is_idle = |running: &Running| running.unsynced.is_none() && running.turns.held.is_none();
+        let is_idle = |running: &Running| running.unsynced.is_empty() && running.turns.held.is_none();
         let Some(running) = host.running.take_if(|running| is_idle(running) && !host.paused) else {
             return self.agenda.add(self.now + MILLISECOND, Event::Exit(process));
         };
@@ -453,11 +455,11 @@ impl World {
             Cause::Told { run, .. } | Cause::SyncEnds { run } if run != host.runs => return None,
             Cause::Told { event, .. } => vec![event],
             Cause::SyncEnds { .. } if host.is_disk_hung => {
-                running.is_sync_overdue = true;
+                running.overdue_syncs += 1;
                 return None;
             }
             Cause::SyncEnds { .. } => {
-                running.unsynced.take().into_iter().for_each(|batch| host.write(batch));
+                running.unsynced.pop_front().into_iter().for_each(|(_, batch)| host.write(batch));
                 vec![MachineEvent::Node(Input::Synced)]
             }
             Cause::Wake if running.wake_at != at => return None,
@@ -524,7 +526,7 @@ impl World {
     }
 
     pub(super) fn resume_sync(&mut self, id: HostId) {
-        if self.hosts[id].running.as_mut().is_some_and(|running| take(&mut running.is_sync_overdue)) {
+        for _ in 0..self.hosts[id].running.as_mut().map_or(0, |running| take(&mut running.overdue_syncs)) {
             self.process(id).into_iter().for_each(|process| self.agenda.add(self.now, process.sync_ends()));
         }
     }
@@ -597,9 +599,13 @@ impl World {
 
     fn commit(&mut self, process: Process, batch: Batch) {
         let host = &mut self.hosts[process.host];
-        self.agenda.add(self.now + host.sync_time.unwrap_or(self.sync_time), process.sync_ends());
-        if host.running.as_mut().is_some_and(|running| running.unsynced.replace(batch).is_some()) {
-            self.misbehaved(process.node, "it committed before its last commit was synced".into());
+        let Some(Running { unsynced, .. }) = &mut host.running else { return };
+        let earliest = self.now + host.sync_time.unwrap_or(self.sync_time);
+        let ends = unsynced.back().map_or(earliest, |(last, _)| earliest.max(*last));
+        unsynced.push_back((ends, batch));
+        self.agenda.add(ends, process.sync_ends());
+        if unsynced.len() > COMMITS_IN_FLIGHT {
+            self.misbehaved(process.node, "it left too many commits outstanding".into());
         }
     }
 }

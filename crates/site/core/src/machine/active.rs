@@ -3,10 +3,11 @@
 
 use super::api::Action;
 use super::choice::Recorder;
-use super::disk::{DISK_HANG, DISK_LAG, TOO_SLOW};
+use super::disk::{DISK_HANG, DISK_LAG};
 use super::election::Plan;
 use super::fence::Fence;
 use super::follower::{FIRST_MARK, Follower, Mark};
+use super::in_flight::{InFlight, TOO_SLOW};
 use super::lag::Lag;
 use super::messages::{Call, Candidate, Follow, Order, ToPartner};
 use super::parts::{LATELY, Parts};
@@ -48,13 +49,15 @@ const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 /// A commit that the node waits for.
 #[derive(Clone, Copy)]
 struct Commit {
-    began: Micros,
     /// [`u64::MAX`] while it is [held](Held).
     write: u64,
     mark: Mark,
     position: Position,
     /// The last that was drawn before it.
     ticket: Ticket,
+    /// When this disk was found to have it, and when the partner's was.
+    stored_here: Option<Micros>,
+    stored_there: Option<Micros>,
 }
 
 /// A commit that this machine's disk gets only once the follower has it, or is no member.
@@ -106,7 +109,8 @@ pub(super) struct Active {
     fence: Fence,
     /// When it began to find out whether the witnesses could store a successor's view.
     probed_at: Option<Micros>,
-    commit: Option<Commit>,
+    commits: InFlight<Commit>,
+    /// It is the newest of those.
     held: Option<Held>,
     /// What this disk holds and the partner's does not, when its commit began, and when it ended here.
     partner_behind: Option<(Mark, Micros, Micros)>,
@@ -149,7 +153,7 @@ impl Active {
             partners_ticket: Ticket::default(),
             asked: Vec::new(),
             fence: Fence::default(),
-            commit: None,
+            commits: InFlight::default(),
             held: None,
             partner_behind: None,
             partner_synced: (0, 0),
@@ -169,7 +173,7 @@ impl Active {
     }
 
     pub fn is_committing(&self) -> bool {
-        self.commit.is_some()
+        !self.commits.is_empty()
     }
 
     pub fn is_admitted(&self) -> bool {
@@ -183,7 +187,7 @@ impl Active {
 
     /// Whether the node has long waited for a commit, at either disk.
     pub fn has_hung(&self, now: Micros) -> bool {
-        self.commit.is_some_and(|commit| now >= commit.began + DISK_HANG)
+        self.commits.busy_since().is_some_and(|began| now >= began + DISK_HANG)
             || self.node.as_ref().is_some_and(Node::are_commits_too_slow)
     }
 
@@ -298,7 +302,7 @@ impl Active {
         if let Partner::Joining(_) | Partner::InStep = self.partner {
             self.partner = Partner::Joining(FIRST_MARK);
         }
-        self.commit.iter_mut().for_each(|commit| commit.mark = FIRST_MARK);
+        self.commits.iter_mut().for_each(|commit| (commit.mark, commit.stored_there) = (FIRST_MARK, None));
         self.held.iter_mut().for_each(|held| held.mark = None);
         self.fence.on_session_ended();
     }
@@ -347,6 +351,7 @@ impl Active {
             self.term = Some(Term::begin(parts));
         }
         self.release_held(parts);
+        self.note_stored(parts);
         let holds_node = match &self.term {
             // The witnesses may have forgotten that its partner has led since, so its memory is no better than its disk.
             Some(_) if parts.election.is_forgotten(&parts.port) => false,
@@ -488,18 +493,27 @@ impl Active {
         self.follower.as_ref().is_some_and(|follower| follower.could_win)
     }
 
+    /// The disks are compared by the oldest commit, which one of them may have stored long before its turn.
+    fn note_stored(&mut self, parts: &Parts) {
+        let (now, synced) = (parts.port.time(), self.follower.as_ref().map_or(0, |it| it.synced));
+        for commit in self.commits.iter_mut() {
+            commit.stored_here = commit.stored_here.or(parts.disk.is_durable(commit.write).then_some(now));
+            commit.stored_there = (synced >= commit.mark).then(|| commit.stored_there.unwrap_or(now));
+        }
+    }
+
     /// Whether the partner would serve better: this disk has stalled, this process or its certificate is about to end,
     /// or it reaches more of the network.
     fn should_give_way(&mut self, parts: &mut Parts) -> bool {
         let (now, could) = (parts.port.time(), self.is_in_step(parts) && self.partner_could_win());
-        let is_stored_there =
-            |commit: Commit| self.follower.as_ref().is_some_and(|it| it.synced >= commit.mark);
-        let is_behind = match self.node {
-            Some(_) => self.commit.is_some_and(|it| is_stored_there(it) && !parts.disk.is_durable(it.write)),
-            None => parts.disk.busy_since().is_some(),
+        let behind_since = match self.node {
+            Some(_) => {
+                self.commits.oldest().and_then(|(_, it)| it.stored_there.filter(|_| it.stored_here.is_none()))
+            }
+            None => parts.disk.busy_since().map(|_| self.own_behind_since.unwrap_or(now)),
         };
-        if let Some((since, Commit { began, .. })) =
-            self.own_behind_since.zip(self.commit).filter(|_| !is_behind)
+        if let Some((since, began)) =
+            self.own_behind_since.zip(self.commits.busy_since()).filter(|_| behind_since.is_none())
         {
             self.lag.note(
                 now,
@@ -508,7 +522,7 @@ impl Active {
                 since.saturating_sub(began),
             );
         }
-        self.own_behind_since = is_behind.then(|| self.own_behind_since.unwrap_or(now));
+        self.own_behind_since = behind_since;
         // The partner may only have asked longer ago, so both ask again.
         if could && !parts.election.could_win(&parts.port) {
             parts.election.lapsed(now).for_each(|voter| parts.reach.suspect(&mut parts.port, voter));
@@ -528,7 +542,7 @@ impl Active {
     /// better than none from a successor that gets no lease. The witnesses are asked in time to have answered.
     fn has_stalled(&mut self, parts: &mut Parts) -> bool {
         let Some(since) = self.own_behind_since else { return false };
-        let began = self.commit.map_or(since, |commit| commit.began.min(since));
+        let began = self.commits.busy_since().map_or(since, |began| began.min(since));
         // The commit may have queued behind a note.
         let busy_since = parts.disk.busy_since().unwrap_or(began);
         let has_taken = |port: &mut Port, time| port.has_waited_until(busy_since + port.patience(time));
@@ -562,10 +576,10 @@ impl Active {
         if let Some((_, began, ended)) = self.partner_behind.take_if(|(mark, ..)| synced >= *mark) {
             self.lag.note(now, there, now - self.partner_synced.1.max(began)..=now - began, ended - began);
         }
-        if let Some(commit) =
-            self.commit.filter(|commit| parts.disk.is_durable(commit.write) && synced < commit.mark)
+        if let Some((began, &Commit { mark, stored_here: Some(ended), .. })) = self.commits.oldest()
+            && synced < mark
         {
-            self.partner_behind.get_or_insert((commit.mark, commit.began, now));
+            self.partner_behind.get_or_insert((mark, began, ended));
         }
         // A follower that has gone is found out sooner than one whose disk is slow.
         if let Some(((.., since), follower)) = self.partner_behind.zip(self.follower.as_mut())
@@ -619,10 +633,10 @@ impl Active {
         }
         let synced = self.follower.as_ref().map_or(0, |follower| follower.synced);
         let needs_partner = !self.is_alone() && !planted::has(Bug::CommitToOneDisk);
-        let is_done = |commit: &mut Commit| {
+        let is_done = |commit: &Commit| {
             parts.disk.is_durable(commit.write) && (!needs_partner || synced >= commit.mark)
         };
-        if let Some(commit) = self.commit.take_if(is_done) {
+        while let Some(commit) = self.commits.end_oldest_if(parts.port.time(), is_done) {
             self.term.iter_mut().for_each(|term| term.on_stored(commit.position));
             if needs_partner || planted::has(Bug::CommitToOneDisk) {
                 self.partners_ticket = commit.ticket;
@@ -654,9 +668,7 @@ impl Active {
             };
             node.set_cover(second, !is_alone, parts.port.time() < self.stands_alone_until);
             parts.replaced.set_witnesses(parts.election.witnesses());
-            // A batch that queued behind a note would make later calls wait for three syncs.
-            let note_began = parts.disk.busy_since().filter(|_| self.commit.is_none());
-            node.hold_commit(note_began.is_some_and(|at| !parts.port.reached(at + TOO_SLOW)));
+            node.hold_commit(self.held.is_some() || !may_commit(parts, &self.commits));
             node.set_slack(parts.port.lateness.round_trip());
             node.poll(parts.port.now, &mut outputs);
             if let Some(term) = &self.term {
@@ -678,7 +690,7 @@ impl Active {
                 let is_alone = self.is_alone();
                 self.fence.send(parts, self.follower.as_mut(), is_alone, to, bytes)
             }
-            Output::Commit(batch) => self.commit = Some(self.write(parts, batch)),
+            Output::Commit(batch) => self.write(parts, batch),
             Output::Reply(id, Err(Denied::NotFound)) if parts.replaced.is_in_doubt(parts.port.time()) => {
                 self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::CatchingUp))))
             }
@@ -695,7 +707,7 @@ impl Active {
         }
     }
 
-    fn write(&mut self, parts: &mut Parts, mut batch: Batch) -> Commit {
+    fn write(&mut self, parts: &mut Parts, mut batch: Batch) {
         let awaits = self.node.as_ref().and_then(Node::commit_to_witness);
         let place = self.term.as_mut().and_then(|term| term.place(parts, awaits));
         parts.disk.mark(&mut batch, place);
@@ -711,17 +723,15 @@ impl Active {
             None => write = parts.disk.write(batch),
         }
         let ticket = self.node.as_mut().map_or(Ticket::default(), |node| node.facts().last_ticket());
-        Commit {
-            began: parts.port.time(),
-            write,
-            mark,
-            position: place.unwrap_or(parts.disk.place).position,
-            ticket,
-        }
+        let position = place.unwrap_or(parts.disk.place).position;
+        let commit = Commit { write, mark, position, ticket, stored_here: None, stored_there: None };
+        self.commits.begin(parts.port.time(), commit);
     }
 
     fn release_held(&mut self, parts: &mut Parts) {
-        let Some((held, commit)) = self.held.as_mut().zip(self.commit.as_mut()) else { return };
+        let Some((held, commit)) = self.held.as_mut().zip(self.commits.iter_mut().next_back()) else {
+            return;
+        };
         // A new session's copy is of this disk, and so lacks it.
         if let Some(follower) =
             self.follower.as_mut().filter(|it| held.mark.is_none() && it.synced >= FIRST_MARK)
@@ -735,6 +745,14 @@ impl Active {
             commit.write = parts.disk.write(held.batch);
         }
     }
+}
+
+/// A batch that queued at the disk would make later calls wait for three syncs. But only a commit of its own shows the
+/// node that a note's has hung.
+fn may_commit(Parts { port, disk, .. }: &mut Parts, commits: &InFlight<Commit>) -> bool {
+    commits.has_room(port)
+        && (disk.has_room(port)
+            || commits.is_empty() && disk.busy_since().is_some_and(|at| port.reached(at + TOO_SLOW)))
 }
 
 /// A sole member that could not serve would stop its site. So it first shows that its disk works, and that it hears its

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::api::Line;
-use super::disk::TOO_SLOW;
+use super::in_flight::TOO_SLOW;
 use super::parts::{LATELY, Parts};
 use super::port::Port;
 use super::recorder::Session;

@@ -1,12 +1,12 @@
-//! This machine's disk: one commit at a time, and a copy in memory for whoever starts from it next.
+//! This machine's disk: its commits, and a copy in memory for whoever starts from it next.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::api::Action;
+use super::in_flight::InFlight;
 use super::port::Port;
 use crate::encoding::encode_secret;
-use crate::env::REQUEST_DEADLINE;
 use crate::journal::{self, Record, Records};
 use crate::stock::{Ledger, Preload};
 use crate::succession::Place;
@@ -15,8 +15,6 @@ use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey
 
 /// A commit that takes this much longer at one machine than at the other has stalled.
 pub(super) const DISK_LAG: Micros = 100 * MILLISECOND;
-/// A reply may wait for two commits, so a disk that takes longer over each costs calls.
-pub(super) const TOO_SLOW: Micros = REQUEST_DEADLINE / 2;
 /// One that takes this long has hung, whatever the other machine's does.
 pub(super) const DISK_HANG: Micros = 1000 * MILLISECOND;
 
@@ -35,15 +33,14 @@ pub(super) struct Disk {
     queued: Batch,
     /// Counts writes, of which several may share a commit.
     written: u64,
+    committed: u64,
     durable: u64,
     /// The last that was of the node's records.
     records_written: u64,
-    /// The last write of the outstanding commit, and when that began.
-    committing: Option<(u64, Micros)>,
+    /// The last write of each outstanding commit.
+    committing: InFlight<u64>,
     /// When the last commit ended.
     synced_at: Option<Micros>,
-    /// How long that took.
-    sync_time: Micros,
     loading: bool,
 }
 
@@ -186,12 +183,17 @@ impl Disk {
     }
 
     pub fn busy_since(&self) -> Option<Micros> {
-        self.committing.map(|(_, since)| since)
+        self.committing.busy_since()
+    }
+
+    /// Whether a write would begin its commit now.
+    pub fn has_room(&self, port: &mut Port) -> bool {
+        self.committing.has_room(port)
     }
 
     /// How long the last commit took, or this one has.
     pub fn sync_time(&self, now: Micros) -> Micros {
-        self.busy_since().map_or(0, |since| now - since).max(self.sync_time)
+        self.busy_since().map_or(0, |since| now - since).max(self.committing.last_took)
     }
 
     pub fn has_taken(&self, port: &Port, time: Micros) -> bool {
@@ -215,8 +217,8 @@ impl Disk {
     }
 
     pub fn on_synced(&mut self, now: Micros) {
-        (self.synced_at, self.sync_time) = (Some(now), self.busy_since().map_or(0, |since| now - since));
-        self.durable = self.committing.take().map_or(self.durable, |(write, _)| write);
+        self.synced_at = Some(now);
+        self.durable = self.committing.end_oldest_if(now, |_| true).unwrap_or(self.durable);
     }
 
     pub fn on_loaded(&mut self, stored: Vec<(RecordKey, Secret)>) {
@@ -227,13 +229,13 @@ impl Disk {
 
     /// If it `expects_batch`, notes wait a moment to share that one's sync.
     pub fn poll(&mut self, port: &mut Port, wants_records: bool, expects_batch: bool) {
-        if self.committing.is_some() || self.loading {
+        if self.loading {
             return;
         }
         if wants_records && self.records.is_none() {
-            self.loading = true;
-            port.out.push(Action::Load);
-        } else if self.durable < self.written {
+            self.loading = self.committing.is_empty();
+            port.out.extend(self.loading.then_some(Action::Load));
+        } else if self.committed < self.written && self.has_room(port) {
             let has_only_notes = self.is_durable(self.records_written);
             if expects_batch
                 && has_only_notes
@@ -241,7 +243,8 @@ impl Disk {
             {
                 return;
             }
-            self.committing = Some((self.written, port.time()));
+            self.committed = self.written;
+            self.committing.begin(port.time(), self.written);
             port.out.push(Action::Node(Output::Commit(std::mem::take(&mut self.queued))));
         }
     }

@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use super::disk::{DISK_LAG, TOO_SLOW};
+use super::disk::DISK_LAG;
+use super::in_flight::TOO_SLOW;
 use crate::{Micros, SECOND, Side};
 
 const LASTING: Micros = SECOND / 2;

@@ -16,6 +16,7 @@ mod fence;
 mod follower;
 mod following;
 mod hearsay;
+mod in_flight;
 mod inputs;
 mod lag;
 mod lateness;

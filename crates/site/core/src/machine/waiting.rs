@@ -1,8 +1,9 @@
 //! A machine with no role. It proposes itself as the next leader if it has a [`Title`], unless its partner leads it first.
 
 use super::choice::Recorder;
-use super::disk::{DISK_LAG, TOO_SLOW};
+use super::disk::DISK_LAG;
 use super::election::Plan;
+use super::in_flight::TOO_SLOW;
 use super::messages::{Candidate, ToPartner};
 use super::parts::Parts;
 use super::port::Port;

@@ -42,7 +42,7 @@ pub struct Node {
     /// A thaw names it.
     run: RunId,
     standing: Standing,
-    /// The disk is busy with something else, so the batch stays open.
+    /// The disks have no room for another commit, so the batch stays open.
     holds_commit: bool,
     /// As they are stored, and as they were on the disk that this run started from.
     generations: Generations,
@@ -385,7 +385,7 @@ impl Node {
 
     fn commit(&mut self, out: &mut Vec<Output>) {
         let env = &mut self.env;
-        if self.holds_commit || env.journal.is_committing() {
+        if self.holds_commit {
             return;
         }
         self.stocks.common.ledger.store_owners(env);

@@ -1,9 +1,10 @@
-//! The thread that waits for the disk, so that the engine never does.
+//! The threads that wait for the disk, so that the engine never does.
 
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 
-use keybraid_core::{Batch, Input};
+use keybraid_core::{Batch, COMMITS_IN_FLIGHT, Input};
 use keybraid_store::{Store, StoreError, audit};
 
 use super::handle::{DiskFailure, EngineHandle, Event};
@@ -18,33 +19,77 @@ pub enum Job {
 
 pub struct Disk {
     jobs: mpsc::Sender<Job>,
+    workers: Vec<Worker>,
+}
+
+/// A thread that does the oldest job each time that it is woken.
+struct Worker {
+    wake: mpsc::Sender<()>,
+    jobs_owed: Arc<AtomicUsize>,
     thread: JoinHandle<Result<(), StoreError>>,
 }
+
+struct Shared {
+    store: Store,
+    /// Held until the job that was taken has its place in the store's order.
+    queue: Mutex<mpsc::Receiver<Job>>,
+}
+
+const NO_PANIC: &str = "the disk's threads do not panic";
 
 impl Disk {
     pub fn start(store: Store, engine: EngineHandle) -> std::io::Result<Self> {
         let (jobs, queue) = mpsc::channel();
-        let thread = thread::Builder::new().name("disk".into()).spawn(move || {
-            let outcome = queue.into_iter().try_for_each(|job| match job {
-                Job::Commit(batch) => store.commit(&batch).map(|()| engine.input(Input::Synced)),
-                Job::Load => store.records().map(|all| engine.tell(keybraid_core::Event::Loaded(all))),
-                Job::Note(event) => store.audit().record([event]),
-                Job::NoteRollback => store.note_rollback(),
-                Job::NoteStop => store.note_stop(),
-            });
-            outcome.inspect_err(|error| engine.send(Event::DiskFailed(DiskFailure(error.clone()))))
-        })?;
-        Ok(Self { jobs, thread })
+        let shared = Arc::new(Shared { store, queue: Mutex::new(queue) });
+        let workers = (0..COMMITS_IN_FLIGHT).map(|_| Worker::start(shared.clone(), engine.clone()));
+        Ok(Self { jobs, workers: workers.collect::<Result<_, _>>()? })
     }
 
+    /// While syncs do not overlap, only the first thread ever wakes.
     pub fn submit(&self, job: Job) {
-        // If the thread has ended, word of why is on its way to the engine.
-        let _ = self.jobs.send(job);
+        let idlest =
+            self.workers.iter().min_by_key(|it| it.jobs_owed.load(Relaxed)).expect("there are several");
+        idlest.jobs_owed.fetch_add(1, Relaxed);
+        // If a thread has ended, word of why is on its way to the engine.
+        let _ = (self.jobs.send(job), idlest.wake.send(()));
     }
 
     /// Waits for the last write, and for the store to erase what is due.
     pub fn close(self) -> Result<(), DiskFailure> {
-        drop(self.jobs);
-        self.thread.join().expect("the disk's thread does not panic").map_err(DiskFailure)
+        let threads = Vec::from_iter(self.workers.into_iter().map(|worker| worker.thread));
+        let outcomes = Vec::from_iter(threads.into_iter().map(|thread| thread.join().expect(NO_PANIC)));
+        outcomes.into_iter().try_for_each(|outcome| outcome.map_err(DiskFailure))
+    }
+}
+
+impl Worker {
+    fn start(shared: Arc<Shared>, engine: EngineHandle) -> std::io::Result<Self> {
+        let ((wake, woken), jobs_owed) = (mpsc::channel(), Arc::<AtomicUsize>::default());
+        let owed = jobs_owed.clone();
+        let thread = thread::Builder::new().name("disk".into()).spawn(move || {
+            let outcome = woken.into_iter().try_for_each(|()| {
+                let news = shared.do_next_job()?;
+                owed.fetch_sub(1, Relaxed);
+                news.into_iter().for_each(|event| engine.send(event));
+                Ok::<_, StoreError>(())
+            });
+            outcome.inspect_err(|error| engine.send(Event::DiskFailed(DiskFailure(error.clone()))))
+        })?;
+        Ok(Self { wake, jobs_owed, thread })
+    }
+}
+
+impl Shared {
+    fn do_next_job(&self) -> Result<Option<Event>, StoreError> {
+        let (store, queue) = (&self.store, self.queue.lock().expect(NO_PANIC));
+        match queue.recv().expect("a job is queued before each waking") {
+            Job::Commit(batch) => {
+                store.commit_overlapping(&batch, || drop(queue)).map(|()| Some(Event::Input(Input::Synced)))
+            }
+            Job::Load => store.records().map(|all| Some(Event::Machine(keybraid_core::Event::Loaded(all)))),
+            Job::Note(event) => store.audit().record([event]).map(|()| None),
+            Job::NoteRollback => store.note_rollback().map(|()| None),
+            Job::NoteStop => store.note_stop().map(|()| None),
+        }
     }
 }
