@@ -32,6 +32,7 @@ mod restoring;
 mod rivals;
 mod single_faults;
 mod sleepers;
+mod slow_disks;
 mod standbys;
 mod starving;
 mod supply;

@@ -58,7 +58,12 @@ pub(super) fn look(
                 true => Caller::Slave { is_repeat: true },
                 false => Caller::UncheckedSlave(env.now),
             };
-            Step::GoOn(Stage::Reply(Reply { ids: request.ids, served: commit.hold(served), to }))
+            Step::GoOn(Stage::Reply(Reply {
+                ids: request.ids,
+                served: commit.hold(served),
+                to,
+                unbound: None,
+            }))
         }
     }
 }

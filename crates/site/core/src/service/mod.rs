@@ -63,7 +63,16 @@ impl Service {
         }
         let deadline =
             arrived + REQUEST_DEADLINE.saturating_sub(request.queued.saturating_add(request.waited));
-        self.arrived.push(Order { id, request, arrived, deadline, wait, is_charged: false, pad_for: None });
+        self.arrived.push(Order {
+            id,
+            request,
+            arrived,
+            deadline,
+            wait,
+            is_charged: false,
+            awaits_bind: false,
+            pad_for: None,
+        });
     }
 
     pub fn collect(&mut self, env: &mut Env, stocks: &mut Stocks, id: RequestId, request: CollectRequest) {
@@ -105,8 +114,12 @@ impl Service {
                     if env.tenure.has_standby() && request.slave_node == env.me() {
                         self.covered.push_back((served.hold(()), order.clone(), ids.clone()));
                     }
-                    self.queues.join(&order, env.tenure.lacks_second() || request.slave_node == env.me());
-                    let reply = Reply { ids, served, to: Caller::Master(Backing::of(env, order)) };
+                    self.queues.join(
+                        &order,
+                        order.awaits_bind || env.tenure.lacks_second() || request.slave_node == env.me(),
+                    );
+                    let unbound = std::mem::take(&mut order.awaits_bind).then(|| order.clone().into());
+                    let reply = Reply { ids, served, to: Caller::Master(Backing::of(env, order)), unbound };
                     self.look(env, stocks, Call::new(id, deadline, Stage::Reply(reply)));
                 }
                 StockEvent::Refused(id, mut wait, refusal) => {

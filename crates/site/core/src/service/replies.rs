@@ -70,6 +70,21 @@ impl Reply {
         if !is_backed && !planted::has(Bug::ReplyUnconfirmed) {
             return self.wait_for_second(env, stocks);
         }
+        if let Some(order) = self.unbound.take() {
+            match stocks.are_bound(order.request.stock_at(env.me()), &self.ids) {
+                Some(true) => {}
+                Some(false) => {
+                    return Step::Wait(
+                        WaitingFor::Answer,
+                        Stage::Reply(Self { unbound: Some(order), ..self }),
+                    );
+                }
+                None => {
+                    stocks.on_replied(env, &self.ids, Progress::Unsent);
+                    return Step::GoOn(Stage::Issue(*order, None));
+                }
+            }
+        }
         if (is_behind || !is_deposited) && env.journal.is_done(&self.served) {
             return Step::Wait(WaitingFor::Answer, Stage::Reply(self));
         }

@@ -97,6 +97,12 @@ impl Stocks {
         env.journal.facts.draw_ticket()
     }
 
+    /// Whether the destination has stored these keys, which were issued early. `None` if it never will.
+    pub fn are_bound(&self, stock: StockId, ids: &[KeyId]) -> Option<bool> {
+        ids.iter().try_for_each(|id| self.common.ledger.get(stock, *id)?.stored.issued.as_ref().map(drop))?;
+        Some(self.table.get(stock)?.are_bound(ids))
+    }
+
     /// Whether the destination has stored whose these keys are. If not, it is asked to.
     pub fn are_owners_stored(&mut self, env: &mut Env, stock: StockId, ids: &[KeyId]) -> bool {
         self.table.activate(env, stock).are_owners_stored(env, &self.common.ledger, ids)

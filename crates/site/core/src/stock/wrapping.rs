@@ -124,8 +124,16 @@ impl Stocks {
     fn order_pads(&mut self, env: &Env, request: IssueRequest, keys: Vec<Place>) {
         let request = IssueRequest { slave_node: env.me(), count: keys.len() as u32, retry: None, ..request };
         let (arrived, deadline, wait) = (env.now, env.now + REQUEST_DEADLINE, Default::default());
-        let order =
-            Order { id: RequestId(0), request, arrived, deadline, wait, is_charged: true, pad_for: None };
+        let order = Order {
+            id: RequestId(0),
+            request,
+            arrived,
+            deadline,
+            wait,
+            is_charged: true,
+            awaits_bind: false,
+            pad_for: None,
+        };
         self.common.keepers.gather(env, order, keys);
     }
 

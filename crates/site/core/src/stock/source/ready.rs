@@ -26,7 +26,9 @@ use crate::{KeyId, Micros, NodeId};
 struct Bind {
     key_bytes: u32,
     ids: Vec<KeyId>,
-    keys: Pending<Vec<ReadyKey>>,
+    /// Those that no call has taken early.
+    keys: Vec<ReadyKey>,
+    stored: Pending,
 }
 
 /// Keys that were taken as [pads](crate::stock::keepers), which its call may not use.
@@ -85,7 +87,7 @@ impl ReadyKeys {
     /// Keys of this size, ready or about to be.
     pub fn count(&self, key_bytes: u32) -> u32 {
         let binding =
-            self.binding.iter().filter(|bind| bind.key_bytes == key_bytes).map(|bind| bind.ids.len());
+            self.binding.iter().filter(|bind| bind.key_bytes == key_bytes).map(|bind| bind.keys.len());
         (self.by_size.get(&key_bytes).map_or(0, |ready| ready.keys.len()) + binding.sum::<usize>()) as u32
     }
 
@@ -134,7 +136,8 @@ impl ReadyKeys {
             self.binding.push_back(Bind {
                 key_bytes,
                 ids,
-                keys: common.ledger.bind(env, stock, stored, ready),
+                keys: ready,
+                stored: common.ledger.bind(env, stock, stored, ()),
             });
         }
     }
@@ -145,18 +148,34 @@ impl ReadyKeys {
 
     /// Makes ready the keys that are now durable at both nodes.
     pub fn advance(&mut self, env: &Env) {
-        while let Some(bind) = self.binding.pop_front_if(|bind| bind.ids.last() <= Some(&self.confirmed)) {
-            match env.journal.release(bind.keys) {
-                Ok(keys) => self
-                    .by_size
-                    .entry(bind.key_bytes)
-                    .or_default()
-                    .keys
-                    .extend(keys.into_iter().map(|key| (key.id, key))),
-                Err(keys) => return self.binding.push_front(Bind { keys, ..bind }),
-            }
+        let is_done =
+            |bind: &mut Bind| bind.ids.last() <= Some(&self.confirmed) && env.journal.is_done(&bind.stored);
+        while let Some(Bind { key_bytes, keys, .. }) = self.binding.pop_front_if(is_done) {
+            self.by_size.entry(key_bytes).or_default().keys.extend(keys.into_iter().map(|key| (key.id, key)));
             self.changes.has_added = true;
         }
+    }
+
+    /// Like [`take`](Self::take), but from a bind that is under way. They must not leave until it
+    /// [is confirmed](Self::is_confirmed), and are finished if it fails.
+    pub fn take_early(
+        &mut self,
+        ledger: &Ledger,
+        (key_bytes, count): (u32, u32),
+        last: KeyId,
+        unfit: impl Fn(&ReadyKey) -> bool,
+    ) -> Option<Vec<ReadyKey>> {
+        let is_fit =
+            |key: &ReadyKey| key.id > last && !unfit(key) && ledger.get(self.stock, key.id).is_some();
+        let bind = self.binding.iter_mut().find(|bind| {
+            bind.key_bytes == key_bytes
+                && bind.keys.iter().filter(|key| is_fit(key)).count() >= count as usize
+        })?;
+        Some(bind.keys.extract_if(.., |key| is_fit(key)).take(count as usize).collect())
+    }
+
+    pub fn is_confirmed(&self, id: KeyId) -> bool {
+        id <= self.confirmed
     }
 
     /// The oldest `count` ready keys of this size that come after `last`, if there are that many. Any
@@ -254,8 +273,12 @@ impl ReadyKeys {
             .get(&key_bytes)
             .into_iter()
             .flat_map(|ready| ready.keys.range((Excluded(last), Unbounded)));
-        let binding =
-            self.binding.iter().filter(|bind| bind.key_bytes == key_bytes).flat_map(|bind| &bind.ids);
+        let binding = self
+            .binding
+            .iter()
+            .filter(|bind| bind.key_bytes == key_bytes)
+            .flat_map(|bind| &bind.keys)
+            .map(|key| &key.id);
         ready.map(|(id, _)| id).chain(binding.filter(|id| **id > last)).take(most as usize).count() as u32
     }
 
@@ -284,7 +307,12 @@ impl ReadyKeys {
         if count > 0 {
             self.changes.has_withdrawn = true;
             shared.send(BindingMessage::Renumber(moves));
-            self.binding.push_back(Bind { key_bytes, ids, keys: ledger.bind(cx.env, stock, stored, keys) });
+            self.binding.push_back(Bind {
+                key_bytes,
+                ids,
+                keys,
+                stored: ledger.bind(cx.env, stock, stored, ()),
+            });
         }
         count
     }

@@ -1,0 +1,106 @@
+//! Commits overlap, so a call waits for little more than its own sync.
+
+use keybraid_core::{AuditEvent, MILLISECOND, MachineId, Micros, NodeId, SECOND, Served, Side};
+use keybraid_sim::world::{Crash, Cut, Delivery, Fault, Request, Which};
+
+use crate::net::*;
+
+const SYNC: Micros = 70 * MILLISECOND;
+
+fn slow(standbys: &[NodeId]) -> (Net, Vec<Pair>) {
+    let (mut net, pairs) = (Net::warm(), Vec::from_iter((0..12).map(|number| Pair::new(number, A, B))));
+    standbys.iter().for_each(|node| net.world().add_standby(*node));
+    pairs.iter().for_each(|pair| net.rekey_for(SECOND, pair));
+    pairs.iter().cycle().take(200).for_each(|pair| _ = net.rekey(pair));
+    net.wait(SECOND);
+    net.world().sync_time = SYNC;
+    net.wait(SECOND);
+    (net, pairs)
+}
+
+#[test]
+fn a_rekey_is_in_time_wherever_in_another_calls_sync_it_comes() {
+    for standbys in [&[][..], &[A, B]] {
+        let (mut net, pairs) = slow(standbys);
+        for offset in (0..SYNC).step_by(3 * MILLISECOND as usize) {
+            let other = net.begin_asking(&pairs[1]);
+            net.wait(offset);
+            let began = net.now();
+            net.rekey(&pairs[0]);
+            assert!(net.now() - began < 2 * SYNC + 45 * MILLISECOND);
+            net.finish_asking(&pairs[1], other).unwrap().unwrap();
+        }
+        assert!(standbys.iter().all(|node| net.status(*node).machine.covered));
+    }
+}
+
+#[test]
+fn a_power_cut_with_several_commits_in_flight_loses_no_entry_and_no_key_that_left() {
+    for unsynced_survives in [false, true] {
+        let (mut net, pairs) = slow(&[]);
+        let machine = MachineId::first(A);
+        net.world().trail(machine);
+        let ask = |pair| {
+            net.wait(11 * MILLISECOND);
+            (pair, net.begin_asking(pair))
+        };
+        let calls = Vec::from_iter(pairs.iter().map(ask));
+        let down = net.begin(Fault::Kill(A, Crash { unsynced_survives, ..Crash::default() }));
+        let served: Vec<(&Pair, Served)> = calls
+            .into_iter()
+            .filter_map(|(pair, id)| Some((pair, net.finish_asking(pair, id)?.ok()?)))
+            .collect();
+        assert!((4..8).contains(&served.len()), "{} were served", served.len());
+        net.end(down);
+        for (pair, keys) in served {
+            assert!(net.world().trail(machine).iter().any(|entry| entry.id == keys.keys[0].0));
+            net.collect_within(2 * SECOND, pair, &keys);
+        }
+    }
+}
+
+/// No key of its size is bound ahead.
+fn odd_pair() -> Pair {
+    Pair::new(99, A, B).with(|request| request.key_bytes = 48)
+}
+
+#[test]
+fn a_rekey_is_in_time_although_its_key_must_first_be_bound() {
+    for standbys in [&[][..], &[A, B]] {
+        slow(standbys).0.rekey(&odd_pair());
+    }
+}
+
+#[test]
+fn a_key_that_is_issued_beside_its_bind_does_not_leave_before_its_destination_has_stored_it() {
+    let ((mut net, _), machine) = (slow(&[]), MachineId::first(A));
+    net.world().trail(machine);
+    let (pair, call) = (odd_pair(), net.begin_asking(&odd_pair()));
+    net.wait(SYNC / 2);
+    net.begin(Fault::HungDisk(B));
+    assert!(refusal(&net.finish_asking(&pair, call).unwrap()).is_some());
+    net.wait(SECOND);
+    let entries = net.world().trail(machine).iter().filter(|entry| entry.master == pair.request.master);
+    assert_eq!(Vec::from_iter(entries.map(|entry| entry.event)), [AuditEvent::Issued, AuditEvent::Expired]);
+}
+
+/// Its standby stored the commit at once, which says nothing of who leads by the time that its own disk has.
+#[test]
+fn a_machine_that_is_taken_over_from_during_its_sync_sends_no_id_below_its_successors() {
+    for sync_time in [90, 120, 150, 180].map(|ms| ms * MILLISECOND) {
+        let (mut net, pair, active) = (Net::warm(), Pair::a_to_b(), MachineId::first(A));
+        let ask = |net: &mut Net, machine| {
+            net.world().call_machine(machine, Request::Issue(pair.request.clone()), Delivery::Whole)
+        };
+        net.world().add_standby(A);
+        net.rekey_for(5 * SECOND, &pair);
+        net.wait(300 * MILLISECOND);
+        net.begin(Fault::SlowDisk { node: A, sync_time }.at(Which::Side(Side::First)));
+        let earlier = ask(&mut net, active);
+        net.wait(3 * MILLISECOND);
+        net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Side(Side::First)));
+        let later = ask(&mut net, active.partner());
+        net.finish_asking(&pair, later).unwrap().unwrap();
+        assert!(refusal(&net.finish_asking(&pair, earlier).unwrap()).is_some(), "with syncs of {sync_time} µs");
+    }
+}
