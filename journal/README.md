@@ -53,6 +53,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [http-and-certificates](decisions/http-and-certificates.md): the HTTP server, the client, and roles in certificates.
 - [overload](decisions/overload.md): refusing the excess, cheaper standbys, and 1,000 nodes with them.
 - [gathering](decisions/gathering.md): sharing commits on an overloaded machine.
+- [overlapping-commits](decisions/overlapping-commits.md): rekeys in time on disks that take 70 ms.
 - [simulator-threads](decisions/simulator-threads.md): one history on any number of threads.
 - [handshake-storms](decisions/handshake-storms.md): callers who hang up and dial again.
 - [quick-build](decisions/quick-build.md): a release build for half the CPU.
@@ -102,6 +103,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [lost-sites](reviews/lost-sites.md): a model's trials of recovery sites, evacuation and deposits.
 - [cities](reviews/cities.md): a model's trials of areas, and of the tunnels' guard.
 - [gathering-and-the-promises](reviews/gathering-and-the-promises.md): a model's floods of an overloaded node, and its check of each promise under faults.
+- [commits](reviews/commits.md): a model's trials of overlapping commits and the early issue.
 - [older-scripts](reviews/older-scripts.md): the scripts of earlier bugs, run again under views.
 - [changed-checks-0.3.0](reviews/changed-checks-0.3.0.md): every check that changed since 0.2.0, and which are looser.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.

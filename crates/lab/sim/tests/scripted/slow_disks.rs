@@ -1,6 +1,7 @@
 //! Commits overlap, so a call waits for little more than its own sync.
 
 use keybraid_core::{AuditEvent, MILLISECOND, MachineId, Micros, NodeId, SECOND, Served, Side};
+use keybraid_sim::search::{SLOW_DISK_SEEDS, Trial};
 use keybraid_sim::world::{Crash, Cut, Delivery, Fault, Request, Which};
 
 use crate::net::*;
@@ -103,4 +104,20 @@ fn a_machine_that_is_taken_over_from_during_its_sync_sends_no_id_below_its_succe
         net.finish_asking(&pair, later).unwrap().unwrap();
         assert!(refusal(&net.finish_asking(&pair, earlier).unwrap()).is_some(), "with syncs of {sync_time} µs");
     }
+}
+
+/// Service is left to the next test.
+#[test]
+fn a_trial_of_each_kind_gives_no_wrong_answer() {
+    for seed in SLOW_DISK_SEEDS..SLOW_DISK_SEEDS + 21 {
+        let violations = Trial::draw(seed).run(None).violations;
+        assert!(violations.iter().all(|it| it.detail.contains("gets no keys")), "seed {seed}: {violations:?}");
+    }
+}
+
+#[test]
+fn every_pair_would_be_served_in_the_end() {
+    let mut violations = Trial::draw(SLOW_DISK_SEEDS + 355).run(None).violations;
+    violations.retain(|it| it.detail.contains("gets no keys"));
+    keybraid_bugs::timing_bug("S460", "gets no keys", || assert_eq!(violations, []));
 }

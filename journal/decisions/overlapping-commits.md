@@ -1,7 +1,5 @@
 # Overlapping commits
 
-[commits.patch](commits.patch) applies with `git am -3`. It includes its tests and its changes to the manual.
-
 **The goal, no miss with 70 ms syncs, is not met.** Of 45,000 simulated rekeys, 317 to 405 still miss, where 29,919 to 33,642 did.
 
 ## The problem
@@ -13,8 +11,7 @@ Once that was mended, first rekeys still took three, since their keys had to be 
 
 1. **Overlap** (`machine/in_flight.rs`). While commits take 10 to 95 ms, up to eight are in flight, 10 ms apart, and they end in order. A quicker or slower disk has one at a time.
    The gap grows on a machine that runs late. Overlap pauses for 2 s if it keeps making commits an eighth slower than one alone.
-2. **One round trip to the standby.** Keys leave only after a commit that began after their call came. So the standby's storing of that is also its confirmation. A refusal still needs its own.
-3. **Issue beside the bind.** With syncs over 47 ms, a call at a near stock takes a key whose bind is under way. Its reply waits for `Bound` too, and the call starts again if the bind fails.
+2. **Issue beside the bind.** With syncs over 47 ms, a call at a near stock takes a key whose bind is under way. Its reply waits for `Bound` too, and the call starts again if the bind fails.
    Calls with a token, pads and nodes with no second member do not. The trail may name more keys that no caller got.
 
 Asking the `Check` beside the commit was not built. Under views the second member's confirmation already goes beside it, and only a node with none asks a `Check`.
@@ -24,12 +21,13 @@ In the store:
 - Writes are in order under one lock. Syncs overlap, and none is reported before all earlier ones. A failure fails every later commit.
 - Each sync in flight has its own open file, since Linux reports a failed write once to each. That takes 14 more descriptors, and the daemon has seven more threads.
 - A power cut can tear one commit and keep a later one. So each ends with a byte that counts those in flight before it. A gap is damage if any header or commit knows that it was synced, and otherwise all after it is dropped.
-  Release 0.2.0 ignores the byte, but would call such a gap damage: start this release once before going back.
 - One header is left alone until the other has been synced.
+- A header claims only the length that has been synced. At first it claimed an earlier commit's growth too, so a power cut could leave a journal that was called damaged.
 
 ## Figures
 
 `keybraid simulate steady --duration 15 --sync-ms 70 --seed 7`, on `abcb3e89` or, with the pause, `8b3502da`. The work was done on seed 1. No run had a violation.
+The runs with standbys also had the single round trip, which was [dropped](#one-round-trip-to-the-standby-dropped).
 
 | | Missed of 45,000 | Median, ms | p99, ms |
 |---|---|---|---|
@@ -65,22 +63,18 @@ On real processes, `8b3502da` and the patched build ran at once on the halves of
 
 So the peak rate has no clear gain. **Gathering** was tried by spacing a late machine's commits up to 20 ms apart, and left out. The whole drill on two cores missed 22,330, 14,842 and 21,656 with it, and 10,171, 20,807 and 13,820 without.
 
-**Two of those six starved runs reported violations:** 104 with gathering, and 41 without. Their kind was not kept. Both had waits of over 1.3 s, so they may be hung calls. The unpatched build was not run on two cores. Settle that before landing.
+Two of those six starved runs reported violations, whose kind was not kept. When a [review](../reviews/commits.md) repeated them, the only kind was a call that hung, as in [S11](../bugs/S11.md).
 
-## What has run
+## One round trip to the standby: dropped
 
-- **On the whole patch:** clippy, 649 scripted tests, 55 scenarios, the search's 48 tests and 2,000 new seeds. All passed.
-- With overlap and the early issue forced on for every disk, 300 seeds with poor lines and 300 with lost sites passed, as did 1,500 plain ones before the pause was added.
-- **Only before the pause:** the core's, store's and node's tests, and 422 on processes, with nine ignored. All passed. These builds and the new seeds' had temporary switches.
-- Each of the five new scripted tests fails with its change turned off. The store's five were not tried so.
-- **Not run:** CI as a whole, the timed tests, the models, `bugs/`, the fuzzers, a real slow disk, a build after the last rebase, and any review by someone else.
+Keys leave only after a commit that began after their call came, so the standby's storing of that could count as its confirmation. [The change](one-round-trip.patch) saved 0.4 of 2.2 ms in simulation, and nothing clear at the peak.
 
-One test of the store follows a renamed field. The simulator's check for a second outstanding commit now allows eight.
+But the standby may store the commit long before the active machine does. With a sync of 90 ms and a cut 3 ms into it, the standby took over and served the pair, and then the old machine sent a key with a lower ID.
+Calls that overlap may be answered out of order, so the checker would excuse that. By the same steps, not staged, a slave could get an unmarked key after its marked repeat. The second round trip keeps that window to one message's flight, so it stays.
 
-## Next
+## Left to do
 
-1. Have someone else attack the early issue and the store's recovery, and repeat the check of the promises under load.
-2. Size a link's working pad by the time that a grant takes, and see whether the cold start's misses go.
-3. Issue early for calls with a token. A retry must then wait for the bind too.
-4. Give the search trials with slow disks throughout, and the model in `models/commits.rs` several commits and the single round trip.
-5. A commit about a pledged stock still holds up the next until the standby has received it.
+1. Size a link's working pad by the time that a grant takes, and see whether the cold start's misses go.
+2. Issue early for calls with a token. A retry must then wait for the bind too.
+3. Give the model in `models/commits.rs` several commits in flight.
+4. A commit about a pledged stock still holds up the next until the standby has received it.

@@ -1,0 +1,10 @@
+# S460: on slow disks, a pair can go without keys
+
+**Known issue.** When every sync takes tens of milliseconds, a pair can go on being refused long after the last fault, mostly on poor lines. That shows in one in 200 of the search's seeds with slow disks.
+
+**Found by** the fault search: `keybraid search --seed 10995116278115`. Of 3,500 seeds 16 failed so, and all 16 also with [overlapping commits](../decisions/overlapping-commits.md) turned off.
+
+**Cause.** Not traced. In that seed a round trip of 150 ms and a sync of 60 ms together exceed a call's deadline, and a pair that asks for 8,192 bits gets `overloaded`.
+In 10995116280190 a pair whose every call asks for its whole quota gets `quota`.
+
+**Test.** `every_pair_would_be_served_in_the_end` in `crates/lab/sim/tests/scripted/slow_disks.rs`.
