@@ -12,7 +12,8 @@ pub(super) fn has(seed: u64) -> bool {
 }
 
 pub(super) fn draw(seed: u64) -> Trial {
-    let kind = [0, ROLE_SEEDS, MIXED_SEEDS, BUDGET_SEEDS, LINE_SEEDS, VIEW_SEEDS, SITE_SEEDS][seed as usize % 7];
+    let kind =
+        [0, ROLE_SEEDS, MIXED_SEEDS, BUDGET_SEEDS, LINE_SEEDS, VIEW_SEEDS, SITE_SEEDS][seed as usize % 7];
     let mut trial = Trial::draw(kind + seed - SLOW_DISK_SEEDS);
     trial.sync_time = pick(&mut trial.rng, &[15, 25, 50, 60]) * MILLISECOND;
     // A takeover takes several syncs, which no rekey has time for.

@@ -102,7 +102,10 @@ fn a_machine_that_is_taken_over_from_during_its_sync_sends_no_id_below_its_succe
         net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Side(Side::First)));
         let later = ask(&mut net, active.partner());
         net.finish_asking(&pair, later).unwrap().unwrap();
-        assert!(refusal(&net.finish_asking(&pair, earlier).unwrap()).is_some(), "with syncs of {sync_time} µs");
+        assert!(
+            refusal(&net.finish_asking(&pair, earlier).unwrap()).is_some(),
+            "with syncs of {sync_time} µs"
+        );
     }
 }
 
@@ -111,7 +114,10 @@ fn a_machine_that_is_taken_over_from_during_its_sync_sends_no_id_below_its_succe
 fn a_trial_of_each_kind_gives_no_wrong_answer() {
     for seed in SLOW_DISK_SEEDS..SLOW_DISK_SEEDS + 21 {
         let violations = Trial::draw(seed).run(None).violations;
-        assert!(violations.iter().all(|it| it.detail.contains("gets no keys")), "seed {seed}: {violations:?}");
+        assert!(
+            violations.iter().all(|it| it.detail.contains("gets no keys")),
+            "seed {seed}: {violations:?}"
+        );
     }
 }
 
