@@ -8,7 +8,7 @@ A model that had not written [the change](../decisions/overlapping-commits.md) r
 |---|---|
 | A power cut while a journal grew could keep a header that claimed the new length. The node then refused to start. | Mended. A test of the store keeps or loses each unsynced sector, and the length. It failed before. |
 | With one round trip, a machine with a slow disk gave out a key after it had been taken over from. | Dropped. A scripted test fails with it. |
-| A recovery node erased an acknowledged key when a retry had gone to both of its machines. | L430, which needs no overlap. The new seeds with slow disks found it. |
+| A recovery node erased an acknowledged key when a retry had gone to both of its machines. | [L430](../bugs/L430.md), which needs no overlap. The new seeds with slow disks found it. |
 | A recorder erased a lost node's facts when the simulator passed its own request back to it as that node's (seed 10995116282184, overlap off). | TLS rules that out. |
 | Some pairs get no keys on slow disks. | [S460](../bugs/S460.md) |
 
