@@ -438,6 +438,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S370](S370.md): an export that was killed and resumed left a file that could not be read
 - [S420](S420.md) (**open**): a pair gets no keys on poor lines
 - [S421](S421.md): a recovered pair stopped when its recovery node lost its disk
+- [S460](S460.md) (**open**): on slow disks, a pair can go without keys
 
 ## Not served in 200 ms, or not refused at once
 
@@ -516,6 +517,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P380](P380.md) (**open**): far pairs are refused while a map without areas spreads
 - [P410](P410.md) (**open**): a lasting flood of large normal calls makes critical ones miss
 - [P420](P420.md): a restarted node's first refusals were late
+- [P460](P460.md) (**open**): past a machine's rate of handshakes, new callers hang
 
 ## Checks that judge wrongly
 
