@@ -78,7 +78,10 @@ impl<'a> Connection<'a> {
             early = Secret::copy_of(input.bytes());
             let mut request = match read {
                 Some(Ok(request)) => request,
-                Some(Err(Unreadable::Refused(error))) => return Box::pin(self.refuse(error.into())).await,
+                Some(Err(Unreadable::Refused(error))) => {
+                    let refusal = (self.limits.refusal)(error);
+                    return Box::pin(self.refuse(refusal)).await;
+                }
                 Some(Err(Unreadable::Ended)) | None => return Box::pin(self.close(true)).await,
             };
             if let Some((receipt, _)) = self.unconfirmed.take() {

@@ -35,6 +35,8 @@ pub struct ServeLimits {
     pub connections_per_identity: usize,
     /// Past this, the caller that has the most connections loses its oldest.
     pub connections: usize,
+    /// The reply to a request that is malformed or past a limit.
+    pub refusal: fn(crate::HttpError) -> Response,
 }
 
 impl Default for ServeLimits {
@@ -49,6 +51,7 @@ impl Default for ServeLimits {
             handshake_threads: 1,
             connections_per_identity: 256,
             connections: 16_384,
+            refusal: Response::from,
         }
     }
 }

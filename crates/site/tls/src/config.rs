@@ -71,6 +71,16 @@ pub fn application_client(own: &Credentials, trust: &Trust, peer: &str) -> Resul
     client(own, trust, Expected::Application(peer.into()), &PEER_CRYPTO, PEER_VERSIONS)
 }
 
+/// For serving another operator's key manager. ETSI GS QKD 020 allows only TLS 1.3.
+pub fn gateway_server(own: &Credentials, trust: &Trust) -> Result<Arc<ServerConfig>, Error> {
+    server(own, trust, &API_CRYPTO, PEER_VERSIONS)
+}
+
+/// For calling one. Its certificate must name the host, and be a node's or have no role marked.
+pub fn gateway_client(own: &Credentials, trust: &Trust) -> Result<Arc<ClientConfig>, Error> {
+    client(own, trust, Expected::Host(Role::Node), &API_CRYPTO, PEER_VERSIONS)
+}
+
 fn server(
     own: &Credentials,
     trust: &Trust,

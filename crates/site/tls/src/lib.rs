@@ -26,7 +26,8 @@ use std::path::PathBuf;
 pub use authority::{Authority, DEFAULT_VALID_DAYS};
 pub use certificate::{Certificate, date, now_unix_s};
 pub use config::{
-    api_client, api_client_of_strangers, api_server, application_client, peer_client, peer_server,
+    api_client, api_client_of_strangers, api_server, application_client, gateway_client, gateway_server,
+    peer_client, peer_server,
 };
 pub use crl::is_from_a_crl;
 pub use files::{Credentials, Pem, key_id, next_key_path, replace_file};

@@ -108,6 +108,7 @@ pub struct Endpoint {
     server_name: ServerName<'static>,
     tls: Arc<ClientConfig>,
     resets: bool,
+    reply_limit: usize,
 }
 
 impl Endpoint {
@@ -128,6 +129,7 @@ impl Endpoint {
             server_name: host.to_owned().try_into().map_err(|_| bad())?,
             tls,
             resets: false,
+            reply_limit: reply::MAX_REPLY_BYTES,
         })
     }
 
@@ -135,6 +137,11 @@ impl Endpoint {
     pub fn with_server_name(self, name: &str) -> Result<Self, ClientError> {
         let server_name = name.to_owned().try_into().map_err(|_| ClientError::Address(name.into()))?;
         Ok(Self { server_name, ..self })
+    }
+
+    /// A reply of more bytes is malformed.
+    pub fn with_reply_limit(self, reply_limit: usize) -> Self {
+        Self { reply_limit, ..self }
     }
 
     /// Those that [`connect`](Self::connect) would dial.
@@ -156,6 +163,7 @@ impl Endpoint {
             stream,
             authority: self.authority.clone(),
             prefix: self.prefix.clone(),
+            reply_limit: self.reply_limit,
             reusable: true,
             owes_reply: false,
         })
@@ -178,6 +186,7 @@ pub struct Connection {
     stream: Box<TlsStream<TcpStream>>,
     authority: Arc<str>,
     prefix: Arc<str>,
+    reply_limit: usize,
     reusable: bool,
     /// A whole request has gone, and none of its reply has been read.
     owes_reply: bool,
@@ -199,7 +208,7 @@ impl Connection {
     async fn read_reply(&mut self) -> Result<Reply, ClientError> {
         self.stream.fill_buf().await?;
         self.owes_reply = false;
-        let reply = Reply::read(&mut self.stream).await?;
+        let reply = Reply::read_within(&mut self.stream, self.reply_limit).await?;
         self.reusable = reply.keep_alive;
         Ok(reply)
     }

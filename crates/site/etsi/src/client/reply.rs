@@ -14,7 +14,7 @@ use super::ClientError;
 use crate::{ApiError, KeyContainer};
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
-const MAX_REPLY_BYTES: usize = 256 << 20;
+pub(super) const MAX_REPLY_BYTES: usize = 256 << 20;
 const MAX_MESSAGE_CHARS: usize = 1000;
 
 pub struct Reply {
@@ -60,7 +60,14 @@ impl Reply {
 
     /// Reads one reply from any stream.
     pub async fn read(stream: impl AsyncRead + Unpin) -> Result<Self, ClientError> {
-        let mut input = Input::new(stream, MAX_REPLY_BYTES);
+        Self::read_within(stream, MAX_REPLY_BYTES).await
+    }
+
+    pub(super) async fn read_within(
+        stream: impl AsyncRead + Unpin,
+        limit: usize,
+    ) -> Result<Self, ClientError> {
+        let mut input = Input::new(stream, limit);
         let mut start = 0;
         let head = loop {
             match Head::parse(&input.bytes()[start..])? {
@@ -79,7 +86,7 @@ impl Reply {
                 input.reach(end).await?;
                 (end, end)
             }
-            Framing::Chunked => input.join_chunks(start, MAX_REPLY_BYTES).await?,
+            Framing::Chunked => input.join_chunks(start, limit).await?,
             Framing::UntilClosed => loop {
                 match input.more().await {
                     Err(InputError::Io(cause)) if cause.kind() == io::ErrorKind::UnexpectedEof => {

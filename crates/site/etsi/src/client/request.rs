@@ -7,6 +7,7 @@ use http::Method;
 use percent_encoding::{AsciiSet, CONTROLS, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde_json::json;
+use zeroize::Zeroizing;
 
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 /// What could end a request line or a header early.
@@ -16,7 +17,8 @@ const BREAKS: &AsciiSet = &CONTROLS.add(b' ');
 pub struct Request {
     method: Method,
     path: String,
-    body: Vec<u8>,
+    /// A gateway's holds key.
+    body: Zeroizing<Vec<u8>>,
     idempotency_key: Option<String>,
 }
 
@@ -24,7 +26,7 @@ impl Request {
     /// `path` includes any query. A body is sent as JSON.
     pub fn new(method: Method, path: &str, body: impl Into<Vec<u8>>) -> Self {
         let path = utf8_percent_encode(path, BREAKS).collect();
-        Self { method, path, body: body.into(), idempotency_key: None }
+        Self { method, path, body: Zeroizing::new(body.into()), idempotency_key: None }
     }
 
     pub fn get(path: &str) -> Self {
@@ -75,10 +77,10 @@ impl Request {
 
     fn call(method: Method, peer: &str, name: &str, body: String) -> Self {
         let path = format!("/api/v1/keys/{}/{name}", utf8_percent_encode(peer, RESERVED));
-        Self { method, path, body: body.into(), idempotency_key: None }
+        Self { method, path, body: Zeroizing::new(body.into()), idempotency_key: None }
     }
 
-    pub(super) fn encode(&self, authority: &str, prefix: &str) -> Vec<u8> {
+    pub(super) fn encode(&self, authority: &str, prefix: &str) -> Zeroizing<Vec<u8>> {
         let Self { method, path, body, idempotency_key } = self;
         let mut bytes = Vec::with_capacity(256 + path.len() + body.len());
         for part in [method.as_str(), " ", prefix, path, " HTTP/1.1\r\nHost: ", authority] {
@@ -93,7 +95,7 @@ impl Request {
                 .expect("a vector takes any write");
         }
         bytes.extend(b"\r\n\r\n");
-        bytes.extend(body);
-        bytes
+        bytes.extend_from_slice(body);
+        Zeroizing::new(bytes)
     }
 }
