@@ -70,6 +70,8 @@ pub struct App {
     pub peers: Option<Vec<String>>,
     /// The node that takes it over if its own is lost.
     pub recovery: Option<String>,
+    /// If it is another operator's, the peer of its node's gateway that it lives behind.
+    pub behind: Option<String>,
 }
 
 /// `N` is how nodes are named: by number, or in a file by name.

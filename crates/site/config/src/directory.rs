@@ -14,6 +14,9 @@ pub struct Application {
     pub name: String,
     /// The only node that it may call.
     pub node: String,
+    /// If it is another operator's, the peer that it lives behind. `node` is then the gateway, and it never calls.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub behind: Option<String>,
     /// The node that takes it over if its home is lost.
     #[serde(default, skip_serializing_if = "is_default")]
     pub recovery: Option<String>,

@@ -42,6 +42,8 @@ pub struct Enrolment {
     pub refuse_single_path: bool,
     pub accept_single_path: bool,
     pub short_keys: bool,
+    /// It is another operator's, and `node` is the gateway.
+    pub is_foreign: bool,
 }
 
 impl Enrolment {
@@ -72,6 +74,7 @@ struct Shard {
     peers: HashMap<u32, Arc<[(Place, u16)]>>,
     /// Of each name whose line says that it ever was.
     times_revoked: HashMap<u32, u32>,
+    behind: HashMap<u32, AppName>,
     /// These three only for applications that may call this node. The first has the names of those that are restricted.
     naming: HashMap<u32, AppName>,
     only_certs: HashMap<u32, Arc<[Fingerprint]>>,
@@ -166,8 +169,8 @@ impl DirectoryIndex {
             application;
         let state = match (application.revoked, &application.peers) {
             (true, _) => State::Revoked,
-            (false, None) => State::Free,
-            (false, Some(_)) => State::Restricted,
+            (false, None) if application.behind.is_none() => State::Free,
+            (false, _) => State::Restricted,
         };
         let entry = self.entry_mut(&application.name)?;
         *entry = Enrolment {
@@ -178,6 +181,7 @@ impl DirectoryIndex {
             refuse_single_path,
             accept_single_path,
             short_keys,
+            is_foreign: application.behind.is_some(),
             ..*entry
         };
         let (shard, at) = entry.place();
@@ -187,6 +191,7 @@ impl DirectoryIndex {
         set(&mut shard.naming, at, is_naming.then(|| application.name.as_str().into()));
         set(&mut shard.times_revoked, at, (times > 0).then_some(times));
         set(&mut shard.only_certs, at, application.only_certs.filter(|_| is_here).map(Into::into));
+        set(&mut shard.behind, at, application.behind.map(AppName::from));
         set(&mut shard.caps, at, application.max_bits_per_s.filter(|_| is_here));
         Ok((History { home, earlier }, refuge))
     }
@@ -229,6 +234,7 @@ impl DirectoryIndex {
                 refuse_single_path,
                 accept_single_path,
                 short_keys,
+                is_foreign: false,
             }
         };
         Ok(entry.or_insert_with(new).into_mut())
@@ -294,7 +300,12 @@ impl DirectoryIndex {
         })
     }
 
-    /// Whether each allows the other.
+    /// The peer that a foreign application lives behind.
+    pub fn behind(&self, application: Enrolment) -> Option<&str> {
+        self.shard(application.shard).behind.get(&application.name_at).map(AppName::as_str)
+    }
+
+    /// Whether each allows the other. A foreign application allows only those that it names.
     pub fn may_pair(&self, a: Enrolment, b: Enrolment) -> bool {
         let allows = |owner: Enrolment, peer: Enrolment| {
             self.allowed_by(owner)

@@ -484,6 +484,12 @@ impl Loaded {
         self.nodes.get(machine.node.index()).map_or("unknown".into(), |node| node.machine_name(machine.side))
     }
 
+    /// Of its API. `None` if there is no such machine.
+    pub fn url_of(&self, machine: MachineId) -> Option<&str> {
+        let node = self.nodes.get(machine.node.index())?;
+        Some(if machine.side == Side::First { &node.url } else { &node.standby.as_ref()?.url })
+    }
+
     pub fn dial_address(&self, machine: MachineId) -> Option<&str> {
         let node = self.nodes.get(machine.node.index()).filter(|node| !node.retired)?;
         let address = node.address_of(machine.side)?;
@@ -555,6 +561,7 @@ impl Loaded {
                     format!("{identity} is not enrolled at this node{or}")
                 },
             )?;
+        ensure!(!enrolment.is_foreign, "{identity} is another operator's, and calls only its own network");
         let accepted = self.directory.accepts_certificate(enrolment, &identity.fingerprint);
         ensure!(accepted, "the certificate of {identity} is revoked");
         Ok(AppName::new(name))

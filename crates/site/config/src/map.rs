@@ -48,7 +48,7 @@ pub struct MapNode {
     pub name: String,
     /// The `host:port` that other nodes dial.
     pub address: String,
-    /// Where applications and operators reach it. Nodes do not use this.
+    /// Where applications and operators reach it. Nodes use this only for pairs that cross a gateway.
     #[serde(default)]
     pub url: String,
     #[serde(default)]

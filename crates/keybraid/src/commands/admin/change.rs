@@ -42,6 +42,9 @@ pub enum Change {
         /// Let it ask for keys of under 128 bits
         #[arg(long)]
         short_keys: bool,
+        /// It is another operator's, and lives behind this peer in the node's gateway.toml
+        #[arg(long, value_name = "PEER", requires = "peers", conflicts_with_all = ["shielded", "refuse_single_path", "recovery"])]
+        behind: Option<String>,
         /// The most key that it may ask for, over all of its pairs [default: no limit]
         #[arg(long, value_name = "BITS")]
         max_bits_per_s: Option<NonZeroU32>,
@@ -284,6 +287,7 @@ pub(super) fn edit(
             refuse_single_path,
             accept_single_path,
             short_keys,
+            behind,
             recovery,
             max_bits_per_s,
             peers,
@@ -296,6 +300,7 @@ pub(super) fn edit(
                 refuse_single_path,
                 accept_single_path,
                 short_keys,
+                behind,
                 recovery,
                 max_bits_per_s,
                 peers,
