@@ -13,4 +13,4 @@ pub use call::{Action, Call, KeyLimits, KeyRequest};
 pub use client::{ClientError, Connection, Endpoint, KeepAlive, Reply, Request, Site};
 pub use error::ApiError;
 pub use http::{Method, StatusCode};
-pub use messages::{ContainerExtension, Key, KeyContainer, Status, extension};
+pub use messages::{ContainerExtension, Key, KeyContainer, Status, decode_key, extension};

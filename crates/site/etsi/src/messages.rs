@@ -113,7 +113,8 @@ fn standard_spelling(text: &str) -> Zeroizing<Vec<u8>> {
     symbols
 }
 
-fn decode_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Secret, D::Error> {
+/// Reads base64, and leaves no copy behind.
+pub fn decode_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Secret, D::Error> {
     struct Base64;
     impl de::Visitor<'_> for Base64 {
         type Value = Secret;

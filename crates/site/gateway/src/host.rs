@@ -1,0 +1,97 @@
+//! What a gateway needs of its node.
+
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use keybraid_etsi::{ApiError, ClientError, Endpoint};
+use keybraid_types::{Refusal, Secret};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pair {
+    pub master: String,
+    pub slave: String,
+}
+
+/// One of our own network's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Machine {
+    pub name: String,
+    pub url: String,
+    pub is_this_one: bool,
+}
+
+/// Where a pair with one foreign application is served.
+#[derive(Clone, Debug)]
+pub struct Route {
+    pub pair: Pair,
+    /// The peer that the foreign one lives behind.
+    pub peer: String,
+    /// The master is the foreign one.
+    pub is_inward: bool,
+    pub gateway: Vec<Machine>,
+    /// The machines of our application's node.
+    pub home: Vec<Machine>,
+    /// Where those are one node, two neighbours, so that its disk is not the only one.
+    pub keepers: Vec<Machine>,
+    pub key_lifetime_s: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    /// It may succeed later.
+    #[error("{}", ApiError::from(*.0).message)]
+    Refused(Refusal),
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("a key is unknown, collected, voided or expired")]
+    NotFound,
+}
+
+impl Failure {
+    pub(crate) const UNREACHABLE: Self = Self::Refused(Refusal::PeerUnreachable);
+    pub(crate) const OVERLOADED: Self = Self::Refused(Refusal::Overloaded);
+    pub(crate) const UNSURE: Self = Self::Refused(Refusal::CatchingUp);
+}
+
+/// For the audit trail.
+#[derive(Clone, Copy, Debug)]
+pub struct Crossing {
+    /// `exported`, `imported` or `voided`.
+    pub kind: &'static str,
+    /// As the applications know it.
+    pub id: Uuid,
+    /// As our nodes' entries about keys have it.
+    pub own_id: Option<Uuid>,
+}
+
+pub trait Host: Send + Sync {
+    /// Fails unless exactly one of the two is foreign, and they may share keys through a gateway.
+    fn route(&self, pair: Pair) -> Result<Route, Failure>;
+
+    fn endpoint(&self, machine: &Machine) -> Result<Endpoint, ClientError>;
+
+    /// New keys, as the foreign master.
+    fn issue(
+        self: Arc<Self>,
+        pair: Pair,
+        count: u32,
+        key_bytes: u32,
+    ) -> BoxFuture<'static, Result<Vec<(Uuid, Secret)>, Failure>>;
+
+    /// As the foreign slave. With `may_repeat`, the same call gets them again.
+    fn collect(
+        self: Arc<Self>,
+        pair: Pair,
+        ids: Vec<Uuid>,
+        may_repeat: bool,
+    ) -> BoxFuture<'static, Result<Vec<(Uuid, Secret)>, Failure>>;
+
+    /// Ends once they are durable.
+    fn record(&self, route: &Route, crossings: Vec<Crossing>) -> BoxFuture<'static, Result<(), Failure>>;
+
+    fn note_refused(&self, caller: String, why: &str);
+}

@@ -1,0 +1,79 @@
+//! Exchanges keys with another operator's network, by ETSI GS QKD 020.
+//!
+//! A foreign application is enrolled at the gateway's node, which stands in for it. So the core sees an ordinary pair.
+//!
+//! - Outward (`export`): the gateway collects the master's key and passes it on. The master gets it once the peer
+//!   says `relayed`. For a slow peer, keys are kept `ready`.
+//! - Inward (`import`): the gateway takes a key of the pair as a pad, and hides the peer's key under it. The result is
+//!   no secret. It goes in the `book` of each of the `holders`, and the slave's node collects the pad to open it.
+
+mod book;
+pub mod errand;
+mod export;
+mod holders;
+mod host;
+mod import;
+mod lines;
+pub mod messages;
+mod peer;
+mod ready;
+mod serve;
+pub mod settings;
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::Context;
+use keybraid_tls::Credentials;
+
+pub use book::Entry;
+pub use host::{Crossing, Failure, Host, Machine, Pair, Route};
+pub use ready::Order;
+pub use settings::Settings;
+
+/// Every machine has one, since any may serve an application whose partner is foreign. Only a gateway's has peers.
+pub struct State {
+    peers: BTreeMap<String, Arc<peer::Peer>>,
+    book: book::Book,
+    imports: import::Imports,
+    exports: export::Exports,
+    shelves: ready::Shelves,
+    /// To our own network's machines, by name and by peer, so that a slow peer holds up no other.
+    lines: Mutex<HashMap<[String; 2], Arc<lines::Lines>>>,
+}
+
+impl State {
+    /// `node` is shown to each peer that has no `cert` of its own.
+    pub fn new(settings: Settings, node: &Credentials, data: &Path) -> anyhow::Result<Self> {
+        let mut peers = BTreeMap::new();
+        for settings in settings.peers {
+            let name = settings.name.clone();
+            let peer =
+                peer::Peer::new(settings, node).with_context(|| format!("the gateway's peer {name:?}"))?;
+            peers.insert(name, Arc::new(peer));
+        }
+        let (imports, exports, shelves, lines) = Default::default();
+        Ok(Self { peers, book: book::Book::new(data), imports, exports, shelves, lines })
+    }
+
+    /// After a change of the map or the node's own files. A peer whose certificates or CAs are now bad keeps the old ones.
+    pub fn renew(&self, node: &Credentials) {
+        self.shelves.clear_all();
+        for (name, peer) in &self.peers {
+            if let Err(cause) = peer.renew(node) {
+                tracing::warn!("the gateway keeps its old certificates for {name:?}: {cause:#}");
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Gateway {
+    pub state: Arc<State>,
+    pub host: Arc<dyn Host>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}
