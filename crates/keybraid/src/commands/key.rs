@@ -113,7 +113,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn print_keys(container: KeyContainer, in_hex: bool) -> std::io::Result<()> {
-    if container.extension.single_path {
+    if container.extension.gateway {
+        eprintln!("note: the keys crossed a gateway, so another operator has seen them");
+    } else if container.extension.single_path {
         eprintln!("warning: a key took only one path");
     }
     if container.extension.possible_repeat {

@@ -89,6 +89,8 @@ pub struct ContainerExtension {
     pub possible_repeat: bool,
     #[serde(rename = "keybraid_shielded", skip_serializing_if = "std::ops::Not::not")]
     pub shielded: bool,
+    #[serde(rename = "keybraid_gateway", skip_serializing_if = "std::ops::Not::not")]
+    pub gateway: bool,
 }
 
 fn or_default<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ContainerExtension, D::Error> {

@@ -43,7 +43,13 @@ pub fn check(settings_path: &Path, data: Option<&Path>) -> Result<()> {
     config.formats.check_known()?;
     config.check_devices_after_retirements().with_context(|| settings_path.display().to_string())?;
     storage_key(&config)?;
+    gateway(&config, &config.settings.data)?;
     config.check_follows(&config)
+}
+
+fn gateway(config: &Loaded, data: &Path) -> Result<keybraid_gateway::State> {
+    let settings = keybraid_gateway::Settings::read(&config.folder.join(Path::new("gateway.toml")))?;
+    keybraid_gateway::State::new(settings, &config.credentials, data)
 }
 
 fn storage_key(config: &Loaded) -> Result<Zeroizing<Vec<u8>>> {
@@ -80,6 +86,7 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
     config.formats.check_known()?;
     // Opening the store records a start and may migrate it, so whatever can refuse a start comes first.
     let ports = Ports::bind(&config)?;
+    let gateway = gateway(&config, &data)?;
     let is_numbered = crate::number::check(&data, config.core.id)?;
     if Store::format_of(&data).is_some_and(|format| format < Formats::default().store) {
         crate::upgrade::wait_for_the_rest(Loaded::read_from(&config.folder)?, &ports)?;
@@ -101,7 +108,7 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
         0 | 1 => crowding::watch(&mut Builder::new_current_thread(), is_crowded).enable_all().build(),
         threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     }?;
-    let outcome = runtime.block_on(serve(config, &data, (store, records), ports, trail, &hung_up));
+    let outcome = runtime.block_on(serve(config, &data, (store, records), ports, trail, gateway, &hung_up));
     runtime.shutdown_timeout(Duration::from_secs(1));
     outcome
 }
@@ -121,6 +128,7 @@ async fn serve(
     (store, records): (Store, Records),
     ports: Ports,
     trail: ChangeTrail,
+    gateway: keybraid_gateway::State,
     hung_up: &AtomicBool,
 ) -> Result<()> {
     let [terminate, interrupt, hangup] =
@@ -171,6 +179,7 @@ async fn serve(
         trail,
         Disk { is_new: has_new_disk, refill, history: history.clone() },
         allowance,
+        gateway,
     );
     let (node, engine_handle) = (api.reconfigurer.clone(), inlets.engine.clone());
     tokio::spawn(relay(inlets.config.clone(), (node, engine_handle), inlets.relayed, inlets.found_ahead));
@@ -180,6 +189,7 @@ async fn serve(
         .start(catch_up_callers, inlets.ahead)
         .await;
     let accepting = tokio::spawn(api.clone().serve(api_port.open()?));
+    api.start_gateway()?;
     let sampled = api.clone();
     tokio::spawn(history.clone().sample(move || {
         let api = sampled.clone();

@@ -1,5 +1,7 @@
 //! ETSI GS QKD 014, as an adapter on the key service.
 
+use std::sync::Arc;
+
 use keybraid_core::{KeyId, ShortFingerprint};
 use keybraid_etsi::{Action, ApiError, ContainerExtension, KeyLimits, Status, extension, response};
 use keybraid_https::{HttpRequest, Response};
@@ -10,11 +12,15 @@ use crate::key_service::{Answer, Ask, Call, KeyService, Supply};
 
 const LIMITS: KeyLimits = KeyLimits::NODE;
 
-pub async fn serve(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Response {
+pub async fn serve(keys: &Arc<KeyService>, caller: &Identity, request: HttpRequest) -> Response {
     answer(keys, caller, request).await.unwrap_or_else(response::error)
 }
 
-async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Result<Response, ApiError> {
+async fn answer(
+    keys: &Arc<KeyService>,
+    caller: &Identity,
+    request: HttpRequest,
+) -> Result<Response, ApiError> {
     let certificate = ShortFingerprint::of(&caller.fingerprint);
     let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
     let keybraid_etsi::Call { peer, action } = keybraid_etsi::Call::of(&request, &LIMITS)?;
@@ -37,14 +43,16 @@ async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> R
         shows_marks: true,
     };
     let (answer, receipt) = keys.answer(call).await.map_err(api_error)?;
+    let gateway = matches!(answer, Answer::Crossed(_));
     Ok(match answer {
         Answer::Supply(supply) => response::status(status(supply, caller.to_string(), peer)),
-        Answer::Keys(served) => {
+        Answer::Keys(served) | Answer::Crossed(served) => {
             let is_shielded = |id: &KeyId| id.origin().is_some_and(|(_, grade)| grade.shielded);
             let extension = ContainerExtension {
                 single_path: served.single_path,
                 possible_repeat: served.possible_repeat,
-                shielded: served.keys.iter().all(|(id, _)| is_shielded(id)),
+                shielded: !gateway && served.keys.iter().all(|(id, _)| is_shielded(id)),
+                gateway,
             };
             with_receipt(response::keys(served.keys.iter().map(|(id, key)| (id.0, key)), extension), receipt)
         }

@@ -3,6 +3,7 @@
 mod adapter;
 mod admin;
 mod etsi;
+mod gateway;
 mod monitor;
 mod skip;
 
@@ -41,7 +42,7 @@ pub struct Disk {
 pub struct Api {
     engine: EngineHandle,
     config: Current,
-    keys: KeyService,
+    keys: Arc<KeyService>,
     server: Server,
     callers: Arc<Callers>,
     due_callers: Arc<DueCallers>,
@@ -66,6 +67,7 @@ impl Api {
         trail: ChangeTrail,
         disk: Disk,
         allowance: Allowance,
+        gateway: keybraid_gateway::State,
     ) -> Arc<Self> {
         let loaded = config.borrow().clone();
         let limits = ServeLimits {
@@ -88,7 +90,7 @@ impl Api {
         });
         let pacer = engine.clone();
         server.pace_by(move || pacer.taken());
-        let keys = KeyService::new(engine.clone(), config.clone(), audit.clone(), refused);
+        let keys = Arc::new(KeyService::new(engine.clone(), config.clone(), audit.clone(), refused, gateway));
         let reconfigurer = Reconfigurer::new(config.clone(), engine.clone(), server.clone(), trail);
         let due_callers = Arc::<DueCallers>::default();
         tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
@@ -106,7 +108,7 @@ impl Api {
         // A base URL that ends in a slash doubles the first one. The rarer calls are boxed, so that the
         // future of a request for keys stays small.
         match request.path().split('/').find(|part| !part.is_empty()) {
-            Some("api" | "capabilities" | "key" | "entropy")
+            Some("api" | "gateway" | "capabilities" | "key" | "entropy")
                 if self.awaits_edition() && !matches!(self.config().standing(&caller), Standing::Revoked) =>
             {
                 keybraid_etsi::response::error(adapter::api_error(Rejection::Refused(Refusal::CatchingUp)))
@@ -114,6 +116,9 @@ impl Api {
             Some("api") => etsi::serve(&self.keys, &caller, request).await,
             Some("capabilities" | "key" | "entropy") => {
                 Box::pin(skip::serve(&self.keys, &caller, request)).await
+            }
+            Some("gateway") => {
+                Box::pin(self.serve_errand(&caller, request)).await.unwrap_or_else(Response::from)
             }
             Some("admin" | "metrics" | "healthz" | "readyz" | "servingz") => {
                 Box::pin(self.serve_operator(&caller, request)).await.unwrap_or_else(Response::from)

@@ -11,19 +11,24 @@ use keybraid_tls::Identity;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use serde_json::json;
+use std::sync::Arc;
 
 use super::adapter::{api_error, retry_name, with_receipt};
 use crate::key_service::{Answer, Ask, Call, KeyService};
 use crate::skip::{Request, entropy_reply, key_reply};
 
-pub async fn serve(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Response {
+pub async fn serve(keys: &Arc<KeyService>, caller: &Identity, request: HttpRequest) -> Response {
     if request.method() != Method::GET {
         return response::allowing("GET", HttpError::new(StatusCode::METHOD_NOT_ALLOWED, "use GET").into());
     }
     answer(keys, caller, request).await.unwrap_or_else(error)
 }
 
-async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Result<Response, ApiError> {
+async fn answer(
+    keys: &Arc<KeyService>,
+    caller: &Identity,
+    request: HttpRequest,
+) -> Result<Response, ApiError> {
     let certificate = ShortFingerprint::of(&caller.fingerprint);
     let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
     let (peer, ask) = match Request::parse(request.path(), request.query())? {
@@ -48,7 +53,9 @@ async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> R
         retry: retry_name(request),
         shows_marks: false,
     };
-    let (Answer::Keys(served), receipt) = keys.answer(call).await.map_err(api_error)? else {
+    let (Answer::Keys(served) | Answer::Crossed(served), receipt) =
+        keys.answer(call).await.map_err(api_error)?
+    else {
         unreachable!("keys were asked for");
     };
     let (id, key) = &served.keys[0];

@@ -40,6 +40,8 @@ pub enum Ask {
 pub enum Answer {
     Supply(Supply),
     Keys(Served),
+    /// They have crossed a gateway, so their IDs say nothing.
+    Crossed(Served),
 }
 
 /// What the caller could have, as master of this pair.

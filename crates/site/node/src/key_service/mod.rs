@@ -2,11 +2,13 @@
 //! for applications is an adapter that makes a [`Call`] and words the [`Answer`].
 
 mod call;
+mod crossing;
 mod finality;
 mod guaranteed;
 mod large;
 mod shedding;
 mod shut_out;
+mod stand_in;
 
 use std::collections::HashSet;
 use std::pin::pin;
@@ -49,6 +51,8 @@ pub struct KeyService {
     large_normal: large::LargeCalls,
     guaranteed: guaranteed::GuaranteedCalls,
     noted_blind: Mutex<HashSet<(AppName, u32)>>,
+    crossings: Arc<keybraid_gateway::State>,
+    trail: stand_in::TrailQueue,
 }
 
 /// Of the stock that serves this master and slave.
@@ -65,7 +69,13 @@ pub fn stock_grade(
 }
 
 impl KeyService {
-    pub fn new(engine: EngineHandle, config: Current, audit: AuditReader, refused: Arc<Refused>) -> Self {
+    pub fn new(
+        engine: EngineHandle,
+        config: Current,
+        audit: AuditReader,
+        refused: Arc<Refused>,
+        crossings: keybraid_gateway::State,
+    ) -> Self {
         Self {
             engine,
             config,
@@ -77,6 +87,8 @@ impl KeyService {
             large_normal: Default::default(),
             guaranteed: Default::default(),
             noted_blind: Mutex::default(),
+            crossings: Arc::new(crossings),
+            trail: Default::default(),
         }
     }
 
@@ -147,7 +159,7 @@ impl KeyService {
     }
 
     /// Collected keys come with a receipt, which the adapter must tell how far its reply gets.
-    pub async fn answer(&self, mut call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
+    pub async fn answer(self: &Arc<Self>, mut call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
         let config: Arc<Loaded> = self.config.borrow().clone();
         let is_enrolled = |name: &AppName| config.directory.find(name).is_some();
         if let Some(spelt) =
@@ -162,7 +174,9 @@ impl KeyService {
                 "{caller:?} is the caller: name the other SAE of the pair"
             )));
         }
+        let gateway = config.directory.find(&peer).filter(|other| other.is_foreign).map(|other| other.node);
         let sources = match &call.ask {
+            Ask::Collect(_) if gateway.is_some() => Some(Vec::from_iter(gateway)),
             Ask::Collect(ids) => Some(Vec::from_iter(ids.iter().filter_map(|id| Some(id.origin()?.0)))),
             Ask::Supply | Ask::NewKeys { .. } => None,
         };
@@ -172,7 +186,11 @@ impl KeyService {
                 self.engine.history.note_refusal([caller.clone(), peer.clone()], is_slave, *reason);
             }
         };
-        let rejection = match self.decide(&config, call).await.inspect_err(note) {
+        let outcome = match gateway {
+            Some(_) => Box::pin(self.decide_across(&config, call)).await,
+            None => self.decide(&config, call).await,
+        };
+        let rejection = match outcome.inspect_err(note) {
             Err(rejection) if !matches!(rejection, Rejection::Refused(_)) => rejection,
             answer => return answer,
         };

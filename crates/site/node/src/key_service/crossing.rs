@@ -1,0 +1,115 @@
+//! Calls whose other application is behind a gateway.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keybraid_config::Loaded;
+use keybraid_core::{KeyId, Refusal};
+use keybraid_gateway::messages::MIN_KEY_BYTES;
+use keybraid_gateway::{Failure, Gateway, Order, Pair};
+use tokio::time::{Instant, timeout_at};
+
+use super::{Answer, Ask, Call, KeyService, Receipt, Rejection};
+
+/// Counted from when the call came.
+const EXPORT_DEADLINE: Duration = Duration::from_millis(180);
+const CLAIM_DEADLINE: Duration = Duration::from_millis(150);
+const LEAST_CLAIM_WAIT: Duration = Duration::from_millis(40);
+const UNMARKED: &str = "the key would cross a gateway, which this reply cannot say: enrol the caller with accept_single_path, or use ETSI 014";
+
+impl KeyService {
+    pub fn gateway(self: &Arc<Self>) -> Gateway {
+        Gateway { state: self.crossings.clone(), host: self.clone() }
+    }
+
+    pub(super) async fn decide_across(
+        self: &Arc<Self>,
+        config: &Loaded,
+        mut call: Call,
+    ) -> Result<(Answer, Option<Receipt>), Rejection> {
+        let (came, may_repeat) = (Instant::now() - call.turn.waited, call.retry.is_some());
+        let (own, other) = (call.caller.to_string(), call.peer.to_string());
+        let pair = match call.ask {
+            Ask::Collect(_) => Pair { master: other, slave: own },
+            _ => Pair { master: own, slave: other },
+        };
+        let (gateway, route) = (self.gateway(), self.route_under(config, pair)?);
+        if !call.shows_marks && !config.directory.find(&call.caller).is_some_and(|own| own.accept_single_path)
+        {
+            return Err(Rejection::Forbidden(UNMARKED.into()));
+        }
+        let mut entries = Vec::new();
+        match &mut call.ask {
+            Ask::Supply => {}
+            Ask::NewKeys { shielded: true, .. } => {
+                return Err(Rejection::Invalid("a key that crosses a gateway cannot be shielded".into()));
+            }
+            Ask::NewKeys { key_bytes: ..MIN_KEY_BYTES, .. } => {
+                return Err(Rejection::Invalid(format!(
+                    "a key that crosses a gateway needs {} bits",
+                    MIN_KEY_BYTES * 8
+                )));
+            }
+            Ask::NewKeys { .. } => gateway.check_worth_trying(&route.pair)?,
+            Ask::Collect(ids) => {
+                let foreign = Vec::from_iter(ids.iter().map(|id| id.0));
+                let deadline = (came + CLAIM_DEADLINE).max(Instant::now() + LEAST_CLAIM_WAIT);
+                let claimed = timeout_at(deadline, gateway.claim(&route, &foreign)).await;
+                entries = claimed.or(Err(Rejection::Refused(Refusal::PeerUnreachable)))??;
+                *ids = entries.iter().map(|entry| KeyId(entry.pad)).collect();
+                if std::collections::BTreeSet::from_iter(&*ids).len() < ids.len() {
+                    return Err(Rejection::NotFound);
+                }
+                call.turn.waited = came.elapsed();
+            }
+        }
+        let (mut served, mut receipt) = match self.decide(config, call).await? {
+            (Answer::Keys(served), receipt) => (served, receipt),
+            supply => return Ok(supply),
+        };
+        if route.is_inward {
+            for (id, key) in &mut served.keys {
+                let entry = entries.iter().find(|entry| entry.pad == id.0 && entry.hidden.len() == key.len());
+                let entry = entry.ok_or(Rejection::NotFound)?;
+                key.xor(entry.hidden.expose());
+                *id = KeyId(entry.id);
+                served.possible_repeat |= entry.has_twin;
+            }
+        } else {
+            // Otherwise a refusal would erase the keys, and the retry would begin again with others.
+            receipt.iter_mut().filter(|_| may_repeat).for_each(Receipt::written);
+            let (pair, moves, mut receipt) = (&route.pair, &config.core.moves, receipt.take());
+            let [master, slave] = config.core.revocations.of(&pair.master, &pair.slave).map(u64::from);
+            let stays = moves.of(&pair.master).map_or(0, |history| history.earlier.len() as u64);
+            let order = Order {
+                keys: served.keys.into_iter().map(|(id, key)| (id.0, key)).collect(),
+                may_repeat,
+                terms: [
+                    master,
+                    slave,
+                    stays,
+                    moves.refuges.of(&pair.master).map_or(0, |refuge| refuge.stamp),
+                ],
+                came,
+                deadline: came + EXPORT_DEADLINE,
+                on_relayed: Box::new(move || receipt.iter_mut().for_each(Receipt::written)),
+            };
+            served.keys =
+                gateway.export(&route, order).await?.into_iter().map(|(id, key)| (KeyId(id), key)).collect();
+        }
+        // Both gateways have seen all of it.
+        served.single_path = true;
+        Ok((Answer::Crossed(served), receipt))
+    }
+}
+
+impl From<Failure> for Rejection {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused(reason) => Self::Refused(reason),
+            Failure::Forbidden(why) => Self::Forbidden(why),
+            Failure::Invalid(why) => Self::Invalid(why),
+            Failure::NotFound => Self::NotFound,
+        }
+    }
+}
