@@ -21,6 +21,7 @@ mod devices;
 mod drills;
 mod editions;
 mod exit_codes;
+mod gateway;
 mod guarantees;
 mod harness;
 mod held_back;

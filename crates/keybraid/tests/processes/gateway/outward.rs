@@ -1,0 +1,127 @@
+//! Our masters' keys, and a peer that is slow, silent or says no.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use keybraid_etsi::{ApiError, ClientError, Request};
+use serde_json::json;
+
+use super::at_each_machine;
+use super::awkward::{Awkward, Habit, KEYS, VOID};
+use crate::harness::{Pair, eventually, final_status, once_recovered, until};
+
+const SLOW: Habit = Habit::Acknowledges("relayed", 400);
+
+async fn assert_refused(pair: &mut Pair) {
+    let outcome = pair.try_issue().await;
+    assert!(matches!(outcome, Err(ClientError::Api(ApiError { reason: Some(_), .. }))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_master_gets_only_keys_that_the_peer_has_relayed() {
+    let peer = Awkward::start(false, "").await;
+    let mut pair = Pair::enrolled(peer.net.dir(), "alice", "zoe");
+    for habit in [Habit::Acknowledges("failed", 0), Habit::Silent] {
+        *peer.habit.lock().unwrap() = habit;
+        let enough = peer.heard(KEYS).len() + 3;
+        until("keys are sent", async || {
+            assert_refused(&mut pair).await;
+            peer.heard(KEYS).len() >= enough
+        })
+        .await;
+    }
+    let backwards = |id| json!({ "key_ids": [id], "initiator_sae_id": "alice", "target_sae_ids": ["zoe"] });
+    let unanswered = peer.heard(KEYS).pop().unwrap()["keys"][0]["key_id"].clone();
+    assert_eq!(peer.outcome(VOID, &backwards(unanswered.clone())).await, "voided");
+    until("the gateway voids it too", async || {
+        peer.heard(VOID).iter().any(|call| call["key_ids"][0] == unanswered)
+    })
+    .await;
+
+    *peer.habit.lock().unwrap() = Habit::Acknowledges("relayed", 0);
+    let (key, marks) = pair.issue().await;
+    assert!(
+        peer.was_sent(&key)
+            && json!(key.id) != unanswered
+            && marks.gateway
+            && marks.single_path
+            && !marks.shielded
+    );
+    assert_eq!(peer.outcome(VOID, &backwards(json!(key.id))).await, "failed to void");
+}
+
+#[tokio::test]
+async fn a_synchronous_peer_can_have_version_4_ids() {
+    let peer = Awkward::start(false, "synchronous = true\nversion_4_ids = true").await;
+    let mut pair = Pair::enrolled(peer.net.dir(), "alice", "zoe");
+    for _ in 0..5 {
+        let (key, _) = pair.issue().await;
+        assert!(key.id.get_version_num() == 4 && peer.was_sent(&key));
+    }
+    assert!(peer.heard(KEYS).iter().all(|call| call.get("ack_callback_url").is_none()));
+}
+
+#[tokio::test]
+async fn a_peer_that_is_slower_than_a_call_is_served_in_order_by_both_machines() {
+    let peer = Awkward::start(true, "").await;
+    *peer.habit.lock().unwrap() = SLOW;
+    let (mut pair, machines) =
+        (Pair::enrolled(peer.net.dir(), "alice", "zoe"), at_each_machine(&peer.net, "alice"));
+    // Each leaves keys ready at its machine, which the other's then overtake.
+    for machine in [0, 0, 1, 0, 1, 1, 0] {
+        pair.master = machines[machine].clone();
+        assert!(peer.was_sent(&pair.issue().await.0));
+    }
+    let request = Request::enc_keys("zoe", 3, 512).with_idempotency_key("once");
+    let first = once_recovered(async || machines[0].send(&request).await?.keys()).await.unwrap().keys;
+    assert_eq!(once_recovered(async || machines[1].send(&request).await?.keys()).await.unwrap().keys, first);
+    assert!(first.len() == 3 && first.iter().all(|key| key.bytes.len() == 64 && peer.was_sent(key)));
+}
+
+#[tokio::test]
+async fn a_ready_key_that_the_peer_voids_is_not_given_out() {
+    let peer = Awkward::start(false, "").await;
+    *peer.habit.lock().unwrap() = SLOW;
+    let mut pair = Pair::enrolled(peer.net.dir(), "alice", "zoe");
+    pair.issue().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let sent = Vec::from_iter(peer.heard(KEYS).iter().map(|call| call["keys"][0]["key_id"].clone()));
+    peer.insist_at(
+        0,
+        VOID,
+        &json!({ "key_ids": sent, "initiator_sae_id": "alice", "target_sae_ids": ["zoe"] }),
+    )
+    .await;
+    assert!(!sent.contains(&json!(pair.issue().await.0.id)));
+}
+
+#[tokio::test]
+async fn a_failing_peer_costs_little_key() {
+    let peer = Awkward::start(false, "").await;
+    *peer.habit.lock().unwrap() = Habit::Acknowledges("failed", 0);
+    let mut pair = Pair::enrolled(peer.net.dir(), "alice", "zoe");
+    let spent =
+        || HashSet::<String>::from_iter(peer.heard(KEYS).iter().map(|call| call["keys"].to_string())).len();
+    eventually(async || {
+        assert_refused(&mut pair).await;
+        (spent() >= 20).then_some(()).ok_or("keys are sent")
+    })
+    .await;
+    let (before, began) = (spent(), std::time::Instant::now());
+    for _ in 0..100 {
+        assert_refused(&mut pair).await;
+    }
+    assert!((spent() - before) as f64 <= 2.0 + 4.0 * began.elapsed().as_secs_f64());
+}
+
+#[tokio::test]
+async fn a_pair_that_wants_more_than_a_gateway_gives_is_refused() {
+    let peer = Awkward::start(false, "").await;
+    let ask = async |master: &str, request: Request| final_status(&peer.net.app(master), &request).await;
+    for master in ["unnamed", "wary", "shy"] {
+        assert_eq!(ask(master, Request::enc_keys("zoe", 1, 256)).await, 401, "{master}");
+    }
+    assert_eq!(ask("alice", Request::enc_keys_with("zoe", 1, 256, "keybraid_shielded", true)).await, 400);
+    assert_eq!(ask("alice", Request::get("/key?remoteSystemID=zoe")).await, 401);
+    assert!(peer.heard(KEYS).is_empty());
+}
