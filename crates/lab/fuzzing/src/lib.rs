@@ -10,6 +10,7 @@ mod edit;
 mod editions;
 mod exchanges;
 mod files;
+mod gateway;
 mod http;
 mod machines;
 mod protocol;
@@ -26,7 +27,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 43] = [
+pub const TARGETS: [Target; 49] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -66,6 +67,12 @@ pub const TARGETS: [Target; 43] = [
     cluster::BACKUP,
     directory::RECORDS,
     directory::PLAN,
+    gateway::SETTINGS,
+    gateway::KEYS,
+    gateway::VOID,
+    gateway::ACKS,
+    gateway::ERRAND,
+    gateway::REPORT,
     tunnel::CONFIG,
     tunnel::MESSAGE,
     tunnel::VICI,
