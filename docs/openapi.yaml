@@ -151,6 +151,7 @@ components:
           type: object
           properties:
             keybraid_shielded: { type: boolean, description: Every key is shielded }
+            keybraid_gateway: { type: boolean, description: The keys crossed a gateway to another operator }
             keybraid_single_path: { type: boolean, description: A key took only one path }
             keybraid_possible_repeat: { type: boolean, description: The slave may have had a key already }
     Status:
