@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::text::{Fingerprint, is_default, parse_known, without_bom};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Application {
     /// Its SAE ID.
     pub name: String,
@@ -54,6 +55,10 @@ pub struct Application {
     /// If present, it may pair with these applications only.
     #[serde(default, skip_serializing_if = "is_default")]
     pub peers: Option<Vec<String>>,
+    /// Only in text, where it has a foreign application's `peers` and those are empty. So a node that skips `behind`
+    /// pairs it with none, where it would give out keys that never cross.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub crosses_to: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub revoked: bool,
     /// If present, no other certificate is accepted. Enrolling a revoked name again sets this, so
@@ -78,6 +83,28 @@ pub struct FormerHome {
     pub revoked: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub debt: Option<keybraid_core::Debt>,
+}
+
+impl Serialize for Application {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.behind.is_none() {
+            return Self::serialize(self, serializer);
+        }
+        Self::serialize(
+            &Self { crosses_to: self.peers.clone(), peers: Some(Vec::new()), ..self.clone() },
+            serializer,
+        )
+    }
+}
+
+impl<'de> Deserialize<'de> for Application {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut application = Self::deserialize(deserializer)?;
+        if application.behind.is_some() {
+            application.peers = application.crosses_to.take().or(application.peers);
+        }
+        Ok(application)
+    }
 }
 
 impl Application {

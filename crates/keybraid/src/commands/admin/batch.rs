@@ -157,7 +157,7 @@ async fn make_in(
     for (line, mut change) in changes {
         change.applications().into_iter().for_each(|name| deployment.respell(name));
         match &change {
-            Change::Enrol { name, .. } if deployment.issues() && line.is_none() => {
+            Change::Enrol { name, behind: None, .. } if deployment.issues() && line.is_none() => {
                 let files = deployment.layout().application(name);
                 notes.push(format!(
                     "Certificate: {}\nPrivate key: {}",

@@ -13,6 +13,8 @@ use super::apply::{cap_of, peers_of, terms_set_by_commands};
 use super::moves::{begin_stay, set_recovery};
 use crate::IdentityFiles;
 
+const NEEDS_PEERS: &str = "is behind a gateway, so it must name its peers";
+
 impl Deployment {
     /// A revoked name may be enrolled again, at any node. Its earlier certificates stay dead.
     pub fn enrol(&mut self, node: NodeId, app: App) -> Result<()> {
@@ -40,7 +42,7 @@ impl Deployment {
         let name = app.name.clone();
         check_name(&name).map_err(Error::msg)?;
         let node = self.may_have_applications(node)?;
-        self.check_recovery(&app, &node)?;
+        self.check_terms(&app, &node)?;
         self.inventory.left_out.remove(&name);
         // Its terms start afresh, so no command has set them.
         terms_set_by_commands(&name).for_each(|what| self.set_by_command(what, false));
@@ -129,6 +131,7 @@ impl Deployment {
     pub fn restrict(&mut self, name: &str, peers: Option<Vec<String>>) -> Result<()> {
         self.check_peers(peers.as_deref())?;
         let place = self.place(name)?;
+        ensure!(peers.is_some() || self.applications[place].behind.is_none(), "{name:?} {NEEDS_PEERS}");
         self.set_by_command(peers_of(name), peers.is_some());
         self.applications[place].peers = peers;
         Ok(())
@@ -142,7 +145,22 @@ impl Deployment {
         Ok(())
     }
 
-    pub(super) fn check_recovery(&self, app: &App, home: &str) -> Result<()> {
+    pub(super) fn check_terms(&self, app: &App, home: &str) -> Result<()> {
+        if app.behind.is_some() {
+            ensure!(app.peers.is_some(), "{:?} {NEEDS_PEERS}", app.name);
+            ensure!(
+                !app.shielded && !app.refuse_single_path && app.recovery.is_none(),
+                "{:?} is behind a gateway, so it cannot have `shielded`, `refuse_single_path` or `recovery`",
+                app.name
+            );
+        }
+        if self.is_enrolled(&app.name) {
+            ensure!(
+                self.applications[self.place(&app.name)?].behind == app.behind,
+                "{:?} is already enrolled, and its keys cannot follow a change of `behind`: revoke it first",
+                app.name
+            );
+        }
         let Some(recovery) = &app.recovery else { return Ok(()) };
         ensure!(recovery != home, "{:?} needs a recovery site other than its own node, {home:?}", app.name);
         let site = self.node_id(recovery).and_then(|node| self.may_have_applications(node));

@@ -127,7 +127,7 @@ impl Deployment {
         let mut enrolled = Vec::new();
         for (node, app) in wanted.clone() {
             if self.is_enrolled(&app.name) {
-                self.check_recovery(app, self.name(node))?;
+                self.check_terms(app, self.name(node))?;
                 let is_there = self.usual_home(&self.applications[self.place(&app.name)?]) == self.name(node);
                 if !self.leaves(home_of(&app.name), is_there, "move", unseen) && !is_there {
                     self.rehouse(&app.name, node)?;

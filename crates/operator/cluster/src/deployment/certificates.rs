@@ -225,7 +225,8 @@ impl Deployment {
     }
 
     pub(super) fn certify_applications(&mut self, places: &[usize]) -> Result<()> {
-        self.certify(&places.iter().copied().map(Holder::Application).collect::<Vec<_>>())
+        let own = places.iter().copied().filter(|place| self.applications[*place].behind.is_none());
+        self.certify(&own.map(Holder::Application).collect::<Vec<_>>())
     }
 
     pub(super) fn certify(&mut self, holders: &[Holder]) -> Result<()> {

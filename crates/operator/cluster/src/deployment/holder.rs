@@ -40,9 +40,12 @@ impl Deployment {
         [Holder::Operator].into_iter().chain(nodes).chain(simulators).collect()
     }
 
-    /// All but those that are retired or revoked.
+    /// All but those that are retired, revoked or foreign.
     pub(super) fn holders(&self) -> Vec<Holder> {
-        let enrolled = (0..self.applications.len()).filter(|place| !self.applications[*place].revoked);
+        let enrolled = (0..self.applications.len()).filter(|place| {
+            let app = &self.applications[*place];
+            !app.revoked && app.behind.is_none()
+        });
         let auditors = self.inventory.auditors.iter().cloned().map(Holder::Auditor);
         self.essential_holders()
             .into_iter()
