@@ -27,6 +27,8 @@ class Key:
     """It may have been collected before, so what it opens may be a recording."""
     shielded: bool
     """No single relay could learn any of it."""
+    gateway: bool = False
+    """It crossed a gateway, so another operator has seen it."""
 
 
 class Status(TypedDict):
@@ -117,7 +119,7 @@ class AsyncClient(_Base):
         await _await(self._native.close(kind is None))
 
 
-def _keys(keys: list[tuple[int, bytes, bool, bool, bool]]) -> list[Key]:
+def _keys(keys: list[tuple[int, bytes, bool, bool, bool, bool]]) -> list[Key]:
     return [Key(UUID(int=key[0]), *key[1:]) for key in keys]
 
 

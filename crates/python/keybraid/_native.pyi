@@ -3,7 +3,7 @@ from typing import Generic, TypeAlias, TypeVar
 
 _T = TypeVar("_T")
 _Path: TypeAlias = str | PathLike[str]
-_Keys: TypeAlias = list[tuple[int, bytes, bool, bool, bool]]
+_Keys: TypeAlias = list[tuple[int, bytes, bool, bool, bool, bool]]
 
 class Call(Generic[_T]):
     def fileno(self) -> int: ...

@@ -101,7 +101,14 @@ impl Call {
         match answer.as_ref().map_err(raise)? {
             Answer::Keys(KeyContainer { keys, extension }) => {
                 let fields = keys.iter().map(|Key { id, bytes, single_path, possible_repeat }| {
-                    (id.as_u128(), bytes.expose(), *single_path, *possible_repeat, extension.shielded)
+                    (
+                        id.as_u128(),
+                        bytes.expose(),
+                        *single_path,
+                        *possible_repeat,
+                        extension.shielded,
+                        extension.gateway,
+                    )
                 });
                 fields.collect::<Vec<_>>().into_py_any(py)
             }
