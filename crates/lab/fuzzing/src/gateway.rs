@@ -91,7 +91,7 @@ pub const REPORT: Target = Target {
     run: |input| serde_json::from_slice::<Result<Report, Failure>>(input).is_ok(),
     examples: || {
         filled(&[
-            r#"{"Ok":{"rows":[{"id":$ID,"fate":"Held","entry":$ENTRY}],"relayed":[$ID],"mark":{"highest":$ID,"covers":{"secs":1,"nanos":2}}}}"#,
+            r#"{"Ok":{"rows":[{"id":$ID,"fate":"Held","entry":$ENTRY,"place":1,"keep_s":2}],"relayed":[$ID],"mark":{"highest":$ID,"covers":{"secs":1,"nanos":2}}}}"#,
             r#"{"Err":{"Refused":"shortage"}}"#,
         ])
     },

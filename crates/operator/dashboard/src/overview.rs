@@ -209,6 +209,7 @@ impl Overview {
         let mut warnings = Vec::from_iter(forecasts.iter().filter_map(Forecast::warning));
         warnings.extend(supply::discards(&links));
         warnings.extend(far.warning());
+        warnings.extend(readings.iter().filter_map(Readings::latest).flat_map(gateway_warnings));
         // What a machine did in its last second as the active one is never reported, which is no loss of service.
         let has_taken_over = |(node, both): (&NodeView, &[Readings; 2])| {
             node.covered.is_some() && node.state != NodeState::Unreachable && foremost(both).is_first()
@@ -244,6 +245,15 @@ impl Overview {
     pub fn is_healthy(&self) -> bool {
         self.troubles.is_empty() && self.going_without.wants.is_empty()
     }
+}
+
+fn gateway_warnings(report: &keybraid_config::admin_api::StatusReport) -> impl Iterator<Item = String> {
+    let (name, gateway) = (&report.name, &report.gateway);
+    let failing = gateway.is_failing.iter().filter(|(_, is_failing)| **is_failing);
+    let lacks = (gateway.pairs_catching_up > 0).then(|| {
+        format!("{name} has yet to copy other operators' keys from every machine that has had them")
+    });
+    failing.map(move |(peer, _)| format!("{name}'s last call to the gateway {peer:?} failed")).chain(lacks)
 }
 
 /// The readings that speak for a node: its active machine's, or else those of one that answers.

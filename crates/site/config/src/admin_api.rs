@@ -181,6 +181,17 @@ pub struct StatusReport {
     /// How many nodes the network has ever had, which shows a caller that its map is out of date.
     #[serde(default)]
     pub nodes: usize,
+    #[serde(default)]
+    pub gateway: GatewayReport,
+}
+
+/// A machine's part in exchanging keys with other operators.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GatewayReport {
+    /// For each peer of its own, whether the last call to that failed.
+    pub is_failing: BTreeMap<String, bool>,
+    /// Pairs whose foreign keys it has yet to copy from every other machine that may hold some.
+    pub pairs_catching_up: usize,
 }
 
 /// The pairs that are going without. One counts from a 503 until it has been served and 15 s have

@@ -74,7 +74,8 @@ struct Shard {
     peers: HashMap<u32, Arc<[(Place, u16)]>>,
     /// Of each name whose line says that it ever was.
     times_revoked: HashMap<u32, u32>,
-    behind: HashMap<u32, AppName>,
+    /// Each foreign application's name, and its peer's.
+    behind: HashMap<u32, [AppName; 2]>,
     /// These three only for applications that may call this node. The first has the names of those that are restricted.
     naming: HashMap<u32, AppName>,
     only_certs: HashMap<u32, Arc<[Fingerprint]>>,
@@ -191,7 +192,11 @@ impl DirectoryIndex {
         set(&mut shard.naming, at, is_naming.then(|| application.name.as_str().into()));
         set(&mut shard.times_revoked, at, (times > 0).then_some(times));
         set(&mut shard.only_certs, at, application.only_certs.filter(|_| is_here).map(Into::into));
-        set(&mut shard.behind, at, application.behind.map(AppName::from));
+        set(
+            &mut shard.behind,
+            at,
+            application.behind.map(|peer| [application.name, peer].map(AppName::from)),
+        );
         set(&mut shard.caps, at, application.max_bits_per_s.filter(|_| is_here));
         Ok((History { home, earlier }, refuge))
     }
@@ -302,7 +307,15 @@ impl DirectoryIndex {
 
     /// The peer that a foreign application lives behind.
     pub fn behind(&self, application: Enrolment) -> Option<&str> {
-        self.shard(application.shard).behind.get(&application.name_at).map(AppName::as_str)
+        self.shard(application.shard).behind.get(&application.name_at).map(|[_, peer]| peer.as_str())
+    }
+
+    /// Each foreign application, with each of those that it may pair with.
+    pub fn foreign_pairs(&self) -> impl Iterator<Item = [String; 2]> {
+        self.shards.iter().flat_map(|shard| shard.behind.values()).flat_map(|[name, _]| {
+            let peers = self.find(name).and_then(|own| self.peers(own)).unwrap_or_default();
+            peers.into_iter().map(|peer| [name.to_string(), peer])
+        })
     }
 
     /// Whether each allows the other. A foreign application allows only those that it names.

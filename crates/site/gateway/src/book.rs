@@ -15,6 +15,8 @@ use crate::messages::{MAX_IDS, encode_key};
 use crate::{Failure, Pair};
 
 const MAX_WAITING_JOBS: usize = 4096;
+/// As many of the longest keys as fit in a reply.
+pub const ROWS_IN_A_PAGE: usize = 256;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
 /// Rows go by `clock`, which counts the seconds that the book has been open with rows in it, so no jump of the
@@ -24,13 +26,16 @@ const SCHEMA: &str = "
     PRAGMA synchronous = FULL;
     CREATE TABLE IF NOT EXISTS keys (
         master TEXT, slave TEXT, id BLOB, fate INTEGER NOT NULL, until INTEGER NOT NULL,
-        pad BLOB, hidden BLOB, expires INTEGER, has_twin INTEGER, print BLOB, run INTEGER,
+        pad BLOB, hidden BLOB, expires INTEGER, has_twin INTEGER, print BLOB, run INTEGER, was_copied INTEGER,
         UNIQUE (master, slave, id)
     );
     CREATE INDEX IF NOT EXISTS keys_by_end ON keys (until);
+    CREATE INDEX IF NOT EXISTS keys_by_pair ON keys (master, slave);
     CREATE TABLE IF NOT EXISTS clock AS SELECT 0 AS now, 0 AS run;
     UPDATE clock SET run = run + 1;";
-const VOID: &str = "fate = iif(run = (SELECT run FROM clock), 2, 4), hidden = NULL";
+/// A book vouches that it never gave a key out only if it has seen that key's whole life.
+const VOID: &str =
+    "fate = iif(run = (SELECT run FROM clock) AND NOT was_copied AND NOT has_twin, 2, 4), hidden = NULL";
 
 /// A peer's key, under a pad.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,14 +46,14 @@ pub struct Entry {
     #[serde(serialize_with = "encode_key", deserialize_with = "keybraid_etsi::decode_key")]
     pub hidden: Secret,
     pub expires_unix_s: i64,
-    /// Another book has the key under another pad, so the slave could get it twice.
+    /// Another book may have the key under another pad, so the slave could get it twice.
     pub has_twin: bool,
     /// Tells the run that took the key whether a repeat has the same bytes. It never leaves the machine.
     #[serde(skip)]
     pub print: [u8; 16],
 }
 
-/// Only `Held` and `Stale` ever change.
+/// Only `Held`, `Stale` and `Copied` ever change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     Held,
@@ -57,10 +62,12 @@ pub enum Fate {
     Voided,
     /// Voided before this book had it.
     Barred,
-    /// Voided while it was stale.
+    /// Voided, but it may have been claimed first.
     Dropped,
     /// Held since an earlier run. The disk may be an old copy, which lacks a claim or a void.
     Stale,
+    /// Known only from another book, so it is no second opinion.
+    Copied,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +76,10 @@ pub struct Row {
     pub fate: Fate,
     /// Unless it has been voided.
     pub entry: Option<Entry>,
+    /// In its book. Later rows have higher ones.
+    pub place: i64,
+    /// How much longer it is remembered.
+    pub keep_s: u32,
 }
 
 /// Each is answered, once it is durable, with the rows that then exist for its IDs. A void's have no entries.
@@ -91,6 +102,13 @@ pub enum Change {
     },
     /// Its IDs are the latest [`MAX_IDS`] of those that it voids.
     VoidAll,
+    /// The pair's last [`ROWS_IN_A_PAGE`] before this place, the latest first.
+    Page {
+        before: i64,
+    },
+    /// Takes in another book's page, and is answered with no rows.
+    #[serde(skip)]
+    Merge(Vec<Row>),
 }
 
 struct Job(Pair, Change, oneshot::Sender<Vec<Row>>);
@@ -170,7 +188,7 @@ fn apply(database: &Connection, pair: &Pair, change: Change) -> rusqlite::Result
         Change::Look(ids) => ids,
         Change::Put { entries, keep_s } => {
             let mut put = database.prepare_cached(
-                "INSERT INTO keys VALUES (?, ?, ?, 0, (SELECT now FROM clock) + ?, ?, ?, ?, ?, ?, (SELECT run FROM clock))
+                "INSERT INTO keys VALUES (?, ?, ?, 0, (SELECT now FROM clock) + ?, ?, ?, ?, ?, ?, (SELECT run FROM clock), 0)
                  ON CONFLICT DO UPDATE SET has_twin = 1 WHERE excluded.has_twin OR excluded.pad != pad",
             )?;
             for Entry { id, pad, hidden, expires_unix_s, has_twin, print } in &entries {
@@ -216,18 +234,56 @@ fn apply(database: &Connection, pair: &Pair, change: Change) -> rusqlite::Result
             database.execute(&format!("UPDATE keys SET {VOID} {HELD}"), (master, slave))?;
             ids
         }
+        Change::Page { before } => database
+            .prepare_cached(&format!(
+                "SELECT id FROM keys INDEXED BY keys_by_pair WHERE master = ? AND slave = ? AND rowid < ?
+                 ORDER BY rowid DESC LIMIT {ROWS_IN_A_PAGE}"
+            ))?
+            .query_map((master, slave, before), |row| row.get(0).map(Uuid::from_bytes))?
+            .collect::<Result<_, _>>()?,
+        Change::Merge(rows) => {
+            rows.iter().try_for_each(|row| merge(database, pair, row))?;
+            Vec::new()
+        }
     };
     ids.into_iter().filter_map(|id| read(database, pair, id, !is_void).transpose()).collect()
 }
 
+fn merge(database: &Connection, pair: &Pair, row: &Row) -> rusqlite::Result<()> {
+    let mut merge = database.prepare_cached(
+        "INSERT INTO keys VALUES (?, ?, ?, ?, (SELECT now FROM clock) + ?, ?, ?, ?, ?, zeroblob(16), NULL, 1)
+         ON CONFLICT DO UPDATE SET
+             was_copied = 1,
+             has_twin = (has_twin OR excluded.has_twin OR excluded.pad != pad) IS TRUE,
+             hidden = iif(fate = 0 AND excluded.fate > 1, NULL, hidden),
+             fate = iif(fate != 0, fate, iif(excluded.fate > 1, 4, excluded.fate))
+         WHERE fate = 0 OR excluded.has_twin OR excluded.pad != pad",
+    )?;
+    let fate: u8 = match row.fate {
+        Fate::Held | Fate::Stale | Fate::Copied => 0,
+        Fate::Claimed => 1,
+        Fate::Barred => 3,
+        Fate::Voided | Fate::Dropped => 4,
+    };
+    let entry = row.entry.as_ref();
+    let (pad, hidden) = entry.map(|entry| (entry.pad.as_bytes(), entry.hidden.expose())).unzip();
+    let (expires, has_twin) = entry.map(|entry| (entry.expires_unix_s, entry.has_twin)).unzip();
+    let Pair { master, slave } = pair;
+    merge
+        .execute((master, slave, row.id.as_bytes(), fate, row.keep_s, pad, hidden, expires, has_twin))
+        .map(drop)
+}
+
 fn read(database: &Connection, pair: &Pair, id: Uuid, with_entry: bool) -> rusqlite::Result<Option<Row>> {
     let mut select = database.prepare_cached(
-        "SELECT fate, pad, hidden, expires, has_twin, print, run IS (SELECT run FROM clock)
+        "SELECT fate, pad, hidden, expires, has_twin, print, run IS (SELECT run FROM clock),
+             rowid, until - (SELECT now FROM clock), run IS NULL
          FROM keys WHERE (master, slave, id) = (?, ?, ?)",
     )?;
     let row = select.query_row((&pair.master, &pair.slave, id.as_bytes()), |row| {
         let fate = match (row.get::<_, u8>(0)?, row.get(6)?) {
             (0, true) => Fate::Held,
+            (0, false) if row.get(9)? => Fate::Copied,
             (0, false) => Fate::Stale,
             (1, _) => Fate::Claimed,
             (2, _) => Fate::Voided,
@@ -245,7 +301,7 @@ fn read(database: &Connection, pair: &Pair, id: Uuid, with_entry: bool) -> rusql
                 print: row.get(5)?,
             }),
         };
-        Ok(Row { id, fate, entry })
+        Ok(Row { id, fate, entry, place: row.get(7)?, keep_s: row.get(8)? })
     });
     row.optional()
 }

@@ -62,17 +62,24 @@ impl Gateway {
         Errand { pair, task }: Errand,
     ) -> Result<Report, Failure> {
         let route = self.host.route(pair)?;
-        let (callers, is_inward) = match task {
-            Task::Export { .. } | Task::Mark => (&route.home, false),
-            Task::ClearShelf => (&route.gateway, false),
-            Task::Book(Change::Claim { .. }) => (&route.home, true),
-            Task::Book(_) => (&route.gateway, true),
+        let is_caller = |machine: &Machine| machine.name == caller;
+        let may_ask = match task {
+            Task::Export { .. } | Task::Mark => route.home.iter().any(is_caller),
+            Task::ClearShelf => route.gateway.iter().any(is_caller),
+            Task::Book(Change::Page { .. }) => route.holders().any(is_caller),
+            // So a former home's book gains nothing once it has been copied.
+            Task::Book(_) if !route.is_held_here() => false,
+            Task::Book(Change::Claim { .. }) => route.home.iter().any(is_caller),
+            Task::Book(_) => route.gateway.iter().any(is_caller),
         };
-        if is_inward != route.is_inward || callers.iter().all(|machine| machine.name != caller) {
+        if !may_ask || route.is_inward != matches!(task, Task::Book(_)) {
             return Err(Failure::Forbidden(format!("{caller:?} may not ask that about this pair")));
         }
         let mut report = Report::default();
         match task {
+            Task::Book(Change::Void { .. } | Change::VoidAll) if !self.has_caught_up(&route) => {
+                return Err(Failure::UNSURE);
+            }
             Task::Book(change) => report.rows = self.state.book.apply(&route.pair, change).await?,
             Task::Export { ids, may_repeat } => report.relayed = self.pass_on(route, ids, may_repeat).await?,
             Task::Mark => report.mark = self.state.shelves.mark(&route.pair),

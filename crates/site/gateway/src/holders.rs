@@ -20,6 +20,10 @@ impl Route {
             .chain(&self.keepers)
     }
 
+    pub(crate) fn is_held_here(&self) -> bool {
+        self.holders().any(|machine| machine.is_this_one)
+    }
+
     /// How long an ID is remembered.
     pub(crate) fn keep_s(&self) -> u32 {
         self.key_lifetime_s.saturating_mul(2).try_into().unwrap_or(u32::MAX)
@@ -27,24 +31,35 @@ impl Route {
 }
 
 impl Gateway {
-    /// Each holder's answer as it comes, with whether that is a machine of the slave's.
+    /// Each holder's answer as it comes.
     pub(crate) fn ask_holders(
         &self,
         route: &Route,
         change: &Change,
-    ) -> FuturesUnordered<impl Future<Output = (bool, Result<Vec<Row>, Failure>)> + use<>> {
+    ) -> FuturesUnordered<impl Future<Output = (Machine, Result<Vec<Row>, Failure>)> + use<>> {
         let ask = |machine: &Machine| {
-            let (is_home, report) =
-                (route.home.contains(machine), self.ask(machine, route, Task::Book(change.clone())));
-            async move { (is_home, report.await.map(|report| report.rows)) }
+            let (machine, report) = (machine.clone(), self.ask(machine, route, Task::Book(change.clone())));
+            async move { (machine, report.await.map(|report| report.rows)) }
         };
         route.holders().map(ask).collect()
     }
 
     /// At the slave's node: the entries for these IDs, in their order. From now on no void of them succeeds.
     pub async fn claim(&self, route: &Route, ids: &[Uuid]) -> Result<Vec<Entry>, Failure> {
+        let has_caught_up = self.has_caught_up(route);
+        let mut entries = self.claim_anywhere(route, ids, has_caught_up).await?;
+        entries.iter_mut().for_each(|entry| entry.has_twin |= !has_caught_up);
+        Ok(entries)
+    }
+
+    async fn claim_anywhere(
+        &self,
+        route: &Route,
+        ids: &[Uuid],
+        has_caught_up: bool,
+    ) -> Result<Vec<Entry>, Failure> {
         let change = |is_checked: bool| Change::Claim { ids: ids.to_vec(), is_checked };
-        let own = self.state.book.apply(&route.pair, change(false)).await?;
+        let own = self.state.book.apply(&route.pair, change(has_caught_up)).await?;
         if own.iter().any(|row| row.entry.is_none()) {
             return Err(Failure::NotFound);
         }
@@ -54,15 +69,19 @@ impl Gateway {
         // A void that succeeded is in every book, so it takes two old disks to hide one from two books.
         let is_alive = |id: &Uuid, rows: &[Row], are_all: bool| {
             let fates = Vec::from_iter(rows.iter().filter(|row| row.id == *id).map(|row| row.fate));
-            let is_stale = fates.iter().all(|fate| *fate == Fate::Stale);
-            fates.contains(&Fate::Claimed) || is_stale && fates.len() >= if are_all { 1 } else { 2 }
+            let is_held = fates.iter().all(|fate| matches!(fate, Fate::Stale | Fate::Copied));
+            let is_sure = are_all && has_caught_up && !fates.is_empty()
+                || fates.iter().filter(|fate| **fate == Fate::Stale).count() >= 2;
+            fates.contains(&Fate::Claimed) || is_held && is_sure
         };
         let if_alive = |rows: &[Row], are_all: bool| {
             ids.iter().all(|id| is_alive(id, rows, are_all)).then(|| claimed(ids, rows))
         };
-        match self.gather(route, change(false), if_alive).await? {
-            Some(entries) => Ok(entries),
-            None => self.gather(route, change(true), |rows, _| claimed(ids, rows)).await,
+        match self.gather(route, change(false), if_alive).await {
+            Ok(Some(entries)) => Ok(entries),
+            Ok(None) => self.gather(route, change(true), |rows, _| claimed(ids, rows)).await,
+            Err(Failure::NotFound) if !has_caught_up => Err(Failure::UNSURE),
+            Err(failure) => Err(failure),
         }
     }
 

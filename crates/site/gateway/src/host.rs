@@ -15,7 +15,7 @@ pub struct Pair {
 }
 
 /// One of our own network's.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Machine {
     pub name: String,
     pub url: String,
@@ -35,6 +35,10 @@ pub struct Route {
     pub home: Vec<Machine>,
     /// Where those are one node, two neighbours, so that its disk is not the only one.
     pub keepers: Vec<Machine>,
+    /// The other machines that have been any of those.
+    pub former: Vec<Machine>,
+    /// Changes if either application is revoked or served elsewhere, or the machines change.
+    pub terms: u64,
     pub key_lifetime_s: u64,
 }
 

@@ -138,19 +138,28 @@ impl Gateway {
         loop {
             let mut answers =
                 self.ask_holders(route, &Change::Put { entries: entries.clone(), keep_s: route.keep_s() });
-            let (mut rows, mut is_at_home, mut copies) = (Vec::new(), false, 0);
-            while !is_at_home || copies < route.holders().count().min(2) {
-                let (is_home, answer) = answers.next().await.ok_or(Failure::UNREACHABLE)?;
-                is_at_home |= is_home && answer.is_ok();
-                copies += usize::from(answer.is_ok());
+            let (mut rows, mut stored) = (Vec::new(), Vec::new());
+            loop {
+                let is_safe = route.home.iter().any(|machine| stored.contains(machine))
+                    && stored.len() >= route.holders().count().min(2);
+                let answer = match is_safe {
+                    true => timeout(GRACE, answers.next()).await.ok().flatten(),
+                    false => Some(answers.next().await.ok_or(Failure::UNREACHABLE)?),
+                };
+                let Some((machine, answer)) = answer else { break };
+                stored.extend(answer.is_ok().then_some(machine));
                 rows.extend(answer.unwrap_or_default());
             }
-            while let Ok(Some((_, answer))) = timeout(GRACE, answers.next()).await {
-                rows.extend(answer.unwrap_or_default());
-            }
+            // An earlier intake reached a machine of each node, so one whole node would show it.
+            let may_miss_twins = [&route.home, &route.gateway]
+                .iter()
+                .all(|node| node.iter().any(|machine| !stored.contains(machine)));
             entries.retain(|entry| rows.iter().all(|row| row.id != entry.id || row.entry.is_some()));
             let twins = Vec::from_iter(
-                rows.iter().filter_map(|row| row.entry.as_ref()).filter(|it| it.has_twin).map(|it| it.id),
+                rows.iter()
+                    .filter_map(|row| row.entry.as_ref())
+                    .filter(|it| it.has_twin || may_miss_twins)
+                    .map(|it| it.id),
             );
             if entries.iter().all(|entry| entry.has_twin || !twins.contains(&entry.id)) {
                 return Ok(entries.iter().map(|entry| entry.id).collect());

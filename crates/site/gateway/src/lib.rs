@@ -8,6 +8,7 @@
 //!   no secret. It goes in the `book` of each of the `holders`, and the slave's node collects the pad to open it.
 
 mod book;
+mod catch_up;
 pub mod errand;
 mod export;
 mod holders;
@@ -22,6 +23,7 @@ pub mod settings;
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Context;
@@ -36,6 +38,7 @@ pub use settings::Settings;
 pub struct State {
     peers: BTreeMap<String, Arc<peer::Peer>>,
     book: book::Book,
+    copies: catch_up::Copies,
     imports: import::Imports,
     exports: export::Exports,
     shelves: ready::Shelves,
@@ -53,13 +56,22 @@ impl State {
                 peer::Peer::new(settings, node).with_context(|| format!("the gateway's peer {name:?}"))?;
             peers.insert(name, Arc::new(peer));
         }
-        let (imports, exports, shelves, lines) = Default::default();
-        Ok(Self { peers, book: book::Book::new(data), imports, exports, shelves, lines })
+        let (copies, imports, exports, shelves, lines) = Default::default();
+        Ok(Self { peers, book: book::Book::new(data), copies, imports, exports, shelves, lines })
+    }
+
+    /// Each peer, with whether the last call to it failed.
+    pub fn failing_peers(&self) -> BTreeMap<String, bool> {
+        self.peers.iter().map(|(name, peer)| (name.clone(), peer.is_failing.load(Relaxed))).collect()
+    }
+
+    /// How many pairs' books this machine has yet to copy.
+    pub fn pairs_catching_up(&self) -> usize {
+        self.copies.unfinished()
     }
 
     /// After a change of the map or the node's own files. A peer whose certificates or CAs are now bad keeps the old ones.
     pub fn renew(&self, node: &Credentials) {
-        self.shelves.clear_all();
         for (name, peer) in &self.peers {
             if let Err(cause) = peer.renew(node) {
                 tracing::warn!("the gateway keeps its old certificates for {name:?}: {cause:#}");

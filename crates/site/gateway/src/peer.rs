@@ -33,7 +33,8 @@ pub struct Peer {
     /// One for each of its URLs.
     lines: Vec<Lines>,
     preferred: AtomicUsize,
-    is_failing: AtomicBool,
+    /// Whether the last call to it did.
+    pub is_failing: AtomicBool,
     inward: Arc<Semaphore>,
     pub outward: Arc<Semaphore>,
     /// When all that it has asked for would have been within its rate.

@@ -35,8 +35,6 @@ pub struct Order {
     pub keys: Keys,
     /// Its retry gets the same keys, so it can neither take another call's nor leave its own.
     pub may_repeat: bool,
-    /// Changes if either application is revoked, or the master has been served elsewhere.
-    pub terms: [u64; 4],
     pub came: Instant,
     pub deadline: Instant,
     /// It is dropped unused if the master will never get the keys.
@@ -77,7 +75,7 @@ struct Left {
 }
 
 /// The terms, and the number and size of the keys.
-type Kind = ([u64; 4], usize, usize);
+type Kind = (u64, usize, usize);
 
 impl Default for Shelves {
     fn default() -> Self {
@@ -96,10 +94,6 @@ impl Shelves {
 
     pub fn clear(&self, pair: &Pair) {
         lock(&self.of(pair).0).left.clear();
-    }
-
-    pub fn clear_all(&self) {
-        lock(&self.pairs).values().for_each(|shelf| lock(&shelf.0).left.clear());
     }
 }
 
@@ -133,7 +127,7 @@ impl Gateway {
         let (shelf, deadline, may_repeat) =
             (self.state.shelves.of(&route.pair), order.deadline, order.may_repeat);
         let (last, key) = order.keys.iter().max_by_key(|(id, _)| *id).ok_or(Failure::UNSURE)?;
-        let (last, kind) = (*last, (order.terms, order.keys.len(), key.len()));
+        let (last, kind) = (*last, (route.terms, order.keys.len(), key.len()));
         let (machine, highest) = {
             let shelf = lock(&shelf.0);
             (shelf.machine % route.gateway.len(), shelf.highest)

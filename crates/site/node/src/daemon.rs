@@ -188,8 +188,8 @@ async fn serve(
     CatchUp::new(inlets.config, api.reconfigurer.clone(), api.gate.clone())
         .start(catch_up_callers, inlets.ahead)
         .await;
-    let accepting = tokio::spawn(api.clone().serve(api_port.open()?));
     api.start_gateway()?;
+    let accepting = tokio::spawn(api.clone().serve(api_port.open()?));
     let sampled = api.clone();
     tokio::spawn(history.clone().sample(move || {
         let api = sampled.clone();

@@ -83,6 +83,12 @@ pub fn render(report: &StatusReport) -> String {
     ] {
         page.single(family, help, value);
     }
+    let help = "Pairs whose keys from another operator this machine has yet to copy.";
+    page.single("gateway_pairs_catching_up", help, report.gateway.pairs_catching_up);
+    page.family("gateway_peer_failing", "Whether the last call to another operator's gateway failed.");
+    for (peer, is_failing) in &report.gateway.is_failing {
+        page.sample(&[("peer", peer)], u8::from(*is_failing));
+    }
     page.family("refusals_total", "Requests refused with status 503.");
     for reason in REFUSALS {
         page.sample(&[("reason", &word(reason))], *counters.refusals.get(&reason).unwrap_or(&0));

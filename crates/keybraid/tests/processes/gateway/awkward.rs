@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use uuid::Uuid;
 
 use super::{operator, start_gateway};
-use crate::harness::{Net, claim_ports, eventually};
+use crate::harness::{Net, claim_ports, eventually, until};
 
 pub const KEYS: &str = "/kmapi/v1/ext_keys";
 pub const ACK: &str = "/kmapi/v1/ext_keys/ack";
@@ -82,7 +82,19 @@ impl Awkward {
         };
         let server = Server::new(gateway_server(&own, &trust).unwrap(), ServeLimits::default());
         tokio::spawn(server.serve(listen(([127, 0, 0, 1], port + 2).into()).unwrap(), handler));
+        peer.settle().await;
         peer
+    }
+
+    /// Waits for every machine's book to catch up.
+    pub async fn settle(&self) {
+        let operator = self.net.cluster.operator().unwrap();
+        for machine in operator.map.machines() {
+            let is_done = async || {
+                operator.machine_status(machine).await.is_ok_and(|it| it.gateway.pairs_catching_up == 0)
+            };
+            until("a book catches up", is_done).await;
+        }
     }
 
     pub fn credentials(&self, node: &str) -> Credentials {

@@ -1,13 +1,14 @@
 //! A peer's keys and voids, and what it may not do.
 
 use keybraid_etsi::{Key, Request};
+use keybraid_tls::{Authority, Role};
 use serde_json::{Value, json};
 
 use super::awkward::{ACK, Awkward, KEYS, VOID, random_key, sending, voiding, with};
 use super::{at_each_machine, machine, replace_disk};
 use crate::harness::{copy_folder, eventually, final_status, once_recovered, until};
 
-async fn assert_gone(peer: &Awkward, key: &Key) {
+pub async fn assert_gone(peer: &Awkward, key: &Key) {
     assert_eq!(
         final_status(&peer.net.app("alice"), &Request::dec_keys("zoe", &[key.id])).await,
         400,
@@ -177,7 +178,12 @@ async fn a_peer_speaks_only_for_its_own_applications() {
     assert_eq!(peer.send_as(&peer.credentials("city"), 0, &request).await.unwrap().status, 401);
     let namesake = peer.net.layout().node("border").identity().read().unwrap().credentials().unwrap();
     assert!(peer.send_as(&namesake, 0, &request).await.is_err(), "another CA vouched for the peer");
-    assert_eq!(final_status(&peer.net.app("zoe"), &Request::enc_keys("alice", 1, 256)).await, 401);
+    let dir = peer.net.dir();
+    let authority = Authority::load(&dir.join("authority.pem"), &dir.join("authority.key")).unwrap();
+    let zoe = authority.issue(Role::Application, "zoe", &[]).unwrap().credentials().unwrap();
+    let border = &peer.net.cluster.operator().unwrap().map.nodes[peer.net.id("border").index()];
+    let zoe = crate::harness::App::calling(&border.url, peer.net.layout(), zoe);
+    assert_eq!(final_status(&zoe, &Request::enc_keys("alice", 1, 256)).await, 401);
     assert_gone(&peer, &key).await;
     assert!(peer.heard(ACK).is_empty());
 
@@ -241,14 +247,4 @@ async fn a_void_and_a_collection_never_both_win() {
             "{void}, {status}"
         );
     }
-}
-
-#[tokio::test]
-async fn a_relayed_key_outlives_a_move_and_then_the_gateways_disk() {
-    let (mut peer, key) = (Awkward::start(false, "").await, random_key(32));
-    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "relayed");
-    peer.net.run("admin move alice --node north").succeeds();
-    replace_disk(&mut peer.net, "border");
-    keybraid_bugs::open_bug_async("L360", "not found on KME", peer.net.app("alice").collect("zoe", &key))
-        .await;
 }

@@ -1,7 +1,9 @@
 //! Gateways to other operators, by ETSI GS QKD 020.
 
 mod awkward;
+mod catching_up;
 mod drill;
+mod enrolling;
 mod inward;
 mod outward;
 

@@ -136,6 +136,7 @@ impl Ring {
             has_applications: true,
             has_new_disk: false,
             is_copying_trail: false,
+            gateway: Default::default(),
             recent_alarms: Vec::new(),
             nodes: self.names.len(),
             peer_connections: 0,

@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use keybraid_config::Loaded;
+use keybraid_config::admin_api::GatewayReport;
+use keybraid_gateway::Pair;
 use keybraid_gateway::errand::{Errand, PATH};
 use keybraid_https::response::json;
 use keybraid_https::{HttpError, HttpRequest, Response, StatusCode};
@@ -10,20 +13,29 @@ use keybraid_tls::Identity;
 use super::Api;
 
 impl Api {
-    /// Listens for peers, and reads their certificates again whenever the node reads its own.
+    /// Listens for peers, and reads their certificates again whenever the node reads its own. The book catches up
+    /// now, and after each change or recovery that moves one of its pairs.
     pub fn start_gateway(&self) -> anyhow::Result<()> {
         let (gateway, mut current, mut tls) =
             (self.keys.gateway(), self.config.clone(), self.config().api_tls.clone());
+        let mut moves = self.engine.moves.subscribe();
         gateway.start()?;
+        gateway.catch_up(inward_pairs(&self.config()));
         tokio::spawn(async move {
-            while current.changed().await.is_ok() {
+            while tokio::select! { it = current.changed() => it, it = moves.changed() => it }.is_ok() {
                 let config = current.borrow().clone();
+                gateway.catch_up(inward_pairs(&config));
                 if !Arc::ptr_eq(&std::mem::replace(&mut tls, config.api_tls.clone()), &config.api_tls) {
                     gateway.state.renew(&config.credentials);
                 }
             }
         });
         Ok(())
+    }
+
+    pub(super) fn gateway_report(&self) -> GatewayReport {
+        let state = self.keys.gateway().state;
+        GatewayReport { is_failing: state.failing_peers(), pairs_catching_up: state.pairs_catching_up() }
     }
 
     pub(super) async fn serve_errand(
@@ -39,4 +51,8 @@ impl Api {
             Errand::parse(request.body()).map_err(|cause| HttpError::bad_request(cause.to_string()))?;
         Ok(json(StatusCode::OK, &self.keys.gateway().serve_machine(&caller.name, errand).await))
     }
+}
+
+fn inward_pairs(config: &Loaded) -> impl Iterator<Item = Pair> {
+    config.directory.foreign_pairs().map(|[master, slave]| Pair { master, slave })
 }

@@ -50,6 +50,7 @@ impl Api {
             refused,
             has_new_disk: self.disk.is_new,
             is_copying_trail,
+            gateway: self.gateway_report(),
             ..report
         })
     }

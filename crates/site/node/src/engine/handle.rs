@@ -76,7 +76,7 @@ pub struct EngineHandle {
     pub(super) events: mpsc::UnboundedSender<Event>,
     pub busy_nodes: Arc<BusyNodes>,
     /// With those of the recoveries that the core has heard of.
-    pub(super) moves: tokio::sync::watch::Sender<Arc<keybraid_core::Moves>>,
+    pub(crate) moves: tokio::sync::watch::Sender<Arc<keybraid_core::Moves>>,
     pub history: Notes,
 }
 

@@ -55,6 +55,7 @@ impl Engine {
             has_applications: config.directory.applications_here > 0,
             has_new_disk: false,
             is_copying_trail: false,
+            gateway: Default::default(),
             recent_alarms,
             nodes: config.names().len(),
             peer_connections: self.peers.connection_count(),

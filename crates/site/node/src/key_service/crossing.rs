@@ -6,7 +6,7 @@ use std::time::Duration;
 use keybraid_config::Loaded;
 use keybraid_core::{KeyId, Refusal};
 use keybraid_gateway::messages::MIN_KEY_BYTES;
-use keybraid_gateway::{Failure, Gateway, Order, Pair};
+use keybraid_gateway::{Failure, Gateway, Host, Order, Pair};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Answer, Ask, Call, KeyService, Receipt, Rejection};
@@ -78,18 +78,14 @@ impl KeyService {
         } else {
             // Otherwise a refusal would erase the keys, and the retry would begin again with others.
             receipt.iter_mut().filter(|_| may_repeat).for_each(Receipt::written);
-            let (pair, moves, mut receipt) = (&route.pair, &config.core.moves, receipt.take());
-            let [master, slave] = config.core.revocations.of(&pair.master, &pair.slave).map(u64::from);
-            let stays = moves.of(&pair.master).map_or(0, |history| history.earlier.len() as u64);
+            let mut receipt = receipt.take();
+            // The core may have served the call on later terms, and no ready key is good for those.
+            if self.route(route.pair.clone()).ok().map(|now| now.terms) != Some(route.terms) {
+                return Err(Rejection::Refused(Refusal::CatchingUp));
+            }
             let order = Order {
                 keys: served.keys.into_iter().map(|(id, key)| (id.0, key)).collect(),
                 may_repeat,
-                terms: [
-                    master,
-                    slave,
-                    stays,
-                    moves.refuges.of(&pair.master).map_or(0, |refuge| refuge.stamp),
-                ],
                 came,
                 deadline: came + EXPORT_DEADLINE,
                 on_relayed: Box::new(move || receipt.iter_mut().for_each(Receipt::written)),

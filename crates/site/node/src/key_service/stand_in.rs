@@ -1,5 +1,7 @@
 //! The node as its gateway sees it: it finds pairs, calls as their foreign applications, and keeps the trail.
 
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, OnceLock};
 
 use futures_util::future::BoxFuture;
@@ -54,15 +56,37 @@ impl KeyService {
             };
             [Side::First, Side::Second].into_iter().filter_map(machine).collect::<Vec<Machine>>()
         };
-        let neighbours =
-            config.core.topology.neighbours(own.node).iter().filter(|_| own.node == foreign.node);
+        let keepers_of = |node: NodeId| config.core.topology.neighbours(node).iter().take(2).map(|it| it.0);
+        let keepers = Vec::from_iter(keepers_of(own.node).filter(|_| own.node == foreign.node));
+        let (moves, names) = (&config.core.moves, [&pair.master, &pair.slave]);
+        let [masters, slaves] = names.map(|name| {
+            let earlier = moves.of(name).into_iter().flat_map(|history| history.former_homes());
+            BTreeSet::from_iter(earlier.chain(config.directory.find(name).map(|end| end.node)))
+        });
+        let mut former = &masters | &slaves;
+        former.extend(masters.intersection(&slaves).copied().flat_map(keepers_of));
+        former.retain(|node| {
+            let is_retired = config.dial_address((*node).into()).is_none();
+            !is_retired && ![own.node, foreign.node].contains(node) && !keepers.contains(node)
+        });
+        let (gateway, home) = (machines(foreign.node), machines(own.node));
+        let keepers = Vec::from_iter(keepers.into_iter().flat_map(machines));
+        let former = Vec::from_iter(former.into_iter().flat_map(machines));
+        let terms = (
+            config.core.revocations.of(&pair.master, &pair.slave),
+            names.map(|name| moves.of(name).map(|history| history.earlier.len())),
+            names.map(|name| moves.refuges.of(name).map(|refuge| refuge.stamp)),
+            [&gateway, &home, &keepers, &former],
+        );
         Ok(Route {
+            terms: BuildHasherDefault::<DefaultHasher>::default().hash_one(terms),
             pair,
             peer: peer.into(),
             is_inward: master.is_foreign,
-            gateway: machines(foreign.node),
-            home: machines(own.node),
-            keepers: neighbours.take(2).flat_map(|&(node, _)| machines(node)).collect(),
+            gateway,
+            home,
+            keepers,
+            former,
             key_lifetime_s: config.core.limits.key_lifetime_s,
         })
     }

@@ -1,0 +1,83 @@
+//! A peer's keys after a move, or a lost or old disk.
+
+use keybraid_etsi::Request;
+
+use super::awkward::{Awkward, KEYS, VOID, random_key, sending, voiding};
+use super::inward::assert_gone;
+use super::replace_disk;
+use crate::harness::{copy_folder, once_listening, once_recovered};
+
+/// L360.
+#[tokio::test]
+async fn a_relayed_key_outlives_a_move_and_then_the_gateways_disk() {
+    let (mut peer, [key, later]) = (Awkward::start(false, "").await, [32; 2].map(random_key));
+    assert_eq!(peer.outcome(KEYS, &sending([&key, &later])).await, "relayed");
+    // They push those two off the first page.
+    assert_eq!(peer.outcome(KEYS, &sending(&[16; 300].map(random_key))).await, "relayed");
+    peer.net.run("admin move alice --node north").succeeds();
+    replace_disk(&mut peer.net, "border");
+    peer.net.app("alice").collect("zoe", &key).await;
+    for node in ["city", "north"] {
+        peer.settle().await;
+        replace_disk(&mut peer.net, node);
+    }
+    peer.net.app("alice").collect("zoe", &later).await;
+}
+
+/// W450.
+#[tokio::test]
+async fn a_repeat_does_not_make_a_collected_key_voidable() {
+    let (mut peer, [first, second]) = (Awkward::start(false, "").await, [32; 2].map(random_key));
+    for key in [&first, &second] {
+        assert_eq!(peer.outcome(KEYS, &sending([key])).await, "relayed");
+        peer.net.app("alice").collect("zoe", key).await;
+        match *key == first {
+            true => replace_disk(&mut peer.net, "city"),
+            false => drop(peer.net.run("admin move alice --node north").succeeds()),
+        }
+        assert_eq!(peer.outcome(KEYS, &sending([key])).await, "relayed");
+        assert_eq!(peer.outcome(VOID, &voiding(key)).await, "failed to void");
+    }
+}
+
+/// W451.
+#[tokio::test]
+async fn a_void_outlives_a_move_and_an_old_disk_at_the_gateway() {
+    let (mut peer, key) = (Awkward::start(false, "").await, random_key(32));
+    let (data, copy) = (peer.net.layout().node("border").data(), peer.net.dir().join("copy"));
+    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "relayed");
+    let border = peer.net.id("border");
+    peer.net.cluster.pause(border).unwrap();
+    copy_folder(&data, &copy);
+    peer.net.cluster.resume(border).unwrap();
+    assert_eq!(peer.outcome(VOID, &voiding(&key)).await, "voided");
+    peer.net.run("admin move alice --node north").succeeds();
+    peer.net.kill("border");
+    std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(copy, data)).unwrap();
+    peer.net.restart("border");
+    assert_gone(&peer, &key).await;
+}
+
+/// W452.
+#[tokio::test]
+async fn a_key_that_only_a_silent_machine_remembers_is_neither_denied_nor_repeated_unmarked() {
+    let (mut peer, [taken, waiting]) = (Awkward::start(false, "").await, [32; 2].map(random_key));
+    assert_eq!(peer.outcome(KEYS, &sending([&taken, &waiting])).await, "relayed");
+    peer.net.app("alice").collect("zoe", &taken).await;
+    peer.net.run("admin move alice --node north").succeeds();
+    ["city", "north", "border"].into_iter().for_each(|node| peer.net.kill(node));
+    for node in ["north", "border"] {
+        for file in ["crossings.db", "crossings.db-wal", "crossings.db-shm"] {
+            _ = std::fs::remove_file(peer.net.layout().node(node).data().join(file));
+        }
+        peer.net.restart(node);
+    }
+    let (alice, request) = (peer.net.app("alice"), Request::dec_keys("zoe", &[waiting.id]));
+    assert_eq!(once_listening(async || alice.send(&request).await).await.unwrap().status, 503);
+    peer.net.restart("city");
+    assert_eq!(peer.outcome(KEYS, &sending([&taken])).await, "relayed");
+    if let Ok(again) = once_recovered(async || alice.dec_keys("zoe", &taken).await).await {
+        assert!(again.extension.possible_repeat, "it came twice with no mark");
+    }
+    alice.collect("zoe", &waiting).await;
+}
