@@ -58,6 +58,8 @@ struct Shelf {
     highest: Uuid,
     /// By the first of their own IDs.
     left: BTreeMap<Uuid, Left>,
+    /// Keys that were on their way then are not given out either.
+    cleared: Option<Instant>,
     in_flight: usize,
     failures: u32,
     probe_at: Option<Instant>,
@@ -93,7 +95,10 @@ impl Shelves {
     }
 
     pub fn clear(&self, pair: &Pair) {
-        lock(&self.of(pair).0).left.clear();
+        let shelf = self.of(pair);
+        let mut shelf = lock(&shelf.0);
+        shelf.left.clear();
+        shelf.cleared = Some(Instant::now());
     }
 }
 
@@ -101,8 +106,9 @@ impl Shelf {
     /// The lowest that no earlier reply of either machine has overtaken.
     fn take(&mut self, kind: Kind, Mark { highest, covers }: Mark) -> Option<Keys> {
         self.left = self.left.split_off(&highest);
-        let (&first, _) =
-            self.left.iter().find(|(_, left)| left.kind == kind && left.came.elapsed() < covers)?;
+        let (&first, _) = self.left.iter().find(|(_, left)| {
+            left.kind == kind && left.came.elapsed() < covers && Some(left.came) > self.cleared
+        })?;
         let Left { keys, last, .. } = self.left.remove(&first)?;
         self.highest = self.highest.max(last);
         Some(keys)

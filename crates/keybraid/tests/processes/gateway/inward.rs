@@ -1,12 +1,14 @@
 //! A peer's keys and voids, and what it may not do.
 
+use std::collections::HashSet;
+
 use keybraid_etsi::{Key, Request};
 use keybraid_tls::{Authority, Role};
 use serde_json::{Value, json};
 
 use super::awkward::{ACK, Awkward, KEYS, VOID, random_key, sending, voiding, with};
 use super::{at_each_machine, machine, replace_disk};
-use crate::harness::{copy_folder, eventually, final_status, once_recovered, until};
+use crate::harness::{copy_folder, eventually, final_status, keybraid, once_recovered, until};
 
 pub async fn assert_gone(peer: &Awkward, key: &Key) {
     assert_eq!(
@@ -103,15 +105,22 @@ async fn a_relayed_key_outlives_either_disk_and_follows_its_slave() {
 
 #[tokio::test]
 async fn a_key_that_both_machines_of_a_gateway_took_in_is_marked_as_a_possible_repeat() {
-    let (mut peer, key) = (Awkward::start(true, "").await, random_key(32));
-    let second = machine(&peer.net, "border.standby");
-    peer.net.cluster.kill(second).unwrap();
-    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "relayed");
-    peer.net.cluster.restart(second).unwrap();
-    assert_eq!(
-        peer.insist_at(1, KEYS, &sending([&key])).await.json::<Value>().unwrap()[0]["ack_status"],
-        "relayed"
-    );
+    let peer = Awkward::start(true, "").await;
+    let key = eventually(async || {
+        let key = random_key(32);
+        let call = sending([&key]);
+        let replies = tokio::join!(peer.insist_at(0, KEYS, &call), peer.insist_at(1, KEYS, &call));
+        for reply in <[_; 2]>::from(replies) {
+            assert_eq!(reply.json::<Value>().unwrap()[0]["ack_status"], "relayed");
+        }
+        let dir = peer.net.dir().to_str().unwrap();
+        let trail = keybraid(&["audit", "query", "--dir", dir, "--events", "imported"]).stdout;
+        let lines = trail.lines().filter(|line| line.contains(&key.id.to_string()));
+        let words = lines.flat_map(|line| line.split(|it: char| !it.is_ascii_hexdigit() && it != '-'));
+        let pads = words.filter_map(|word| word.parse().ok()).filter(|id| *id != key.id);
+        (HashSet::<uuid::Uuid>::from_iter(pads).len() >= 2).then_some(key).ok_or(trail)
+    })
+    .await;
     let alice = &at_each_machine(&peer.net, "alice")[1];
     let got = once_recovered(async || alice.dec_keys("zoe", &key).await).await.unwrap();
     assert!(got.keys == [key] && got.extension.possible_repeat);

@@ -7,10 +7,18 @@ use keybraid_etsi::{ApiError, ClientError, Request};
 use serde_json::json;
 
 use super::at_each_machine;
-use super::awkward::{Awkward, Habit, KEYS, VOID};
+use super::awkward::{Awkward, Habit, KEYS, VOID, random_key, sending};
+use super::inward::assert_gone;
 use crate::harness::{Pair, eventually, final_status, once_recovered, until};
 
 const SLOW: Habit = Habit::Acknowledges("relayed", 400);
+
+/// Only the master can call.
+fn alice_and_zoe(peer: &Awkward) -> Pair {
+    let mut pair = Pair::enrolled(peer.net.dir(), "alice", "alice");
+    pair.slave.name = "zoe".into();
+    pair
+}
 
 async fn assert_refused(pair: &mut Pair) {
     let outcome = pair.try_issue().await;
@@ -20,7 +28,7 @@ async fn assert_refused(pair: &mut Pair) {
 #[tokio::test]
 async fn a_master_gets_only_keys_that_the_peer_has_relayed() {
     let peer = Awkward::start(false, "").await;
-    let mut pair = Pair::enrolled(peer.net.dir(), "alice", "zoe");
+    let mut pair = alice_and_zoe(&peer);
     for habit in [Habit::Acknowledges("failed", 0), Habit::Silent] {
         *peer.habit.lock().unwrap() = habit;
         let enough = peer.heard(KEYS).len() + 3;
@@ -53,7 +61,7 @@ async fn a_master_gets_only_keys_that_the_peer_has_relayed() {
 #[tokio::test]
 async fn a_synchronous_peer_can_have_version_4_ids() {
     let peer = Awkward::start(false, "synchronous = true\nversion_4_ids = true").await;
-    let mut pair = Pair::enrolled(peer.net.dir(), "alice", "zoe");
+    let mut pair = alice_and_zoe(&peer);
     for _ in 0..5 {
         let (key, _) = pair.issue().await;
         assert!(key.id.get_version_num() == 4 && peer.was_sent(&key));
@@ -65,8 +73,7 @@ async fn a_synchronous_peer_can_have_version_4_ids() {
 async fn a_peer_that_is_slower_than_a_call_is_served_in_order_by_both_machines() {
     let peer = Awkward::start(true, "").await;
     *peer.habit.lock().unwrap() = SLOW;
-    let (mut pair, machines) =
-        (Pair::enrolled(peer.net.dir(), "alice", "zoe"), at_each_machine(&peer.net, "alice"));
+    let (mut pair, machines) = (alice_and_zoe(&peer), at_each_machine(&peer.net, "alice"));
     // Each leaves keys ready at its machine, which the other's then overtake.
     for machine in [0, 0, 1, 0, 1, 1, 0] {
         pair.master = machines[machine].clone();
@@ -82,7 +89,7 @@ async fn a_peer_that_is_slower_than_a_call_is_served_in_order_by_both_machines()
 async fn a_ready_key_that_the_peer_voids_is_not_given_out() {
     let peer = Awkward::start(false, "").await;
     *peer.habit.lock().unwrap() = SLOW;
-    let mut pair = Pair::enrolled(peer.net.dir(), "alice", "zoe");
+    let mut pair = alice_and_zoe(&peer);
     pair.issue().await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     let sent = Vec::from_iter(peer.heard(KEYS).iter().map(|call| call["keys"][0]["key_id"].clone()));
@@ -99,7 +106,7 @@ async fn a_ready_key_that_the_peer_voids_is_not_given_out() {
 async fn a_failing_peer_costs_little_key() {
     let peer = Awkward::start(false, "").await;
     *peer.habit.lock().unwrap() = Habit::Acknowledges("failed", 0);
-    let mut pair = Pair::enrolled(peer.net.dir(), "alice", "zoe");
+    let mut pair = alice_and_zoe(&peer);
     let spent =
         || HashSet::<String>::from_iter(peer.heard(KEYS).iter().map(|call| call["keys"].to_string())).len();
     eventually(async || {
@@ -107,6 +114,7 @@ async fn a_failing_peer_costs_little_key() {
         (spent() >= 20).then_some(()).ok_or("keys are sent")
     })
     .await;
+    until("all of those have failed", async || peer.heard(VOID).len() >= spent()).await;
     let (before, began) = (spent(), std::time::Instant::now());
     for _ in 0..100 {
         assert_refused(&mut pair).await;
@@ -124,4 +132,20 @@ async fn a_pair_that_wants_more_than_a_gateway_gives_is_refused() {
     assert_eq!(ask("alice", Request::enc_keys_with("zoe", 1, 256, "keybraid_shielded", true)).await, 400);
     assert_eq!(ask("alice", Request::get("/key?remoteSystemID=zoe")).await, 401);
     assert!(peer.heard(KEYS).is_empty());
+}
+
+#[tokio::test]
+async fn a_revocation_ends_the_keys_that_wait_in_both_directions() {
+    let (peer, theirs) = (Awkward::start(false, "").await, random_key(32));
+    *peer.habit.lock().unwrap() = SLOW;
+    let mut pair = alice_and_zoe(&peer);
+    assert_eq!(peer.outcome(KEYS, &sending([&theirs])).await, "relayed");
+    pair.issue().await;
+    peer.net.run("admin revoke zoe").succeeds();
+    let sent = Vec::from_iter(peer.heard(KEYS).iter().map(|call| call["keys"][0]["key_id"].clone()));
+    assert_eq!(final_status(&pair.master, &Request::enc_keys("zoe", 1, 256)).await, 400);
+    assert_eq!(peer.post(KEYS, &sending([&random_key(32)])).await.status, 401);
+    peer.net.run("admin enrol zoe --node border --behind abroad --peer alice").succeeds();
+    assert!(!sent.contains(&json!(pair.issue().await.0.id)));
+    assert_gone(&peer, &theirs).await;
 }
