@@ -5,7 +5,18 @@ use keybraid_etsi::Request;
 use super::awkward::{Awkward, KEYS, VOID, random_key, sending, voiding};
 use super::inward::assert_gone;
 use super::replace_disk;
-use crate::harness::{copy_folder, once_listening, once_recovered};
+use crate::harness::{Net, copy_folder, once_listening, once_recovered};
+
+/// The stores are kept, since nothing says at once when they have restored each other's pads.
+fn lose_books(net: &mut Net, nodes: [&str; 2]) {
+    nodes.into_iter().for_each(|node| net.kill(node));
+    for node in nodes {
+        for file in ["crossings.db", "crossings.db-wal", "crossings.db-shm"] {
+            _ = std::fs::remove_file(net.layout().node(node).data().join(file));
+        }
+        net.restart(node);
+    }
+}
 
 /// L360.
 #[tokio::test]
@@ -17,10 +28,8 @@ async fn a_relayed_key_outlives_a_move_and_then_the_gateways_disk() {
     peer.net.run("admin move alice --node north").succeeds();
     replace_disk(&mut peer.net, "border");
     peer.net.app("alice").collect("zoe", &key).await;
-    for node in ["city", "north"] {
-        peer.settle().await;
-        replace_disk(&mut peer.net, node);
-    }
+    peer.settle().await;
+    lose_books(&mut peer.net, ["city", "north"]);
     peer.net.app("alice").collect("zoe", &later).await;
 }
 
@@ -65,13 +74,8 @@ async fn a_key_that_only_a_silent_machine_remembers_is_neither_denied_nor_repeat
     assert_eq!(peer.outcome(KEYS, &sending([&taken, &waiting])).await, "relayed");
     peer.net.app("alice").collect("zoe", &taken).await;
     peer.net.run("admin move alice --node north").succeeds();
-    ["city", "north", "border"].into_iter().for_each(|node| peer.net.kill(node));
-    for node in ["north", "border"] {
-        for file in ["crossings.db", "crossings.db-wal", "crossings.db-shm"] {
-            _ = std::fs::remove_file(peer.net.layout().node(node).data().join(file));
-        }
-        peer.net.restart(node);
-    }
+    peer.net.kill("city");
+    lose_books(&mut peer.net, ["north", "border"]);
     let (alice, request) = (peer.net.app("alice"), Request::dec_keys("zoe", &[waiting.id]));
     assert_eq!(once_listening(async || alice.send(&request).await).await.unwrap().status, 503);
     peer.net.restart("city");

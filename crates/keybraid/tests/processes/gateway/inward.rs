@@ -7,7 +7,7 @@ use keybraid_tls::{Authority, Role};
 use serde_json::{Value, json};
 
 use super::awkward::{ACK, Awkward, KEYS, VOID, random_key, sending, voiding, with};
-use super::{at_each_machine, machine, replace_disk};
+use super::{at_each_machine, replace_disk};
 use crate::harness::{copy_folder, eventually, final_status, keybraid, once_recovered, until};
 
 pub async fn assert_gone(peer: &Awkward, key: &Key) {

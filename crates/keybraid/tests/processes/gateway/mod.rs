@@ -27,7 +27,7 @@ fn operator(own: &str, foreign: &str, standby: bool) -> Net {
            {{ name = 'south' }},
          ]\n"
     );
-    let link = |(a, b)| format!("[[link]]\nends = ['{a}', '{b}']\nkbps = 2000.0\n");
+    let link = |(a, b)| format!("[[link]]\nends = ['{a}', '{b}']\nkbps = 500.0\n");
     let links = [("city", "north"), ("city", "south"), ("border", "north"), ("border", "south")].map(link);
     Net::prepare(&(network + &links.concat()), Options::default())
 }
