@@ -77,7 +77,9 @@ impl Gateway {
         }
         let mut report = Report::default();
         match task {
-            Task::Book(Change::Void { .. } | Change::VoidAll) if !self.has_caught_up(&route) => {
+            Task::Book(Change::Look(_) | Change::Void { .. } | Change::VoidAll)
+                if !self.has_caught_up(&route) =>
+            {
                 return Err(Failure::UNSURE);
             }
             Task::Book(change) => report.rows = self.state.book.apply(&route.pair, change).await?,

@@ -14,7 +14,7 @@ use uuid::Uuid;
 
 use crate::book::{Change, Entry, Fate, Row};
 use crate::messages::Status;
-use crate::{Crossing, Failure, Gateway, Route};
+use crate::{Crossing, Failure, Gateway, Machine, Route};
 
 /// As many of the longest keys as fit in a request to a node.
 const ENTRIES_IN_AN_ERRAND: usize = 32;
@@ -81,7 +81,10 @@ impl Gateway {
             }
         }
         if !new.is_empty() {
-            let entries = self.hide(route, new).await?;
+            let twins = self.possible_twins(route, new.iter().map(|(id, _)| *id).collect());
+            let (twins, entries) = tokio::join!(twins, self.hide(route, new));
+            let mut entries = entries?;
+            entries.iter_mut().for_each(|entry| entry.has_twin = twins.contains(&entry.id));
             let crossing =
                 |entry: &Entry| Crossing { kind: "imported", id: entry.id, own_id: Some(entry.pad) };
             self.host.record(route, entries.iter().map(crossing).collect()).await?;
@@ -136,35 +139,49 @@ impl Gateway {
     /// Returns the IDs that a machine of the slave's and one more have, and that no holder has called void.
     async fn spread(&self, route: &Route, mut entries: Vec<Entry>) -> Result<Vec<Uuid>, Failure> {
         loop {
-            let mut answers =
-                self.ask_holders(route, &Change::Put { entries: entries.clone(), keep_s: route.keep_s() });
-            let (mut rows, mut stored) = (Vec::new(), Vec::new());
-            loop {
-                let is_safe = route.home.iter().any(|machine| stored.contains(machine))
-                    && stored.len() >= route.holders().count().min(2);
-                let answer = match is_safe {
-                    true => timeout(GRACE, answers.next()).await.ok().flatten(),
-                    false => Some(answers.next().await.ok_or(Failure::UNREACHABLE)?),
-                };
-                let Some((machine, answer)) = answer else { break };
-                stored.extend(answer.is_ok().then_some(machine));
-                rows.extend(answer.unwrap_or_default());
-            }
-            // An earlier intake reached a machine of each node, so one whole node would show it.
-            let may_miss_twins = [&route.home, &route.gateway]
-                .iter()
-                .all(|node| node.iter().any(|machine| !stored.contains(machine)));
+            let put = Change::Put { entries: entries.clone(), keep_s: route.keep_s() };
+            let (rows, is_whole) = self.ask_enough(route, put).await?;
             entries.retain(|entry| rows.iter().all(|row| row.id != entry.id || row.entry.is_some()));
             let twins = Vec::from_iter(
                 rows.iter()
                     .filter_map(|row| row.entry.as_ref())
-                    .filter(|it| it.has_twin || may_miss_twins)
+                    .filter(|it| it.has_twin || !is_whole)
                     .map(|it| it.id),
             );
             if entries.iter().all(|entry| entry.has_twin || !twins.contains(&entry.id)) {
                 return Ok(entries.iter().map(|entry| entry.id).collect());
             }
             entries.iter_mut().for_each(|entry| entry.has_twin |= twins.contains(&entry.id));
+        }
+    }
+
+    /// Hears a machine of the slave's, one more, and any that are nearly as quick. Returns their rows, and whether a
+    /// whole node has answered. Every intake reaches a machine of each node, so that shows any earlier one.
+    async fn ask_enough(&self, route: &Route, change: Change) -> Result<(Vec<Row>, bool), Failure> {
+        let (mut answers, mut rows, mut heard) = (self.ask_holders(route, &change), Vec::new(), Vec::new());
+        loop {
+            let is_heard = |machine: &Machine| heard.contains(machine);
+            let is_whole = route.home.iter().all(is_heard) || route.gateway.iter().all(is_heard);
+            let is_safe = route.home.iter().any(is_heard) && heard.len() >= route.holders().count().min(2);
+            let answer = match change {
+                Change::Look(_) if is_whole => None,
+                _ if is_safe => timeout(GRACE, answers.next()).await.ok().flatten(),
+                _ => Some(answers.next().await.ok_or(Failure::UNREACHABLE)?),
+            };
+            let Some((machine, answer)) = answer else { return Ok((rows, is_whole)) };
+            heard.extend(answer.is_ok().then_some(machine));
+            rows.extend(answer.unwrap_or_default());
+        }
+    }
+
+    /// Those of these new IDs that the gateway's other machine may have taken in.
+    async fn possible_twins(&self, route: &Route, ids: Vec<Uuid>) -> HashSet<Uuid> {
+        if route.gateway.len() == 1 {
+            return HashSet::new();
+        }
+        match self.ask_enough(route, Change::Look(ids.clone())).await {
+            Ok((rows, true)) => rows.iter().map(|row| row.id).collect(),
+            _ => HashSet::from_iter(ids),
         }
     }
 }
