@@ -1,11 +1,9 @@
 # L360: a peer's key is not copied again after a move or a lost disk
 
-**Known issue.** An uncollected key from another operator is stored at the gateway and at the slave's node. After a move or a lost disk at one, the other has the only copy, and a second such event loses the key. Let slaves collect before you move them.
+**Closed.** A book [catches up](../decisions/gateway.md#catching-up) from every other book of its pair, those of former homes too, and denies no key until it has.
 
-**Found by** reading the [design](../decisions/gateway.md).
+**Found by** reading the design. It was never released.
 
-**Cause.** The core restores the pad, but nothing restores the row in `crossings.db`. Only the present homes' books are asked.
+**Cause.** The core restored the pad, but nothing restored the row in `crossings.db`. Only the present homes' books were asked.
 
-**Fix to try.** Have a machine that gains a pair, or starts with a new disk, copy the pair's unclaimed rows from the other holders.
-
-**Test.** `a_relayed_key_outlives_a_move_and_then_the_gateways_disk`, in `crates/keybraid/tests/processes/gateway/inward.rs`.
+**Test.** `a_relayed_key_outlives_a_move_and_then_the_gateways_disk`, in `crates/keybraid/tests/processes/gateway/catching_up.rs`.
