@@ -50,9 +50,32 @@ The miss was not profiled. A rekey waits for eight commits in a row, and the gat
 | `schemathesis` on ETSI's file, `--seed 1 -n 100 --continue-on-failure`: once as it is, and once with an enrolled pair's names put in | 3,085 cases. No reply breaks the schema, and no bad request is accepted. It still reports ten. Four are the 503 that the standard gives for several targets or a mandatory extension. Six are a 400 for what only the schema allows: a value that is not base64, a `null` ID, no target, or an unconfirmed void of all. |
 | Six planted mistakes: in the order of ready keys, their voiding, the check of an old disk, a peer's own names, the second copy, and the mark of a repeat | Each failed the test that is meant for it |
 
+## Catching up
+
+**Problem.** A book that was new to a pair, or had an old or empty disk, spoke as if it knew the pair's past. That lost keys ([L360](../bugs/L360.md)) and gave three kinds of wrong answer ([W450](../bugs/W450.md), [W451](../bugs/W451.md), [W452](../bugs/W452.md)).
+
+**Rule.** In each run, and whenever a pair's homes change, a book copies every other book of the pair, those of former homes too. Until then it denies no key, voids none, and marks those that it gives out.
+A former home answers only once it knows of the move, and takes no row after that.
+
+| Option | Verdict |
+|---|---|
+| Ask former homes in each call | Not built. It restores no second copy, so two lost disks an hour apart lose a key. |
+| Push every change to every book, by a stored cursor | Not built. Restarts would be cheap, but each row travels twice, and a new home cannot tell a silent former one from an empty one. |
+| Pull everything, the latest rows first | Chosen. It costs nothing between restarts. |
+
+| Measured, in the test build on four very busy cores | Before | After |
+|---|---|---|
+| One [fault run](../reviews/gateway.md) of 10,000 keys: delivered and also `voided` | 25 | 0 |
+| The same: first deliveries that were marked as possible repeats | 15% | 23% |
+| The same: calls to void that got 503 | 144 | 1,338 |
+| Catching up with 1.8 million rows, an hour's at 500 a second, in 330 MB | | 94 s when they were new, 55 s after a plain restart |
+
 ## Limits
 
-- [L360](../bugs/L360.md): rows are not copied again.
 - Errands between our machines are authenticated by TLS alone, where the core's messages also have a MAC. They hold no key, but whoever forges one can make the two ends differ.
-- A key that is ready or withheld is in the trail as `issued`, although its master may never get it.
-- A key that both of a gateway's machines took in is marked as a possible repeat only at the books that answer then.
+- A key that is ready or withheld is in the trail as `issued`, although its master may never get it. A gateway's events have `own_id`, which is the ID in those entries.
+- A ready key waits for a twelfth of `key_lifetime_s`, and a machine whose partner is silent gives none out.
+- A row lasts for twice the `key_lifetime_s` of its day, so a larger rise does not hold for a peer's waiting keys.
+- A peer may have 8,192 unfinished keys, and a void of all is acknowledged for 1,024.
+- `gateway.toml` is read only at a start, and no change sends it to a machine. Backups hold it if it is in the machine's bundle, but not the files that it names.
+- The adapter does its own I/O, so the fault search does not cover it.
