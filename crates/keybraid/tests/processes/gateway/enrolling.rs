@@ -18,7 +18,8 @@ fn a_node_that_knows_no_gateways_pairs_a_foreign_application_with_none() {
 fn terms_that_a_gateway_cannot_keep_are_refused() {
     let net = operator("alice", "zoe", false);
     net.run("admin --offline unrestrict zoe").fails(2, "must name its peers");
-    let changes: [(fn(&mut keybraid_model::App), &str); 3] = [
+    type Edit = fn(&mut keybraid_model::App);
+    let changes: [(Edit, &str); 3] = [
         (|zoe| zoe.behind = None, "revoke it first"),
         (|zoe| zoe.peers = None, "must name its peers"),
         (|zoe| zoe.recovery = Some("north".into()), "is behind a gateway, so it cannot have"),
