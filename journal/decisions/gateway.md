@@ -33,7 +33,7 @@ The first version also had one book when the slave lived at the gateway, and ans
 
 ## Measured
 
-`cargo test -p keybraid --test processes a_thousand_rekeys -- --ignored --nocapture` has 500 rekeys a second due each way for 20 s, and checks every key.
+`KEYBRAID_MEASURE=1 cargo test -p keybraid --test processes many_callers_rekey -- --nocapture` has 500 rekeys a second due each way for 20 s, and checks every key.
 Two networks of four nodes and their load shared four cores of a busy machine (load average 150 to 220 on 32 cores), in the test build, on loopback, with no standbys.
 
 | Data folders | Served in 200 ms, of 20,000 | Refused | Median | p99 | Worst |

@@ -227,10 +227,19 @@ async fn keys_cross_while_one_machine_of_each_site_is_dead() {
     load.finish().await;
 }
 
+/// With `KEYBRAID_MEASURE` set, it also checks their speed, which needs idle cores.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "a measurement, which needs idle cores"]
-async fn a_thousand_rekeys_a_second() {
+async fn many_callers_rekey_at_once() {
     let joined = Joined::start(false).await;
+    let mut load = Load::start(&joined.nets, 20, Duration::from_millis(200));
+    load.flows("the start").await;
+    load.finish().await;
+    if std::env::var_os("KEYBRAID_MEASURE").is_some() {
+        a_thousand_rekeys_a_second(&joined).await;
+    }
+}
+
+async fn a_thousand_rekeys_a_second(joined: &Joined) {
     let load = Load::start(&joined.nets, 100, Duration::from_millis(200));
     let warm = Instant::now() + Duration::from_secs(3)..Instant::now() + Duration::from_secs(23);
     sleep(Duration::from_secs(25)).await;

@@ -29,6 +29,7 @@ impl Event {
         "retired",
         "changed",
         "lost-a-race",
+        "approved",
         "refused",
         "thawed",
         "discarded-frozen-key",
