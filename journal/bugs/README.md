@@ -151,6 +151,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L250](L250.md): a restored standby passed for an heir, and erased issued keys
 - [L260](L260.md): a key with one pad and no mask lost its token with the disk
 - [L350](L350.md): retiring a recovered site lost the keys between its applications
+- [L360](L360.md): a peer's key is not copied again after a move or a lost disk
 - [L420](L420.md): a recovery node was retired with the last wraps
 - [L430](L430.md): a retry's second reply erased its key at the recovery node
 
@@ -323,6 +324,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W250](W250.md): a moved pair's call overtook one that waited for its keepers
 - [W270](W270.md): an idle site with a standby said `catching_up` for any wait that ran out
 - [W380](W380.md): a city's dashboard left out pairs that start in another city
+- [W450](W450.md): a peer hears `voided` for a key that the slave has
+- [W451](W451.md): a voided key is delivered after a move and an old disk
+- [W452](W452.md): a key that only a silent machine remembers is denied, or repeated with no mark
+- [W453](W453.md): a node of 0.2.0 gives out keys that never cross
 - [W470](W470.md): a healthy start turned the headline amber for ten minutes
 
 ## Limits of the design
