@@ -10,7 +10,7 @@ Once that was mended, a keeper with no applications could still be retired with 
 **Fix.** A recovery node counts a lost site's wraps and pads, as the site did. It leaves, by `retire-node` or `replace`, only once those keys are finished or the site serves again.
 A node that holds a retired node's keys first asks each home of that node's applications whether any is a pad.
 
-**A lost disk at the recovery node** takes its masks, and it fetches the wraps again.
+**A lost disk at the recovery node** takes its masks, and it fetches the wraps again. If it is the recorder too, see [W430](W430.md).
 
 | The site | Its waiting keys |
 |---|---|

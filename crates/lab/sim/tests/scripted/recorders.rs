@@ -320,3 +320,23 @@ fn two_sites_come_back_from_a_blackout_without_either_relay() {
         net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
     }
 }
+
+#[test]
+fn a_retry_at_a_recovery_node_would_get_no_new_key_after_the_recorder_has_lost_its_disk() {
+    let (mut net, mut mover) = (Net::warm(), keybraid_sim::mover::Mover::default());
+    mover.give_refuge(&"master-0".into(), A, Some(R1));
+    mover.tell_all(net.world());
+    net.wait(2 * SECOND);
+    let pair = Pair::new(0, A, R2).with(|it| it.retry = Some([7; 16]));
+    let (first, recorder) = (net.ask(&pair).unwrap(), net.recorder(A).unwrap());
+    let [_, heir] = [A, R1].map(|node| net.begin(Fault::Pause(node)));
+    net.wait(6 * SECOND);
+    net.restart(&[recorder], DiskFate::Empty);
+    net.end(heir);
+    net.wait(5 * SECOND);
+    assert!(!net.status(R1).recoveries.is_empty());
+    let call = net.begin_asking(&Pair { node: R1, ..pair });
+    net.wait(DEADLINE);
+    let is_new = matches!(&net.answers[&call], Some(Ok(again)) if again.keys != first.keys);
+    keybraid_bugs::open_bug("W430", "a retry got a new key", || assert!(!is_new, "a retry got a new key"));
+}
