@@ -16,4 +16,4 @@
 
 **What went wrong.** With no network, the test that builds an outside client could not fetch its crates. CI now fetches them first.
 
-**What remains.** Tests that hold real processes to the clock still fail if the host stalls for long enough. A stopped network's ports can be taken by another in the same step.
+**What remains.** Tests that hold real processes to the clock still fail if the host stalls for long enough: one of `daemon::catch_up` did once, when a starting node lost the whole second that it gives its contacts. A stopped network's ports can be taken by another in the same step.

@@ -11,7 +11,8 @@ const PEER: &str = "wireguard = { interface = 'wg0', peer = 'AAAAAAAAAAAAAAAAAAA
 /// Keeps a peer's key in a file, and shows a handshake under any key.
 const WG: &str = r#"#!/bin/sh
 [ "$1" = set ] && exec cat >"$KEY_FILE"
-printf '\nAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=\t%s\t192.0.2.1:1\t(none)\t%s\t0\t0\toff\n' \
+printf '(none)\t(none)\t51820\toff\n'
+printf 'AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=\t%s\t192.0.2.1:1\t(none)\t%s\t0\t0\toff\n' \
     "$(cat "$KEY_FILE")" "$(date +%s)"
 "#;
 
