@@ -70,6 +70,8 @@ pub(crate) enum Record {
     Heirloom(StockId, KeyId),
     Estate(NodeId),
     Mask(NodeId),
+    /// A capped master's, by a digest of its name.
+    Debt(u64),
 }
 
 impl Record {

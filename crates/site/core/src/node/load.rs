@@ -37,7 +37,8 @@ impl Node {
                 self.stocks.common.estates.load(env, record, value)?
             }
             Record::Blind(number) => env.blind.load(number, value)?,
-            Record::Debts => self.service.caps.load(env.now, value)?,
+            Record::Debts => self.service.caps.load_arrivals(env.now, value)?,
+            Record::Debt(_) => self.service.caps.load(env, value)?,
             // The ledger has these already.
             Record::Key(..) | Record::Page(..) => {}
             Record::Position | Record::Note(_) | Record::Recorded(_) | Record::Recovery(_) => {}

@@ -1,16 +1,24 @@
 //! Holds a master to the rate that an operator has allowed it, over all of its pairs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use sha2::{Digest, Sha256};
 
 use crate::env::Env;
 use crate::journal::{self, Record};
-use crate::{AppName, Debt, IssueRequest, Micros, SECOND};
+use crate::{AppName, Debt, IssueRequest, MILLISECOND, Micros, SECOND};
 
 /// A master may be this far ahead of its rate and still ask, so a request of any size can pass.
 const BURST: Micros = SECOND;
-/// A debt that takes longer than this to pay is stored, and the record is kept up to date this often.
-const STORED_ABOVE: Micros = 2 * SECOND;
+/// A debt that takes longer than this to pay follows its master to a new home.
+const MOVED_ABOVE: Micros = 2 * SECOND;
+/// A debt is stored with each charge, and this often until it is paid.
 const STORE_EVERY: Micros = SECOND;
+/// The next run counts the time since then as paid, up to this much, so that a wrong clock forgives little.
+const CLOCK_TRUSTED_FOR: Micros = 2 * SECOND;
+
+/// The master, and its account's `microbits`, `bits_per_s` and `revoked`.
+type StoredDebt = (AppName, u64, u32, u32);
 
 /// The bits that a master has asked for beyond its rate, in millionths, and when that was so.
 #[derive(Default)]
@@ -28,7 +36,7 @@ impl Account {
     }
 
     fn is_large(&self, now: Micros) -> bool {
-        self.owed(now, self.bits_per_s) > self.bits_per_s * STORED_ABOVE
+        self.owed(now, self.bits_per_s) > self.bits_per_s * MOVED_ABOVE
     }
 }
 
@@ -38,36 +46,49 @@ pub(crate) struct Caps {
     debts: BTreeMap<AppName, Account>,
     /// How many stays each master had had when it last came here in debt, so that this is taken over only once.
     arrivals: BTreeMap<AppName, usize>,
-    /// When to write the record again, if there is one or should be.
-    store_at: Option<Micros>,
+    have_arrivals_changed: bool,
+    /// The masters whose records are to be written in this turn.
+    changed: BTreeSet<AppName>,
+    next_refresh: Micros,
 }
 
 impl Caps {
-    /// No clock is trusted across a restart, so nothing has been paid meanwhile. Returns `None` if it is damaged.
-    pub fn load(&mut self, now: Micros, value: &[u8]) -> Option<()> {
-        let debts: Vec<(AppName, u64, u32, u32)>;
-        (debts, self.arrivals) = journal::decode(value)?;
-        for (master, microbits, bits_per_s, revoked) in debts {
-            self.debts.insert(master, Account { microbits, at: now, bits_per_s: bits_per_s.into(), revoked });
-        }
-        self.store_at = Some(now + STORE_EVERY);
+    /// Returns `None` if it is damaged.
+    pub fn load(&mut self, env: &Env, value: &[u8]) -> Option<()> {
+        let (debt, unix_ms): (StoredDebt, u64) = journal::decode(value)?;
+        let passed = env.unix_ms.saturating_sub(unix_ms).saturating_mul(MILLISECOND);
+        self.open(env.now, debt, passed.min(CLOCK_TRUSTED_FOR));
         Some(())
+    }
+
+    /// Up to store format 5, that record has the debts too.
+    pub fn load_arrivals(&mut self, now: Micros, value: &[u8]) -> Option<()> {
+        let debts: Vec<StoredDebt>;
+        (debts, self.arrivals) = journal::decode(value)?;
+        self.have_arrivals_changed = !debts.is_empty();
+        debts.into_iter().for_each(|debt| self.open(now, debt, 0));
+        Some(())
+    }
+
+    fn open(&mut self, now: Micros, (master, microbits, bits_per_s, revoked): StoredDebt, paid_for: Micros) {
+        let bits_per_s = u64::from(bits_per_s);
+        let microbits = microbits.saturating_sub(bits_per_s * paid_for);
+        self.debts.insert(master.clone(), Account { microbits, at: now, bits_per_s, revoked });
+        self.changed.insert(master);
     }
 
     /// Takes over the debts that masters have come with.
     pub fn follow_moves(&mut self, env: &mut Env) {
         for (master, stays, Debt { bits, bits_per_s }) in env.config.moves.debts_brought_to(env.me()) {
             if self.arrivals.insert(master.clone(), stays) != Some(stays) {
-                let (microbits, revoked) =
-                    (bits.saturating_mul(SECOND), env.config.revocations.of(master, "")[0]);
-                let debt = Account { microbits, at: env.now, bits_per_s: bits_per_s.into(), revoked };
-                self.debts.insert(master.clone(), debt);
-                self.store_at = Some(env.now);
+                let revoked = env.config.revocations.of(master, "")[0];
+                self.open(env.now, (master.clone(), bits.saturating_mul(SECOND), bits_per_s, revoked), 0);
+                self.have_arrivals_changed = true;
             }
         }
     }
 
-    /// What it owes, if that is worth storing.
+    /// What it owes, if that is worth passing on.
     pub fn debt(&self, env: &Env, master: &str) -> Option<Debt> {
         let revoked = env.config.revocations.of(master, "")[0];
         let debt = self.debts.get(master).filter(|debt| debt.revoked == revoked && debt.is_large(env.now))?;
@@ -90,25 +111,36 @@ impl Caps {
         let bits = if has_room { u64::from(request.count * request.key_bytes * 8) } else { 0 };
         *debt =
             Account { microbits: owed.saturating_add(bits * SECOND), at: env.now, bits_per_s: rate, revoked };
-        if has_room && debt.is_large(env.now) {
-            self.store_at = Some(env.now);
+        if has_room {
+            self.changed.insert(request.master.clone());
             env.journal.hurry();
         }
         has_room
     }
 
+    /// A charge goes in the same commit as its keys, or an earlier one.
     pub fn store(&mut self, env: &mut Env) {
-        if self.store_at.take_if(|at| env.now >= *at).is_none() {
-            return;
+        if std::mem::take(&mut self.have_arrivals_changed) {
+            env.journal.put(Record::Debts, &(Vec::<StoredDebt>::new(), &self.arrivals));
         }
-        let large = self.debts.iter().filter(|(_, debt)| debt.is_large(env.now));
-        let large = Vec::from_iter(large.map(|(master, debt)| {
-            (master, debt.owed(env.now, debt.bits_per_s), debt.bits_per_s as u32, debt.revoked)
-        }));
-        self.store_at = (!large.is_empty()).then_some(env.now + STORE_EVERY);
-        match large.is_empty() && self.arrivals.is_empty() {
-            true => env.journal.delete(Record::Debts),
-            false => env.journal.put(Record::Debts, &(large, &self.arrivals)),
+        if env.now >= self.next_refresh {
+            self.next_refresh = env.now + STORE_EVERY;
+            self.changed.extend(self.debts.keys().cloned());
+        }
+        while let Some(master) = self.changed.pop_first() {
+            let debt = &self.debts[&master];
+            let (record, owed) = (record_of(&master), debt.owed(env.now, debt.bits_per_s));
+            if owed > 0 {
+                let stored: StoredDebt = (master, owed, debt.bits_per_s as u32, debt.revoked);
+                env.journal.put(record, &(stored, env.unix_ms));
+            } else {
+                env.journal.delete(record);
+                self.debts.remove(&master);
+            }
         }
     }
+}
+
+fn record_of(master: &str) -> Record {
+    Record::Debt(u64::from_le_bytes(*Sha256::digest(master).first_chunk().expect("a digest is longer")))
 }

@@ -72,6 +72,26 @@ fn a_debt_outlasts_a_restart_until_it_is_paid() {
     }
 }
 
+#[test]
+fn restarts_neither_add_to_a_masters_lead_nor_take_from_its_rate() {
+    let mut net = Net::warm();
+    let pair = Pair::a_to_b().with(|request| request.max_bits_per_s = NonZeroU32::new(2560));
+    let (began, mut keys) = (net.now(), 0);
+    for _ in 0..5 {
+        net.within(5 * SECOND, |net| {
+            let reply = net.ask(&pair);
+            keys += u64::from(reply.is_ok());
+            refusal(&reply) == Some(Refusal::RateLimit)
+        });
+        // Ten keys a second, a second's lead, and the request that overdraws it.
+        let due = (net.now() - began) / (100 * MILLISECOND) + 11;
+        assert!((due - 1..=due).contains(&keys), "{keys} keys where {due} were due");
+        net.wait(300 * MILLISECOND);
+        net.restart(&[A], DiskFate::Kept);
+        net.wait(200 * MILLISECOND);
+    }
+}
+
 /// Half a minute's worth at once.
 fn in_debt() -> (Net, Pair) {
     let mut net = Net::warm();
