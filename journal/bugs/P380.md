@@ -1,11 +1,9 @@
-# P380: far pairs are refused while a map without areas spreads
-
-**Known issue.** When a network falls to 300 linked nodes or fewer, pairs between cities can be refused as `shortage` until the nodes between them have the new map.
+# P380: far pairs were refused while a map without areas spread
 
 **Found by** a model [testing areas](../reviews/cities.md). From 330 nodes to 298, the change took 8 s to spread, and a pair that had a path was refused for 5 s of them.
 
-**Cause.** A link that comes into hearing counts as down until it is reported. Nodes with the old map pass on no report of it.
+**Cause.** A link that came into hearing counted as down until it was reported. Nodes with the old map pass on no report of it.
 
-**Fix to try.** Treat such a link as unheard until its first report. `links_that_come_into_hearing_wait_for_reports` demands the opposite today.
+**Fix.** A change of map alone changes nothing that a node believes of a link. One that was in another area stays unheard until both ends say that it is up, or one that it is down.
 
-**Test.** `a_far_pair_would_be_served_while_only_its_source_has_an_undivided_map` in `crates/lab/sim/tests/scripted/areas.rs`.
+**Tests.** `a_far_pair_is_served_while_only_its_source_has_an_undivided_map` in `crates/lab/sim/tests/scripted/areas.rs`, and `links_that_come_into_hearing_…` in the router's own.

@@ -94,7 +94,7 @@ fn a_slow_pair_would_get_95_percent_of_the_link_key_that_it_costs() {
 }
 
 #[test]
-fn a_far_pair_would_be_served_while_only_its_source_has_an_undivided_map() {
+fn a_far_pair_is_served_while_only_its_source_has_an_undivided_map() {
     let mut net = divided(&[(0, 1), (1, 2), (2, 3), (3, 4)], &[0, 0, 1, 2, 2], |_| 0.0, 10 * SECOND);
     net.world().reconfigure_original(NodeId(0).into(), |config| {
         std::sync::Arc::make_mut(&mut config.topology).divide(|_| 0)
@@ -102,5 +102,5 @@ fn a_far_pair_would_be_served_while_only_its_source_has_an_undivided_map() {
     net.wait(5 * SECOND);
     net.rekey(&Pair::new(0, NodeId(1), NodeId(4)));
     let refused = refusal(&net.ask(&Pair::new(1, NodeId(0), NodeId(4))));
-    keybraid_bugs::open_bug("P380", "Shortage", || assert_eq!(refused, None));
+    assert_eq!(refused, None);
 }

@@ -24,6 +24,8 @@ pub(super) struct Known {
     pub gossip: Gossip,
     /// It is in another area, so `gossip` stays empty.
     pub is_foreign: bool,
+    /// It was before the map changed, and nodes that still have the old map pass on no report of it.
+    was_foreign: bool,
     pub sighting: Option<Sighting>,
     /// It counts only while the link is unheard.
     pub setback: Option<Setback>,
@@ -33,8 +35,8 @@ pub(super) struct Known {
 
 impl Known {
     fn nothing(ends: LinkEnds, is_foreign: bool) -> Self {
-        let (sighting, setback, seen_down_until, reopening_until) = Default::default();
-        Self { gossip: Gossip::new(ends), is_foreign, sighting, setback, seen_down_until, reopening_until }
+        let (was_foreign, sighting, setback, seen_down_until, reopening_until) = Default::default();
+        Self { gossip: Gossip::new(ends), is_foreign, was_foreign, sighting, setback, seen_down_until, reopening_until }
     }
 }
 
@@ -49,13 +51,14 @@ pub(super) struct Notes {
 }
 
 impl Notes {
-    pub fn new(topology: &Topology, me: NodeId, old: &[Known]) -> Self {
+    pub fn new(topology: &Topology, me: NodeId, old: &[Known], was_on_map: impl Fn(LinkEnds) -> bool) -> Self {
         let old = BTreeMap::from_iter(old.iter().filter(|it| !it.is_foreign).map(|it| (it.gossip.ends, it)));
         let (mut all, mut places) = (Vec::new(), vec![u32::MAX; topology.links().len()]);
         for (link, place) in topology.links().iter().zip(&mut places) {
             if topology.areas.hears(me, link.ends) {
                 *place = all.len() as u32;
-                all.push(old.get(&link.ends).map_or_else(|| Known::nothing(link.ends, false), |it| **it));
+                let new = || Known { was_foreign: was_on_map(link.ends), ..Known::nothing(link.ends, false) };
+                all.push(old.get(&link.ends).map_or_else(new, |it| **it));
             }
         }
         Self { me, all, places, within_hearing: OnceCell::new() }
@@ -87,6 +90,7 @@ impl Notes {
         let ends = known.gossip.ends;
         let is_near = |end| self.within_hearing.get_or_init(|| self.explore(topology)).contains(&end);
         !known.is_foreign
+            && (!known.was_foreign || known.gossip.is_settled())
             && (!topology.areas.is_divided()
                 || topology.areas.is_backbone(ends)
                 || is_near(ends.leader)

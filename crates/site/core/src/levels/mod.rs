@@ -17,7 +17,7 @@ use unheard::Setback;
 
 use crate::env::Env;
 use crate::wire::{Burst, LinkReport, Terms};
-use crate::{LinkSpec, MILLISECOND, Micros, NodeId, SECOND, Topology};
+use crate::{LinkEnds, LinkSpec, MILLISECOND, Micros, NodeId, SECOND, Topology};
 
 /// A level that a shipment saw gives way to the last report after this long.
 const SIGHTING_LASTS: Micros = 5 * SECOND;
@@ -59,7 +59,7 @@ pub(crate) struct Levels {
 
 impl Levels {
     pub fn new(topology: Arc<Topology>, me: NodeId, started_at: Micros) -> Self {
-        let links = Notes::new(&topology, me, &[]);
+        let links = Notes::new(&topology, me, &[], |_| false);
         let (periods, corridors) = (vec![0; links.all.len()], Corridors::default());
         Self { topology, corridors, me, links, periods, reopening_until: 0, started_at }
     }
@@ -68,7 +68,8 @@ impl Levels {
         let is_same = Arc::ptr_eq(&topology, &self.topology)
             || topology.links() == self.topology.links() && topology.areas == self.topology.areas;
         if !is_same {
-            self.links = Notes::new(&topology, self.me, &self.links.all);
+            let was_on_map = |ends: LinkEnds| self.topology.link_index(ends.leader, ends.follower).is_some();
+            self.links = Notes::new(&topology, self.me, &self.links.all, was_on_map);
             let period = |(link, spec)| Some(self.links.get(link)?.gossip.period(spec));
             self.periods = topology.links().iter().enumerate().filter_map(period).collect();
             self.corridors = Corridors::default();

@@ -88,16 +88,20 @@ fn reports_of_other_cities_are_neither_kept_nor_passed_on() {
 }
 
 #[test]
-fn links_that_come_into_hearing_wait_for_reports() {
+fn links_that_come_into_hearing_stay_unheard_until_they_are_reported() {
     let mut source = Source::new();
     source.levels.reconfigure(Arc::new(ring_of_cities(10)));
     let link = source.levels.topology.link_index(NodeId(FAR), NodeId(FAR + 1)).unwrap();
-    assert!(source.levels.quote(link, source.env.now).is_none());
+    assert!(source.levels.quote(link, source.env.now).is_some_and(|it| it.age == source.env.now));
+    // A link that is new to the map has never been known to be up.
+    let links = 0..source.levels.topology.links().len();
+    assert_eq!(links.filter(|link| source.levels.quote(*link, source.env.now).is_none()).count(), 1);
     // The other nine cities' links, and the one that now closes the ring.
     assert_eq!(source.report_all(), 9 * 41 + 1);
-    assert!(source.levels.quote(link, source.env.now).is_some());
+    assert!(source.levels.quote(link, source.env.now).is_some_and(|it| it.age == 0));
 
     source.report(ends(FAR, FAR + 1), 2, None);
+    assert!(source.levels.quote(link, source.env.now).is_none());
     source.levels.reconfigure(Arc::new(ring_of_cities(12)));
     assert!(source.levels.quote(link, source.env.now).is_some());
 }
