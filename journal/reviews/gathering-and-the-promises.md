@@ -53,7 +53,7 @@ A call is excused if its node was down, no path survived, or the client itself l
 | Keys flow through faults of links and relays, and through a takeover | Held |
 | Service in 200 ms, or a refusal at once | Held for faults of one machine at a time. **Missed under overlapping faults,** nearly always by an explicit refusal. On the long lines 53 calls missed with no fault but the line's. |
 | `dec_keys` is never `overloaded` | **Missed** by 18 calls that spanned their node's pause, and 32 while its disk was stalled ([P3](../bugs/P3.md)) |
-| A master is held to a second ahead of its cap | **Missed** six times, each after a fault at its node. The five that were looked at were up to 1.4 s ahead. A takeover or restart seems to forget the count. It has no test. |
+| A master is held to a second ahead of its cap | **Missed** six times, each after a fault at its node. The five that were looked at were up to 1.4 s ahead. A takeover or restart forgot the count ([A490](../bugs/A490.md)). |
 
 Run 9315 lost 912 keys or batches, and two retries got new keys, each across one of the two restores. Nothing was reused or out of order there.
 
