@@ -41,3 +41,13 @@ The cause was not traced. The grid got no better with 0.2.0's `dry_s` and `aim_p
 Smaller lots made no gain. A `low_stock_s` of 0.7 halved the refusals in one run, and is the next thing to try, with its cost in waits.
 
 **Test.** `and_as_well_as_in_the_last_release`, beside the first, is expected to fail.
+
+## Pacing is not the cause
+
+| Refused in 65 s, seed 77 | Release 0.2.0 | `1ce9f21d` | No pacing | `low_stock_s` at 0.7 | `headroom_s` at 10 | Both of those |
+|---|---|---|---|---|---|---|
+| Grid | 386 | 689 | 689 | 461 | 514 | 484 |
+| Cities | 48 | 61 | | | | 37 |
+
+So up to three quarters of the grid's rise goes when less is shipped ahead of need. Its stocks hold half again as much as in that release, and a top-up may take what must last until the next burst. Having top-ups leave that is the rule to try.
+A `burst_doubt` of 0.05, 0.2 or 0.4 was worse: 992, 946 and 1,581.
