@@ -106,9 +106,17 @@ A flood of 30 s on the young triangle got 97% of its share, and no refusal took 
 
 Check values still take about 1% more of the key in a wide overload than one byte did.
 
-Tidewater misses the aim of no refusal in 1,800 s at 97.5% of the bound. The cause was not traced, and release 0.2.0 was not run on these seeds. Check values take 0.6% of all key, of a margin of 2.5%.
+Tidewater misses the aim of no refusal in 1,800 s at 97.5% of the bound. Check values take 0.6% of all key, of a margin of 2.5%.
 
 | `simulate saturation`, `86234301` | Seed 11 | 12 | 13 | 14 | 15 |
 |---|---|---|---|---|---|
 | `--load` | 1.2653 | 1.2654 | 1.2708 | 1.2681 | 1.2697 |
 | Missed, of 6.8 million | 2,722 | 11,547 | 2,964 | 390 | 4,888 |
+
+**It is a regression.** On seed 12, release 0.2.0 misses none, and `1ce9f21d` misses 10,980. Refusals begin at 1,368 s, as the links around `s15` run dry, and 84% are of that site's pairs.
+Check values cost no more than they did, and pacing came after the figures above. Each key served burns 1.3% more link key, all through the run, so its paths are longer.
+
+| Mbit of link key, of 6,267 | In keys served | Check values | In stocks | Left on links |
+|---|---|---|---|---|
+| Release 0.2.0 | 5,725 | 42 | 9 | 488 |
+| `1ce9f21d` | 5,789 | 41 | 11 | 424 |
