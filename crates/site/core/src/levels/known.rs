@@ -36,7 +36,15 @@ pub(super) struct Known {
 impl Known {
     fn nothing(ends: LinkEnds, is_foreign: bool) -> Self {
         let (was_foreign, sighting, setback, seen_down_until, reopening_until) = Default::default();
-        Self { gossip: Gossip::new(ends), is_foreign, was_foreign, sighting, setback, seen_down_until, reopening_until }
+        Self {
+            gossip: Gossip::new(ends),
+            is_foreign,
+            was_foreign,
+            sighting,
+            setback,
+            seen_down_until,
+            reopening_until,
+        }
     }
 }
 
@@ -51,7 +59,12 @@ pub(super) struct Notes {
 }
 
 impl Notes {
-    pub fn new(topology: &Topology, me: NodeId, old: &[Known], was_on_map: impl Fn(LinkEnds) -> bool) -> Self {
+    pub fn new(
+        topology: &Topology,
+        me: NodeId,
+        old: &[Known],
+        was_on_map: impl Fn(LinkEnds) -> bool,
+    ) -> Self {
         let old = BTreeMap::from_iter(old.iter().filter(|it| !it.is_foreign).map(|it| (it.gossip.ends, it)));
         let (mut all, mut places) = (Vec::new(), vec![u32::MAX; topology.links().len()]);
         for (link, place) in topology.links().iter().zip(&mut places) {
