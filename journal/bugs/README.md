@@ -220,6 +220,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A192](A192.md): `pull --force` undoes a revocation of which nodes have only the head
 - [A260](A260.md): a stream of revocations put off an erasure for as long as it lasted
 - [A370](A370.md): a power cut during an upgrade took away the way back
+- [A490](A490.md): a restart or takeover gave a capped master a new lead
 
 ## Wrong answers
 
@@ -520,7 +521,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P312](P312.md): each move made every stock in the network send a message
 - [P340](P340.md): refusals outlasted a repair by 6 s
 - [P370](P370.md): a long report named healthy machines as silent
-- [P380](P380.md) (**open**): far pairs are refused while a map without areas spreads
+- [P380](P380.md): far pairs were refused while a map without areas spread
 - [P410](P410.md) (**open**): a lasting flood of large normal calls makes critical ones miss
 - [P420](P420.md): a restarted node's first refusals were late
 - [P460](P460.md) (**open**): past a machine's rate of handshakes, new callers hang
