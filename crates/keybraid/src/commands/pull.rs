@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use keybraid_cluster::{Deployment, Operator, Survey, Verdict, changes_beyond, pull};
+use keybraid_cluster::{Deployment, Operator, Pulled, Survey, Verdict, changes_beyond, pull};
 use keybraid_config::Change;
 use keybraid_dashboard::printable;
 use keybraid_model::first_lines;
@@ -59,6 +59,11 @@ pub async fn run(dir: &Path, force: bool, verdict: Option<Verdict>) -> Result<(D
         let kept = Vec::from_iter(kept.iter().map(|line| printable(line)));
         print!("Of those, these are kept, since keys may depend on them:\n{}", first_lines(&kept, "  "));
     }
+    mention_files_set_aside(&pulled);
+    Ok((deployment, survey))
+}
+
+pub fn mention_files_set_aside(pulled: &Pulled) {
     for key in &pulled.superseded_keys {
         println!("Another directory has a newer key in place of the one now at {}.", key.display());
     }
@@ -68,7 +73,6 @@ pub async fn run(dir: &Path, force: bool, verdict: Option<Verdict>) -> Result<(D
             copy.display()
         );
     }
-    Ok((deployment, survey))
 }
 
 pub fn parse_verdict(text: &str) -> Result<Verdict> {

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow, bail, ensure};
+use keybraid_config::Act;
 use keybraid_config::admin_api::{THAW_PATH, Thaw};
 use keybraid_core::{AlarmKind, Role};
 use keybraid_etsi::Request;
@@ -41,6 +42,12 @@ pub async fn run(dir: &Path, discard: bool) -> Result<ExitCode> {
     }
     if !discard && !frozen.is_empty() && stdin().is_terminal() && stderr().is_terminal() {
         ask_to_vouch(&Vec::from_iter(frozen.iter().map(|(machine, _)| operator.map.machine_name(*machine))))?;
+    }
+    if operator.map.approvals.is_some() && !frozen.is_empty() {
+        failures.iter().for_each(|failure| eprintln!("not reached: {failure:#}"));
+        let acts = frozen.into_iter().map(|(machine, run)| (machine, Act::Thaw { run, discard }));
+        println!("{}", operator.propose_order(acts).await?);
+        return Ok(ExitCode::FAILURE);
     }
     let (mut bytes, mut nodes) = (0, 0);
     for (machine, run) in frozen {

@@ -4,6 +4,7 @@
 
 mod applications;
 mod apply;
+mod approvals;
 mod atomic;
 mod audit;
 mod balancer;

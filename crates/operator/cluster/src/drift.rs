@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use keybraid_config::{Edition, Revision, SharedFile, parse_directory, sha256_hex};
-use keybraid_core::MachineId;
+use keybraid_core::{AlarmKind, MachineId};
 use keybraid_model::{Network, first_few};
 use keybraid_tls::Identity;
 
@@ -38,7 +38,13 @@ pub async fn drift(operator: &Operator, network: Option<&Path>) -> Result<Vec<St
     for (machine, report) in operator.map.machines().zip(reports) {
         silent.extend(report.is_err().then(|| operator.map.nodes[machine.node.index()].name.clone()));
         let name = &operator.map.machine_name(machine);
-        if let Some(cause) = report.ok().and_then(|report| expected.unlike(name, &report.revision)) {
+        let Ok(mut report) = report else { continue };
+        // Any further editions are then single operators' revocations, which no directory keeps.
+        let has_rivals = report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::ConfigConflict);
+        if operator.map.approvals.is_some() && !has_rivals {
+            report.revision.editions.truncate(1);
+        }
+        if let Some(cause) = expected.unlike(name, &report.revision) {
             causes.entry(cause).or_default().push(format!("{name:?}"));
         }
     }

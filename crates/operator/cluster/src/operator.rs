@@ -90,7 +90,7 @@ impl Operator {
             (layout.operator(), inventory.simulators, inventory.placement == Placement::Loopback)
         };
         let own = Credentials::load(&own.cert, &own.key)?;
-        let trust = cas.without(&map.revoked_certs)?;
+        let trust = map.narrow(&cas)?;
         let tls = api_client(&own, &trust, Role::Node)?;
         let machines = map.machines().map(|machine| {
             let url = map.nodes[machine.node.index()].url_of(machine.side).unwrap_or_default();

@@ -299,6 +299,22 @@ pub fn adopt_edition(deployment: Deployment, edition: &Edition, files: &Files) -
     deployment.reopen()
 }
 
+/// The same for one that has just been approved, and that follows all of the directory's.
+pub fn adopt_approved(
+    deployment: Deployment,
+    edition: &Edition,
+    files: &Files,
+) -> Result<(Deployment, Pulled)> {
+    let (layout, mut change) = (&deployment.layout, Transaction::default());
+    let unsigned_edits = keep_unsigned_edits(&deployment, files, &mut change)?;
+    let mut superseded_keys = adopt(layout, edition, files, &[], &mut change)?;
+    superseded_keys.extend(set_storage_keys_aside(&deployment, &Snapshot::of(files)?, &mut change));
+    change.remove(layout.edition_folder().join(ASIDE_FILE));
+    change.remove(layout.losers());
+    change.commit(layout.root())?;
+    Ok((deployment.reopen().context(Begun)?, Pulled { unsigned_edits, superseded_keys, ..Pulled::default() }))
+}
+
 /// The changes that led to `editions` but not to `other`.
 pub fn changes_beyond(editions: &[Edition], other: Option<&Edition>) -> Vec<Change> {
     let mut seen: HashSet<&str> = other.into_iter().flat_map(Edition::changes).map(|(id, _)| id).collect();

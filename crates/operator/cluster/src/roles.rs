@@ -129,6 +129,10 @@ impl Operator {
     }
 
     async fn vouch_for(&self, machine: MachineId) -> Result<()> {
+        if self.map.approvals.is_some() {
+            let proposed = self.propose_order([(machine, keybraid_config::Act::TakeOver)]).await?;
+            return Err(anyhow!(proposed).context(Begun));
+        }
         self.begin(machine, TAKE_OVER_PATH).await?;
         let serves: Test =
             |it| it.status.machine.role == Role::Active && it.status.machine.awaited_recorder.is_none();

@@ -23,7 +23,9 @@ pub struct Survey {
     pub missed: Vec<Edition>,
     /// Likewise, but their signers are revoked.
     pub overruled: Vec<Edition>,
-    /// The IDs of those of them that an operator of this network did sign. Anyone can show a revoked certificate.
+    /// Where approvals are needed, what single operators have revoked since. It holds up no change.
+    pub(crate) revoked_alone: Vec<Edition>,
+    /// The IDs of those overruled that an operator of this network did sign. Anyone can show a revoked certificate.
     pub(crate) genuine: HashSet<String>,
     /// By an edition's ID, the machines that have it in force.
     pub(crate) holders: BTreeMap<String, Vec<MachineId>>,
@@ -191,6 +193,9 @@ impl Operator {
         }
         // A pull that was interrupted has already taken these.
         news.aside.retain(|edition| !own.aside.iter().any(|taken| taken.id() == edition.id()));
-        Ok(Survey { missed: news.aside, genuine, ..survey })
+        let is_alone =
+            |edition: &Edition| self.map.approvals.is_some() && edition.only_revokes_applications();
+        let (revoked_alone, missed) = news.aside.into_iter().partition(is_alone);
+        Ok(Survey { missed, revoked_alone, genuine, ..survey })
     }
 }

@@ -1,6 +1,6 @@
 //! The network file: nodes, their applications, and links.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::NonZeroU32;
 use std::path::Path;
 
@@ -24,6 +24,10 @@ pub struct Network {
     pub nodes: Vec<Node>,
     pub links: Vec<Link>,
     pub guarantees: Vec<WantedRate>,
+    /// How many of `operators` must sign each change, if more than one.
+    pub approvals: Option<usize>,
+    /// By name, the SHA-256 of each one's public key.
+    pub operators: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -102,6 +106,9 @@ struct NetworkFile {
     link: Vec<Link<String>>,
     #[serde(default)]
     guarantee: Vec<WantedRate>,
+    approvals: Option<usize>,
+    #[serde(default)]
+    operators: BTreeMap<String, String>,
 }
 
 impl Network {
@@ -122,6 +129,10 @@ impl Network {
     pub fn to_toml(&self) -> String {
         let mut text = String::new();
         write_key(&mut text, "name", &self.name);
+        if let Some(approvals) = self.approvals {
+            write_key(&mut text, "approvals", approvals);
+            write_key(&mut text, "operators", &self.operators);
+        }
         write_list(&mut text, "node", &self.nodes);
         let named = |link: &Link| link.clone().with_ends(self.link_names(link));
         write_list(&mut text, "link", self.links.iter().flat_map(Link::parts).map(named));
@@ -354,8 +365,32 @@ impl NetworkFile {
             }
             Ok(())
         })?;
-        Ok(Network { name: self.name, nodes: self.node, links, guarantees })
+        let (approvals, operators) = (check_approvals(self.approvals, &self.operators)?, self.operators);
+        Ok(Network { name: self.name, nodes: self.node, links, guarantees, approvals, operators })
     }
+}
+
+fn check_approvals(
+    needed: Option<usize>,
+    operators: &BTreeMap<String, String>,
+) -> Result<Option<usize>, Mistake> {
+    require(needed != Some(0), "approvals", || "a change needs at least one operator".into())?;
+    let Some(needed @ 2..) = needed else {
+        return require(operators.is_empty(), "operators", || "this needs `approvals = 2`".into())
+            .map(|()| None);
+    };
+    for (name, key) in operators {
+        let is_digest = key.len() == 64 && key.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
+        require(is_digest, "operators", || {
+            format!("the key of {name:?} must be 64 hex digits, in lower case")
+        })?;
+    }
+    require(BTreeSet::from_iter(operators.values()).len() > needed, "approvals", || {
+        format!(
+            "this needs more than {needed} `operators` with keys of their own, so that one key can be lost"
+        )
+    })?;
+    Ok(Some(needed))
 }
 
 /// `taken` has each name by its normal form.

@@ -34,6 +34,10 @@ pub const RELEASE_PATH: &str = "/admin/v1/release";
 pub const CERTIFICATES_PATH: &str = "/admin/v1/certificates";
 /// `POST` a [`Thaw`]: the bytes that were frozen, or 409 if the node has restarted since `run`.
 pub const THAW_PATH: &str = "/admin/v1/thaw";
+/// `GET`: the machine's ticket, a number that it draws at its start and after each order. `POST` an
+/// [`Order`](crate::Order) that has it: 200, or 409 if the ticket or the time has passed. A network that needs approvals
+/// has this in place of [`THAW_PATH`] and [`TAKE_OVER_PATH`].
+pub const ORDER_PATH: &str = "/admin/v1/order";
 /// `POST` a list of an application and a node that it has left: a [`Testimony`](keybraid_core::Testimony) for each.
 pub const TESTIMONY_PATH: &str = "/admin/v1/testimony";
 /// `POST` an [`AuditQuery`](keybraid_store::AuditQuery): an [`AuditAnswer`].

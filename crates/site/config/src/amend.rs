@@ -18,6 +18,7 @@ pub fn amended(old: &Loaded, deltas: &[Delta]) -> Result<Option<(Loaded, Vec<Del
         return Ok(None);
     }
     let edition = last.extended_by_others(&news).map_err(Refused::Invalid)?;
+    old.check_approved(&edition).map_err(Refused::Invalid)?;
     if !old.believes(&edition) {
         let why =
             anyhow!("the certificate that signed {edition} is revoked, out of date or not from a trusted CA");

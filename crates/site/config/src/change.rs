@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use keybraid_tls::{key_id, next_key_path, read_pem};
 
+use super::approvals::check_own_files;
 use super::edition::{Edition, FORMAT, SharedFile};
 use super::editions::{Editions, MAX_EDITIONS};
 use super::folder::{Folder, Replacement, remove_durably};
@@ -176,6 +177,8 @@ fn map_without_machine(old: &Loaded, editions: &Editions, update: &Update) -> Op
 
 /// The editions that the node holds, with any news on its disk or on offer set aside.
 fn gather(old: &Loaded, on_disk: &Editions, offered: &[Edition]) -> Result<Editions, Refused> {
+    let first = offered.first().filter(|first| old.editions.is_news(first));
+    first.into_iter().try_for_each(|first| old.check_approved(first)).map_err(Refused::Invalid)?;
     let news = on_disk.all().chain(offered).filter(|edition| old.editions.is_news(edition));
     let news: Vec<&Edition> = news.filter(|edition| old.believes(*edition)).collect();
     let mut editions = old.editions.clone();
@@ -211,6 +214,11 @@ fn advance(
         Some(edition) => check_against(edition, old, &mut update)?,
         None if offered.is_some() => return Err(Refused::Invalid(anyhow!("its signer is not believed"))),
         None => {}
+    }
+    if old.approvals.is_some() {
+        // Whoever chose a mask would know it.
+        update.mask = None;
+        check_is_recorded(&update, editions.in_force.as_ref(), old).map_err(Refused::Invalid)?;
     }
     let is_reload = editions.in_force.is_none() && update.map.is_none() && update.directory.is_none();
     let (new, mut files) = Loaded::read_under(folder, &update, editions).map_err(Refused::Invalid)?;
@@ -251,6 +259,15 @@ fn check_against(edition: &Edition, old: &Loaded, update: &mut Update) -> Result
         }
     }
     if lacking.is_empty() { Ok(()) } else { Err(Refused::Lacks(lacking)) }
+}
+
+fn check_is_recorded(update: &Update, edition: Option<&Edition>, old: &Loaded) -> Result<()> {
+    let digest = edition.context("this network needs approvals")?.digest(SharedFile::Records);
+    if !update.has_own_files() {
+        return Ok(());
+    }
+    let records = update.records.clone().or_else(|| old.shared_file(SharedFile::Records, digest));
+    check_own_files(update, &old.settings.name, &records.context("records.json is damaged")?)
 }
 
 fn check_follows(new: &Loaded, old: &Loaded) -> Result<()> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use keybraid_tls::{Credentials, Identity, Signature, Trust, is_from_a_crl};
 use rpds::VectorSync;
 use serde::{Deserialize, Serialize, Serializer};
@@ -14,6 +14,7 @@ use serde_json::value::RawValue;
 use super::delta::{Delta, deltas_text};
 use super::head::{self, Head, operator_of};
 use super::introduction::{Introduction, MAX_INTRODUCTIONS};
+use super::map::NetworkMap;
 use super::piece::{Piece, WHOLE_BYTES};
 use super::revocations::Revocations;
 use super::text::{is_default, sha256_hex};
@@ -21,7 +22,7 @@ use super::vouched::Vouched;
 use super::withdrawn::Marks;
 
 /// Nodes skip members that they do not know. A release raises this only for one that must not be skipped.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 /// Keeps an operator's signature on anything else from passing for one on an edition.
 const PURPOSE: &str = "edition";
 const MAX_HISTORY: usize = 1000;
@@ -193,7 +194,9 @@ impl Edition {
         let limits_callers = trust.is_some_and(|trust| !trust.limits().is_empty())
             || revocations.certs.iter().any(|name| is_from_a_crl(name))
             || revocations.withdrawn.auditors != Marks::default();
-        let format = if limits_callers { 2 } else { 1 };
+        let map = files.get(&SharedFile::Map).and_then(|text| NetworkMap::parse(text).ok());
+        let format =
+            if map.is_some_and(|map| map.approvals.is_some()) { 3 } else { 1 + u32::from(limits_callers) };
         let pieces = files.iter().map(|(file, text)| (file.name().into(), Piece::all_of(text))).collect();
         let files = files.iter().map(|(file, text)| (file.name().into(), sha256_hex(text))).collect();
         let chain_sha256 = Some(sha256_hex(&operator.identity.to_pem()));
@@ -245,6 +248,13 @@ impl Edition {
             delta: None,
         };
         Signed { head: Some(Head::sign(operator, &head)?), ..signed }.try_into()
+    }
+
+    /// The same edition, with one more operator's signature. A delta takes none.
+    pub fn approved_by(&self, operator: &Credentials) -> Result<Self> {
+        let head = self.0.signed.head.as_ref().filter(|head| self.1.is_none() && head.delta.is_none());
+        let head = head.context("only a whole edition can be approved")?.approved_by(operator)?;
+        Signed { head: Some(head), ..self.0.signed.clone() }.try_into()
     }
 
     pub fn parse(text: &str) -> Result<Self> {
@@ -428,6 +438,21 @@ impl Edition {
 impl Vouched for Edition {
     fn signer(&self) -> &Identity {
         self.1.as_ref().map_or(&self.0.signer, |tail| tail.head.signer())
+    }
+
+    fn approvers(&self) -> &[Identity] {
+        self.head().filter(|_| self.1.is_none()).map_or(&[], Head::approvers)
+    }
+
+    /// It has no place in history either, so it can neither hold up nor displace an approved one.
+    fn only_revokes_applications(&self) -> bool {
+        let Contents { change, files, history, forgotten, introductions, revocations, .. } = &self.0.contents;
+        (change.number, *forgotten) == (1, 0)
+            && self.1.is_none()
+            && files.is_empty()
+            && history.is_empty()
+            && introductions.is_empty()
+            && revocations.are_of_applications()
     }
 
     fn introductions(&self) -> &[Introduction] {

@@ -7,6 +7,7 @@ use keybraid_tls::{Credentials, Identity, Role, Signature};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 
+use super::approvals::signers_of;
 use super::introduction::{Introduction, MAX_INTRODUCTIONS};
 use super::piece::Piece;
 use super::revocations::Revocations;
@@ -14,6 +15,7 @@ use super::text::is_default;
 use super::vouched::Vouched;
 
 const PURPOSE: &str = "head";
+const APPROVAL: &str = "approval";
 
 /// Each member is the edition's.
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,16 +42,19 @@ pub struct OfDelta {
     pub revocations: Revocations,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Signed {
     head: Box<RawValue>,
     signature: Signature,
+    /// Of the head, whose pieces have whole digests. Whoever writes two editions could give them one ID.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    approvals: Vec<Signature>,
 }
 
 /// Its signature is sound, and an operator's.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "Signed")]
-pub struct Head(Arc<(Contents, Identity, Signed)>);
+pub struct Head(Arc<(Contents, Identity, Signed, Vec<Identity>)>);
 
 impl Head {
     pub fn revokes(&self) -> bool {
@@ -58,7 +63,14 @@ impl Head {
 
     pub(super) fn sign(operator: &Credentials, contents: &Contents) -> Result<Self> {
         let head = serde_json::value::to_raw_value(contents)?;
-        Signed { signature: operator.sign(PURPOSE, head.get().as_bytes())?, head }.try_into()
+        Signed { signature: operator.sign(PURPOSE, head.get().as_bytes())?, head, approvals: Vec::new() }
+            .try_into()
+    }
+
+    pub(super) fn approved_by(&self, operator: &Credentials) -> Result<Self> {
+        let mut signed = self.0.2.clone();
+        signed.approvals.push(operator.sign(APPROVAL, signed.head.get().as_bytes())?);
+        signed.try_into()
     }
 }
 
@@ -73,7 +85,8 @@ impl TryFrom<Signed> for Head {
             contents.delta.iter().all(|it| it.revocations.are_of_applications()),
             "a delta revokes only applications"
         );
-        Ok(Self(Arc::new((contents, signer, signed))))
+        let approvers = signers_of(&signed.approvals, APPROVAL, &signed.head)?;
+        Ok(Self(Arc::new((contents, signer, signed, approvers))))
     }
 }
 
@@ -86,6 +99,10 @@ pub(super) fn operator_of(signature: &Signature, purpose: &str, document: &RawVa
 impl Vouched for Head {
     fn signer(&self) -> &Identity {
         &self.0.1
+    }
+
+    fn approvers(&self) -> &[Identity] {
+        &self.0.3
     }
 
     fn introductions(&self) -> &[Introduction] {

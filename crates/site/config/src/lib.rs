@@ -3,6 +3,7 @@
 
 pub mod admin_api;
 mod amend;
+mod approvals;
 mod change;
 mod delta;
 mod directory;
@@ -17,6 +18,7 @@ mod introduction;
 mod loaded;
 mod map;
 mod mask;
+mod order;
 mod piece;
 mod revocations;
 mod sealed;
@@ -28,6 +30,7 @@ mod vouched;
 mod withdrawn;
 
 pub use amend::amended;
+pub use approvals::{Approvals, MAX_APPROVALS};
 pub use change::{Refused, change, expecting, revoked_by, save_editions, setting_aside};
 pub use delta::{Delta, DeltaBody, deltas_text};
 pub use directory::{Application, FormerHome, directory_text, parse_directory};
@@ -41,6 +44,7 @@ pub use introduction::Introduction;
 pub use loaded::Loaded;
 pub use map::{MAP_FORMAT, MapLink, MapNode, MapStandby, NetworkMap, STANDBY_SUFFIX};
 pub use mask::MASK_FILE;
+pub use order::{Act, Order, Terms};
 pub use piece::{PIECE_BYTES, Piece, PieceText};
 pub use revocations::Revocations;
 pub use settings::{DeviceSettings, NodeSettings, ServerLimits};

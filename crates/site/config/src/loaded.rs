@@ -9,6 +9,7 @@ use keybraid_core::{AlarmKind, AppName, LinkSpec, MachineId, Machines, NodeId, S
 use keybraid_https::Standing;
 use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
 
+use super::approvals::Approvals;
 use super::directory::parse_directory;
 use super::edition::{Edition, SharedFile};
 use super::editions::{ASIDE_FILE, AWAITED_FILE, DELTAS_FILE, EDITION_FILE, Editions};
@@ -49,6 +50,7 @@ pub struct Loaded {
     /// By the files, or by any of the editions. Those of the latest deltas may be only in `core`.
     revoked: Arc<Revocations>,
     only_auditor_keys: BTreeMap<String, BTreeSet<Fingerprint>>,
+    pub approvals: Option<Arc<Approvals>>,
     /// A later edition has a map without this machine.
     pub(super) is_dropped: bool,
 }
@@ -123,8 +125,9 @@ impl Loaded {
             let _ = files.parse(records, update.records.as_deref(), |_| Ok(()));
         }
         let (trust, trust_digest) = files.trust(&settings.ca, update.ca.as_deref())?;
-        let trust = trust.without(&map.revoked_certs)?;
-        let trust_digest = sha256_hex(&format!("{trust_digest}{:?}", map.revoked_certs));
+        let trust = map.narrow(&trust)?;
+        let pins = map.approvals.as_ref().map(|rule| &rule.machines);
+        let trust_digest = sha256_hex(&format!("{trust_digest}{:?}{pins:?}", map.revoked_certs));
         let next_key = files.next_key(&settings);
         let key = update.key.as_deref().or(next_key.as_deref().map(String::as_str));
         let own = [(&settings.cert, update.cert.as_deref()), (&settings.key, key)];
@@ -203,6 +206,7 @@ impl Loaded {
             formats: map.formats,
             nodes: Arc::new(map.nodes),
             only_auditor_keys: map.only_auditor_keys,
+            approvals: map.approvals.map(Arc::new),
             machines,
             editions: Editions::default(),
             revoked: listed.clone(),
@@ -309,7 +313,27 @@ impl Loaded {
             || self.revoked.nodes.contains(self.name(self.core.id))
     }
 
-    /// Whether the signer is an operator in good standing.
+    /// Fails if the rule in force asks for more signatures than it has.
+    pub(super) fn check_approved(&self, edition: &impl Vouched) -> Result<()> {
+        let (Some(rule), signer) = (&self.approvals, edition.signer()) else { return Ok(()) };
+        if edition.only_revokes_applications() && rule.knows(signer, &signer.name) {
+            return Ok(());
+        }
+        self.check_signers([signer].into_iter().chain(edition.approvers()))
+    }
+
+    pub fn check_signers<'a>(&self, signers: impl IntoIterator<Item = &'a Identity>) -> Result<()> {
+        let rule = self.approvals.as_ref().context("this network takes no approvals")?;
+        let lacking = rule.lacking(signers, &self.revoked.certs);
+        ensure!(lacking == 0, "it needs the approval of {} operators, and lacks {lacking}", rule.needed);
+        Ok(())
+    }
+
+    fn has_approved_key(&self, identity: &Identity) -> bool {
+        self.approvals.as_ref().is_none_or(|rule| rule.knows(identity, self.name_of(identity)))
+    }
+
+    /// Whether the signer is an operator in good standing, with any approvals that are needed.
     pub fn believes(&self, edition: &impl Vouched) -> bool {
         let is_introduced = || {
             // An edition that waits for its files may have revoked the operator who introduced the CA.
@@ -319,13 +343,16 @@ impl Loaded {
                 .fold(Trust::clone(&self.trust), |it, later| later.widen(it, &self.revoked));
             edition.is_signed_under(&edition.leads_on_from(self.editions.network(), &known, &self.revoked))
         };
-        !edition.has_signer_in(&self.revoked) && (edition.is_signed_under(&self.trust) || is_introduced())
+        self.check_approved(edition).is_ok()
+            && !edition.has_signer_in(&self.revoked)
+            && (edition.is_signed_under(&self.trust) || is_introduced())
     }
 
-    /// Whether the CA of an edition that was believed has not been revoked since.
+    /// Whether the CA of an edition that was believed has not been revoked since, and its approvals still suffice.
     pub(super) fn still_believes(&self, edition: &impl Vouched) -> bool {
-        edition.was_signed_under(&self.trust)
-            || edition.was_signed_under(&edition.widen(Trust::clone(&self.trust), &self.revoked))
+        self.check_approved(edition).is_ok()
+            && (edition.was_signed_under(&self.trust)
+                || edition.was_signed_under(&edition.widen(Trust::clone(&self.trust), &self.revoked)))
     }
 
     fn is_revoked(&self, identity: &Identity) -> bool {
@@ -369,7 +396,8 @@ impl Loaded {
     }
 
     pub fn alarms(&self) -> impl Iterator<Item = AlarmKind> + use<> {
-        let conflict = self.editions.rivals().next().map(|_| AlarmKind::ConfigConflict);
+        let is_expected = |it: &Edition| self.approvals.is_some() && it.only_revokes_applications();
+        let conflict = self.editions.rivals().find(|it| !is_expected(it)).map(|_| AlarmKind::ConfigConflict);
         let no_mask = self.core.own_mask.is_none().then_some(AlarmKind::NoMask);
         conflict.into_iter().chain(self.is_behind().then_some(AlarmKind::ConfigBehind)).chain(no_mask)
     }
@@ -505,7 +533,7 @@ impl Loaded {
         };
         match identity.role {
             _ if self.is_revoked(identity) => Standing::Revoked,
-            _ if !self.trust.accepts(identity) => Standing::Untrusted,
+            _ if !self.trust.accepts(identity) || !self.has_approved_key(identity) => Standing::Untrusted,
             Role::Application if is_revoked_application() => Standing::Revoked,
             _ => Standing::Good(name.clone()),
         }
@@ -530,6 +558,7 @@ impl Loaded {
     pub fn admit(&self, identity: &Identity, role: Role) -> Result<()> {
         ensure!(identity.role == role, "{identity} is not allowed here: this needs the {role} role");
         ensure!(!self.is_revoked(identity), "the certificate of {identity} is revoked");
+        ensure!(self.has_approved_key(identity), "the key of {identity} has not been approved");
         Ok(())
     }
 

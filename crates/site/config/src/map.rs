@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use keybraid_core::{Guarantee, Guarantees, LinkEnds, LinkSpec, MachineId, NodeId, Side, Topology};
+use keybraid_tls::Trust;
 use serde::{Deserialize, Serialize};
 
+use super::approvals::Approvals;
 use super::formats::Formats;
 use super::text::{Fingerprint, is_default, parse_known, without_bom};
 use super::withdrawn::Withdrawn;
@@ -41,6 +43,10 @@ pub struct NetworkMap {
     /// The only keys that are accepted of an auditor who was revoked, and has been added again.
     #[serde(default, skip_serializing_if = "is_default")]
     pub only_auditor_keys: BTreeMap<String, BTreeSet<Fingerprint>>,
+    /// With it, no one operator can change the network or pose as a holder. It is off since it takes three operators,
+    /// and holders who make their own keys. Turn it on where no one person may be trusted with keys.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub approvals: Option<Approvals>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -141,6 +147,12 @@ impl NetworkMap {
 
     pub fn to_text(&self) -> String {
         serde_json::to_string_pretty(self).expect("a map is plain data") + "\n"
+    }
+
+    /// These CAs, less what it revokes and with any machines' keys that it pins.
+    pub fn narrow(&self, cas: &Trust) -> Result<Trust> {
+        let trust = cas.without(&self.revoked_certs)?;
+        Ok(self.approvals.iter().try_fold(trust, |trust, rule| trust.pinning(&rule.machines))?)
     }
 
     /// Each node's number by its name.

@@ -8,6 +8,14 @@ use super::revocations::Revocations;
 pub trait Vouched {
     fn signer(&self) -> &Identity;
 
+    /// Those who have signed it besides.
+    fn approvers(&self) -> &[Identity];
+
+    /// Whether it does nothing but revoke applications, which needs no approval.
+    fn only_revokes_applications(&self) -> bool {
+        false
+    }
+
     /// Oldest first.
     fn introductions(&self) -> &[Introduction];
 

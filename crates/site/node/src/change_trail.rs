@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use keybraid_config::{Change, Delta, Loaded};
+use keybraid_config::{Change, Delta, Loaded, Vouched};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Event;
 
@@ -45,10 +45,21 @@ impl ChangeTrail {
             }
             held.insert(id.to_owned());
         }
+        for edition in new.editions.in_force.iter().filter(|it| !self.entered.contains(it.id())) {
+            let approval = |by| Event::new("approved", by).with("edition", edition.number());
+            events.extend(edition.approvers().iter().map(approval));
+        }
         for rival in new.editions.rivals() {
             let mark = format!("{} raced", rival.id());
             if !self.entered.contains(&mark) {
-                events.extend(events_of(&Change { lost: true, ..rival.change.clone() }));
+                let mut change = Change { lost: true, ..rival.change.clone() };
+                // Nobody has checked its signer's description.
+                if new.approvals.is_some() && rival.only_revokes_applications() {
+                    let names = rival.revocations.applications.keys();
+                    (change.what, change.lost) =
+                        (names.map(|it| format!("revoke application {it:?}")).collect(), false);
+                }
+                events.extend(events_of(&change));
             }
             held.insert(mark);
         }

@@ -22,6 +22,8 @@ const MAX_LINES_OF_A_CA: usize = 16;
 pub type Roles = BTreeSet<Role>;
 /// Each is a CA's key, and a role that it may certify.
 pub type Grants = BTreeSet<(String, Role)>;
+/// By a holder's name, the IDs of its only keys.
+pub type Pins = BTreeMap<String, BTreeSet<String>>;
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]
@@ -36,6 +38,7 @@ struct Contents {
     limits: BTreeMap<String, Roles>,
     lists: Vec<Arc<RevocationList>>,
     revoked: BTreeSet<String>,
+    machines: Option<Arc<Pins>>,
 }
 
 #[derive(Debug)]
@@ -194,6 +197,22 @@ impl Trust {
     /// With these limits, by each CA's key, in place of its own.
     pub fn limited(&self, limits: BTreeMap<String, Roles>) -> Result<Self, Error> {
         self.edited(|contents| contents.limits = limits)
+    }
+
+    /// Takes nobody for a node's machine who lacks one of its keys, whatever a CA says.
+    pub fn pinning(&self, machines: &Pins) -> Result<Self, Error> {
+        self.edited(|contents| contents.machines = Some(Arc::new(machines.clone())))
+    }
+
+    pub(crate) fn check_pin(&self, own: &Certificate, role: Role) -> Result<(), Error> {
+        let Some(pins) = self.0.contents.machines.as_ref().filter(|_| role == Role::Node) else {
+            return Ok(());
+        };
+        let name = Identity::from_chain(vec![own.clone()])?.name;
+        match pins.get(&*name).is_some_and(|keys| keys.contains(&own.key_id)) {
+            true => Ok(()),
+            false => Err(Error::invalid(format!("its key has not been approved for {name:?}"))),
+        }
     }
 
     pub fn limits(&self) -> &BTreeMap<String, Roles> {

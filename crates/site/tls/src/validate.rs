@@ -93,6 +93,7 @@ impl Trust {
         Certificate::check_shown(shown)?;
         let own = &shown[0];
         own.require_version_3()?;
+        self.check_pin(own, role)?;
         // Devices often sign their own certificate, which is then trusted as it stands.
         if let Some(line) = self.lines().iter().find(|line| role == Role::Device && line[0] == *own) {
             self.check_path(&[], line, role, purpose, unix_s)?;

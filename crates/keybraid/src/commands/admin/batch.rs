@@ -2,6 +2,7 @@
 
 mod errands;
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use tokio::sync::mpsc;
 
 use super::Manner;
 use super::change::{self, Change};
-use super::publish::{Publication, begin_delta, send_deltas};
+use super::publish::{Publication, begin_delta, report, send_deltas};
 use crate::commands::{certificates, pull};
 use errands::{Errands, Turn};
 
@@ -150,6 +151,9 @@ async fn make_in(
         None => pull::check_is_current(&deployment, manner.offline).await?,
     };
     deployment = deployment.suited_to(&survey)?;
+    deployment.take_revocations(&survey)?;
+    let needs_approval = !deployment.saves_deltas() && deployment.needs_approval()?;
+    let mut revoked = BTreeSet::new();
     let mut notes =
         if deployment.saves_deltas() { Vec::new() } else { deployment.take_renewals(&survey).await? };
     let mut publication = Publication::begin(&deployment, manner);
@@ -157,6 +161,9 @@ async fn make_in(
     for (line, mut change) in changes {
         change.applications().into_iter().for_each(|name| deployment.respell(name));
         match &change {
+            Change::Enrol { name, behind: None, .. } if needs_approval => notes.push(format!(
+                "Once this is approved, have {name:?} run `keybraid request`, and `sign` or `install-cert` its key."
+            )),
             Change::Enrol { name, behind: None, .. } if deployment.issues() && line.is_none() => {
                 let files = deployment.layout().application(name);
                 notes.push(format!(
@@ -168,12 +175,17 @@ async fn make_in(
             Change::Move { name, stopped: true, .. } => {
                 _ = publication.stopped.applications.insert(name.clone())
             }
+            Change::Revoke { name } => _ = revoked.insert(name.clone()),
             _ => {}
         }
         let edited = change::edit(&mut deployment, change, &mut None, manner.force);
         edited.map_err(|cause| {
             line.into_iter().fold(cause, |cause, line| cause.context(format!("line {line}")))
         })?;
+    }
+    if is_urgent && !revoked.is_empty() && !manner.offline && needs_approval {
+        let outcomes = deployment.revoke_alone(&revoked).await?;
+        return Ok(report(&outcomes, "Those pass it on. If there are none, revoke it again."));
     }
     if may_move {
         deployment.check_moves(&survey)?;

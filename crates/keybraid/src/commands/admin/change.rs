@@ -200,6 +200,10 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
     let (mut deployment, offline) = (Deployment::open(dir)?, manner.offline);
     change.applications().into_iter().for_each(|name| deployment.respell(name));
     let survey = pull::check_is_current(&deployment, offline).await?;
+    // Or it would need approval to send what has been approved.
+    if !matches!(change, Change::Sync) {
+        deployment.take_revocations(&survey)?;
+    }
     if let Change::Apply(args @ apply::Args { dry_run: true, .. }) = &change {
         let publication = Publication::begin(&deployment, manner);
         args.edit(&mut deployment)?;

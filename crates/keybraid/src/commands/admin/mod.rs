@@ -1,3 +1,4 @@
+mod approve;
 mod batch;
 mod change;
 mod evacuate;
@@ -18,7 +19,7 @@ use publish::Publication;
 
 /// How `--help` groups the commands.
 const HEADINGS: &[(&str, &str)] = &[
-    ("The whole network", "apply export sync pull finalise"),
+    ("The whole network", "apply approve export sync pull finalise"),
     ("Applications", "enrol move revoke restrict unrestrict cap uncap batch"),
     ("Nodes and links", "add-node retire-node drain undrain add-link retire-link"),
     ("Standbys", "add-standby remove-standby set-balancer hand-over take-over"),
@@ -61,6 +62,8 @@ struct Manner {
 enum Action {
     #[command(flatten)]
     Change(Change),
+    /// Show what another operator has proposed, sign it, and put it in force
+    Approve(approve::Args),
     /// Make many changes to applications, one to a line, such as `enrol carol --node east`
     ///
     /// Up to 1,000 lines are made together, all or none. From a pipe, lines are made as they come.
@@ -134,6 +137,7 @@ async fn perform(action: Action, dir: &Path, manner: Manner) -> Result<ExitCode>
     let (offline, mut is_done) = (manner.offline, true);
     match action {
         Action::Change(change) => is_done = change::make(change, dir, manner).await?,
+        Action::Approve(args) => is_done = approve::run(args, dir, manner).await?,
         Action::Batch { file } => is_done = batch::run(&file, dir, manner).await?,
         Action::Evacuate(args) => is_done = evacuate::run(args, dir, manner).await?,
         Action::Finalise => is_done = finalise::run(dir, manner).await?,
@@ -151,8 +155,9 @@ async fn perform(action: Action, dir: &Path, manner: Manner) -> Result<ExitCode>
         Action::TakeOver { machine: None, .. } => is_done = roles::take_over_all(dir).await?,
         Action::TakeOver { machine: Some(machine), .. } => roles::take_over(dir, &machine).await?,
         Action::Export => {
-            let deployment = Deployment::open(dir)?;
+            let mut deployment = Deployment::open(dir)?;
             let survey = pull::check_is_current(&deployment, offline).await?;
+            deployment.take_revocations(&survey)?;
             print!("{}", deployment.export()?.to_toml());
             is_done = pull::has_been_told(&survey);
         }

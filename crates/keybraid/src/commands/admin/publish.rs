@@ -52,8 +52,11 @@ impl Publication {
         survey: &Survey,
     ) -> Result<(Vec<String>, Staged, Departures)> {
         let witnesses = deployment.review_witnesses()?;
-        deployment.note_keys_left_behind(survey).await?;
-        deployment.note_upgraded(survey)?;
+        // A note would make a proposal of what only sends an approved edition.
+        if !deployment.needs_approval()? || deployment.stage()?.proposal.is_some() {
+            deployment.note_keys_left_behind(survey).await?;
+            deployment.note_upgraded(survey)?;
+        }
         if deployment.revokes_an_application() {
             // A revocation does not wait a second time for a machine that is silent.
             deployment.ask_what_is_in_use(Some(survey)).await?;
@@ -80,6 +83,11 @@ impl Publication {
         let own = deployment.layout().operator().cert;
         let asked_as = std::fs::read(&own).ok();
         let (witnesses, staged, departures) = self.prepare(deployment, survey).await?;
+        if let Some(proposal) = &staged.proposal {
+            announce(deployment)?;
+            println!("{}", proposal.put_forward(deployment.layout())?);
+            return Ok(false);
+        }
         let ahead = match departures.are_all_among(&self.machines) {
             true => None,
             false => departures.revoke_ahead(deployment, survey).await?,
@@ -212,7 +220,7 @@ fn report_revocations(outcomes: &[Result<()>], cause: anyhow::Error) -> anyhow::
 
 /// Whether every process now agrees with the directory. `newcomers` are not running yet.
 pub async fn send(deployment: &Deployment, newcomers: &[String], survey: &Survey) -> Result<bool> {
-    Ok(report(
+    Ok(report_sent(
         deployment.layout().root(),
         &Operator::open(deployment.layout().root())?.sync(newcomers, survey).await?,
     ))
@@ -221,7 +229,7 @@ pub async fn send(deployment: &Deployment, newcomers: &[String], survey: &Survey
 /// The same, for a directory whose last edition is a delta.
 pub async fn send_deltas(layout: &Layout) -> Result<bool> {
     let operator = Operator::shared(layout).context(Begun)?;
-    Ok(report(operator.layout.root(), &operator.send_deltas().await.context(Begun)?))
+    Ok(report_sent(operator.layout.root(), &operator.send_deltas().await.context(Begun)?))
 }
 
 /// Has a delta saved, and gives it to some machines, which pass it on. Returns how many have it.
@@ -237,15 +245,19 @@ pub async fn begin_delta(
     Operator::shared(deployment.layout()).context(Begun)?.seed_deltas(survey).await.context(Begun)
 }
 
+fn report_sent(root: &Path, outcomes: &[Result<()>]) -> bool {
+    report(outcomes, &format!("Run `keybraid admin --dir {} sync` when the rest are back.", root.display()))
+}
+
 /// Whether all are successes.
-fn report(root: &Path, outcomes: &[Result<()>]) -> bool {
+pub fn report(outcomes: &[Result<()>], remedy: &str) -> bool {
     let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     for failure in &failures {
         eprintln!("not updated: {failure:#}");
     }
     println!("In force on {} of {} processes.", outcomes.len() - failures.len(), outcomes.len());
     if !failures.is_empty() {
-        println!("Run `keybraid admin --dir {} sync` when the rest are back.", root.display());
+        println!("{remedy}");
     }
     failures.is_empty()
 }

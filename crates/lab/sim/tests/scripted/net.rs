@@ -162,6 +162,7 @@ impl Net {
                 .map(|index| Node { name: index.to_string(), at_km: at_km(index), ..Node::default() })
                 .collect(),
             links: links.iter().map(|&(a, b, kbps)| Link::simulated(a, b, kbps, 0.0)).collect(),
+            ..Network::default()
         };
         let (answers, sent, alarms, device_keys) = Default::default();
         Self {

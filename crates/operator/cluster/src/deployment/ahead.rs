@@ -26,6 +26,10 @@ impl Deployment {
         shown: impl Iterator<Item = &'a Identity>,
         enforced: &Revocations,
     ) -> Result<Option<Edition>> {
+        // Nodes would take it from no one operator, who can revoke an application anyway.
+        if self.needs_approval()? {
+            return Ok(None);
+        }
         let (mut keys, mut identities) = (BTreeSet::<Fingerprint>::new(), Vec::from_iter(shown.cloned()));
         for then in known {
             keys.extend(then.map.machines().flat_map(|it| then.inventory.machine(it).keys()).cloned());

@@ -33,6 +33,7 @@ impl Deployment {
         }
         self.choose_witnesses(ids.iter().copied().filter(|node| *node >= first_new))?;
         self.apply_guarantees(&network.guarantees, &mut unseen)?;
+        self.apply_approvals(network, &mut unseen);
         let differences = [self.differences()?, unseen].concat();
         if !differences.is_empty() {
             self.inventory.network_sha256 = sha256_hex(&network.to_toml());

@@ -225,6 +225,10 @@ impl Deployment {
     }
 
     pub(super) fn certify_applications(&mut self, places: &[usize]) -> Result<()> {
+        // Each then makes its own key.
+        if self.map.approvals.is_some() {
+            return Ok(());
+        }
         let own = places.iter().copied().filter(|place| self.applications[*place].behind.is_none());
         self.certify(&own.map(Holder::Application).collect::<Vec<_>>())
     }

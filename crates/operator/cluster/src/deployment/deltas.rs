@@ -49,7 +49,7 @@ impl Deployment {
             (lookup.inventory, files::parse(&layout.map(), NetworkMap::parse_known)?);
         // A guarantee follows its applications, and is in the map. Nodes serve no revoked name, whatever that says.
         let is_named = |it: &Guarantee| entries.contains_key(&it.master) || entries.contains_key(&it.slave);
-        if !is_urgent && map.guarantees.iter().any(is_named) {
+        if map.approvals.is_some() || !is_urgent && map.guarantees.iter().any(is_named) {
             return Self::read(layout, lock);
         }
         map.withdrawn.applications.add(&last.revocations.withdrawn.applications);

@@ -39,7 +39,15 @@ impl Deployment {
             link.ends = link.ends.map(|end| places[&end]);
             link.parts.iter_mut().for_each(|part| part.ends = link.ends);
         }
-        Ok(Network { name: self.map.name.clone(), nodes, links, guarantees: self.wanted_rates()? })
+        let rule = self.map.approvals.as_ref();
+        Ok(Network {
+            name: self.map.name.clone(),
+            nodes,
+            links,
+            guarantees: self.wanted_rates()?,
+            approvals: rule.map(|it| it.needed),
+            operators: rule.map(|it| it.operators.clone()).unwrap_or_default(),
+        })
     }
 
     pub(super) fn pair_names(&self) -> Result<HashSet<String>> {

@@ -32,7 +32,7 @@ impl Deployment {
     }
 
     /// With any deltas.
-    pub(super) fn last_saved(&self, file: SharedFile) -> Option<String> {
+    pub(crate) fn last_saved(&self, file: SharedFile) -> Option<String> {
         let text = self.layout.saved_file(self.edition(), file)?;
         match self.edition() {
             Some(edition) => amended(edition, file, text).ok(),
@@ -49,7 +49,7 @@ impl Deployment {
     }
 
     /// Empty for a network that is being made.
-    pub(super) fn last_saved_map(&self) -> Result<NetworkMap> {
+    pub(crate) fn last_saved_map(&self) -> Result<NetworkMap> {
         let text = self.last_saved(SharedFile::Map).filter(|_| self.layout.is_provisioned());
         text.map_or(Ok(NetworkMap::default()), |text| NetworkMap::parse(&text))
     }

@@ -107,7 +107,7 @@ impl Deployment {
     }
 
     /// Revokes all that the editions set aside did, except those that the operator has overruled.
-    fn merge_revocations(&mut self, overruled: &BTreeSet<String>) -> Result<()> {
+    pub(super) fn merge_revocations(&mut self, overruled: &BTreeSet<String>) -> Result<()> {
         let ours = Revocations::of(&self.map, &self.applications);
         let mut all = ours.clone();
         for edition in &self.editions.aside {

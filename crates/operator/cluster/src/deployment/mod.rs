@@ -6,6 +6,7 @@
 mod ahead;
 mod applications;
 mod apply;
+mod approvals;
 mod authorities;
 mod certificates;
 mod deltas;
@@ -169,6 +170,11 @@ struct Unsaved {
 impl Deployment {
     /// Creates and saves the directory for a network.
     pub fn create(dir: &Path, network: &Network, options: Options) -> Result<Self> {
+        anyhow::ensure!(
+            network.approvals.is_none(),
+            "whoever makes a network has all of its keys. Make it without `approvals`, have each holder make its own \
+             key, and then `apply` this file"
+        );
         let layout = Layout::new(dir)?;
         let (authority, trust) = options.issuer.load(&network.name)?;
         let lock = transaction::lock(layout.root())?;

@@ -19,7 +19,7 @@ use crate::cluster_file::app_entries;
 use crate::differences::{self, Difference};
 use crate::lookup::{LARGE, Lookup};
 use crate::transaction::Transaction;
-use crate::{ClusterFile, files};
+use crate::{ClusterFile, Proposal, files};
 
 /// Every later edition carries these lines.
 const ENROLMENTS_NAMED: usize = 10_000;
@@ -29,6 +29,8 @@ pub struct Staged {
     change: Transaction,
     /// `None` if the last one stands.
     pub(crate) edition: Option<Edition>,
+    /// It needs approval, and so cannot be committed.
+    pub proposal: Option<Proposal>,
 }
 
 impl Deployment {
@@ -47,6 +49,7 @@ impl Deployment {
         self.limit_earlier_cas()?;
         self.record_withdrawals()?;
         self.book_guarantees()?;
+        self.pin_keys()?;
         let directory = directory_text(&self.applications);
         let stage = || {
             let change = self.stage_edits(&directory)?;
@@ -75,10 +78,17 @@ impl Deployment {
             change.remove(self.layout.losers());
         }
         self.complete_bundles(&mut change)?;
-        Ok(Staged { change, edition })
+        let proposal = match edition.clone() {
+            Some(edition) if self.needs_approval()? => Some(Proposal::Change { edition, files: shared }),
+            _ => None,
+        };
+        Ok(Staged { change, edition, proposal })
     }
 
-    pub fn commit(&mut self, Staged { change, edition }: Staged) -> Result<()> {
+    pub fn commit(&mut self, Staged { change, edition, proposal }: Staged) -> Result<()> {
+        if let Some(proposal) = proposal {
+            anyhow::bail!(proposal.put_forward(&self.layout)?);
+        }
         change.commit(self.layout.root())?;
         self.unsaved = Default::default();
         if edition.is_some() {

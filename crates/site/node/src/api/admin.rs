@@ -2,14 +2,15 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use keybraid_config::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, AWAITED_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH,
     CertificatesReport, DELTAS_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HOLDINGS_PATH, LEAVE_PATH,
-    METRICS_PATH, PIECE_PATH, READY_PATH, RELEASE_PATH, Release, SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH,
-    STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload,
+    METRICS_PATH, ORDER_PATH, PIECE_PATH, READY_PATH, RELEASE_PATH, Release, SERVING_PATH, STAND_ALONE_PATH,
+    STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload,
 };
-use keybraid_config::{Refused, SharedFile};
+use keybraid_config::{Act, Order, Refused, SharedFile};
 use keybraid_core::MachineId;
 use keybraid_core::{Event, Input, Side};
 use keybraid_history::HISTORY_PATH;
@@ -112,6 +113,28 @@ impl Api {
             (&Method::POST, HAND_OVER_PATH) => {
                 self.obey(caller, "hand-over", || self.engine.tell(Event::HandOver)).await
             }
+            (&Method::GET, ORDER_PATH) => Ok(response::json(StatusCode::OK, &self.ticket.load(SeqCst))),
+            (&Method::POST, ORDER_PATH) => {
+                let order: Order = json_body(&request)?;
+                let opened = order.open().and_then(|it| config.check_signers(&it.1).map(|()| it));
+                let (terms, signers) = opened.map_err(Refused::Invalid).map_err(refuse_change)?;
+                let own = terms.machines.get(&config.settings.name).filter(|(ticket, _)| {
+                    keybraid_tls::now_unix_s() <= terms.until_unix_s
+                        && self.ticket.compare_exchange(*ticket, rand::random(), SeqCst, SeqCst).is_ok()
+                });
+                let why = "the order has expired or been used, or the machine has restarted";
+                let (_, act) = own.ok_or_else(|| refuse_change(Refused::Stale(anyhow::anyhow!(why))))?;
+                let by = Vec::from_iter(signers.iter().map(Identity::to_string)).join(" and ");
+                match *act {
+                    Act::TakeOver => self.obey(&by, "take-over", || self.engine.tell(Event::TakeOver)).await,
+                    Act::Thaw { run, discard } => {
+                        Ok(response::json(StatusCode::OK, &self.thaw(Thaw { run, discard }, &by).await?))
+                    }
+                }
+            }
+            (&Method::POST, TAKE_OVER_PATH | THAW_PATH) if config.approvals.is_some() => {
+                Err(refuse_change(Refused::Invalid(anyhow::anyhow!("this order needs approval"))))
+            }
             (&Method::POST, TAKE_OVER_PATH) => {
                 self.obey(caller, "take-over", || self.engine.tell(Event::TakeOver)).await
             }
@@ -162,7 +185,12 @@ impl Api {
     }
 
     /// The order is in the trail before it takes effect.
-    async fn obey(&self, caller: &Identity, kind: &str, act: impl FnOnce()) -> Result<Response, HttpError> {
+    async fn obey(
+        &self,
+        caller: &impl Display,
+        kind: &str,
+        act: impl FnOnce(),
+    ) -> Result<Response, HttpError> {
         let (trail, order) = (self.audit.clone(), audit::Event::new(kind, caller));
         blocking(move || trail.record([order]).map_err(failed)).await?;
         tracing::info!("{caller} ordered {kind}");
@@ -170,7 +198,7 @@ impl Api {
         Ok(response::json(StatusCode::OK, &()))
     }
 
-    async fn thaw(&self, Thaw { run, discard }: Thaw, caller: &Identity) -> Result<u64, HttpError> {
+    async fn thaw(&self, Thaw { run, discard }: Thaw, caller: &impl Display) -> Result<u64, HttpError> {
         let status = self.status().await?.status;
         if status.run != run {
             return Err(HttpError::new(StatusCode::CONFLICT, "the node has restarted since that run"));

@@ -8,6 +8,7 @@ mod monitor;
 mod skip;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use keybraid_config::Loaded;
@@ -48,6 +49,8 @@ pub struct Api {
     due_callers: Arc<DueCallers>,
     audit: AuditReader,
     disk: Disk,
+    /// What the next approved order must repeat.
+    ticket: AtomicU64,
     pub reconfigurer: Arc<Reconfigurer>,
     pub gate: watch::Sender<Gate>,
 }
@@ -96,7 +99,20 @@ impl Api {
         tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
         let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let gate = watch::Sender::new(Gate::new(Instant::now(), unix_ms));
-        Arc::new(Self { callers, due_callers, engine, config, keys, server, audit, disk, reconfigurer, gate })
+        let ticket = AtomicU64::new(rand::random());
+        Arc::new(Self {
+            ticket,
+            callers,
+            due_callers,
+            engine,
+            config,
+            keys,
+            server,
+            audit,
+            disk,
+            reconfigurer,
+            gate,
+        })
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {

@@ -1,0 +1,62 @@
+//! `admin approve`: shows what another operator's proposal does, signs it, and puts it in force.
+
+use std::io::{IsTerminal, Write, stdin, stdout};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use keybraid_cluster::{Begun, Deployment, Operator, Proposal, adopt_approved};
+use keybraid_dashboard::printable;
+
+use super::Manner;
+use super::publish::{Publication, report};
+use crate::commands::pull;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file that the other operator's command wrote
+    proposal: PathBuf,
+    /// Show what it does, and sign nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Sign without asking
+    #[arg(long, conflicts_with = "dry_run")]
+    yes: bool,
+}
+
+/// Returns whether it is in force everywhere.
+pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
+    let (proposal, deployment) = (Proposal::read(&args.proposal)?, Deployment::open(dir)?);
+    let survey = pull::check_is_current(&deployment, manner.offline).await?;
+    let effects = proposal.effects(&deployment, &survey)?;
+    for signer in proposal.signers()? {
+        println!("Signed by {}, key {}", printable(&signer.to_string()), signer.key_id);
+    }
+    effects.iter().for_each(|line| println!("  {}", printable(line)));
+    if args.dry_run {
+        return Ok(pull::has_been_told(&survey));
+    }
+    let (approved, lacking) = proposal.approved_in(&deployment)?;
+    if !args.yes {
+        ensure!(stdin().is_terminal(), "nothing was signed; to approve this, add --yes");
+        write!(stdout(), "Approve? [y/N] ").and_then(|()| stdout().flush())?;
+        let answer = stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was signed");
+    }
+    if lacking > 0 {
+        println!("{}", approved.put_forward(deployment.layout())?);
+        return Ok(false);
+    }
+    match approved {
+        Proposal::Order(order) => {
+            let outcomes = Operator::open(dir)?.give_order(&order).await?;
+            Ok(report(&outcomes, "Give the order again for the rest."))
+        }
+        Proposal::Change { edition, files } => {
+            let mut publication = Publication::begin(&deployment, manner);
+            publication.is_about_removals = true;
+            let (mut deployment, pulled) = adopt_approved(deployment, &edition, &files)?;
+            pull::mention_files_set_aside(&pulled);
+            publication.publish(&mut deployment, &survey, |_| Ok(())).await.context(Begun)
+        }
+    }
+}

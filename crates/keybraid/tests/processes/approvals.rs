@@ -1,0 +1,247 @@
+//! Two-person control. `examples/approvals.sh` has the commands' side. Here nodes are also sent what no command would send.
+
+use std::collections::BTreeMap;
+use std::fs::{read_to_string, rename, write};
+use std::path::{Path, PathBuf};
+
+use keybraid_cluster::{Layout, Operator, Proposal};
+use keybraid_config::admin_api::{CONFIGURATION_PATH, ORDER_PATH, STATUS_PATH, TAKE_OVER_PATH, THAW_PATH};
+use keybraid_config::{Act, Edition, Order, Revocations, Terms, Update};
+use keybraid_etsi::Request;
+use keybraid_tls::{Authority, Credentials, Role, ServerName, Trust, peer_client};
+use tokio::io::AsyncReadExt;
+
+use crate::harness::*;
+
+const NETWORK: &str = "
+node = [{ name = 'a', apps = ['p'], standby = true }, { name = 'b', apps = ['q'] }, { name = 'c' }, { name = 'd' }]
+link = [
+  { ends = ['a', 'b'], kbps = 200 }, { ends = ['b', 'c'], kbps = 200 }, { ends = ['c', 'a'], kbps = 200 },
+  { ends = ['d', 'a'], kbps = 200 }, { ends = ['d', 'b'], kbps = 200 },
+]";
+
+/// The fleet's directory is the first operator's.
+struct Guarded {
+    fleet: Fleet,
+    second: PathBuf,
+}
+
+impl Guarded {
+    async fn start() -> Self {
+        let fleet = Fleet::start(NETWORK).await;
+        let it = Self { second: fleet.folder("copy"), fleet };
+        for machine in ["a", "a.standby", "b", "c", "d"] {
+            it.fleet.admin(&it.signing(machine, Role::Node)).succeeds();
+        }
+        let mut file = format!("approvals = 2\n{}", it.fleet.admin("export").stdout);
+        for name in ["p", "q"] {
+            it.fleet.admin(&it.signing(name, Role::Application)).succeeds();
+        }
+        for name in ["one", "two", "three"] {
+            it.fleet.admin(&it.signing(name, Role::Operator)).succeeds();
+            file += &format!("operators.{name} = '{}'\n", it.holder(name).identity.key_id);
+        }
+        it.give_directory(&it.fleet.dir, "one");
+        write(it.path("guarded.toml"), file).unwrap();
+        it.fleet.admin(&format!("apply {}", it.path("guarded.toml"))).succeeds();
+        it.give_directory(&it.fleet.copy(), "two");
+        it
+    }
+
+    fn path(&self, name: &str) -> String {
+        self.fleet.folder(name).display().to_string()
+    }
+
+    /// Has the holder make a key, and returns the command that certifies it.
+    fn signing(&self, name: &str, role: Role) -> String {
+        let stem = self.path(name);
+        let words = match role {
+            Role::Node => format!("request --config {stem}/node.toml"),
+            _ => format!("request {name} --role {role} --key {stem}.key"),
+        };
+        write(format!("{stem}.csr"), keybraid(&Vec::from_iter(words.split(' '))).succeeds().stdout).unwrap();
+        format!("sign {stem}.csr --role {role} --out {stem}.pem")
+    }
+
+    fn holder(&self, name: &str) -> Credentials {
+        let [cert, key] = ["pem", "key"].map(|kind| self.fleet.folder(&format!("{name}.{kind}")));
+        Credentials::load(&cert, &key).unwrap()
+    }
+
+    fn give_directory(&self, dir: &Path, name: &str) {
+        for kind in ["pem", "key"] {
+            std::fs::copy(self.path(&format!("{name}.{kind}")), dir.join(format!("operator.{kind}")))
+                .unwrap();
+        }
+    }
+
+    /// From the network's own CA, for a key that nobody has approved.
+    fn forged(&self, role: Role, name: &str) -> keybraid_tls::Pem {
+        let ca = Layout::new(&self.fleet.dir).unwrap().authority();
+        Authority::load(&ca.cert, &ca.key).unwrap().issue(role, name, &["localhost"]).unwrap()
+    }
+
+    fn at_b(&self, own: Credentials) -> App {
+        let Operator { map, layout, .. } = self.fleet.operator();
+        App::calling(&map.nodes[1].url, &layout, own)
+    }
+
+    fn take_proposal(&self, dir: &Path) -> Proposal {
+        let is_proposal = |path: &PathBuf| path.to_str().unwrap().contains("/proposal-");
+        rename(files_under(dir).into_iter().find(is_proposal).unwrap(), self.path("next.json")).unwrap();
+        Proposal::read(self.path("next.json").as_ref()).unwrap()
+    }
+
+    fn propose(&self, words: &str) -> Proposal {
+        self.fleet.admin("pull");
+        self.fleet.admin(words).fails(1, "");
+        self.take_proposal(&self.fleet.dir)
+    }
+
+    fn approve_in(&self, dir: &Path) -> Outcome {
+        run_in(dir, "admin pull");
+        run_in(dir, &format!("admin approve {} --yes", self.path("next.json")))
+    }
+
+    fn together(&self, words: &str) -> Outcome {
+        self.propose(words);
+        self.approve_in(&self.second)
+    }
+
+    async fn is_greeted_by_b(&self, own: &Credentials) -> bool {
+        let Operator { map, layout, .. } = self.fleet.operator();
+        let tls = tokio_rustls::TlsConnector::from(
+            peer_client(own, &Trust::load([layout.ca()]).unwrap(), "b").unwrap(),
+        );
+        let socket = tokio::net::TcpStream::connect(&map.nodes[1].address).await.unwrap();
+        match tls.connect(ServerName::try_from("localhost").unwrap(), socket).await {
+            Ok(mut stream) => stream.read_u8().await.is_ok(),
+            Err(_) => false,
+        }
+    }
+}
+
+async fn assert_refused(caller: &App, path: &str, body: &impl serde::Serialize, why: &str) {
+    let reply = caller.send(&Request::post(path, serde_json::to_vec(body).unwrap())).await.unwrap();
+    let said = reply.success().map(drop).unwrap_err().to_string();
+    assert!(said.contains(why), "expected {why:?} in {said:?}");
+}
+
+#[tokio::test]
+async fn a_node_obeys_no_one_operator_although_that_one_has_the_cas_key() {
+    let net = Guarded::start().await;
+    let (one, before) = (net.holder("one"), net.fleet.report("b").await.revision);
+    let (caller, fake) = (net.at_b(one.clone()), net.forged(Role::Operator, "two").credentials().unwrap());
+    let refuses = async |update: Update, why| assert_refused(&caller, CONFIGURATION_PATH, &update, why).await;
+
+    let Proposal::Change { edition, files } = net.propose("enrol r --node b") else { panic!() };
+    for edition in [edition.approved_by(&one).unwrap(), edition.approved_by(&fake).unwrap(), edition.clone()]
+    {
+        refuses(Update::shared(vec![edition], files.clone()), "lacks 1").await;
+    }
+    assert!(edition.approved_by(&net.holder("p")).is_err());
+
+    let last = Vec::from_iter(net.fleet.operator().layout.editions().unwrap().in_force);
+    let of_operator = Revocations { certs: [net.holder("two").identity.key_id].into(), ..Default::default() };
+    let of_application = Revocations { applications: [("q".into(), 1)].into(), ..Default::default() };
+    for (parents, revoked) in [(&[][..], of_operator), (&last[..], of_application)] {
+        let edition = Edition::sign(&one, parents, Vec::new(), &BTreeMap::new(), revoked).unwrap();
+        refuses(Update::shared(vec![edition], []), "lacks 1").await;
+    }
+
+    let settings =
+        read_to_string(net.fleet.folder("b").join("node.toml")).unwrap() + "[server]\nthreads = 2\n";
+    refuses(Update { settings: Some(settings), ..Default::default() }, "node.toml has not been approved")
+        .await;
+    let node = net.forged(Role::Node, "b");
+    let cert = Update { cert: Some(node.cert), ..Default::default() };
+    refuses(Update { key: Some(node.key.to_string()), ..cert.clone() }, "no private key").await;
+    refuses(cert, "certificate has not been approved").await;
+
+    for path in [THAW_PATH, TAKE_OVER_PATH] {
+        assert_refused(&caller, path, &(), "needs approval").await;
+    }
+    let ticket = caller.send(&Request::get(ORDER_PATH)).await.unwrap().json().unwrap();
+    for (until_unix_s, second, why) in [(i64::MAX, &fake, "lacks 1"), (0, &net.holder("two"), "expired")] {
+        let terms = Terms { until_unix_s, machines: [("b".into(), (ticket, Act::TakeOver))].into() };
+        let order = Order::sign(&one, &terms).unwrap().approved_by(second).unwrap();
+        assert_refused(&caller, ORDER_PATH, &order, why).await;
+    }
+
+    assert_eq!(net.at_b(fake).send(&Request::get(STATUS_PATH)).await.unwrap().status, 401);
+    let forged = net.forged(Role::Application, "q").credentials().unwrap();
+    assert_eq!(net.at_b(forged).enc_keys_status("p").await, Some(401));
+    eventually(async || net.at_b(net.holder("q")).enc_keys("p").await).await;
+    let [cert, key] = ["node.pem", "node.key"].map(|file| net.fleet.folder("c").join(file));
+    assert!(net.is_greeted_by_b(&Credentials::load(&cert, &key).unwrap()).await);
+    assert!(!net.is_greeted_by_b(&net.forged(Role::Node, "c").credentials().unwrap()).await);
+    assert_eq!(net.fleet.report("b").await.revision, before);
+}
+
+#[tokio::test]
+async fn a_name_that_one_operator_revoked_comes_back_only_with_a_new_approved_key() {
+    let net = Guarded::start().await;
+    let old = net.at_b(net.holder("q"));
+    run_in(&net.second, "admin revoke q").succeeds();
+    assert_eq!(old.enc_keys_status("p").await, Some(401));
+    net.fleet.settle().await;
+
+    net.together("enrol q --node b").succeeds();
+    ["q.pem", "q.key"].into_iter().for_each(|file| std::fs::remove_file(net.path(file)).unwrap());
+    net.together(&net.signing("q", Role::Application)).succeeds();
+    eventually(async || net.at_b(net.holder("q")).enc_keys("p").await).await;
+    assert_eq!(old.enc_keys_status("p").await, Some(401));
+    assert_eq!(net.fleet.report("b").await.revision.editions.len(), 1);
+}
+
+#[tokio::test]
+async fn a_running_machine_leaves_once_that_is_approved() {
+    let net = Guarded::start().await;
+    for words in ["remove-standby a", "retire-node d"] {
+        assert!(net.together(words).succeeds().stdout.contains("Audit trail"));
+    }
+}
+
+#[tokio::test]
+async fn two_operators_change_settings_machines_and_the_rule_itself() {
+    let mut net = Guarded::start().await;
+    let path = net.fleet.operator().layout.node("b").config();
+    write(&path, read_to_string(&path).unwrap() + "[server]\nrequests_in_flight = 777\n").unwrap();
+    assert!(net.together("sync").succeeds().stdout.contains("server requests_in_flight: 777"));
+    assert!(read_to_string(net.fleet.folder("b").join("node.toml")).unwrap().contains("= 777"));
+
+    net.together("move q --node c").fails(1, "keybraid admin approve");
+    net.take_proposal(&net.second);
+    net.approve_in(&net.fleet.dir).succeeds();
+
+    net.fleet.kill(&["d"]);
+    net.together("replace d").succeeds();
+    std::fs::remove_dir_all(net.fleet.folder("d")).unwrap();
+    copy_folder(&net.second.join("nodes/d"), &net.fleet.folder("d"));
+    std::fs::remove_file(net.path("d.pem")).unwrap();
+    net.together(&net.signing("d", Role::Node)).fails(1, "not updated");
+    copy_folder(&net.second.join("nodes/d/."), &net.fleet.folder("d"));
+    write(net.fleet.folder("d").join("storage.key"), format!("{:064x}", rand::random::<u128>())).unwrap();
+    net.fleet.revive(&["d"]);
+    until("d is back", async || run_in(&net.second, "admin sync").code == Some(0)).await;
+
+    net.fleet.admin("pull").succeeds();
+    net.fleet.kill(&["a", "a.standby", "b", "c", "d"]);
+    net.fleet.revive_and_wait(&["a"]).await;
+    let is_active = async || net.fleet.report("a").await.status.machine.role == keybraid_core::Role::Active;
+    net.propose("take-over a");
+    assert!(!is_active().await);
+    net.approve_in(&net.second).succeeds();
+    until("a is active", is_active).await;
+    net.approve_in(&net.second).fails(1, "been used");
+    net.fleet.revive_and_wait(&["a.standby", "b", "c", "d"]).await;
+
+    until("all are back", async || net.fleet.admin("sync").code == Some(0)).await;
+    net.fleet.admin("renew").fails(2, "must make its own key");
+    let exported = net.fleet.admin("export").stdout;
+    let plain =
+        exported.lines().filter(|line| !line.starts_with("approvals") && !line.starts_with("operators"));
+    write(net.path("plain.toml"), Vec::from_iter(plain).join("\n")).unwrap();
+    net.together(&format!("apply {}", net.path("plain.toml"))).succeeds();
+    run_in(&net.second, "admin enrol r --node b").succeeds();
+}

@@ -1,0 +1,138 @@
+//! Keeps the rule of two-person control, and the keys that it pins, in step with each edit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use keybraid_config::{Approvals, Edition, MAX_APPROVALS, Revocations};
+use keybraid_model::{Network, first_lines};
+use keybraid_tls::{Identity, Pins};
+
+use super::Deployment;
+use super::holder::Holder;
+use crate::snapshot::Files;
+use crate::transaction::Transaction;
+use crate::{Difference, Operator, Placement, Survey};
+
+impl Deployment {
+    /// As last saved. The edit that turns the rule on needs none, and the one that turns it off does.
+    pub fn needs_approval(&self) -> Result<bool> {
+        Ok(self.last_saved_map()?.approvals.is_some())
+    }
+
+    pub(super) fn apply_approvals(&mut self, network: &Network, unseen: &mut Vec<Difference>) {
+        let old = self.map.approvals.take().unwrap_or_default();
+        let new = Approvals {
+            needed: network.approvals.unwrap_or(0),
+            operators: network.operators.clone(),
+            ..old.clone()
+        };
+        if new.needed != old.needed {
+            unseen.push(Difference::new(format!(
+                "change approvals: {} -> {}",
+                old.needed.max(1),
+                new.needed.max(1)
+            )));
+        }
+        for (verb, these, others) in [("stop counting", &old, &new), ("count", &new, &old)] {
+            let only = these.operators.iter().filter(|(name, key)| others.operators.get(*name) != Some(key));
+            unseen.extend(
+                only.map(|(name, key)| Difference::new(format!("{verb} operator {name:?}, key {key}"))),
+            );
+        }
+        self.map.approvals = network.approvals.map(|_| new);
+    }
+
+    /// Pins each holder's key when the rule is turned on, and from then on those that an edit installs.
+    pub(super) fn pin_keys(&mut self) -> Result<()> {
+        let Some(rule) = self.map.approvals.clone() else { return Ok(()) };
+        self.check_enough_operators(&rule)?;
+        let is_first = !self.needs_approval()?;
+        let written = BTreeMap::from_iter(self.unsaved.files.iter().map(|(path, text)| (path, text)));
+        let (mut machines, mut applications, mut mistakes) = (Pins::new(), Pins::new(), Vec::new());
+        for holder in self.holders() {
+            let (files, name) = (self.files_of(&holder), self.subject(&holder).name);
+            let is_made =
+                [&files.key, &self.request_files(&holder).key].iter().any(|it| written.contains_key(it));
+            let mut is_here = is_made || is_first && files.key.exists();
+            let (old, pins) = match &holder {
+                // It makes its own key once it has its bundle.
+                Holder::Node(machine) if self.unsaved.new_disks.contains(machine) => continue,
+                Holder::Node(_) => {
+                    // Under `up`, the bundle is the node's own folder.
+                    is_here &= is_made || self.inventory.placement != Placement::Loopback;
+                    (rule.machines.get(&name), &mut machines)
+                }
+                Holder::Application(place) => {
+                    let before = self.edition().and_then(|last| last.revocations.applications.get(&name));
+                    let is_same = self.applications[*place].times_revoked() == before.copied().unwrap_or(0);
+                    (rule.applications.get(&name).filter(|_| is_same), &mut applications)
+                }
+                Holder::Operator | Holder::Auditor(_) | Holder::Simulator(_) => {
+                    // A proposal keeps no secret.
+                    mistakes.extend((is_made && !is_first).then(|| self.describe(&holder)));
+                    continue;
+                }
+            };
+            let new = match written.get(&files.cert) {
+                Some(pem) => Some(Identity::from_pem(pem)?),
+                None if is_first => self.certificate_of(&holder)?,
+                None => None,
+            };
+            mistakes.extend((is_here || is_first && new.is_none()).then(|| self.describe(&holder)));
+            let keys = old.into_iter().flatten().cloned().chain(new.map(|it| it.key_id));
+            pins.insert(name, keys.filter(|key| !self.map.revoked_certs.contains(key)).collect());
+        }
+        ensure!(
+            mistakes.is_empty(),
+            "nothing was changed, since with approvals each of these must make its own key:\n{}Have each run \
+             `keybraid request`, and give the request to `sign`, or the certificate to `install-cert`",
+            first_lines(&mistakes, "  ")
+        );
+        [&mut machines, &mut applications]
+            .into_iter()
+            .for_each(|pins| pins.retain(|_, keys| !keys.is_empty()));
+        self.map.approvals = Some(Approvals { machines, applications, ..rule });
+        Ok(())
+    }
+
+    /// Nobody could undo a rule that too few can sign under.
+    fn check_enough_operators(&self, rule: &Approvals) -> Result<()> {
+        ensure!((2..=MAX_APPROVALS).contains(&rule.needed), "`approvals` can be 1 to {MAX_APPROVALS}");
+        let trust = self.trust()?;
+        let known = self.inventory.operators.values().filter_map(|pem| Identity::from_pem(pem).ok());
+        let known = Vec::from_iter(known.filter(|it| trust.accepts(it)));
+        ensure!(
+            rule.lacking(&known, &self.map.revoked_certs) == 0,
+            "nothing was changed, since fewer than {} of the `operators` would have a good certificate. These do:\n{}",
+            rule.needed,
+            first_lines(
+                &Vec::from_iter(known.iter().map(|it| format!("{:?} = {:?}", it.name, it.key_id))),
+                "  "
+            )
+        );
+        Ok(())
+    }
+
+    /// Takes into the next edition what single operators have revoked.
+    pub fn take_revocations(&mut self, survey: &Survey) -> Result<()> {
+        if survey.revoked_alone.is_empty() {
+            return Ok(());
+        }
+        survey.revoked_alone.iter().for_each(|edition| self.editions.set_aside(edition.clone()));
+        self.merge_revocations(&self.race()?.overruled)
+    }
+
+    /// Has each machine enforce the edit's revocations of applications, on one operator's word. Only the nodes keep
+    /// them until the next approved change. It gives one outcome for each machine.
+    pub async fn revoke_alone(&mut self, names: &BTreeSet<String>) -> Result<Vec<Result<()>>> {
+        self.record_revoked_applications();
+        let named = Vec::from_iter(self.applications.iter().filter(|app| names.contains(&app.name)).cloned());
+        let revoked = Revocations::of(&self.map, &named).of_applications_beyond(&Revocations::default());
+        let what = names.iter().map(|name| format!("revoke application {name:?}")).collect();
+        let own = self.operator_credentials(&Transaction::default())?;
+        let edition = Edition::sign(&own, &[], what, &Files::new(), revoked)?;
+        let operator = Operator::open(self.layout.root())?;
+        let calls = operator.map.machines().map(|machine| operator.tell_revocations(machine, &edition));
+        Ok(futures_util::future::join_all(calls).await)
+    }
+}
