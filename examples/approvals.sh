@@ -5,7 +5,7 @@ set -euo pipefail
 mkdir "${1:?usage: examples/approvals.sh NEW_DIRECTORY [FIRST_PORT]}"
 cd "$1"
 declare -A pid
-trap 'jobs -p | xargs -r kill 2>/dev/null || true; wait' EXIT
+trap 'jobs -pr | xargs -r kill 2>/dev/null || true; wait' EXIT
 
 say() { printf '%3d s  %s\n' "$SECONDS" "$*"; }
 fail() { echo "FAILED: $*" >&2 && exit 1; }

@@ -9,7 +9,7 @@ use keybraid_config::admin_api::ORDER_PATH;
 use keybraid_config::{Act, Edition, FORMAT, Order, Revocations, SharedFile, Terms, Vouched, sha256_hex};
 use keybraid_core::MachineId;
 use keybraid_etsi::Request;
-use keybraid_tls::{Certificate, Identity, now_unix_s};
+use keybraid_tls::{Certificate, Identity, Trust, now_unix_s};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -46,14 +46,12 @@ impl Proposal {
 
     pub fn signers(&self) -> Result<Vec<Identity>> {
         match self {
-            Self::Change { edition, .. } => {
-                Ok([edition.signer()].into_iter().chain(edition.approvers()).cloned().collect())
-            }
+            Self::Change { edition, .. } => Ok(edition.signers().cloned().collect()),
             Self::Order(order) => Ok(order.open()?.1),
         }
     }
 
-    /// All that it does to a directory that is current. None of this is its author's description.
+    /// All that it does to a directory that is current. Its author's description comes last, since the trail keeps that.
     pub fn effects(&self, deployment: &Deployment, survey: &Survey) -> Result<Vec<String>> {
         match self {
             Self::Change { edition, files } => {
@@ -67,7 +65,12 @@ impl Proposal {
                     (Some(was), None) => Some(format!("- {place}: {was}")),
                     (None, is) => Some(format!("+ {place}: {}", is?)),
                 };
-                Ok(BTreeSet::from_iter(old.keys().chain(new.keys())).into_iter().filter_map(line).collect())
+                let changed = BTreeSet::from_iter(old.keys().chain(new.keys())).into_iter().filter_map(line);
+                let ended = survey.revoked_alone.iter().chain(&survey.overruled).filter(|it| edition.supersedes(it));
+                let undone = ended.flat_map(|it| it.revocations.missing_from(&edition.revocations));
+                let undone = undone.map(|it| format!("! undo the revocation of {it}"));
+                let entries = edition.change.what.iter().map(|it| format!("+ audit trail, in its author's words: {it}"));
+                Ok(changed.chain(undone).chain(entries).collect())
             }
             Self::Order(order) => {
                 let (Terms { until_unix_s, machines }, _) = order.open()?;
@@ -93,9 +96,19 @@ impl Proposal {
     pub fn approved_in(&self, deployment: &Deployment) -> Result<(Self, usize)> {
         let (own, map) =
             (deployment.operator_credentials(&Transaction::default())?, deployment.last_saved_map()?);
-        let rule = map.approvals.context("this network takes no approvals")?;
+        let rule = map.approvals.as_ref().context("this network takes no approvals")?;
+        let trusted = map.narrow(&Trust::load([deployment.layout().ca()])?)?.check(&own.identity);
+        trusted.with_context(|| format!("nodes would not take the certificate of {}", own.identity))?;
         let approved = match self.clone() {
-            Self::Change { edition, files } => Self::Change { edition: edition.approved_by(&own)?, files },
+            Self::Change { edition, files } => {
+                let (edition, new) = (edition.approved_by(&own)?, Snapshot::of(&files)?);
+                // A node enforces an edition's revocations before it takes the files.
+                ensure!(
+                    edition.is_signed_under(&new.map.narrow(&Trust::from_pem(&new.ca)?)?),
+                    "it must be signed by operators whose certificates it leaves good"
+                );
+                Self::Change { edition, files }
+            }
             Self::Order(order) => Self::Order(order.approved_by(&own)?),
         };
         let [before, after] =
@@ -129,7 +142,7 @@ fn check_follows(edition: &Edition, files: &Files, deployment: &Deployment, surv
             && edition.number() <= last + 1,
         "{edition} does more than its files show"
     );
-    Ok(())
+    deployment.check_all_can_take(&new.map, survey)
 }
 
 /// Every value in the files, by its place.

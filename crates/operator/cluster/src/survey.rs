@@ -164,6 +164,12 @@ impl Operator {
         let is_genuine = |edition: &Edition| is_signed_under(edition, &ever, &nothing);
 
         found.retain(|edition| own.in_force.as_ref().is_none_or(|own| !own.supersedes(edition)));
+        // Or the next approved change would build on it unseen. But most nodes may have come to another rule.
+        if let Some(rule) = &self.map.approvals {
+            found.retain(|it| {
+                rule.lacking(it.signers(), &nothing.certs) == 0 || it.only_revokes_applications() || is_widely_held(it)
+            });
+        }
         let (believed, mut overruled): (Vec<_>, Vec<_>) =
             found.into_iter().partition(|edition| is_signed_under(edition, &trust, &listed));
         believed.iter().for_each(|edition| revoked.add(&edition.revocations));

@@ -22,7 +22,8 @@ use super::vouched::Vouched;
 use super::withdrawn::Marks;
 
 /// Nodes skip members that they do not know. A release raises this only for one that must not be skipped.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = WITH_APPROVALS;
+const WITH_APPROVALS: u32 = 3;
 /// Keeps an operator's signature on anything else from passing for one on an edition.
 const PURPOSE: &str = "edition";
 const MAX_HISTORY: usize = 1000;
@@ -196,7 +197,7 @@ impl Edition {
             || revocations.withdrawn.auditors != Marks::default();
         let map = files.get(&SharedFile::Map).and_then(|text| NetworkMap::parse(text).ok());
         let format =
-            if map.is_some_and(|map| map.approvals.is_some()) { 3 } else { 1 + u32::from(limits_callers) };
+            if map.is_some_and(|map| map.approvals.is_some()) { WITH_APPROVALS } else { 1 + u32::from(limits_callers) };
         let pieces = files.iter().map(|(file, text)| (file.name().into(), Piece::all_of(text))).collect();
         let files = files.iter().map(|(file, text)| (file.name().into(), sha256_hex(text))).collect();
         let chain_sha256 = Some(sha256_hex(&operator.identity.to_pem()));
@@ -229,6 +230,16 @@ impl Edition {
             contents.change.number = contents.change.number.max(head.number.saturating_add(1));
         }
         Self::sign_contents(operator, contents)
+    }
+
+    /// One that [needs no approval](Vouched::only_revokes_applications). Nodes pass on only so many editions, so it
+    /// should repeat its signer's earlier ones, and then takes their place.
+    pub fn revoking_alone(operator: &Credentials, what: Vec<String>, revoked: Revocations) -> Result<Self> {
+        let contents = Self::sign(operator, &[], what, &BTreeMap::new(), revoked)?.clone_contents();
+        let edition = Self::sign_contents(operator, Contents { format: WITH_APPROVALS, ..contents })?;
+        // Its pieces would travel under its head, which no node believes.
+        ensure!(!edition.is_large(), "one operator can revoke no more until a change has been approved");
+        Ok(edition)
     }
 
     fn clone_contents(&self) -> Contents {
@@ -428,6 +439,12 @@ impl Edition {
 
     /// Whether `other` can be forgotten for it. Only a revoked operator's revocations may be dropped.
     pub fn supersedes(&self, other: &Self) -> bool {
+        if self.only_revokes_applications() && other.only_revokes_applications() {
+            let keeps = |a: &Self, b: &Self| b.revocations.check_kept_by(&a.revocations).is_ok();
+            return self.signer().key_id == other.signer().key_id
+                && keeps(self, other)
+                && (!keeps(other, self) || self.id() >= other.id());
+        }
         self.follows(other)
             // Deltas only add revocations, and gathering them all is slow.
             && (self.deltas_after(other.id()).is_some() || other.revocations.check_kept_by(&self.revocations).is_ok()
@@ -446,8 +463,8 @@ impl Vouched for Edition {
 
     /// It has no place in history either, so it can neither hold up nor displace an approved one.
     fn only_revokes_applications(&self) -> bool {
-        let Contents { change, files, history, forgotten, introductions, revocations, .. } = &self.0.contents;
-        (change.number, *forgotten) == (1, 0)
+        let Contents { format, change, files, history, introductions, revocations, .. } = &self.0.contents;
+        (*format, change.number) == (WITH_APPROVALS, 1)
             && self.1.is_none()
             && files.is_empty()
             && history.is_empty()

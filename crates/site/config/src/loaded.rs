@@ -319,7 +319,7 @@ impl Loaded {
         if edition.only_revokes_applications() && rule.knows(signer, &signer.name) {
             return Ok(());
         }
-        self.check_signers([signer].into_iter().chain(edition.approvers()))
+        self.check_signers(edition.signers())
     }
 
     pub fn check_signers<'a>(&self, signers: impl IntoIterator<Item = &'a Identity>) -> Result<()> {

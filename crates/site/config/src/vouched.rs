@@ -11,6 +11,10 @@ pub trait Vouched {
     /// Those who have signed it besides.
     fn approvers(&self) -> &[Identity];
 
+    fn signers(&self) -> impl Iterator<Item = &Identity> {
+        [self.signer()].into_iter().chain(self.approvers())
+    }
+
     /// Whether it does nothing but revoke applications, which needs no approval.
     fn only_revokes_applications(&self) -> bool {
         false
@@ -24,15 +28,17 @@ pub trait Vouched {
         self.introductions().last().map(|last| last.network)
     }
 
-    /// Whether the signer's certificate is in date and from one of these CAs.
+    /// Whether each signer's certificate is in date and from one of these CAs.
     fn is_signed_under(&self, trust: &Trust) -> bool {
-        trust.accepts(self.signer())
+        self.signers().all(|signer| trust.accepts(signer))
     }
 
-    /// The same, but as things stood before the signer's certificate expired.
+    /// The same, but as things stood before each certificate expired.
     fn was_signed_under(&self, trust: &Trust) -> bool {
-        let expiry = trust.first_to_expire(self.signer()).not_after_unix_s;
-        trust.check_at(self.signer(), expiry.saturating_sub(1)).is_ok()
+        self.signers().all(|signer| {
+            let expiry = trust.first_to_expire(signer).not_after_unix_s;
+            trust.check_at(signer, expiry.saturating_sub(1)).is_ok()
+        })
     }
 
     /// `trust`, with the CAs that operators whom it accepts have introduced to `network`, and those that theirs have.

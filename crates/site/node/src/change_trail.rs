@@ -50,16 +50,22 @@ impl ChangeTrail {
             events.extend(edition.approvers().iter().map(approval));
         }
         for rival in new.editions.rivals() {
+            // Nobody has checked its signer's description, and it repeats that signer's earlier ones.
+            if rival.only_revokes_applications() {
+                for (name, times) in &rival.revocations.applications {
+                    let mark = format!("{name:?} revoked {times}");
+                    if !self.entered.contains(&mark) {
+                        let Change { number, ref by, unix_ms, .. } = rival.change;
+                        let what = vec![format!("revoke application {name:?}")];
+                        events.extend(events_of(&Change { number, by: by.clone(), unix_ms, what, lost: false }));
+                    }
+                    held.insert(mark);
+                }
+                continue;
+            }
             let mark = format!("{} raced", rival.id());
             if !self.entered.contains(&mark) {
-                let mut change = Change { lost: true, ..rival.change.clone() };
-                // Nobody has checked its signer's description.
-                if new.approvals.is_some() && rival.only_revokes_applications() {
-                    let names = rival.revocations.applications.keys();
-                    (change.what, change.lost) =
-                        (names.map(|it| format!("revoke application {it:?}")).collect(), false);
-                }
-                events.extend(events_of(&change));
+                events.extend(events_of(&Change { lost: true, ..rival.change.clone() }));
             }
             held.insert(mark);
         }

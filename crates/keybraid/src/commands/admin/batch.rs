@@ -184,7 +184,7 @@ async fn make_in(
         })?;
     }
     if is_urgent && !revoked.is_empty() && !manner.offline && needs_approval {
-        let outcomes = deployment.revoke_alone(&revoked).await?;
+        let outcomes = deployment.revoke_alone(&revoked, &survey).await?;
         return Ok(report(&outcomes, "Those pass it on. If there are none, revoke it again."));
     }
     if may_move {

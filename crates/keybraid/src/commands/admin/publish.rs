@@ -51,6 +51,7 @@ impl Publication {
         deployment: &mut Deployment,
         survey: &Survey,
     ) -> Result<(Vec<String>, Staged, Departures)> {
+        deployment.check_rule_reaches_all(survey)?;
         let witnesses = deployment.review_witnesses()?;
         // A note would make a proposal of what only sends an approved edition.
         if !deployment.needs_approval()? || deployment.stage()?.proposal.is_some() {

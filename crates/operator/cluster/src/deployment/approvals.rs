@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use keybraid_config::{Approvals, Edition, MAX_APPROVALS, Revocations};
+use keybraid_config::{Approvals, Edition, MAX_APPROVALS, MAX_EDITIONS, NetworkMap, Revocations, Vouched};
 use keybraid_model::{Network, first_lines};
 use keybraid_tls::{Identity, Pins};
 
 use super::Deployment;
 use super::holder::Holder;
-use crate::snapshot::Files;
 use crate::transaction::Transaction;
 use crate::{Difference, Operator, Placement, Survey};
 
@@ -17,6 +16,26 @@ impl Deployment {
     /// As last saved. The edit that turns the rule on needs none, and the one that turns it off does.
     pub fn needs_approval(&self) -> Result<bool> {
         Ok(self.last_saved_map()?.approvals.is_some())
+    }
+
+    /// Fails if the edit changes the rule while a machine is silent.
+    pub fn check_rule_reaches_all(&self, survey: &Survey) -> Result<()> {
+        self.check_all_can_take(&self.map, survey)
+    }
+
+    /// A machine that missed a new rule would go on obeying one operator, or refuse all that is signed under that.
+    pub(crate) fn check_all_can_take(&self, new: &NetworkMap, survey: &Survey) -> Result<()> {
+        let old = self.last_saved_map()?;
+        let [was, is] = [&old, new].map(|map| map.approvals.as_ref().map(|it| (it.needed, &it.operators)));
+        let silent = old.machines().filter(|it| !survey.has_heard(*it));
+        let silent = Vec::from_iter(silent.map(|it| format!("{:?}", old.machine_name(it))));
+        ensure!(
+            was == is || silent.is_empty(),
+            "nothing was changed, since a change of `approvals` or `operators` must reach every machine. Bring back or \
+             remove these first:\n{}",
+            first_lines(&silent, "  ").trim_end()
+        );
+        Ok(())
     }
 
     pub(super) fn apply_approvals(&mut self, network: &Network, unseen: &mut Vec<Difference>) {
@@ -118,19 +137,27 @@ impl Deployment {
         if survey.revoked_alone.is_empty() {
             return Ok(());
         }
-        survey.revoked_alone.iter().for_each(|edition| self.editions.set_aside(edition.clone()));
+        // One that no command would make stays at the nodes. Or it could spoil the change that revokes its signer.
+        let is_likely = |(name, times): (&String, &u32)| {
+            let known = self.application_places.get(name).map(|place| &self.applications[*place]);
+            known.is_some_and(|app| times.saturating_sub(app.times_revoked()) as usize <= MAX_EDITIONS)
+        };
+        let likely = survey.revoked_alone.iter().filter(|it| it.revocations.applications.iter().all(is_likely));
+        Vec::from_iter(likely).into_iter().for_each(|edition| self.editions.set_aside(edition.clone()));
         self.merge_revocations(&self.race()?.overruled)
     }
 
     /// Has each machine enforce the edit's revocations of applications, on one operator's word. Only the nodes keep
     /// them until the next approved change. It gives one outcome for each machine.
-    pub async fn revoke_alone(&mut self, names: &BTreeSet<String>) -> Result<Vec<Result<()>>> {
+    pub async fn revoke_alone(&mut self, names: &BTreeSet<String>, survey: &Survey) -> Result<Vec<Result<()>>> {
         self.record_revoked_applications();
         let named = Vec::from_iter(self.applications.iter().filter(|app| names.contains(&app.name)).cloned());
-        let revoked = Revocations::of(&self.map, &named).of_applications_beyond(&Revocations::default());
+        let mut revoked = Revocations::of(&self.map, &named).of_applications_beyond(&Revocations::default());
         let what = names.iter().map(|name| format!("revoke application {name:?}")).collect();
         let own = self.operator_credentials(&Transaction::default())?;
-        let edition = Edition::sign(&own, &[], what, &Files::new(), revoked)?;
+        let earlier = survey.revoked_alone.iter().filter(|it| it.signer().key_id == own.identity.key_id);
+        earlier.for_each(|it| revoked.add(&it.revocations));
+        let edition = Edition::revoking_alone(&own, what, revoked)?;
         let operator = Operator::open(self.layout.root())?;
         let calls = operator.map.machines().map(|machine| operator.tell_revocations(machine, &edition));
         Ok(futures_util::future::join_all(calls).await)

@@ -116,7 +116,9 @@ impl Api {
             (&Method::GET, ORDER_PATH) => Ok(response::json(StatusCode::OK, &self.ticket.load(SeqCst))),
             (&Method::POST, ORDER_PATH) => {
                 let order: Order = json_body(&request)?;
-                let opened = order.open().and_then(|it| config.check_signers(&it.1).map(|()| it));
+                let opened = order.open().and_then(|it| {
+                    config.check_signers(it.1.iter().filter(|signer| config.trust.accepts(signer))).map(|()| it)
+                });
                 let (terms, signers) = opened.map_err(Refused::Invalid).map_err(refuse_change)?;
                 let own = terms.machines.get(&config.settings.name).filter(|(ticket, _)| {
                     keybraid_tls::now_unix_s() <= terms.until_unix_s
