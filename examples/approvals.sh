@@ -10,7 +10,7 @@ trap 'jobs -pr | xargs -r kill 2>/dev/null || true; wait' EXIT
 say() { printf '%3d s  %s\n' "$SECONDS" "$*"; }
 fail() { echo "FAILED: $*" >&2 && exit 1; }
 await() {
-    local deadline=$((SECONDS + 30))
+    local deadline=$((SECONDS + 90))
     until "$@" >/dev/null 2>&1; do
         ((SECONDS < deadline)) || fail "gave up waiting for: $*"
         sleep 0.1
@@ -42,13 +42,18 @@ stop() { for node; do
 done; }
 url() { echo "https://$(sed -n 's/^api_listen = "\(.*\)"/\1/p' "$1/node.toml")"; }
 # Usage: as FILES NODE WORDS...
-as() { keybraid key --url "$(url "$2")" --ca olga/ca.pem --cert "$1.pem" --key "$1.key" --timeout "${within:-10}" "${@:3}"; }
+as() { keybraid key --url "$(url "$2")" --ca olga/ca.pem --cert "$1.pem" --key "$1.key" --timeout 60 "${@:3}"; }
 share() {
     local key
     key=$(as alice west new "$1")
     [[ $(as "$1" east collect alice "${key% *}") == "$key" ]] || fail "$1 did not get alice's key"
 }
-is_refused() { ! within=1 as "$@" 2>refusal && grep -q 401 refusal; }
+is_refused() { ! as "$@" 2>refusal && grep -q 401 refusal; }
+thaw_says() {
+    rm -f olga/proposal-*.json
+    keybraid admin --dir olga thaw >said 2>&1 </dev/null || true
+    grep -q "$1" said && ! grep -q 'not reached' said
+}
 
 cat >network.toml <<'END'
 node = [{ name = "west", apps = ["alice"] }, { name = "east", apps = ["bob"] }, { name = "north" }]
@@ -62,7 +67,11 @@ keybraid bundle network.toml --dir olga --hosts 127.0.0.1 --base-port "${2:-9740
 cp -r olga/links/127.0.0.1 links
 keybraid links --config links/links.toml >links.log 2>&1 &
 nodes=(west east north)
-for node in "${nodes[@]}"; do cp -r "olga/nodes/$node" "$node"; done
+for node in "${nodes[@]}"; do
+    rm "olga/nodes/$node/storage.key"
+    cp -r "olga/nodes/$node" "$node"
+    for secret in storage mask; do (umask 077 && openssl rand -hex 32 >"$node/$secret.key"); done
+done
 start "${nodes[@]}"
 await keybraid admin --dir olga sync
 
@@ -70,7 +79,6 @@ say "Each node, application and operator makes its own key"
 for node in "${nodes[@]}"; do
     keybraid request --config "$node/node.toml" >request.csr
     admin 0 olga sign request.csr --role node --out "$node.pem"
-    rm "olga/nodes/$node/storage.key"
 done
 for app in alice bob; do
     keybraid request "$app" --key "$app.key" >request.csr
@@ -89,6 +97,7 @@ for name in piet rui; do
     cp "$name.pem" "$name/operator.pem"
     cp "$name.key" "$name/operator.key"
 done
+# No node uses the masks that are left here.
 [[ -z $(find olga/nodes olga/apps -name '*.key*' ! -name mask.key) ]] || fail "the directory still has a holder's key"
 await as alice west new bob
 share bob
@@ -96,7 +105,7 @@ say "Changes now need two of three operators"
 
 propose olga enrol carol --node east
 admin 2 olga approve proposal.json --yes
-if within=1 as alice west new carol 2>/dev/null; then fail "one operator enrolled carol"; fi
+if as alice west new carol 2>/dev/null; then fail "one operator enrolled carol"; fi
 approve piet
 grep -qF '+ application "carol" node: "east"' said || fail "the second operator was not shown the change"
 admin 2 piet approve proposal.json --yes
@@ -132,12 +141,12 @@ say "One operator has revoked carol, even at a node that was off"
 
 stop "${nodes[@]}"
 start "${nodes[@]}"
-await keybraid admin --dir piet sync
-propose olga thaw
+await keybraid admin --dir olga pull
+await thaw_says 'admin approve'
+mv olga/proposal-*.json proposal.json
 approve piet
 admin 1 piet approve proposal.json --yes
-admin 0 olga thaw
-grep -q 'at 0 nodes' said || fail "key is still frozen"
+await thaw_says 'at 0 nodes'
 is_refused carol east new alice || fail "a restart brought carol back"
 say "A thaw took two operators, and its approval served once"
 

@@ -5,10 +5,10 @@ use std::fs::{read_to_string, rename, write};
 use std::path::{Path, PathBuf};
 
 use keybraid_cluster::{Layout, Operator, Proposal};
-use keybraid_config::admin_api::{CONFIGURATION_PATH, ORDER_PATH, STATUS_PATH, TAKE_OVER_PATH, THAW_PATH};
-use keybraid_config::{Act, Edition, Order, Revocations, Terms, Update};
+use keybraid_config::admin_api::{CONFIGURATION_PATH, DELTAS_PATH, ORDER_PATH, STATUS_PATH, TAKE_OVER_PATH, THAW_PATH};
+use keybraid_config::{Act, Application, Delta, Edition, Order, Revocations, Terms, Update};
 use keybraid_etsi::Request;
-use keybraid_tls::{Authority, Credentials, Role, ServerName, Trust, peer_client};
+use keybraid_tls::{Authority, Credentials, Role, ServerName, SigningRequest, Trust, peer_client};
 use tokio::io::AsyncReadExt;
 
 use crate::harness::*;
@@ -28,24 +28,51 @@ struct Guarded {
 
 impl Guarded {
     async fn start() -> Self {
+        let it = Self::prepare(2).await;
+        it.turn_on();
+        it
+    }
+
+    async fn prepare(approvals: usize) -> Self {
         let fleet = Fleet::start(NETWORK).await;
         let it = Self { second: fleet.folder("copy"), fleet };
         for machine in ["a", "a.standby", "b", "c", "d"] {
             it.fleet.admin(&it.signing(machine, Role::Node)).succeeds();
         }
-        let mut file = format!("approvals = 2\n{}", it.fleet.admin("export").stdout);
+        let mut file = format!("approvals = {approvals}\n{}", it.fleet.admin("export").stdout);
         for name in ["p", "q"] {
             it.fleet.admin(&it.signing(name, Role::Application)).succeeds();
         }
-        for name in ["one", "two", "three"] {
+        for name in &["one", "two", "three", "four"][..=approvals] {
             it.fleet.admin(&it.signing(name, Role::Operator)).succeeds();
             file += &format!("operators.{name} = '{}'\n", it.holder(name).identity.key_id);
         }
         it.give_directory(&it.fleet.dir, "one");
         write(it.path("guarded.toml"), file).unwrap();
-        it.fleet.admin(&format!("apply {}", it.path("guarded.toml"))).succeeds();
-        it.give_directory(&it.fleet.copy(), "two");
         it
+    }
+
+    fn applying(&self) -> String {
+        format!("apply {}", self.path("guarded.toml"))
+    }
+
+    fn turn_on(&self) {
+        for key in files_under(&self.fleet.dir).iter().filter(|path| path.ends_with("storage.key")) {
+            std::fs::remove_file(key).unwrap();
+        }
+        self.fleet.admin(&self.applying()).succeeds();
+        self.give_directory(&self.fleet.copy(), "two");
+    }
+
+    fn directory_for(&self, name: &str) -> PathBuf {
+        let dir = self.fleet.folder(name);
+        copy_folder(&self.fleet.dir, &dir);
+        self.give_directory(&dir, name);
+        dir
+    }
+
+    async fn status_at_b(&self, own: Credentials) -> u16 {
+        final_status(&self.at_b(own), &Request::get("/api/v1/keys/p/enc_keys")).await
     }
 
     fn path(&self, name: &str) -> String {
@@ -141,12 +168,24 @@ async fn a_node_obeys_no_one_operator_although_that_one_has_the_cas_key() {
     }
     assert!(edition.approved_by(&net.holder("p")).is_err());
 
+    let outside = Authority::create("outside").unwrap();
+    let request = SigningRequest::from_pem(&read_to_string(net.path("two.csr")).unwrap()).unwrap();
+    write(net.path("outside.pem"), outside.sign(&request, &[]).unwrap()).unwrap();
+    std::fs::copy(net.path("two.key"), net.path("outside.key")).unwrap();
+    let approved = edition.approved_by(&net.holder("outside")).unwrap();
+    refuses(Update::shared(vec![approved], files), "not from a trusted CA").await;
+
     let last = Vec::from_iter(net.fleet.operator().layout.editions().unwrap().in_force);
+    let enrolled = vec![Application { name: "r".into(), node: "b".into(), ..Default::default() }];
+    let delta = Delta::sign(&one, &last[0], Vec::new(), (enrolled, BTreeMap::new()), Default::default());
+    assert_refused(&caller, DELTAS_PATH, &[delta.unwrap()], "lacks 1").await;
     let of_operator = Revocations { certs: [net.holder("two").identity.key_id].into(), ..Default::default() };
     let of_application = Revocations { applications: [("q".into(), 1)].into(), ..Default::default() };
-    for (parents, revoked) in [(&[][..], of_operator), (&last[..], of_application)] {
-        let edition = Edition::sign(&one, parents, Vec::new(), &BTreeMap::new(), revoked).unwrap();
-        refuses(Update::shared(vec![edition], []), "lacks 1").await;
+    for edition in [
+        Edition::revoking_alone(&one, Vec::new(), of_operator),
+        Edition::sign(&one, &last, Vec::new(), &BTreeMap::new(), of_application),
+    ] {
+        refuses(Update::shared(vec![edition.unwrap()], []), "lacks 1").await;
     }
 
     let settings =
@@ -162,7 +201,7 @@ async fn a_node_obeys_no_one_operator_although_that_one_has_the_cas_key() {
         assert_refused(&caller, path, &(), "needs approval").await;
     }
     let ticket = caller.send(&Request::get(ORDER_PATH)).await.unwrap().json().unwrap();
-    for (until_unix_s, second, why) in [(i64::MAX, &fake, "lacks 1"), (0, &net.holder("two"), "expired")] {
+    for (until_unix_s, second, why) in [(i64::MAX, &fake, "lacks 1"), (i64::MAX, &net.holder("outside"), "lacks 1"), (0, &net.holder("two"), "expired")] {
         let terms = Terms { until_unix_s, machines: [("b".into(), (ticket, Act::TakeOver))].into() };
         let order = Order::sign(&one, &terms).unwrap().approved_by(second).unwrap();
         assert_refused(&caller, ORDER_PATH, &order, why).await;
@@ -170,8 +209,8 @@ async fn a_node_obeys_no_one_operator_although_that_one_has_the_cas_key() {
 
     assert_eq!(net.at_b(fake).send(&Request::get(STATUS_PATH)).await.unwrap().status, 401);
     let forged = net.forged(Role::Application, "q").credentials().unwrap();
-    assert_eq!(net.at_b(forged).enc_keys_status("p").await, Some(401));
-    eventually(async || net.at_b(net.holder("q")).enc_keys("p").await).await;
+    assert_eq!(net.status_at_b(forged).await, 401);
+    assert_eq!(net.status_at_b(net.holder("q")).await, 200);
     let [cert, key] = ["node.pem", "node.key"].map(|file| net.fleet.folder("c").join(file));
     assert!(net.is_greeted_by_b(&Credentials::load(&cert, &key).unwrap()).await);
     assert!(!net.is_greeted_by_b(&net.forged(Role::Node, "c").credentials().unwrap()).await);
@@ -181,16 +220,16 @@ async fn a_node_obeys_no_one_operator_although_that_one_has_the_cas_key() {
 #[tokio::test]
 async fn a_name_that_one_operator_revoked_comes_back_only_with_a_new_approved_key() {
     let net = Guarded::start().await;
-    let old = net.at_b(net.holder("q"));
+    let old = net.holder("q");
     run_in(&net.second, "admin revoke q").succeeds();
-    assert_eq!(old.enc_keys_status("p").await, Some(401));
+    assert_eq!(net.status_at_b(old.clone()).await, 401);
     net.fleet.settle().await;
 
     net.together("enrol q --node b").succeeds();
     ["q.pem", "q.key"].into_iter().for_each(|file| std::fs::remove_file(net.path(file)).unwrap());
     net.together(&net.signing("q", Role::Application)).succeeds();
-    eventually(async || net.at_b(net.holder("q")).enc_keys("p").await).await;
-    assert_eq!(old.enc_keys_status("p").await, Some(401));
+    assert_eq!(net.status_at_b(net.holder("q")).await, 200);
+    assert_eq!(net.status_at_b(old.clone()).await, 401);
     assert_eq!(net.fleet.report("b").await.revision.editions.len(), 1);
 }
 
@@ -244,4 +283,78 @@ async fn two_operators_change_settings_machines_and_the_rule_itself() {
     write(net.path("plain.toml"), Vec::from_iter(plain).join("\n")).unwrap();
     net.together(&format!("apply {}", net.path("plain.toml"))).succeeds();
     run_in(&net.second, "admin enrol r --node b").succeeds();
+}
+
+#[tokio::test]
+async fn a_machine_that_was_off_hears_of_any_number_of_one_operators_revocations() {
+    let mut net = Guarded::start().await;
+    let names = Vec::from_iter((0..keybraid_config::MAX_EDITIONS).map(|n| format!("app{n}")));
+    let lines = String::from_iter(names.iter().map(|name| format!("enrol {name} --node c\n")));
+    write(net.path("batch"), lines).unwrap();
+    net.together(&format!("batch {}", net.path("batch"))).succeeds();
+    net.fleet.kill(&["b"]);
+    for name in names.iter().map(String::as_str).chain(["q"]) {
+        run_in(&net.second, &format!("admin revoke {name}")).fails(1, "not updated: node \"b\"");
+    }
+    net.fleet.revive(&["b"]);
+    until("b refuses q", async || net.status_at_b(net.holder("q")).await == 401).await;
+    net.together("cap p 100000").succeeds();
+    assert_eq!(net.fleet.report("b").await.revision.editions.len(), 1);
+}
+
+#[tokio::test]
+async fn a_stolen_key_cannot_hold_up_its_own_revocation_and_an_approver_sees_what_is_undone() {
+    let net = Guarded::start().await;
+    let (thief, third) = (net.holder("three"), net.directory_for("three"));
+    let revoked = Revocations { applications: [("".into(), 1), ("q".into(), 1)].into(), ..Default::default() };
+    let edition = Edition::revoking_alone(&thief, Vec::new(), revoked).unwrap();
+    let body = serde_json::to_vec(&Update::shared(vec![edition], [])).unwrap();
+    net.at_b(thief).send(&Request::post(CONFIGURATION_PATH, body)).await.unwrap();
+    for machine in ["a", "a.standby", "b", "c", "d"] {
+        until("it has spread", async || net.fleet.report(machine).await.revision.editions.len() == 2).await;
+    }
+
+    net.propose(&format!("revoke-cert {}", net.path("three.pem")));
+    net.approve_in(&third).fails(2, "whose certificates it leaves good");
+    assert!(net.approve_in(&net.second).stdout.contains("In force"));
+    assert_eq!(net.at_b(net.holder("three")).send(&Request::get(STATUS_PATH)).await.unwrap().status, 401);
+    assert_eq!(net.status_at_b(net.holder("q")).await, 401);
+
+    let shown = net.together("pull --revoked-operator drop").stdout;
+    assert!(shown.contains("! undo the revocation of application \"q\""), "{shown}");
+    assert_eq!(net.status_at_b(net.holder("q")).await, 200);
+}
+
+#[tokio::test]
+async fn the_rule_waits_for_every_machine_and_then_takes_as_many_operators_as_it_says() {
+    let mut net = Guarded::prepare(3).await;
+    net.fleet.kill(&["d"]);
+    net.fleet.admin(&net.applying()).fails(2, "must reach every machine");
+    net.fleet.revive_and_wait(&["d"]).await;
+    net.fleet.admin(&net.applying()).fails(2, "storage.key");
+    net.turn_on();
+
+    let (third, before) = (net.directory_for("three"), net.fleet.report("b").await.revision);
+    assert_eq!(net.together("enrol r --node b").code, Some(1));
+    let Proposal::Change { edition, files } = net.take_proposal(&net.second) else { panic!() };
+    let update = Update::shared(vec![edition], files);
+    assert_refused(&net.at_b(net.holder("one")), CONFIGURATION_PATH, &update, "lacks 1").await;
+    net.approve_in(&net.second).fails(2, "has signed it already");
+    net.approve_in(&third).succeeds();
+    assert_eq!(net.fleet.report("b").await.revision.edition, before.edition + 1);
+}
+
+#[tokio::test]
+async fn no_directory_takes_an_unapproved_change_from_one_machine() {
+    let mut net = Guarded::start().await;
+    let Proposal::Change { edition, files } = net.propose("enrol r --node b") else { panic!() };
+    net.fleet.kill(&["d"]);
+    let files = files.into_iter().map(|(file, text)| (file.name(), text));
+    for (name, text) in files.chain([(keybraid_config::EDITION_FILE, edition.to_text())]) {
+        write(net.fleet.folder("d").join(name), text).unwrap();
+    }
+    net.fleet.revive(&["d"]);
+    assert_eq!(net.fleet.report("d").await.revision.edition, edition.number());
+    run_in(&net.second, "admin pull").fails(1, "not updated: node \"d\"");
+    assert!(!read_to_string(net.second.join("applications.jsonl")).unwrap().contains("\"r\""));
 }

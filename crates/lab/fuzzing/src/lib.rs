@@ -13,6 +13,7 @@ mod files;
 mod gateway;
 mod http;
 mod machines;
+mod proposals;
 mod protocol;
 mod storage;
 mod tunnel;
@@ -27,7 +28,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 49] = [
+pub const TARGETS: [Target; 52] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -43,6 +44,9 @@ pub const TARGETS: [Target; 49] = [
     editions::EDITION,
     editions::EDITION_ORDER,
     editions::DELTA,
+    proposals::ORDER,
+    proposals::PROPOSAL,
+    proposals::PROPOSED_FILE,
     http::HTTP_REQUEST,
     http::ETSI_REQUEST,
     http::SKIP_REQUEST,

@@ -1,6 +1,7 @@
 //! Keeps the rule of two-person control, and the keys that it pins, in step with each edit.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use keybraid_config::{Approvals, Edition, MAX_APPROVALS, MAX_EDITIONS, NetworkMap, Revocations, Vouched};
@@ -67,6 +68,10 @@ impl Deployment {
         self.check_enough_operators(&rule)?;
         let is_first = !self.needs_approval()?;
         let written = BTreeMap::from_iter(self.unsaved.files.iter().map(|(path, text)| (path, text)));
+        ensure!(
+            !written.contains_key(&self.layout.authority().key),
+            "nothing was changed, since a proposal keeps no secret. Add a CA whose key stays outside the directory"
+        );
         let (mut machines, mut applications, mut mistakes) = (Pins::new(), Pins::new(), Vec::new());
         for holder in self.holders() {
             let (files, name) = (self.files_of(&holder), self.subject(&holder).name);
@@ -107,11 +112,38 @@ impl Deployment {
              `keybraid request`, and give the request to `sign`, or the certificate to `install-cert`",
             first_lines(&mistakes, "  ")
         );
+        if is_first && self.inventory.placement != Placement::Loopback {
+            self.check_has_no_machines_keys()?;
+        }
         [&mut machines, &mut applications]
             .into_iter()
             .for_each(|pins| pins.retain(|_, keys| !keys.is_empty()));
         self.map.approvals = Some(Approvals { machines, applications, ..rule });
         Ok(())
+    }
+
+    /// One would open a stolen disk, and the others draw link key.
+    fn check_has_no_machines_keys(&self) -> Result<()> {
+        let mut found = Vec::new();
+        for machine in self.map.machines() {
+            let (bundle, devices) = (self.bundle(machine), self.read_settings(machine)?.devices);
+            let keys = devices.into_iter().flat_map(|it| it.key).filter(|key| key.is_relative());
+            let keys = keys.map(|key| bundle.folder.join(key)).chain([bundle.storage_key()]);
+            let is_here = |key: &PathBuf| key.exists() || self.unsaved.files.iter().any(|(it, _)| it == key);
+            found.extend(keys.filter(is_here).map(|key| key.display().to_string()));
+        }
+        ensure!(
+            found.is_empty(),
+            "nothing was changed, since with approvals only its machine may have each of these:\n{}Check that it has a \
+             copy, and delete this one",
+            first_lines(&found, "  ")
+        );
+        Ok(())
+    }
+
+    /// Where the edit would put devices' keys, which a proposal leaves out.
+    pub fn keys_left_out(&self) -> impl Iterator<Item = &PathBuf> {
+        self.unsaved.files.iter().map(|(path, _)| path).filter(|path| path.ends_with("client.key"))
     }
 
     /// Nobody could undo a rule that too few can sign under.

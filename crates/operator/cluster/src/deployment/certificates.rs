@@ -75,7 +75,7 @@ impl Deployment {
     pub fn add_auditor(&mut self, name: &str) -> Result<()> {
         check_name(name).map_err(Error::msg)?;
         ensure!(self.inventory.auditors.insert(name.into()), "there is already an auditor named {name:?}");
-        self.certify(&[Holder::Auditor(name.into())])
+        self.certify_newcomers(&[Holder::Auditor(name.into())])
     }
 
     /// Revokes the key of one certificate of any role, or of a CA and so all beneath it. An operator's earlier
@@ -225,12 +225,13 @@ impl Deployment {
     }
 
     pub(super) fn certify_applications(&mut self, places: &[usize]) -> Result<()> {
-        // Each then makes its own key.
-        if self.map.approvals.is_some() {
-            return Ok(());
-        }
         let own = places.iter().copied().filter(|place| self.applications[*place].behind.is_none());
-        self.certify(&own.map(Holder::Application).collect::<Vec<_>>())
+        self.certify_newcomers(&own.map(Holder::Application).collect::<Vec<_>>())
+    }
+
+    /// With approvals, each makes its own key.
+    fn certify_newcomers(&mut self, holders: &[Holder]) -> Result<()> {
+        if self.map.approvals.is_some() { Ok(()) } else { self.certify(holders) }
     }
 
     pub(super) fn certify(&mut self, holders: &[Holder]) -> Result<()> {
