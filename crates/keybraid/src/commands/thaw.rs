@@ -4,10 +4,10 @@ use std::io::{IsTerminal, stderr, stdin};
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use keybraid_config::Act;
 use keybraid_config::admin_api::{THAW_PATH, Thaw};
-use keybraid_core::{AlarmKind, Role};
+use keybraid_core::Role;
 use keybraid_etsi::Request;
 use keybraid_model::listed;
 
@@ -26,18 +26,10 @@ pub async fn run(dir: &Path, discard: bool) -> Result<ExitCode> {
     for (machine, report) in reports {
         match report {
             Err(cause) => failures.push(cause),
-            Ok(report)
-                if !discard
-                    && report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::RolledBack) =>
-            {
-                bail!(
-                    "nothing was thawed: {:?} started from an old or empty disk, so others may be copies too. \
-                     `thaw --discard` is always safe",
-                    report.name
-                )
+            Ok(report) => {
+                keybraid_cluster::check_may_thaw(&report, discard)?;
+                frozen.extend((report.status.frozen_bytes > 0).then_some((machine, report.status.run)));
             }
-            Ok(report) if report.status.frozen_bytes > 0 => frozen.push((machine, report.status.run)),
-            Ok(_) => {}
         }
     }
     if !discard && !frozen.is_empty() && stdin().is_terminal() && stderr().is_terminal() {

@@ -274,6 +274,7 @@ async fn two_operators_change_settings_machines_and_the_rule_itself() {
     until("a is active", is_active).await;
     net.approve_in(&net.second).fails(1, "been used");
     net.fleet.revive_and_wait(&["a.standby", "b", "c", "d"]).await;
+    net.approve_in(&net.second).fails(2, "is running");
 
     until("all are back", async || net.fleet.admin("sync").code == Some(0)).await;
     net.fleet.admin("renew").fails(2, "must make its own key");
@@ -342,6 +343,10 @@ async fn the_rule_waits_for_every_machine_and_then_takes_as_many_operators_as_it
     net.approve_in(&net.second).fails(2, "has signed it already");
     net.approve_in(&third).succeeds();
     assert_eq!(net.fleet.report("b").await.revision.edition, before.edition + 1);
+    let trail = run_in(&third, "audit query --events").stdout;
+    for name in ["two", "three"] {
+        assert!(trail.lines().any(|line| line.contains("approved") && line.contains(name)), "{trail}");
+    }
 }
 
 #[tokio::test]
@@ -357,4 +362,30 @@ async fn no_directory_takes_an_unapproved_change_from_one_machine() {
     assert_eq!(net.fleet.report("d").await.revision.edition, edition.number());
     run_in(&net.second, "admin pull").fails(1, "not updated: node \"d\"");
     assert!(!read_to_string(net.second.join("applications.jsonl")).unwrap().contains("\"r\""));
+}
+
+#[tokio::test]
+async fn approved_changes_that_race_are_settled_by_a_third_and_one_operator_can_revoke_meanwhile() {
+    let mut net = Guarded::start().await;
+    let third = net.directory_for("three");
+    let sides = [("r", &net.second, &["c", "d"][..]), ("s", &third, &["a", "a.standby", "b"])];
+    for (name, ..) in sides {
+        net.propose(&format!("enrol {name} --node b"));
+        rename(net.path("next.json"), net.path(name)).unwrap();
+    }
+    let mut off = &[][..];
+    for (name, dir, next) in sides {
+        net.fleet.kill(next);
+        net.fleet.revive_and_wait(std::mem::replace(&mut off, next)).await;
+        run_in(dir, &format!("admin approve {} --yes", net.path(name))).fails(1, "not updated");
+    }
+    net.fleet.revive_and_wait(off).await;
+
+    net.fleet.admin("pull").fails(1, "");
+    net.take_proposal(&net.fleet.dir);
+    net.fleet.admin("revoke q").succeeds();
+    net.approve_in(&third).succeeds();
+    let [b, c] = [net.fleet.report("b").await.revision, net.fleet.report("c").await.revision];
+    assert_eq!(b.editions[0], c.editions[0]);
+    assert_eq!(net.status_at_b(net.holder("q")).await, 401);
 }

@@ -4,21 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::{join_all, try_join_all};
-use keybraid_config::admin_api::ORDER_PATH;
 use keybraid_config::{Act, Edition, FORMAT, Order, Revocations, SharedFile, Terms, Vouched, sha256_hex};
-use keybraid_core::MachineId;
-use keybraid_etsi::Request;
 use keybraid_tls::{Certificate, Identity, Trust, now_unix_s};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::deployment::Records;
+use crate::orders::ORDER_LASTS_S;
 use crate::snapshot::{Files, Snapshot};
 use crate::transaction::Transaction;
-use crate::{Deployment, Layout, Operator, Survey, files};
+use crate::{Deployment, Layout, Survey, files};
 
-const ORDER_LASTS_S: i64 = 15 * 60;
 const CLOCKS_DIFFER_S: i64 = 60;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -203,27 +199,5 @@ fn flatten(place: String, value: &Value, facts: &mut BTreeMap<String, String>) -
             ensure!(facts.insert(place.clone(), value.to_string()).is_none(), "it gives {place:?} twice");
             Ok(())
         }
-    }
-}
-
-impl Operator {
-    /// Returns what to tell the operator.
-    pub async fn propose_order(&self, acts: impl IntoIterator<Item = (MachineId, Act)>) -> Result<String> {
-        let ask = async |(machine, act)| {
-            let ticket = self.call_machine(machine, &Request::get(ORDER_PATH)).await?.json()?;
-            anyhow::Ok((self.map.machine_name(machine), (ticket, act)))
-        };
-        let machines = try_join_all(acts.into_iter().map(ask)).await?.into_iter().collect();
-        let terms = Terms { until_unix_s: now_unix_s() + ORDER_LASTS_S, machines };
-        let order = Order::sign(&self.layout.operator().read()?.credentials()?, &terms)?;
-        Proposal::Order(order).put_forward(&self.layout)
-    }
-
-    /// It gives one outcome for each machine that the order names.
-    pub async fn give_order(&self, order: &Order) -> Result<Vec<Result<()>>> {
-        let request = Request::post(ORDER_PATH, serde_json::to_vec(order)?);
-        let give =
-            async |name: String| self.call_machine(self.map.machine_named(&name)?, &request).await.map(drop);
-        Ok(join_all(order.open()?.0.machines.into_keys().map(give)).await)
     }
 }

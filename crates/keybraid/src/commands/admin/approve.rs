@@ -32,6 +32,9 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
         println!("Signed by {}, key {}", printable(&signer.to_string()), signer.key_id);
     }
     effects.iter().for_each(|line| println!("  {}", printable(line)));
+    if let Proposal::Order(order) = &proposal {
+        Operator::open(dir)?.check_order(order).await?;
+    }
     if args.dry_run {
         return Ok(pull::has_been_told(&survey));
     }
