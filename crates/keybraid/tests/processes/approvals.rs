@@ -71,6 +71,11 @@ impl Guarded {
         dir
     }
 
+    fn events_at_b(&self) -> String {
+        let dir = self.fleet.dir.to_str().unwrap();
+        keybraid(&["audit", "query", "--dir", dir, "--node", "b", "--events"]).succeeds().stdout
+    }
+
     async fn status_at_b(&self, own: Credentials) -> u16 {
         final_status(&self.at_b(own), &Request::get("/api/v1/keys/p/enc_keys")).await
     }
@@ -224,6 +229,8 @@ async fn a_name_that_one_operator_revoked_comes_back_only_with_a_new_approved_ke
     run_in(&net.second, "admin revoke q").succeeds();
     assert_eq!(net.status_at_b(old.clone()).await, 401);
     net.fleet.settle().await;
+    let trail = net.events_at_b();
+    assert!(trail.lines().any(|line| line.contains("revoke application") && line.contains("two")), "{trail}");
 
     net.together("enrol q --node b").succeeds();
     ["q.pem", "q.key"].into_iter().for_each(|file| std::fs::remove_file(net.path(file)).unwrap());
@@ -343,7 +350,7 @@ async fn the_rule_waits_for_every_machine_and_then_takes_as_many_operators_as_it
     net.approve_in(&net.second).fails(2, "has signed it already");
     net.approve_in(&third).succeeds();
     assert_eq!(net.fleet.report("b").await.revision.edition, before.edition + 1);
-    let trail = run_in(&third, "audit query --events").stdout;
+    let trail = net.events_at_b();
     for name in ["two", "three"] {
         assert!(trail.lines().any(|line| line.contains("approved") && line.contains(name)), "{trail}");
     }

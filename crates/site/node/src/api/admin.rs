@@ -10,7 +10,7 @@ use keybraid_config::admin_api::{
     METRICS_PATH, ORDER_PATH, PIECE_PATH, READY_PATH, RELEASE_PATH, Release, SERVING_PATH, STAND_ALONE_PATH,
     STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload,
 };
-use keybraid_config::{Act, Order, Refused, SharedFile};
+use keybraid_config::{Act, Order, Refused, SharedFile, Vouched};
 use keybraid_core::MachineId;
 use keybraid_core::{Event, Input, Side};
 use keybraid_history::HISTORY_PATH;
@@ -83,9 +83,13 @@ impl Api {
                 self.read_audit(request, export).await
             }
             (&Method::POST, CONFIGURATION_PATH) => {
-                let update = blocking(move || json_body(&request)).await?;
-                let revision = self.reconfigurer.clone().apply(update, caller.to_string()).await;
-                Ok(response::json(StatusCode::OK, &revision.map_err(refuse_change)?))
+                let update: Update = blocking(move || json_body(&request)).await?;
+                let only_revokes = update.editions.first().is_some_and(Vouched::only_revokes_applications);
+                match self.reconfigurer.clone().apply(update, caller.to_string()).await {
+                    // It follows no edition, and has still done all that it was for.
+                    Err(stale @ Refused::Stale(_)) if only_revokes => Err(refusal(stale)),
+                    revision => Ok(response::json(StatusCode::OK, &revision.map_err(refuse_change)?)),
+                }
             }
             (&Method::POST, UPLOAD_PATH) => {
                 let step: Upload = blocking(move || json_body(&request)).await?;
