@@ -34,6 +34,7 @@ operator revoke a client while it was down. Four rounds approved one proposal tw
 
 Other trials: `approvals = 3`; losing and replacing an operator's key, then losing a second; 70 revocations ([A480](../bugs/A480.md)); `add-standby`, `add-node`, `add-link --device`,
 `evacuate` and `finalise`; a CA whose key is outside; and the question at a terminal. `add-auditor` was refused, and now works. `add-ca` would have kept no copy of its new key, and is now refused.
+A lone revocation went into the audit trail as a refusal, and as a revocation only at the next change. The machines that the command reaches now enter it at once.
 
 Not tried: `up`, gateways, a large application list, a whole change of CA, and lines that lose packets.
 

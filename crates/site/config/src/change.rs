@@ -110,6 +110,8 @@ pub fn change(old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refus
     };
     let dropping = map_without_machine(old, &editions, &update);
     let has_own_files = update.has_own_files();
+    // It is in force already, but only a new configuration is entered in the audit trail.
+    let is_one_operators = update.editions.first().is_some_and(Vouched::only_revokes_applications);
     let written = folder.and_then(|folder| {
         let (mut new, files) = advance(&folder, old, editions.clone(), update)?;
         new.folder = folder.replace(files).map_err(Refused::Disk)?;
@@ -131,7 +133,7 @@ pub fn change(old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refus
         editions = old.editions.clone();
     }
     let mut saved = save_editions(&old.folder, &editions);
-    if editions.ids() == old.revision.editions && dropping.is_none() && !old.is_dismissed() {
+    if editions.ids() == old.revision.editions && dropping.is_none() && !old.is_dismissed() && !is_one_operators {
         return (None, Err(saved.map_or_else(Refused::Disk, |()| refused)));
     }
     let mut new = match old.clone().under(editions) {
