@@ -32,6 +32,8 @@ operator revoke a client while it was down. Four rounds approved one proposal tw
 - Three races split the network. Each ended with an approved `pull`, and every round ended with one edition everywhere.
 - One revocation was refused, since a race was unsettled and a machine was down. As without the rule, `pull` must succeed first.
 
+A second run, after the last fix, had 13,900 keys and four races, with no wrong answer and no revocation refused.
+
 Other trials: `approvals = 3`; losing and replacing an operator's key, then losing a second; 70 revocations ([A480](../bugs/A480.md)); `add-standby`, `add-node`, `add-link --device`,
 `evacuate` and `finalise`; a CA whose key is outside; and the question at a terminal. `add-auditor` was refused, and now works. `add-ca` would have kept no copy of its new key, and is now refused.
 A lone revocation went into the audit trail as a refusal, and as a revocation only at the next change. The machines that the command reaches now enter it at once.
