@@ -66,6 +66,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [signed-editions](decisions/signed-editions.md): ordering changes without a controller.
 - [revocation-and-trust](decisions/revocation-and-trust.md): what a revocation names, and what a CA file trusts.
 - [approvals](decisions/approvals.md): two operators for each change, and pinned keys.
+- [gateway](decisions/gateway.md): exchanging keys with another operator.
 - [deltas](decisions/deltas.md): a large directory changes by signed deltas.
 - [heads-and-pieces](decisions/heads-and-pieces.md): a signed head, on which a starting node waits with no limit.
 - [standby-machines](decisions/standby-machines.md): a standby's identity, clients and costs on real machines.
@@ -103,6 +104,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [upgrades-and-history](reviews/upgrades-and-history.md): a model's trials of both, with forecasts and the followed trail.
 - [lost-sites](reviews/lost-sites.md): a model's trials of recovery sites, evacuation and deposits.
 - [approvals](reviews/approvals.md): a model's trials of two-person control.
+- [gateway](reviews/gateway.md): a model's trials of gateways.
 - [cities](reviews/cities.md): a model's trials of areas, and of the tunnels' guard.
 - [gathering-and-the-promises](reviews/gathering-and-the-promises.md): a model's floods of an overloaded node, and its check of each promise under faults.
 - [commits](reviews/commits.md): a model's trials of overlapping commits and the early issue.

@@ -97,7 +97,7 @@ pub(super) fn check_own_files(update: &Update, machine: &str, records: &str) -> 
         let is_public = settings.devices.iter().any(|it| is_named(&it.ca) || is_named(&it.cert));
         let is_key = settings.devices.iter().any(|it| is_named(&it.key));
         ensure!(
-            is_key && !is_public || is_recorded(folder.join(name), sent),
+            if is_public { is_recorded(folder.join(name), sent) } else { is_key },
             "{name:?} has not been approved"
         );
     }
