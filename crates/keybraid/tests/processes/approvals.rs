@@ -5,7 +5,9 @@ use std::fs::{read_to_string, rename, write};
 use std::path::{Path, PathBuf};
 
 use keybraid_cluster::{Layout, Operator, Proposal};
-use keybraid_config::admin_api::{CONFIGURATION_PATH, DELTAS_PATH, ORDER_PATH, STATUS_PATH, TAKE_OVER_PATH, THAW_PATH};
+use keybraid_config::admin_api::{
+    CONFIGURATION_PATH, DELTAS_PATH, ORDER_PATH, STATUS_PATH, TAKE_OVER_PATH, THAW_PATH,
+};
 use keybraid_config::{Act, Application, Delta, Edition, Order, Revocations, Terms, Update};
 use keybraid_etsi::Request;
 use keybraid_tls::{Authority, Credentials, Role, ServerName, SigningRequest, Trust, peer_client};
@@ -206,7 +208,11 @@ async fn a_node_obeys_no_one_operator_although_that_one_has_the_cas_key() {
         assert_refused(&caller, path, &(), "needs approval").await;
     }
     let ticket = caller.send(&Request::get(ORDER_PATH)).await.unwrap().json().unwrap();
-    for (until_unix_s, second, why) in [(i64::MAX, &fake, "lacks 1"), (i64::MAX, &net.holder("outside"), "lacks 1"), (0, &net.holder("two"), "expired")] {
+    for (until_unix_s, second, why) in [
+        (i64::MAX, &fake, "lacks 1"),
+        (i64::MAX, &net.holder("outside"), "lacks 1"),
+        (0, &net.holder("two"), "expired"),
+    ] {
         let terms = Terms { until_unix_s, machines: [("b".into(), (ticket, Act::TakeOver))].into() };
         let order = Order::sign(&one, &terms).unwrap().approved_by(second).unwrap();
         assert_refused(&caller, ORDER_PATH, &order, why).await;
@@ -314,7 +320,8 @@ async fn a_machine_that_was_off_hears_of_any_number_of_one_operators_revocations
 async fn a_stolen_key_cannot_hold_up_its_own_revocation_and_an_approver_sees_what_is_undone() {
     let net = Guarded::start().await;
     let (thief, third) = (net.holder("three"), net.directory_for("three"));
-    let revoked = Revocations { applications: [("".into(), 1), ("q".into(), 1)].into(), ..Default::default() };
+    let revoked =
+        Revocations { applications: [("".into(), 1), ("q".into(), 1)].into(), ..Default::default() };
     let edition = Edition::revoking_alone(&thief, Vec::new(), revoked).unwrap();
     let body = serde_json::to_vec(&Update::shared(vec![edition], [])).unwrap();
     net.at_b(thief).send(&Request::post(CONFIGURATION_PATH, body)).await.unwrap();

@@ -40,7 +40,9 @@ pub const PROPOSAL: Target = Target {
 pub const PROPOSED_FILE: Target = Target {
     name: "proposed_file",
     run: show,
-    examples: || shared_files().into_values().zip(0..).map(|(text, n)| [&[n], text.as_bytes()].concat()).collect(),
+    examples: || {
+        shared_files().into_values().zip(0..).map(|(text, n)| [&[n], text.as_bytes()].concat()).collect()
+    },
     test_inputs: 200,
 };
 

@@ -47,7 +47,9 @@ impl Operator {
                     !reports.contains_key(&self.map.machine_named(&name)?.partner()),
                     "the partner of {name:?} is running; stop it first"
                 ),
-                Act::Thaw { discard, .. } => reports.values().try_for_each(|it| check_may_thaw(it, discard))?,
+                Act::Thaw { discard, .. } => {
+                    reports.values().try_for_each(|it| check_may_thaw(it, discard))?
+                }
             }
         }
         Ok(())

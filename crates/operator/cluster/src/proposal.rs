@@ -62,10 +62,15 @@ impl Proposal {
                     (None, is) => Some(format!("+ {place}: {}", is?)),
                 };
                 let changed = BTreeSet::from_iter(old.keys().chain(new.keys())).into_iter().filter_map(line);
-                let ended = survey.revoked_alone.iter().chain(&survey.overruled).filter(|it| edition.supersedes(it));
+                let ended =
+                    survey.revoked_alone.iter().chain(&survey.overruled).filter(|it| edition.supersedes(it));
                 let undone = ended.flat_map(|it| it.revocations.missing_from(&edition.revocations));
                 let undone = undone.map(|it| format!("! undo the revocation of {it}"));
-                let entries = edition.change.what.iter().map(|it| format!("+ audit trail, in its author's words: {it}"));
+                let entries = edition
+                    .change
+                    .what
+                    .iter()
+                    .map(|it| format!("+ audit trail, in its author's words: {it}"));
                 Ok(changed.chain(undone).chain(entries).collect())
             }
             Self::Order(order) => {

@@ -167,7 +167,9 @@ impl Operator {
         // Or the next approved change would build on it unseen. But most nodes may have come to another rule.
         if let Some(rule) = &self.map.approvals {
             found.retain(|it| {
-                rule.lacking(it.signers(), &nothing.certs) == 0 || it.only_revokes_applications() || is_widely_held(it)
+                rule.lacking(it.signers(), &nothing.certs) == 0
+                    || it.only_revokes_applications()
+                    || is_widely_held(it)
             });
         }
         let (believed, mut overruled): (Vec<_>, Vec<_>) =

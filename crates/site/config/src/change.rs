@@ -133,7 +133,11 @@ pub fn change(old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refus
         editions = old.editions.clone();
     }
     let mut saved = save_editions(&old.folder, &editions);
-    if editions.ids() == old.revision.editions && dropping.is_none() && !old.is_dismissed() && !is_one_operators {
+    if editions.ids() == old.revision.editions
+        && dropping.is_none()
+        && !old.is_dismissed()
+        && !is_one_operators
+    {
         return (None, Err(saved.map_or_else(Refused::Disk, |()| refused)));
     }
     let mut new = match old.clone().under(editions) {

@@ -196,8 +196,11 @@ impl Edition {
             || revocations.certs.iter().any(|name| is_from_a_crl(name))
             || revocations.withdrawn.auditors != Marks::default();
         let map = files.get(&SharedFile::Map).and_then(|text| NetworkMap::parse(text).ok());
-        let format =
-            if map.is_some_and(|map| map.approvals.is_some()) { WITH_APPROVALS } else { 1 + u32::from(limits_callers) };
+        let format = if map.is_some_and(|map| map.approvals.is_some()) {
+            WITH_APPROVALS
+        } else {
+            1 + u32::from(limits_callers)
+        };
         let pieces = files.iter().map(|(file, text)| (file.name().into(), Piece::all_of(text))).collect();
         let files = files.iter().map(|(file, text)| (file.name().into(), sha256_hex(text))).collect();
         let chain_sha256 = Some(sha256_hex(&operator.identity.to_pem()));

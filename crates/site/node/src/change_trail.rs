@@ -57,7 +57,13 @@ impl ChangeTrail {
                     if !self.entered.contains(&mark) {
                         let Change { number, ref by, unix_ms, .. } = rival.change;
                         let what = vec![format!("revoke application {name:?}")];
-                        events.extend(events_of(&Change { number, by: by.clone(), unix_ms, what, lost: false }));
+                        events.extend(events_of(&Change {
+                            number,
+                            by: by.clone(),
+                            unix_ms,
+                            what,
+                            lost: false,
+                        }));
                     }
                     held.insert(mark);
                 }

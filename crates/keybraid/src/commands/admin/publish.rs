@@ -87,7 +87,10 @@ impl Publication {
         if let Some(proposal) = &staged.proposal {
             announce(deployment)?;
             for key in deployment.keys_left_out() {
-                println!("Not saved, so first put it in that place on the node's machines: {}", key.display());
+                println!(
+                    "Not saved, so first put it in that place on the node's machines: {}",
+                    key.display()
+                );
             }
             println!("{}", proposal.put_forward(deployment.layout())?);
             return Ok(false);

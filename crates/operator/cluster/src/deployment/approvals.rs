@@ -174,14 +174,19 @@ impl Deployment {
             let known = self.application_places.get(name).map(|place| &self.applications[*place]);
             known.is_some_and(|app| times.saturating_sub(app.times_revoked()) as usize <= MAX_EDITIONS)
         };
-        let likely = survey.revoked_alone.iter().filter(|it| it.revocations.applications.iter().all(is_likely));
+        let likely =
+            survey.revoked_alone.iter().filter(|it| it.revocations.applications.iter().all(is_likely));
         Vec::from_iter(likely).into_iter().for_each(|edition| self.editions.set_aside(edition.clone()));
         self.merge_revocations(&self.race()?.overruled)
     }
 
     /// Has each machine enforce the edit's revocations of applications, on one operator's word. Only the nodes keep
     /// them until the next approved change. It gives one outcome for each machine.
-    pub async fn revoke_alone(&mut self, names: &BTreeSet<String>, survey: &Survey) -> Result<Vec<Result<()>>> {
+    pub async fn revoke_alone(
+        &mut self,
+        names: &BTreeSet<String>,
+        survey: &Survey,
+    ) -> Result<Vec<Result<()>>> {
         self.record_revoked_applications();
         let named = Vec::from_iter(self.applications.iter().filter(|app| names.contains(&app.name)).cloned());
         let mut revoked = Revocations::of(&self.map, &named).of_applications_beyond(&Revocations::default());

@@ -121,7 +121,9 @@ impl Api {
             (&Method::POST, ORDER_PATH) => {
                 let order: Order = json_body(&request)?;
                 let opened = order.open().and_then(|it| {
-                    config.check_signers(it.1.iter().filter(|signer| config.trust.accepts(signer))).map(|()| it)
+                    config
+                        .check_signers(it.1.iter().filter(|signer| config.trust.accepts(signer)))
+                        .map(|()| it)
                 });
                 let (terms, signers) = opened.map_err(Refused::Invalid).map_err(refuse_change)?;
                 let own = terms.machines.get(&config.settings.name).filter(|(ticket, _)| {
