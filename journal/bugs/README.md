@@ -220,6 +220,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A192](A192.md): `pull --force` undoes a revocation of which nodes have only the head
 - [A260](A260.md): a stream of revocations put off an erasure for as long as it lasted
 - [A370](A370.md): a power cut during an upgrade took away the way back
+- [A480](A480.md): one operator's 65th revocation never reached a node that had been off
+- [A481](A481.md): an approval counted whatever had become of its certificate
+- [A482](A482.md): `pull` believed an edition that lacked approvals
+- [A483](A483.md): what one operator revoked was taken in, or undone, unchecked
 - [A490](A490.md): a restart or takeover gave a capped master a new lead
 
 ## Wrong answers
@@ -446,6 +450,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S420](S420.md) (**open**): a pair gets no keys on poor lines
 - [S421](S421.md): a recovered pair stopped when its recovery node lost its disk
 - [S460](S460.md) (**open**): on slow disks, a pair can go without keys
+- [S480](S480.md): a machine that missed a change of `approvals` took no later change
 
 ## Not served in 200 ms, or not refused at once
 
