@@ -1,6 +1,6 @@
 # Overlapping commits
 
-**The goal, no miss with 70 ms syncs, is not met.** Of 45,000 simulated rekeys, 317 to 405 still miss, where 29,919 to 33,642 did.
+**The goal, no miss with 70 ms syncs, is not met.** Of 45,000 simulated rekeys, 317 to 405 still miss, where 29,919 to 33,642 did. As landed, the new seed 461 missed 335, and 551 with standbys.
 
 ## The problem
 
