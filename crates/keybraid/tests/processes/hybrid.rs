@@ -24,3 +24,31 @@ async fn a_key_is_hidden_from_a_sole_neighbour_and_outlives_its_machine_and_bund
     run_in(&up.dir, "admin replace n0").succeeds();
     pair.collect(&waiting).await;
 }
+
+#[tokio::test]
+async fn each_machine_erases_old_masks_and_a_bundle_from_before_still_opens_a_key() {
+    let mut fleet =
+        Fleet::start(&SMALL.replace("apps = [\"alice", "standby = true, apps = [\"ada\", \"alice")).await;
+    let file =
+        |fleet: &Fleet, machine| std::fs::read_to_string(fleet.folder(machine).join("mask.key")).unwrap();
+    // As if it had run for two days.
+    fleet.kill(&["west", "west.standby"]);
+    let folder = keybraid_config::Folder::open(&fleet.folder("west").join("node.toml"), None).unwrap();
+    keybraid_config::erase_masks_before(&folder, 7).unwrap();
+    std::fs::write(fleet.folder("west.standby").join("mask.key"), file(&fleet, "west")).unwrap();
+    fleet.revive(&["west", "west.standby"]);
+    let (dir, mut pair) = (fleet.dir.clone(), Pair::enrolled(&fleet.dir, "alice", "ada"));
+    pair.rekey().await;
+
+    fleet.install(&dir, "west.standby");
+    until("the standby has erased masks", async || file(&fleet, "west.standby").starts_with("epoch 6 "))
+        .await;
+    fleet.processes.remove("west.standby").unwrap().end(Signal::TERM).await;
+    pair.rekey().await;
+    let (waiting, _) = pair.issue().await;
+    ["west", "west.standby"].iter().for_each(|machine| fleet.install(&dir, machine));
+    pair.collect(&waiting).await;
+    for machine in ["west", "west.standby"] {
+        until("it has erased masks", async || file(&fleet, machine).starts_with("epoch 6 ")).await;
+    }
+}

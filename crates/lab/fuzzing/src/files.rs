@@ -187,3 +187,15 @@ pub const LINK_RECORD: Target = Target {
     },
     test_inputs: 1000,
 };
+
+pub const MASK_FILE: Target = Target {
+    name: "mask_file",
+    run: |input| {
+        let Ok(masks) = keybraid_config::parse_mask(input) else { return false };
+        let next = masks.first().saturating_add(1);
+        assert!(masks.without_those_before(next).named(masks.at(next).0).is_some());
+        true
+    },
+    examples: || ["", "epoch 7 ", "\u{feff}epoch 65535 "].map(|it| format!("{it}{}\r\n", "5e".repeat(32)).into()).into(),
+    test_inputs: 5000,
+};

@@ -28,7 +28,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 52] = [
+pub const TARGETS: [Target; 53] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -65,6 +65,7 @@ pub const TARGETS: [Target; 52] = [
     files::DIRECTORY,
     files::LINKS_CONFIG,
     files::LINK_RECORD,
+    files::MASK_FILE,
     cluster::INVENTORY,
     cluster::CLUSTER_FILE,
     cluster::LOAD_KIT,

@@ -7,7 +7,7 @@ use std::thread::available_parallelism;
 use keybraid_bugs::open_bug_seed;
 use keybraid_check::Excuse;
 use keybraid_sim::search::{
-    AREA_SEEDS, BUDGET_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, SITE_SEEDS, Trial,
+    AREA_SEEDS, BUDGET_SEEDS, MASK_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, SITE_SEEDS, Trial,
     VIEW_SEEDS, WITNESS_SEEDS, search,
 };
 
@@ -26,7 +26,7 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
     // The search allows longer for a backlog of lost keys, but these seeds must do without that.
     assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
     let is_drawn = |case: &Reached| {
-        *case != Reached::PoorLine
+        ![Reached::PoorLine, Reached::MaskErased].contains(case)
             && !OF_ROLES.contains(case)
             && !OF_SETTINGS.contains(case)
             && !OF_SITES.contains(case)
@@ -188,6 +188,14 @@ fn a_hundred_seeds_with_areas_break_no_promise() {
 }
 
 #[test]
+fn a_hundred_seeds_that_renew_masks_break_no_promise() {
+    for first in [MASK_SEEDS + BUDGET_SEEDS, MASK_SEEDS + SITE_SEEDS] {
+        let summary = search(first..first + 50, available_parallelism().unwrap(), || {});
+        assert!(summary.failures.is_empty() && summary.reached[&Reached::MaskErased] > 25, "{summary}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         assert_eq!(Trial::draw(seed).run(None), Trial::draw(seed).run(None));
@@ -255,6 +263,12 @@ mod planted {
         is_caught_as(SITE_SEEDS..SITE_SEEDS + 200, Bug::ForgetEstate, |found| {
             found.detail.contains("retry got")
         });
+    }
+
+    #[test]
+    fn erasing_a_mask_early() {
+        let first = MASK_SEEDS + BUDGET_SEEDS;
+        is_caught_in(first..first + 2000, Bug::EraseMaskEarly, &[Hang, NeverCollected]);
     }
 
     #[test]

@@ -1,9 +1,11 @@
 //! The secret that hides keys within a node from their keepers and its recorder.
 
 use std::io::ErrorKind;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_core::hybrid::Mixer;
+use keybraid_core::masks::{Epoch, Masks};
 use zeroize::Zeroizing;
 
 use crate::folder::Folder;
@@ -11,9 +13,11 @@ use crate::folder::Folder;
 /// Beside `node.toml`, so that it outlives the data folder.
 pub const MASK_FILE: &str = "mask.key";
 const LEAST_CHARACTERS: usize = 32;
+/// Begins a file that the node has written. The first epoch that it has follows, and that mask in hex.
+const RENEWED: &str = "epoch ";
 
 /// `None` if the bundle has no such file.
-pub(crate) fn own_mask(folder: &Folder) -> Result<Option<Mixer>> {
+pub(crate) fn own_mask(folder: &Folder) -> Result<Option<Masks>> {
     let path = folder.join(MASK_FILE);
     let text = match folder.bytes(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -22,10 +26,28 @@ pub(crate) fn own_mask(folder: &Folder) -> Result<Option<Mixer>> {
     parse_mask(&text).with_context(|| path.display().to_string()).map(Some)
 }
 
-pub(crate) fn parse_mask(text: &[u8]) -> Result<Mixer> {
+pub fn parse_mask(text: &[u8]) -> Result<Masks> {
     let secret = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text).trim_ascii();
+    if let Some(rest) = secret.strip_prefix(RENEWED.as_bytes()) {
+        return parse_renewed(rest).context("it is damaged: put back the bundle's");
+    }
     ensure!(secret.len() >= LEAST_CHARACTERS, "it needs {LEAST_CHARACTERS} or more random characters");
-    Ok(Mixer::extract("keybraid own mask", secret))
+    Ok(Masks::new(0, Mixer::extract("keybraid own mask", secret)))
+}
+
+fn parse_renewed(text: &[u8]) -> Option<Masks> {
+    let ((first, digits), mut mask) = (str::from_utf8(text).ok()?.split_once(' ')?, Mixer(Box::default()));
+    hex::decode_to_slice(digits, &mut *mask.0).ok()?;
+    Some(Masks::new(first.parse().ok()?, mask))
+}
+
+/// Rewrites the file, so that it gives no mask before this one.
+pub fn erase_masks_before(folder: &Folder, epoch: Epoch) -> Result<()> {
+    let folder = folder.reopen()?;
+    let Some(masks) = own_mask(&folder)?.filter(|masks| masks.first() < epoch) else { return Ok(()) };
+    let digits = Zeroizing::new(hex::encode(masks.at(epoch).1.0.as_slice()));
+    let text = Zeroizing::new([RENEWED, &epoch.to_string(), " ", &digits, "\n"].concat());
+    folder.replace(Vec::from_iter(folder.replacement(Path::new(MASK_FILE), &text))).map(drop)
 }
 
 #[cfg(test)]
@@ -40,10 +62,25 @@ mod tests {
         assert!(own_mask(&folder).unwrap().is_none());
         let name_of = |text: &str| {
             std::fs::write(&path, text).unwrap();
-            own_mask(&folder).map(|mask| mask.unwrap().mask_name())
+            own_mask(&folder).map(|mask| mask.unwrap().at(0).0)
         };
         assert_eq!(name_of(&secret).unwrap(), name_of(&format!("\u{feff}{secret}\r\n")).unwrap());
         assert_ne!(name_of(&secret).unwrap(), name_of(&secret[1..]).unwrap());
         assert!(name_of("7").unwrap_err().to_string().contains(MASK_FILE));
+    }
+
+    #[test]
+    fn a_renewed_file_gives_the_same_later_masks_and_never_goes_back() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (path, folder) =
+            (scratch.path().join(MASK_FILE), Folder::plain(&scratch.path().join("node.toml")));
+        std::fs::write(&path, "7".repeat(64)).unwrap();
+        let old = own_mask(&folder).unwrap().unwrap();
+        [2, 5, 3].into_iter().for_each(|epoch| erase_masks_before(&folder, epoch).unwrap());
+        let new = own_mask(&folder).unwrap().unwrap();
+        assert_eq!([4, 5, 9].map(|epoch| new.named(old.at(epoch).0).is_some()), [false, true, true]);
+        assert_eq!(std::fs::read_dir(scratch.path()).unwrap().count(), 1);
+        let text = std::fs::read(&path).unwrap();
+        assert!(parse_mask(&text[..text.len() - 3]).unwrap_err().to_string().contains("damaged"));
     }
 }

@@ -42,7 +42,7 @@ pub struct Config {
     pub witnesses: Vec<NodeId>,
     pub limits: Limits,
     /// Hides keys within this node from their keepers and its recorder. It must outlive the disk.
-    pub own_mask: Option<crate::hybrid::Mixer>,
+    pub own_mask: Option<crate::masks::Masks>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -356,6 +356,8 @@ pub enum AlarmKind {
     NoMask,
     /// That node was lost, and this one serves applications of its as their recovery node.
     Recovered,
+    /// This node has long been unable to go on to its next mask, so it erases none.
+    OldMask,
 }
 
 /// A record's name in the store. It holds no secret.

@@ -26,6 +26,7 @@ enum Use {
     CheckValue = 2,
     KeyStreams = 3,
     HeirsMask = 8,
+    NextMask = 9,
 }
 
 /// The length of a name, in the form that HKDF takes.
@@ -43,15 +44,18 @@ impl Mixer {
         Self(crate::mac::mac(label.as_bytes(), &[secret]).into())
     }
 
-    pub fn mask_name(&self) -> [u8; 16] {
-        self.name(&[])
+    pub(crate) fn next_mask(&self) -> Self {
+        self.derive(Use::NextMask, &[])
     }
 
     /// From a node's own mask, the one for the slaves whose recovery node this is.
     pub fn for_heir(&self, heir: NodeId) -> Self {
+        self.derive(Use::HeirsMask, &heir.0.to_le_bytes())
+    }
+
+    fn derive(&self, purpose: Use, context: &[u8]) -> Self {
         let mut mask = Self(Box::default());
-        self.expand(Use::HeirsMask, &heir.0.to_le_bytes(), NameLength(32), |it| it.fill(&mut *mask.0))
-            .expect("it is as long");
+        self.expand(purpose, context, NameLength(32), |it| it.fill(&mut *mask.0)).expect("it is as long");
         mask
     }
 

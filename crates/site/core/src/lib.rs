@@ -70,6 +70,7 @@ mod journal;
 mod levels;
 mod mac;
 mod machine;
+pub mod masks;
 mod moves;
 mod names;
 mod node;

@@ -75,6 +75,8 @@ pub enum Bug {
     ServeUnguarded,
     /// As a recovery node, give new keys for a token that the lost node had answered.
     ForgetEstate,
+    /// Erase a mask as soon as the next is in use.
+    EraseMaskEarly,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

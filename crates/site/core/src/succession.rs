@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::masks::Epoch;
 use crate::planted::{self, Bug};
 use crate::pool::Ruling;
 use crate::view::register::{Member, Memos, Recorders, View, Witness};
@@ -42,6 +43,8 @@ pub(crate) struct Keeping {
     pub lacks_mask: bool,
     /// The leader has had a mask for longer than any key lasts.
     pub has_outlived_memos: bool,
+    /// The least that the view is to have.
+    pub mask_epoch: Epoch,
 }
 
 pub(crate) struct Draft {
@@ -131,10 +134,23 @@ impl View {
                 self.recorders.successors(keeping, disk.position < self.base, &draft.witnesses)
             }
         };
+        let mask_epoch = self.mask_epoch.max(draft.keeping.mask_epoch);
         let Draft { leader, follower, machines, witnesses, .. } = draft;
         let (leader, followers) = (Some(leader), Vec::from_iter(follower));
         let (lineage, recovery) = (self.lineage, self.recovery.clone());
-        Self { name, lineage, leader, followers, machines, witnesses, base, serials, recorders, recovery }
+        Self {
+            name,
+            lineage,
+            leader,
+            followers,
+            machines,
+            witnesses,
+            base,
+            serials,
+            mask_epoch,
+            recorders,
+            recovery,
+        }
     }
 
     /// Whether it guards any application that no recovery has moved.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keybraid_config::spread::Pieces;
 use keybraid_config::{
     Delta, Edition, Head, Loaded, PieceText, Refused, Revision, SharedFile, Update, amended, change,
-    expecting, revoked_by, save_editions, setting_aside,
+    erase_masks_before, expecting, revoked_by, save_editions, setting_aside,
 };
 use keybraid_https::Server;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, oneshot};
@@ -56,6 +56,7 @@ impl Reconfigurer {
         let this =
             Arc::new(Self { config, engine, server, memory, files, unsaved, pieces, trail: entries, log });
         tokio::spawn(this.clone().keep_saved());
+        tokio::spawn(this.clone().keep_erasing_masks());
         this
     }
 
@@ -216,6 +217,32 @@ impl Reconfigurer {
             }
             drop(turn);
             tokio::time::sleep(SAVE_AGAIN_AFTER).await;
+        }
+    }
+
+    /// From the file and from memory. No other file is read, so no half-made edit is put in force.
+    async fn keep_erasing_masks(self: Arc<Self>) {
+        let mut needed = self.engine.first_needed_mask.subscribe();
+        needed.mark_changed();
+        while needed.changed().await.is_ok() {
+            let first @ 1.. = *needed.borrow_and_update() else { continue };
+            let erase = async {
+                let (_turn, config) = (self.files.lock().await, self.current());
+                spawn_blocking(move || erase_masks_before(&config.folder, first))
+                    .await?
+                    .map_err(Refused::Disk)?;
+                self.in_memory(move |old| {
+                    let mut new = old.clone();
+                    new.core.own_mask = new.core.own_mask.map(|masks| masks.without_those_before(first));
+                    Ok(Some(new))
+                })
+                .await
+            };
+            if let Err(cause) = erase.await {
+                self.log.warn(format!("an old mask is not erased: {cause}"));
+                needed.mark_changed();
+                tokio::time::sleep(SAVE_AGAIN_AFTER).await;
+            }
         }
     }
 

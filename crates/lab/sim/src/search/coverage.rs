@@ -115,6 +115,7 @@ pub enum Reached {
     ServedAtRecoveryNode,
     RetriedAtRecoveryNode,
     UnwrappedAtRecoveryNode,
+    MaskErased,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -171,6 +172,7 @@ impl Coverage {
                 | AlarmKind::BadPath
                 | AlarmKind::GuaranteeAtRisk
                 | AlarmKind::NoMask
+                | AlarmKind::OldMask
                 | AlarmKind::Recovered
                 | AlarmKind::ConfigConflict
                 | AlarmKind::ConfigBehind

@@ -91,6 +91,7 @@ impl Trial {
         match seed {
             _ if super::areas::has(seed) => super::areas::draw(seed),
             _ if super::slow_disks::has(seed) => super::slow_disks::draw(seed),
+            super::MASK_SEEDS.. => super::masks::draw(seed),
             super::SITE_SEEDS.. => super::sites::draw(seed),
             super::VIEW_SEEDS.. => super::views::draw(seed),
             LINE_SEEDS.. => lines::draw(seed),

@@ -93,7 +93,8 @@ impl Trial {
             run.outlive_keys();
         }
 
-        let Run { mut lab, clients, coverage, .. } = run;
+        let Run { mut lab, clients, mut coverage, nodes, .. } = run;
+        coverage.add_if(super::masks::is_any_erased(&lab.world, nodes.into_iter()), Reached::MaskErased);
         let ran_for = lab.world.now();
         clients.use_excuses(&mut lab);
 

@@ -565,6 +565,17 @@ impl World {
         self.set_incarnation(id, incarnation);
         self.note_contest(process.node, None);
         actions.into_iter().for_each(|action| self.act(process, action));
+        self.erase_masks(process);
+    }
+
+    /// As the daemon does.
+    fn erase_masks(&mut self, process: Process) {
+        let host = &self.hosts[process.host];
+        let first = host.running_machine().map_or(0, Machine::first_needed_mask);
+        if let Some(masks) = host.settings.latest().own_mask.as_ref().filter(|it| it.first() < first) {
+            let masks = masks.without_those_before(first);
+            self.reconfigure_machine(host.machine, |config| config.own_mask = Some(masks));
+        }
     }
 
     fn act(&mut self, process: Process, action: Action) {

@@ -175,7 +175,10 @@ impl World {
             revocations: Default::default(),
             witnesses: candidates.witnesses(id),
             limits,
-            own_mask: Some(keybraid_core::hybrid::Mixer::extract("simulated", &id.0.to_le_bytes())),
+            own_mask: Some(keybraid_core::masks::Masks::new(
+                0,
+                keybraid_core::hybrid::Mixer::extract("simulated", &id.0.to_le_bytes()),
+            )),
         };
         let mut world = Self {
             now: 0,

@@ -39,7 +39,7 @@ impl Settings {
         self.given.push((now, config));
     }
 
-    fn latest(&self) -> &Config {
+    pub(super) fn latest(&self) -> &Config {
         &self.given.last().expect("a machine has a bundle").1
     }
 }

@@ -2,6 +2,7 @@
 
 mod attacker;
 mod masks;
+pub mod renewal;
 
 use attacker::Attacker;
 use keybraid_core::hybrid::Mixer;

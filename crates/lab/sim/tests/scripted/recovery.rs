@@ -334,3 +334,44 @@ fn a_retrys_second_reply_that_is_not_sent_erases_no_key_at_the_recovery_node() {
     net.wait(SECOND);
     net.collect(&pair, &keys).expect("the key was acknowledged");
 }
+
+#[test]
+fn a_recovery_node_has_the_masks_of_keys_from_both_epochs() {
+    for has_standby in [false, true] {
+        let ((mut net, _), pair) = (guarded(has_standby), &pairs()[2]);
+        crate::hybrid::renewal::hurry(&mut net);
+        let first = net.ask(pair).unwrap();
+        net.wait(10 * SECOND);
+        let second = net.ask(pair).unwrap();
+        assert_ne!(net.wrap_of(&first).unwrap().1.mask, net.wrap_of(&second).unwrap().1.mask);
+        destroy(&mut net);
+        net.wait(5 * SECOND);
+        [first, second].iter().for_each(|keys| _ = net.collect_within(SECOND, &recovered(pair), keys));
+    }
+}
+
+#[test]
+fn no_mask_is_used_that_an_absent_recovery_node_lacks() {
+    let ((mut net, _), pair) = (guarded(false), &pairs()[2]);
+    crate::hybrid::renewal::hurry(&mut net);
+    let outage = net.kill(HEIR, DiskFate::Kept);
+    net.wait(20 * SECOND);
+    let keys = net.ask(pair).unwrap();
+    destroy(&mut net);
+    net.end(outage);
+    net.wait(10 * SECOND);
+    net.collect_within(5 * SECOND, &recovered(pair), &keys);
+}
+
+#[test]
+fn a_recovery_node_keeps_a_keys_mask_while_the_site_is_back_and_renews_its_own() {
+    let ((mut net, _), pair) = (guarded(false), pairs()[2].clone().with(|it| it.retry = Some([7; 16])));
+    crate::hybrid::renewal::hurry(&mut net);
+    let keys = net.ask(&pair).unwrap();
+    let cut = net.begin(Fault::Partition(Partition::of(vec![A])));
+    net.wait(6 * SECOND);
+    net.end(cut);
+    net.wait(30 * SECOND);
+    assert_eq!(net.ask(&recovered(&pair)).unwrap().keys, keys.keys);
+    net.collect_within(SECOND, &recovered(&pair), &keys);
+}

@@ -474,6 +474,7 @@ impl Active {
             || keeping.guard != election.view().recorders.guard
             || election.may_change_recorder()
             || floor.is_some()
+            || keeping.mask_epoch > election.view().mask_epoch
             || term.wants_base()
             || election.is_outdated(port, may_change_list)
             || self

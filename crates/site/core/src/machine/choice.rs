@@ -7,6 +7,7 @@ use super::in_flight::TOO_SLOW;
 use super::parts::{LATELY, Parts};
 use super::port::Port;
 use super::recorder::Session;
+use crate::masks::Masks;
 use crate::succession::Keeping;
 use crate::view::register::Member;
 use crate::wire::{Incarnation, Position, RecorderMessage};
@@ -151,6 +152,7 @@ impl Recorder {
                 .filter(|_| had_second && !has_follower || guard.is_some()),
             guard,
             lacks_mask: parts.port.config.own_mask.is_none(),
+            mask_epoch: parts.port.config.own_mask.as_ref().map_or(0, Masks::first),
             ..Keeping::default()
         }
     }
@@ -188,6 +190,7 @@ impl Recorder {
                 guard: parts.wanted_guard(),
                 lacks_mask,
                 has_outlived_memos,
+                mask_epoch: node.map_or(0, Node::wanted_mask_epoch),
             },
             is_due && (recorder.or(named)).is_some(),
         )

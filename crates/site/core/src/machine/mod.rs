@@ -276,6 +276,16 @@ impl Machine {
         }
     }
 
+    /// The driver is to erase the masks before this one. None goes while a key may be waiting for its own to be put back.
+    pub fn first_needed_mask(&self) -> crate::masks::Epoch {
+        if crate::planted::has(crate::planted::Bug::EraseMaskEarly) {
+            return self.parts.election.view().mask_epoch;
+        }
+        let is_settled =
+            matches!(self.state, State::Following(_)) || self.node().is_some_and(Node::has_every_wrapped_key);
+        if is_settled { self.parts.election.view().mask_epoch.saturating_sub(1) } else { 0 }
+    }
+
     /// The operator's, and those of the recoveries that it has heard of.
     pub fn moves(&self) -> &std::sync::Arc<crate::Moves> {
         &self.parts.port.config.moves

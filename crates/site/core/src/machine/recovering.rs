@@ -23,7 +23,7 @@ impl Machine {
     }
 
     pub(super) fn poll_recoveries(&mut self) {
-        let Parts { port, disk, directory, notes, recordings, recoveries, .. } = &mut self.parts;
+        let Parts { port, disk, directory, election, notes, recordings, recoveries, .. } = &mut self.parts;
         recoveries
             .watches
             .poll(port, notes, recordings)
@@ -40,7 +40,11 @@ impl Machine {
             {
                 let Config { id, moves, own_mask, .. } = port.config.clone();
                 for (heir, own) in moves.refuges.nodes_for(id).zip(own_mask.iter().cycle()) {
-                    let message = RecoveryMessage::Mask(own.mask_name(), own.for_heir(heir));
+                    let epoch = election.view().mask_epoch.max(own.first());
+                    let masks = (epoch.saturating_sub(1).max(own.first())..=epoch.saturating_add(1))
+                        .map(|it| own.at(it));
+                    let masks = masks.map(|(name, mask)| (name, mask.for_heir(heir))).collect();
+                    let message = RecoveryMessage::Masks(election.view().name, masks);
                     directory.tell(port, heir, MachineMessage::Recovery(message.into()));
                 }
             }
@@ -82,11 +86,15 @@ impl Machine {
                 let Some(node) = node else { return };
                 return recoveries.bequests.on_answer(port, node, from.machine, answer);
             }
-            Mask(name, mask) if is_heir(from.machine.node, port.config.id) => {
-                let Some(node) = node else { return };
-                return node.keep_mask(from.machine.node, name, mask);
+            Masks(view, masks) if is_heir(from.machine.node, port.config.id) => {
+                let Some(name) = node.and_then(|it| it.keep_masks(from.machine.node, view, masks)) else { return };
+                HasMask(name)
             }
-            Motion(..) | AskFacts(_) | Mask(..) => return,
+            HasMask(name) if is_heir(port.config.id, from.machine.node) => {
+                let Some(node) = node else { return };
+                return node.on_mask_stored(from.machine.node, name);
+            }
+            Motion(..) | AskFacts(_) | Masks(..) | HasMask(_) => return,
         };
         send(port, from.machine, Some(from.serial), answer);
     }

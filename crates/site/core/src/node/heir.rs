@@ -2,6 +2,8 @@
 
 use super::Node;
 use crate::hybrid::Mixer;
+use crate::masks::MaskName;
+use crate::names::Incarnation;
 use crate::wire::RunId;
 use crate::{AlarmKind, AlarmSubject, NodeId, Now, Recovery};
 
@@ -20,8 +22,9 @@ impl Node {
         }
     }
 
-    pub(crate) fn keep_mask(&mut self, home: NodeId, name: [u8; 16], mask: Mixer) {
-        self.stocks.common.estates.keep_mask(&mut self.env, home, name, mask);
+    /// Returns the name of the last, if that is stored by now.
+    pub(crate) fn keep_masks(&mut self, home: NodeId, view: Incarnation, masks: Vec<(MaskName, Mixer)>) -> Option<MaskName> {
+        self.stocks.common.estates.keep_masks(&mut self.env, home, view, masks)
     }
 
     pub(crate) fn inherit_fact(&mut self, now: Now, lost: NodeId, name: &[u8], value: &[u8]) {

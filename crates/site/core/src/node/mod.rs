@@ -282,6 +282,7 @@ impl Node {
     pub(crate) fn on_view(&mut self, now: Now, view: &View, disk: Place, has_abandoned_list: bool) {
         self.set_time(now);
         self.stocks.common.ledger.reclaiming.on_view(&self.env, view.serials.start);
+        self.stocks.common.ledger.renewal.on_view(self.env.now, view.mask_epoch);
         let serials = &mut self.stocks.common.serials;
         for ruling in self.standing.on_view(&mut self.env, serials, (view, disk), has_abandoned_list) {
             self.apply(ruling);

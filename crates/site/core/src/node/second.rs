@@ -44,6 +44,18 @@ impl Node {
         self.stocks.common.ledger.reclaiming.has_outlived_memos(&self.env)
     }
 
+    pub(crate) fn wanted_mask_epoch(&self) -> crate::masks::Epoch {
+        self.stocks.common.ledger.renewal.wanted
+    }
+
+    pub(crate) fn on_mask_stored(&mut self, heir: crate::NodeId, name: crate::masks::MaskName) {
+        self.stocks.common.ledger.renewal.at_heirs.insert(heir, name);
+    }
+
+    pub(crate) fn has_every_wrapped_key(&self) -> bool {
+        self.stocks.common.ledger.has_every_wrapped_key()
+    }
+
     pub(crate) fn facts(&mut self) -> &mut Facts {
         &mut self.env.journal.facts
     }

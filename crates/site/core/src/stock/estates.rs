@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::env::Env;
 use crate::hybrid::Mixer;
-use crate::journal::{self, Record};
+use crate::journal::{self, Pending, Record};
+use crate::masks::MaskName;
+use crate::names::Incarnation;
 use crate::wire::{Deed, KeyClaim, Place};
 use crate::{Holding, KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, Secret, StockId};
 
@@ -20,8 +22,9 @@ pub(crate) struct Estates {
     ends: BTreeSet<(Micros, KeyId)>,
     /// The last recovery of each node whose deeds are all here.
     whole_up_to: BTreeMap<NodeId, u64>,
-    /// Each with the name of the mask that it is drawn from.
-    masks: BTreeMap<NodeId, ([u8; 16], Mixer)>,
+    /// Those of each home's latest view, each with the name of the mask that it is drawn from.
+    masks: BTreeMap<NodeId, (Incarnation, Vec<(MaskName, Mixer)>)>,
+    masks_stored: Pending,
 }
 
 impl Estates {
@@ -36,15 +39,28 @@ impl Estates {
         Some(())
     }
 
-    pub fn keep_mask(&mut self, env: &mut Env, node: NodeId, name: [u8; 16], mask: Mixer) {
-        if self.mask(node, name).is_none() {
-            env.journal.put(Record::Mask(node), &(name, &mask));
-            self.masks.insert(node, (name, mask));
+    /// They replace the earlier ones, unless they come from a machine that is behind.
+    /// Returns the name of the last, if that is stored by now.
+    pub fn keep_masks(
+        &mut self,
+        env: &mut Env,
+        node: NodeId,
+        view: Incarnation,
+        masks: Vec<(MaskName, Mixer)>,
+    ) -> Option<MaskName> {
+        const MOST: usize = 3;
+        let is_latest = self.masks.get(&node).is_none_or(|(last, _)| view >= *last);
+        let &(last, _) = masks.last().filter(|_| is_latest && masks.len() <= MOST)?;
+        if masks.iter().any(|(name, _)| self.mask(node, *name).is_none()) {
+            env.journal.put(Record::Mask(node), &(view, &masks));
+            self.masks.insert(node, (view, masks));
+            self.masks_stored = env.journal.once_durable(());
         }
+        env.journal.is_done(&self.masks_stored).then_some(last)
     }
 
-    fn mask(&self, node: NodeId, name: [u8; 16]) -> Option<&Mixer> {
-        self.masks.get(&node).filter(|(known, _)| *known == name).map(|(_, mask)| mask)
+    fn mask(&self, node: NodeId, name: MaskName) -> Option<&Mixer> {
+        self.masks.get(&node)?.1.iter().find(|(known, _)| *known == name).map(|(_, mask)| mask)
     }
 
     /// Takes one of `lost`'s facts from its recorder. One that cannot be read is no fact.

@@ -48,7 +48,6 @@ use table::Table;
 
 use crate::carrier::{Carrier, CarrierEvent};
 use crate::env::Env;
-use crate::hybrid::Mixer;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::serials::{self, Serials};
@@ -150,7 +149,7 @@ impl Stocks {
             (
                 it.topology.retired.len(),
                 it.moves.refuges.guard(it.id),
-                it.own_mask.as_ref().map(Mixer::mask_name),
+                it.own_mask.as_ref().map(|masks| masks.at(0).0),
             )
         };
         if for_wraps(&env.config) != for_wraps(before) {

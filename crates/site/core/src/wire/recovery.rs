@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::hybrid::Mixer;
+use crate::masks::MaskName;
+use crate::names::Incarnation;
 use crate::view::register::{Answer, Request};
 use crate::{NodeId, Recovery};
 
@@ -28,8 +30,11 @@ pub enum RecoveryMessage {
         facts: Vec<(ByteBuf, ByteBuf)>,
         rest: Option<ByteBuf>,
     },
-    /// From a home to a recovery node: the name of its own mask, and the mask of that node's slaves.
-    Mask([u8; 16], Mixer),
+    /// From a home to a recovery node: its view, and the masks of that node's slaves for the last, present and next epochs.
+    /// Each has the name of the home's own.
+    Masks(Incarnation, Vec<(MaskName, Mixer)>),
+    /// The answer, once the last of them is stored.
+    HasMask(MaskName),
 }
 
 /// Names a page of a recovered node's facts.

@@ -145,6 +145,7 @@ mod tests {
                 events: engine,
                 busy_nodes: Default::default(),
                 history: Default::default(),
+                first_needed_mask: Default::default(),
             },
         );
         assert!(matches!(

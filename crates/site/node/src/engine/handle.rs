@@ -78,6 +78,8 @@ pub struct EngineHandle {
     /// With those of the recoveries that the core has heard of.
     pub(crate) moves: tokio::sync::watch::Sender<Arc<keybraid_core::Moves>>,
     pub history: Notes,
+    /// No key needs a mask before this one.
+    pub first_needed_mask: tokio::sync::watch::Sender<keybraid_core::masks::Epoch>,
 }
 
 impl EngineHandle {
@@ -188,6 +190,7 @@ mod tests {
             events: mpsc::unbounded_channel().0,
             busy_nodes: Arc::default(),
             history: Notes::default(),
+            first_needed_mask: Default::default(),
         };
         let answer = engine.call(KeyRequest::Collect(CollectRequest::default()), Instant::now()).await;
         assert_eq!(answer.err(), Some(Denied::Refused(Refusal::CatchingUp)));

@@ -113,6 +113,7 @@ impl Engine {
             busy_nodes: Arc::default(),
             moves: watch::Sender::new(machine.moves().clone()),
             history: Default::default(),
+            first_needed_mask: Default::default(),
         };
         let devices = Devices::new(&config, handle.clone());
         let (config, current) = watch::channel(Arc::new(config));
@@ -203,6 +204,7 @@ impl Engine {
             self.machine.poll(now, &mut actions);
             self.follow_role();
             self.follow_recoveries();
+            self.follow_masks();
             actions.drain(..).for_each(|action| self.act(now.micros, action));
             self.stock_queries.answer(now.micros, &self.machine);
             let ask_at = self.inquiries.poll(now.micros, &self.config.borrow(), &mut self.peers);
@@ -282,7 +284,8 @@ impl Engine {
             }
             Event::Reconfigure(config, caller) if config.only_amends(&self.config.borrow()) => {
                 let old = self.config.send_replace(config.clone());
-                if !config.has_same_homes_and_holders(&old) {
+                let first_mask = |it: &Loaded| it.core.own_mask.as_ref().map(|masks| masks.first());
+                if !config.has_same_homes_and_holders(&old) || first_mask(&config) != first_mask(&old) {
                     self.give(now, Input::Amend(config.core.clone()));
                 }
                 let _ = caller.send(());
@@ -324,6 +327,13 @@ impl Engine {
         let has_started = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
         if self.role.send_if_modified(|last| std::mem::replace(last, role) != role) {
             self.note_role(role, incarnation.is_some() && !has_started);
+        }
+    }
+
+    fn follow_masks(&self) {
+        let first = self.machine.first_needed_mask();
+        if first > *self.handle.first_needed_mask.borrow() {
+            self.handle.first_needed_mask.send_replace(first);
         }
     }
 

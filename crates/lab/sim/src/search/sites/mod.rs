@@ -167,6 +167,8 @@ pub(super) fn run(trial: Trial, mut lab: Lab) -> Verdict {
             Some(_) => {}
         }
     }
+    let is_erased = super::masks::is_any_erased(&lab.world, [loss.site].into_iter());
+    applications.coverage.add_if(is_erased, super::Reached::MaskErased);
     Verdict {
         violations: lab.safety.finish().expect("a seed's keys fit in memory"),
         reached: applications.coverage.reached,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keybraid_core::hybrid::Mixer;
+use keybraid_core::masks::{Masks, epoch_of};
 use keybraid_core::wire::*;
 use keybraid_core::{KeyId, NodeId, Secret, Served};
 
@@ -14,7 +15,7 @@ pub struct Attacker<'a> {
     /// It has every mixer but those that pass between two of these nodes, and every disk but theirs.
     pub trusted: &'a [NodeId],
     pub has_pad: bool,
-    pub own_mask: Option<Mixer>,
+    pub own_mask: Option<Masks>,
 }
 
 impl Attacker<'_> {
@@ -69,7 +70,8 @@ impl Attacker<'_> {
         let deeds = net.sent.iter().flat_map(|sent| sent.packet.deeds());
         for (id, wrap) in deeds.filter_map(|((_, id), deed)| Some((id, deed.facts.wrap?))) {
             let mut text = Secret::copy_of(&wrap.text);
-            self.own_mask.iter().for_each(|mask| mask.key_streams().mix(id, text.expose_mut()));
+            let nearest = self.own_mask.iter().map(|masks| masks.at(wrap.mask.map_or(0, epoch_of)).1);
+            nearest.for_each(|mask| mask.key_streams().mix(id, text.expose_mut()));
             // The tag key comes first.
             let mut text = Secret::copy_of(&text.expose()[16..]);
             wrap.pads.iter().for_each(|(_, pad)| text.xor(guesses[pad].values().next().unwrap().expose()));

@@ -1,5 +1,6 @@
 //! The third mask of a key within one node: that no other node has it, and that no key is lost for want of it.
 
+use keybraid_core::masks::Masks;
 use keybraid_core::{Limits, Refusal};
 
 use keybraid_sim::world::Crash;
@@ -35,7 +36,7 @@ pub fn with_no_other_node() -> Story {
 fn a_key_waits_for_its_nodes_own_mask_to_be_put_back() {
     let mut net = Net::warm_with(&[(A, R1)], Limits::default());
     let (keys, own) = (net.ask(&within_a()).unwrap(), net.world().config(A).own_mask.clone());
-    net.world().reconfigure(A, |config| config.own_mask = Some(Mixer(Box::new([0; _]))));
+    net.world().reconfigure(A, |config| config.own_mask = Some(Masks::new(0, Mixer(Box::new([0; _])))));
     net.restart(&[A], DiskFate::Empty);
     net.wait(10 * SECOND);
     assert_eq!(refusal(&net.collect(&within_a(), &keys)), Some(Refusal::CatchingUp));

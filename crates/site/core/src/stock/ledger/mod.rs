@@ -21,6 +21,7 @@ mod preload;
 mod read;
 mod reclaiming;
 mod reconcile;
+mod renewal;
 mod retries;
 mod stage;
 mod strays;
@@ -82,6 +83,7 @@ pub(crate) struct Ledger {
     /// What sources have left beside their keys.
     deposits: BTreeMap<Place, Deposit>,
     pub reclaiming: reclaiming::Reclaiming,
+    pub renewal: renewal::Renewal,
     /// Some key within this node may have come to need a new wrap.
     pub may_lack_wraps: bool,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
@@ -322,6 +324,7 @@ impl Ledger {
         self.store_changes(env);
         self.retries.expire(env);
         self.reclaiming.tick(env);
+        self.review_masks(env);
     }
 
     /// Puts the owners of the keys that have just been issued or handed over in the commit that their replies wait for.

@@ -56,6 +56,11 @@ impl Reclaiming {
         }
     }
 
+    /// Whether every keeper has given all that it has.
+    pub fn is_done(&self) -> bool {
+        self.first_serial.is_some() && self.keepers.is_empty()
+    }
+
     /// Whether every key from before this run, or from before its mask, has expired.
     pub fn has_outlived_memos(&self, env: &Env) -> bool {
         let lifetime = self.longest_s.saturating_mul(SECOND).saturating_add(UNISSUED_LIFETIME);

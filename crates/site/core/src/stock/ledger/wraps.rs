@@ -93,7 +93,11 @@ impl Ledger {
         let is_sound = |wrap: &Wrap| {
             !wrap.text.is_empty()
                 && heir.is_none_or(|heir| wrap.heir.as_ref().is_some_and(|it| it.node == heir))
-                && env.config.own_mask.as_ref().is_none_or(|mask| wrap.mask == Some(mask.mask_name()))
+                && env
+                    .config
+                    .own_mask
+                    .as_ref()
+                    .is_none_or(|masks| wrap.mask.and_then(|name| masks.named(name)).is_some())
                 && wrap.pads.iter().all(|pad| !self.is_gone(env, *pad) && !env.is_retired(pad.0.destination))
         };
         held.stored.key.is_some()
@@ -109,8 +113,8 @@ impl Ledger {
         slave: &AppName,
         pads: Vec<Place>,
     ) -> Option<()> {
-        let (stored, parts, mask) =
-            (&self.get(own, untagged)?.stored, self.held_pads(&pads)?, &env.config.own_mask);
+        let (stored, parts) = (&self.get(own, untagged)?.stored, self.held_pads(&pads)?);
+        let (name, mask) = env.config.own_mask.as_ref().map(|masks| masks.at(self.renewal.epoch)).unzip();
         let (tag_key, key) = (&stored.tag_key.0, stored.key.as_ref()?.expose());
         let mut text = Secret::concat(&[tag_key, key, &check_value(untagged, tag_key, key)]);
         let heir = heir_of(env, slave);
@@ -126,7 +130,7 @@ impl Ledger {
         let heir = heir.map(|node| Heir { node, seals: pads.iter().zip(&parts).map(seal).collect() });
         let (paths, is_marked) =
             (paths_of(&parts), parts.len() == 1 || parts.iter().any(|pad| pad.single_path));
-        let (mask, key_bytes) = (mask.as_ref().map(Mixer::mask_name), key.len());
+        let (mask, key_bytes) = (name, key.len());
         let stored = &mut self.get_mut(own, untagged)?.stored;
         let former_pads = stored.wrap.take().map(|it| [it.former_pads, it.pads].concat()).unwrap_or_default();
         stored.wrap = Some(Wrap { pads, former_pads, mask, text: text.expose().to_vec(), heir }.into());
@@ -177,12 +181,12 @@ impl Ledger {
         if !is_possible || wrap.pads.iter().any(is_spent) {
             return Unwrapped::Never;
         }
-        let mask = env.config.own_mask.as_ref().filter(|own| wrap.mask == Some(own.mask_name()));
+        let mask = env.config.own_mask.as_ref().and_then(|masks| masks.named(wrap.mask?));
         let pads = self.held_pads(&wrap.pads).filter(|pads| pads.iter().all(|pad| pad.key.is_some()));
         let Some(pads) = pads.filter(|_| mask.is_some() || wrap.mask.is_none()) else {
             return Unwrapped::Later;
         };
-        let mask = mask.map(|own| mask_for(own, wrap.heir.as_ref().map(|heir| heir.node)));
+        let mask = mask.map(|own| mask_for(&own, wrap.heir.as_ref().map(|heir| heir.node)));
         open_wrap(untagged, wrap, &pads, mask.as_ref())
             .map_or(Unwrapped::Never, |key| Unwrapped::Whole(key.into()))
     }

@@ -96,6 +96,8 @@ pub struct View {
     /// The leader's position when it proposed.
     pub base: Position,
     pub serials: Range<u64>,
+    /// Keys are wrapped under this [mask](crate::masks). None that is unfinished needs one before the last.
+    pub mask_epoch: crate::masks::Epoch,
     pub recorders: Recorders,
     /// The last that any view of this node has made.
     pub recovery: Option<Box<Recovery>>,
