@@ -190,6 +190,20 @@ fn a_recorder_confirms_nothing_more_in_the_view_that_it_has_ended() {
     assert!(!confirms(&mut net));
 }
 
+/// W440.
+#[test]
+fn a_recorder_drops_no_fact_for_another_nodes_view() {
+    let ((mut net, _), pair) = (guarded(false), pairs()[2].clone().with(|it| it.retry = Some([7; 16])));
+    net.restart(&[B], DiskFate::Kept);
+    net.wait(2 * SECOND);
+    let (keys, recorder) = (net.ask(&pair).unwrap(), net.recorder(A).unwrap());
+    let bytes = net.sent.iter().rfind(|it| it.from == B && it.to_voter().is_some()).unwrap().bytes.clone();
+    destroy(&mut net);
+    net.world().command(recorder.into(), Event::Message { from: Line { machine: A.into(), serial: 0 }, bytes });
+    net.wait(5 * SECOND);
+    assert_eq!(net.ask(&recovered(&pair)).unwrap().keys, keys.keys);
+}
+
 /// An operator moves one that has been recovered, and vouches that `A` has stopped. Its stay there ends by way of `HEIR`.
 fn move_on(net: &mut Net, mover: &mut Mover, name: &str, to: NodeId) {
     let home = mover.history(name).map(|history| history.home);

@@ -152,6 +152,7 @@ impl Recordings {
     pub fn on_view(&mut self, port: &Port, node: NodeId, view: &View) {
         if let Some(recording) = self.by_node.get_mut(&node)
             && view.name > recording.view
+            && view.is_plausible(node)
             && !recording.facts.is_empty()
             && !view.recorders.machines().any(|it| it == port.me())
         {
