@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 use anyhow::Result;
+use keybraid_types::Priority;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Row, params};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,7 @@ const REMOVED_AT_ONCE: u32 = 2;
 /// An answer is made in a serving node's memory. Past so many refusals and conditions, it has only totals and time up.
 const MAX_LISTED: usize = 100_000;
 
-/// A sheet as it is stored and copied: JSON, under zstd with its checksum.
+/// A sheet as it is stored and copied, under zstd with its checksum.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
     pub head: Head,
@@ -28,12 +29,32 @@ impl Page {
     pub fn new(head: Head, sheet: &Sheet) -> Result<Self> {
         let mut packer = zstd::bulk::Compressor::new(1)?;
         packer.include_checksum(true)?;
-        Ok(Self { head, bytes: packer.compress(&serde_json::to_vec(sheet)?)? })
+        let mut rest = sheet.clone();
+        let rows = Vec::from_iter(rest.totals.drain(..).map(to_row));
+        let bytes = [postcard::to_stdvec(&rows)?, serde_json::to_vec(&rest)?].concat();
+        Ok(Self { head, bytes: packer.compress(&bytes)? })
     }
 }
 
+/// Reading totals is most of a report's work, so a page begins with them in postcard. JSON follows, with the rest of
+/// the sheet, and only that can gain fields.
+type TotalsRow = ([Name; 2], Priority, bool, [Name; 2], [u64; 5]);
+
+fn to_row((pair, totals): (Pair, Totals)) -> TotalsRow {
+    let Pair { master, slave, class, shielded, sites } = pair;
+    let Totals { keys, bits, collected, refused, unmet_bits } = totals;
+    ([master, slave], class, shielded, sites, [keys, bits, collected, refused, unmet_bits])
+}
+
+fn from_row(row: TotalsRow) -> (Pair, Totals) {
+    let ([master, slave], class, shielded, sites, [keys, bits, collected, refused, unmet_bits]) = row;
+    (Pair { master, slave, class, shielded, sites }, Totals { keys, bits, collected, refused, unmet_bits })
+}
+
 fn unpack(bytes: &[u8]) -> Option<Sheet> {
-    serde_json::from_slice(&zstd::decode_all(bytes).ok()?).ok()
+    let bytes = zstd::decode_all(bytes).ok()?;
+    let (rows, rest) = postcard::take_from_bytes::<Vec<TotalsRow>>(&bytes).ok()?;
+    Some(Sheet { totals: rows.into_iter().map(from_row).collect(), ..serde_json::from_slice(rest).ok()? })
 }
 
 pub struct Book {

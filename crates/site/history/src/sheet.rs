@@ -1,4 +1,4 @@
-//! The record's form, on disk and in the admin API. A later release may add fields, with defaults.
+//! The record's form, in the admin API and, but for its totals, on disk. A later release may add fields, with defaults.
 
 use std::collections::BTreeMap;
 
