@@ -21,6 +21,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [history](decisions/history.md): the record of use and refusals, and forecasts.
 - [dashboard-by-city](decisions/dashboard-by-city.md): watching one part of a large network.
 - [hybrid-keys](decisions/hybrid-keys.md): hiding every key from its relays and keepers.
+- [renewing-masks](decisions/renewing-masks.md): erasing old masks, while any bundle still serves.
 - [recovery-sites](decisions/recovery-sites.md): fencing a lost site, and moving its applications with no operator.
 - [wrapped-keys](decisions/wrapped-keys.md): a second copy of keys within one node, and of tokens.
 - [deposits](decisions/deposits.md): such a key rests only on its keepers, across an upgrade too.
@@ -108,6 +109,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [cities](reviews/cities.md): a model's trials of areas, and of the tunnels' guard.
 - [gathering-and-the-promises](reviews/gathering-and-the-promises.md): a model's floods of an overloaded node, and its check of each promise under faults.
 - [commits](reviews/commits.md): a model's trials of overlapping commits and the early issue.
+- [masks-and-callers](reviews/masks-and-callers.md): a model's review and trials of renewed masks, and of certificates in the trail.
 - [older-scripts](reviews/older-scripts.md): the scripts of earlier bugs, run again under views.
 - [changed-checks-0.3.0](reviews/changed-checks-0.3.0.md): every check that changed since 0.2.0, and which are looser.
 - [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
