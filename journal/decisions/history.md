@@ -4,7 +4,7 @@ A refused pair left no trace 30 s after the repair, and nobody could say what an
 
 ## Design
 
-- Each run of a process fills one **sheet** an hour in memory. It replaces that sheet, as compressed JSON, in `history.db`. Only that run writes it,
+- Each run of a process fills one **sheet** an hour in memory. It replaces that sheet, compressed, in `history.db`. Only that run writes it,
   so the higher version wins. A node's two machines copy each other's sheets on a connection of their own, and the report counts each run once.
 - Keys are counted from the trail's entries, at the machine that runs the node. Refusals are counted at the machine that answers. Each adds a note to a list, which another thread counts.
 - All else is a condition that is sampled from the status once a second: serving, role, alarms, scarce links and discarded reserves.
@@ -44,3 +44,15 @@ The first row chose the 2 s, and both have one scenario and seed. An error of 3 
 
 In the second run the report had exactly the clients' 383,408 keys and 6,592 refusals. In the first, a build overloaded the nodes, and it had 380 more keys and 923 more refusals than the clients'
 rows. A call that is refused after its commit has an entry, and a slave's retries have no row, and [a record of every call](../reviews/upgrades-and-history.md) later showed both.
+
+## A month's report
+
+[The example](../../crates/site/history/examples/month.rs) gives the commands. Its pairs call both machines in every hour, and its relays have no past, so the report names those and exits with 1.
+The command itself takes 1 s of CPU, and the rest is the machines' reading of sheets. These are for a test build, with all 108 machines on four cores that other work shared.
+
+| A sheet's totals are stored in | Three reports |
+|---|---|
+| JSON | 9.8, 11.1 and 8.8 s |
+| Postcard (chosen), so a new total must go in the JSON beside them | 6.7, 4.6 and 4.8 s |
+
+Each pair's totals were the same in both.
