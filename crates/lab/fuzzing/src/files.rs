@@ -196,6 +196,10 @@ pub const MASK_FILE: Target = Target {
         assert!(masks.without_those_before(next).named(masks.at(next).0).is_some());
         true
     },
-    examples: || ["", "epoch 7 ", "\u{feff}epoch 65535 "].map(|it| format!("{it}{}\r\n", "5e".repeat(32)).into()).into(),
+    examples: || {
+        ["", "epoch 7 ", "\u{feff}epoch 65535 "]
+            .map(|it| format!("{it}{}\r\n", "5e".repeat(32)).into())
+            .into()
+    },
     test_inputs: 5000,
 };

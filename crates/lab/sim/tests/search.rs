@@ -7,8 +7,8 @@ use std::thread::available_parallelism;
 use keybraid_bugs::open_bug_seed;
 use keybraid_check::Excuse;
 use keybraid_sim::search::{
-    AREA_SEEDS, BUDGET_SEEDS, MASK_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, SITE_SEEDS, Trial,
-    VIEW_SEEDS, WITNESS_SEEDS, search,
+    AREA_SEEDS, BUDGET_SEEDS, MASK_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, SITE_SEEDS,
+    Trial, VIEW_SEEDS, WITNESS_SEEDS, search,
 };
 
 /// Only the seeds that aim at roles draw these.

@@ -156,7 +156,9 @@ fn advice(kind: AlarmKind) -> &'static str {
         AlarmKind::Recovered => {
             "Its applications are at their recovery nodes. Once it is ready again, bring them home with `admin DIR evacuate --back NAMES`."
         }
-        AlarmKind::OldMask => "It cannot renew `mask.key`. Bring back or retire each silent neighbour, former neighbour and recovery node.",
+        AlarmKind::OldMask => {
+            "It cannot renew `mask.key`. Bring back or retire each silent neighbour, former neighbour and recovery node."
+        }
         AlarmKind::NoMask => "Run `admin DIR sync`, which sends it a `mask.key`.",
         AlarmKind::ConfigConflict => "Two changes raced. Run `admin DIR pull`.",
         AlarmKind::ConfigBehind => {

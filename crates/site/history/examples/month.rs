@@ -60,7 +60,14 @@ fn sheet(machine: &Name, site: &Name, hour: u32, pairs: &[(u64, Pair)]) -> Sheet
             (totals.keys, totals.bits) = (keys, 256 * keys);
             if (number + hour).is_multiple_of(HOURS_BETWEEN_EPISODES) {
                 let (pair, reason, span) = (pair.clone(), Refusal::Shortage, span(9000));
-                sheet.refusals.push(Refusals { pair, is_slave: false, reason, span, calls: 5, goes_on: false });
+                sheet.refusals.push(Refusals {
+                    pair,
+                    is_slave: false,
+                    reason,
+                    span,
+                    calls: 5,
+                    goes_on: false,
+                });
                 totals.refused = 5;
             }
         }

@@ -199,7 +199,8 @@ fn a_recorder_drops_no_fact_for_another_nodes_view() {
     let (keys, recorder) = (net.ask(&pair).unwrap(), net.recorder(A).unwrap());
     let bytes = net.sent.iter().rfind(|it| it.from == B && it.to_voter().is_some()).unwrap().bytes.clone();
     destroy(&mut net);
-    net.world().command(recorder.into(), Event::Message { from: Line { machine: A.into(), serial: 0 }, bytes });
+    net.world()
+        .command(recorder.into(), Event::Message { from: Line { machine: A.into(), serial: 0 }, bytes });
     net.wait(5 * SECOND);
     assert_eq!(net.ask(&recovered(&pair)).unwrap().keys, keys.keys);
 }

@@ -87,7 +87,9 @@ impl Machine {
                 return recoveries.bequests.on_answer(port, node, from.machine, answer);
             }
             Masks(view, masks) if is_heir(from.machine.node, port.config.id) => {
-                let Some(name) = node.and_then(|it| it.keep_masks(from.machine.node, view, masks)) else { return };
+                let Some(name) = node.and_then(|it| it.keep_masks(from.machine.node, view, masks)) else {
+                    return;
+                };
                 HasMask(name)
             }
             HasMask(name) if is_heir(port.config.id, from.machine.node) => {

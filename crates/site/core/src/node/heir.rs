@@ -23,7 +23,12 @@ impl Node {
     }
 
     /// Returns the name of the last, if that is stored by now.
-    pub(crate) fn keep_masks(&mut self, home: NodeId, view: Incarnation, masks: Vec<(MaskName, Mixer)>) -> Option<MaskName> {
+    pub(crate) fn keep_masks(
+        &mut self,
+        home: NodeId,
+        view: Incarnation,
+        masks: Vec<(MaskName, Mixer)>,
+    ) -> Option<MaskName> {
         self.stocks.common.estates.keep_masks(&mut self.env, home, view, masks)
     }
 

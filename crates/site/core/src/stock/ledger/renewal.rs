@@ -32,7 +32,14 @@ pub(crate) struct Renewal {
 impl Renewal {
     pub fn on_view(&mut self, now: Micros, epoch: Epoch) {
         if epoch != self.epoch {
-            *self = Self { epoch, wanted: epoch, at_heirs: BTreeMap::new(), began_at: now, needed_at: now, reviewed_at: now };
+            *self = Self {
+                epoch,
+                wanted: epoch,
+                at_heirs: BTreeMap::new(),
+                began_at: now,
+                needed_at: now,
+                reviewed_at: now,
+            };
         }
     }
 }
@@ -71,7 +78,8 @@ impl Ledger {
         }
         let lifetime = env.config.limits.key_lifetime_s.saturating_mul(SECOND);
         let longest = lifetime.saturating_add(UNISSUED_LIFETIME + OVERDUE_AFTER * least);
-        let is_overdue = env.config.own_mask.is_some() && env.now.saturating_sub(began_at.max(env.started_at)) > longest;
+        let is_overdue =
+            env.config.own_mask.is_some() && env.now.saturating_sub(began_at.max(env.started_at)) > longest;
         env.set_alarm(AlarmKind::OldMask, AlarmSubject::Node(env.me()), is_overdue);
     }
 }
