@@ -131,7 +131,7 @@ fn advice(kind: AlarmKind) -> &'static str {
              `plan DIR` names the best upgrade."
         }
         AlarmKind::GuaranteeAtRisk => {
-            "The loss of one more link could stop a guaranteed pair. `status` names it, and the link. Repair or add links, \
+            "The loss of one more link could stop a guaranteed pair. `status DIR` names it, and the link. Repair or add links, \
              or lower a guarantee."
         }
         AlarmKind::Quota => {
@@ -157,9 +157,9 @@ fn advice(kind: AlarmKind) -> &'static str {
             "Its applications are at their recovery nodes. Once it is ready again, bring them home with `admin DIR evacuate --back NAMES`."
         }
         AlarmKind::OldMask => {
-            "It cannot renew `mask.key`. Bring back or retire each silent neighbour, former neighbour and recovery node."
+            "It cannot renew mask.key. Bring back or retire each silent neighbour, former neighbour and recovery node."
         }
-        AlarmKind::NoMask => "Run `admin DIR sync`, which sends it a `mask.key`.",
+        AlarmKind::NoMask => "Run `admin DIR sync`, which sends it a mask.key.",
         AlarmKind::ConfigConflict => "Two changes raced. Run `admin DIR pull`.",
         AlarmKind::ConfigBehind => {
             "It lacks a signed change. If this lasts, run `admin DIR sync`, which names the cause."

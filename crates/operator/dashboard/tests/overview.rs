@@ -134,6 +134,14 @@ async fn a_command_in_the_advice_gives_the_shell_the_very_names() {
     assert_eq!(String::from_utf8(words).unwrap(), "admin|--dir|/srv/key net|replace|--|-o'brien `x` $HOME|");
 }
 
+#[test]
+fn all_that_the_advice_quotes_is_a_command_for_this_network() {
+    let (_, texts) = include_str!("../src/advice.rs").split_once("\nconst ").unwrap();
+    let quoted = Vec::from_iter(texts.split('`').skip(1).step_by(2));
+    assert!(quoted.contains(&"admin DIR sync"));
+    assert_eq!(Vec::from_iter(quoted.into_iter().filter(|it| it.split(' ').nth(1) != Some("DIR"))), [""; 0]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_lost_reserve_is_a_warning_but_a_moments_key_is_not() {
     let ring = Ring::new(4);
