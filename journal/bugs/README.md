@@ -336,6 +336,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W452](W452.md): a key that only a silent machine remembers is denied, or repeated with no mark
 - [W453](W453.md): a node of 0.2.0 gives out keys that never cross
 - [W470](W470.md): a healthy start turned the headline amber for ten minutes
+- [W520](W520.md): advice gave a file's name as a command
 
 ## Limits of the design
 
