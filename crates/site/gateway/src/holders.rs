@@ -1,5 +1,5 @@
 //! The machines of the gateway and of the slave's node each have a book. They need no vote, since a fate never changes
-//! back: any one book can give a key out, and a key is void or unknown only on the word of all.
+//! back: the run that was sent a key can give it out, and a key is void or unknown only on the word of all.
 
 use std::collections::BTreeMap;
 
@@ -59,7 +59,9 @@ impl Gateway {
         has_caught_up: bool,
     ) -> Result<Vec<Entry>, Failure> {
         let change = |is_checked: bool| Change::Claim { ids: ids.to_vec(), is_checked };
-        let own = self.state.book.apply(&route.pair, change(has_caught_up)).await?;
+        // Even a book that has caught up may be a second copy, which no void reaches. So it claims alone only what
+        // this run was sent.
+        let own = self.state.book.apply(&route.pair, change(false)).await?;
         if own.iter().any(|row| row.entry.is_none()) {
             return Err(Failure::NotFound);
         }

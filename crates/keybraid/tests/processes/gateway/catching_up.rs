@@ -1,11 +1,11 @@
-//! A peer's keys after a move, or a lost or old disk.
+//! A peer's keys after a move, a lost or old disk, or a second copy of a machine.
 
 use keybraid_etsi::Request;
 
 use super::awkward::{Awkward, KEYS, VOID, random_key, sending, voiding};
 use super::inward::assert_gone;
 use super::replace_disk;
-use crate::harness::{Net, copy_folder, once_listening, once_recovered};
+use crate::harness::{App, Daemon, KEYBRAID, Net, claim_ports, copy_folder, once_listening, once_recovered};
 
 /// The stores are kept, since nothing says at once when they have restored each other's pads.
 fn lose_books(net: &mut Net, nodes: [&str; 2]) {
@@ -84,4 +84,31 @@ async fn a_key_that_only_a_silent_machine_remembers_is_neither_denied_nor_repeat
         assert!(again.extension.possible_repeat, "it came twice with no mark");
     }
     alice.collect("zoe", &waiting).await;
+}
+
+/// W530.
+#[tokio::test]
+async fn a_key_that_a_second_copy_gave_out_is_not_called_voided() {
+    let (mut peer, keys) = (Awkward::start(false, "").await, [32; 4].map(random_key));
+    assert_eq!(peer.outcome(KEYS, &sending(&keys)).await, "relayed");
+    let (city, bundle, ports) = (peer.net.id("city"), peer.net.layout().node("city"), claim_ports());
+    let (config, port) = (bundle.config().with_file_name("copy.toml"), ports.local_addr().unwrap().port());
+    let settings = std::fs::read_to_string(bundle.config()).unwrap();
+    let kept = settings.lines().filter(|line| !line.contains("_listen") && !line.starts_with("data "));
+    let moved = format!("api_listen = '127.0.0.1:{port}'\npeer_listen = '127.0.0.1:0'\ndata = 'copy'\n");
+    std::fs::write(&config, moved + &Vec::from_iter(kept).join("\n")).unwrap();
+    peer.net.cluster.pause(city).unwrap();
+    copy_folder(&bundle.data(), &config.with_file_name("copy"));
+
+    let copy = Daemon::start(&[KEYBRAID, "node", "--config", config.to_str().unwrap()], &peer.net.dir().join("copy.log"));
+    let own = peer.net.layout().application("alice").read().unwrap().credentials().unwrap();
+    let alice = App::calling(&format!("https://127.0.0.1:{port}"), peer.net.layout(), own);
+    for key in &keys {
+        alice.collect("zoe", key).await;
+    }
+    drop(copy);
+    peer.net.cluster.resume(city).unwrap();
+    for key in &keys {
+        assert_eq!(peer.outcome(VOID, &voiding(key)).await, "failed to void");
+    }
 }
