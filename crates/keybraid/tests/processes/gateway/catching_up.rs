@@ -100,7 +100,10 @@ async fn a_key_that_a_second_copy_gave_out_is_not_called_voided() {
     peer.net.cluster.pause(city).unwrap();
     copy_folder(&bundle.data(), &config.with_file_name("copy"));
 
-    let copy = Daemon::start(&[KEYBRAID, "node", "--config", config.to_str().unwrap()], &peer.net.dir().join("copy.log"));
+    let copy = Daemon::start(
+        &[KEYBRAID, "node", "--config", config.to_str().unwrap()],
+        &peer.net.dir().join("copy.log"),
+    );
     let own = peer.net.layout().application("alice").read().unwrap().credentials().unwrap();
     let alice = App::calling(&format!("https://127.0.0.1:{port}"), peer.net.layout(), own);
     for key in &keys {
