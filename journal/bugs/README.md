@@ -337,6 +337,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W453](W453.md): a node of 0.2.0 gives out keys that never cross
 - [W470](W470.md): a healthy start turned the headline amber for ten minutes
 - [W520](W520.md): advice gave a file's name as a command
+- [W530](W530.md): `voided` for a key that a second copy of a machine gave out
 
 ## Limits of the design
 
