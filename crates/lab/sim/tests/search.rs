@@ -112,6 +112,13 @@ fn the_seeds_of_l230_to_l234_and_t230_pass() {
 }
 
 #[test]
+fn the_seeds_of_w430_pass() {
+    for seed in [21_990_233_755_561, 21_990_742_555_544, 21_990_742_555_778, 21_990_742_555_982] {
+        assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
+    }
+}
+
+#[test]
 fn the_seed_of_l82_passes() {
     let summary = search(1_100_421_631_783..1_100_421_631_784, NonZeroUsize::MIN, || {});
     assert!(summary.failures.is_empty(), "{summary}");

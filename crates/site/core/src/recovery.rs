@@ -7,6 +7,7 @@ use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::names::Incarnation;
 use crate::{MachineId, NodeId};
 
 /// Where one application goes.
@@ -29,6 +30,8 @@ pub struct Recovery {
     /// These have the node's facts, the latest last.
     pub recorders: Vec<MachineId>,
     pub witnesses: Vec<MachineId>,
+    /// The one that it ends.
+    pub view: Incarnation,
 }
 
 impl Recovery {
@@ -118,7 +121,14 @@ mod tests {
             moves.refuges.set(name.into(), Some(Refuge { home: NodeId(home), node: NodeId(node), stamp }));
         }
         let (recorders, witnesses) = Default::default();
-        moves.recover(&Recovery { node: HOME, up_to: 5, ceiling: 70, recorders, witnesses });
+        moves.recover(&Recovery {
+            node: HOME,
+            up_to: 5,
+            ceiling: 70,
+            recorders,
+            witnesses,
+            view: Incarnation::default(),
+        });
         assert_eq!(
             ["early", "late", "elsewhere"].map(|it| Some(moves.of(it)?.home)),
             [Some(NodeId(2)), None, None]

@@ -172,6 +172,7 @@ impl View {
                 .chain(self.recorders.member.map(|it| it.machine))
                 .collect(),
             witnesses: self.witnesses.iter().map(|it| it.machine).collect(),
+            view: self.name,
         };
         Self {
             name: Incarnation { number: self.name.number + 1, nonce },

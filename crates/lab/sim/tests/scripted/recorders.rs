@@ -2,7 +2,8 @@
 
 use keybraid_core::wire::{CheckMessage, MachineMessage, Message, Packet, RecorderMessage};
 use keybraid_core::{MILLISECOND, NodeId, Refusal, SECOND};
-use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
 use crate::net::*;
 
@@ -321,22 +322,63 @@ fn two_sites_come_back_from_a_blackout_without_either_relay() {
     }
 }
 
-#[test]
-fn a_retry_at_a_recovery_node_would_get_no_new_key_after_the_recorder_has_lost_its_disk() {
-    let (mut net, mut mover) = (Net::warm(), keybraid_sim::mover::Mover::default());
+/// `A` has answered these calls and been recovered, while `R1`, its recovery node, slept. Also returns both pauses.
+fn recovered_unheard(
+    meanwhile: fn(&mut Net, NodeId, DiskFate),
+) -> (Net, Vec<(Pair, keybraid_core::Served)>, [FaultId; 2]) {
+    let (mut net, mut mover) = (Net::warm(), Mover::default());
     mover.give_refuge(&"master-0".into(), A, Some(R1));
     mover.tell_all(net.world());
     net.wait(2 * SECOND);
-    let pair = Pair::new(0, A, R2).with(|it| it.retry = Some([7; 16]));
-    let (first, recorder) = (net.ask(&pair).unwrap(), net.recorder(A).unwrap());
-    let [_, heir] = [A, R1].map(|node| net.begin(Fault::Pause(node)));
+    let old = net.back_up();
+    // Their deeds fill several pages.
+    let calls = Vec::from_iter((0..20).map(|number| {
+        let pair = Pair::new(0, A, R2).with(|it| (it.retry, it.count) = (Some([number; 16]), 16));
+        let keys = retry(&mut net, &pair);
+        (Pair { node: R1, ..pair }, keys)
+    }));
+    let recorder = net.recorder(A).unwrap();
+    let asleep = [A, R1].map(|node| net.begin(Fault::Pause(node)));
     net.wait(6 * SECOND);
-    net.restart(&[recorder], DiskFate::Empty);
+    meanwhile(&mut net, recorder, old);
+    (net, calls, asleep)
+}
+
+#[test]
+fn a_recovery_node_refuses_tokens_until_the_site_is_back_if_the_recorder_has_lost_its_disk() {
+    let losses: [fn(&mut Net, NodeId, DiskFate); 2] = [
+        |net, recorder, _| net.restart(&[recorder], DiskFate::Empty),
+        |net, recorder, old| net.restart(&[recorder], old),
+    ];
+    for lose in losses {
+        let (mut net, calls, [site, heir]) = recovered_unheard(lose);
+        net.end(heir);
+        net.wait(5 * SECOND);
+        retry(&mut net, &calls[0].0.clone().with(|it| it.retry = None));
+        assert_eq!(refusal(&net.ask(&calls[0].0)), Some(Refusal::CatchingUp));
+        net.end(site);
+        calls.iter().for_each(|(pair, first)| assert_eq!(retry(&mut net, pair).keys, first.keys));
+        retry(&mut net, &calls[0].0.clone().with(|it| it.retry = Some([99; 16])));
+    }
+}
+
+#[test]
+fn a_recorder_that_has_only_restarted_gives_a_recovery_node_every_token() {
+    let (mut net, calls, [_, heir]) =
+        recovered_unheard(|net, recorder, _| net.restart(&[recorder], DiskFate::Kept));
     net.end(heir);
     net.wait(5 * SECOND);
-    assert!(!net.status(R1).recoveries.is_empty());
-    let call = net.begin_asking(&Pair { node: R1, ..pair });
-    net.wait(DEADLINE);
-    let is_new = matches!(&net.answers[&call], Some(Ok(again)) if again.keys != first.keys);
-    keybraid_bugs::open_bug("W430", "a retry got a new key", || assert!(!is_new, "a retry got a new key"));
+    calls.iter().for_each(|(pair, first)| assert_eq!(retry(&mut net, pair).keys, first.keys));
+}
+
+#[test]
+fn a_recovery_node_gets_the_tokens_from_the_site_once_that_has_let_its_recorder_go() {
+    let (mut net, calls, [site, heir]) = recovered_unheard(|_, _, _| {});
+    net.end(site);
+    net.wait(5 * SECOND);
+    net.world().add_standby(A);
+    net.within(20 * SECOND, |net| EVERY_NODE.into_iter().all(|node| facts_at(net, node) == 0));
+    net.end(heir);
+    net.wait(5 * SECOND);
+    calls.iter().for_each(|(pair, first)| assert_eq!(retry(&mut net, pair).keys, first.keys));
 }

@@ -158,8 +158,14 @@ fn nobody_is_moved_while_the_recorder_or_most_witnesses_hear_the_site() {
 fn one_nodes_word_moves_nobody() {
     let (mut net, _) = guarded(false);
     let claim = |net: &mut Net, machine: MachineId| {
-        let recovery =
-            Recovery { node: A, up_to: 9, ceiling: 0, recorders: vec![], witnesses: vec![R1.into()] };
+        let recovery = Recovery {
+            node: A,
+            up_to: 9,
+            ceiling: 0,
+            recorders: vec![],
+            witnesses: vec![R1.into()],
+            view: Default::default(),
+        };
         let bytes =
             Packet::Machine(MachineMessage::Recovery(RecoveryMessage::Recovered(recovery).into())).encode();
         net.world().command(HEIR.into(), Event::Message { from: Line { machine, serial: 0 }, bytes });

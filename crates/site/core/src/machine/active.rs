@@ -180,6 +180,11 @@ impl Active {
         self.term.is_some()
     }
 
+    /// The last view that a recovery had ended when this run was admitted. It has every fact that is left of that.
+    pub fn recovered_view(&self) -> Option<Incarnation> {
+        self.term.as_ref()?.recovered_view()
+    }
+
     /// Whether replies can leave.
     pub fn is_serving(&self) -> bool {
         self.node.is_some() && (self.is_alone() || self.follower.is_some())

@@ -26,14 +26,14 @@ impl Machine {
         let Parts { port, disk, directory, election, notes, recordings, recoveries, .. } = &mut self.parts;
         recoveries
             .watches
-            .poll(port, notes, recordings)
+            .poll(port, disk, notes, recordings)
             .iter()
             .for_each(|it| recoveries.news.believe(disk, it));
         recoveries.news.poll(port, directory);
         if let State::Active(active) = &mut self.state
             && let Some(node) = &mut active.node
         {
-            recoveries.bequests.poll(port, node);
+            recoveries.bequests.poll(port, directory, node);
             let config = &port.config;
             if config.moves.refuges.nodes_for(config.id).next().is_some()
                 && port.is_due(&mut recoveries.next_masks, SEND_MASKS_EVERY)
@@ -60,6 +60,7 @@ impl Machine {
         if self.parts.is_out() {
             return;
         }
+        let led_since = if let State::Active(active) = &self.state { active.recovered_view() } else { None };
         let Parts { port, disk, notes, recordings, recoveries, .. } = &mut self.parts;
         let node = if let State::Active(active) = &mut self.state { active.node.as_mut() } else { None };
         let is_heir = |home, heir| port.config.moves.refuges.nodes_for(home).any(|it| it == heir);
@@ -79,8 +80,16 @@ impl Machine {
                 Recovered(recovery.clone())
             }
             AskFacts(question) if is_heir(question.node, from.machine.node) => {
-                let (facts, rest) = recordings.page(question.node, &question.from, Default::default());
-                Bequeathed { question, facts, rest }
+                let is_own = question.node == port.config.id;
+                let page = match is_own {
+                    true => node
+                        .filter(|_| led_since >= Some(question.view))
+                        .map(|it| it.page_of_facts(&question.from)),
+                    false => Some(recordings.page(question.node, &question.from, Default::default())),
+                };
+                let Some((facts, rest)) = page else { return };
+                let is_whole = is_own || recordings.is_whole(question.node, question.view);
+                Bequeathed { question, facts, rest, is_whole }
             }
             answer @ Bequeathed { .. } => {
                 let Some(node) = node else { return };

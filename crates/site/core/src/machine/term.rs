@@ -96,6 +96,11 @@ impl Term {
         self.reached.incarnation == self.name
     }
 
+    /// `None` until its node has been given the recorders' facts.
+    pub fn recovered_view(&self) -> Option<Incarnation> {
+        self.told.as_ref().and(self.recovery.as_ref()).map(|it| it.view)
+    }
+
     /// Whether a base could now reach a commit that waits for one.
     pub fn wants_base(&self) -> bool {
         self.unwitnessed.front().is_some_and(|(at, _)| *at <= self.reached)

@@ -1,12 +1,19 @@
 //! What a node and its machine tell each other of the view's second member.
 
+use std::collections::BTreeMap;
+
+use serde_bytes::ByteBuf;
+
 use super::Node;
 use crate::facts::{Facts, Ticket};
-use crate::journal;
+use crate::journal::{self, Record};
 use crate::tenure::Second;
 use crate::view::register::Memos;
 use crate::wire::Place;
-use crate::{Micros, NodeId, Now};
+use crate::{Micros, NodeId, Now, encoding};
+
+/// A page of facts looks at no more keys than the first, and ends once it has as many bytes as the second.
+const PAGE: (usize, usize) = (256, 8 << 10);
 
 impl Node {
     /// A destination may be only a keeper, so it takes none before its first call. It keeps one that it has.
@@ -63,6 +70,26 @@ impl Node {
     /// Counts the facts of up to `most` keys as changed, for a copy. Returns where to go on.
     pub(crate) fn tell_facts(&mut self, from: Option<Place>, most: usize) -> Option<Place> {
         self.stocks.common.ledger.tell_deeds(&mut self.env, from, most)
+    }
+
+    /// Some of its facts, for a recovery node, and where to go on. Its own recorder is sent nothing for this.
+    pub(crate) fn page_of_facts(&mut self, from: &[u8]) -> (Vec<(ByteBuf, ByteBuf)>, Option<ByteBuf>) {
+        let recorders = std::mem::take(self.facts());
+        self.facts().set_recorded(true);
+        let rest = self.tell_facts(postcard::from_bytes(from).ok(), PAGE.0);
+        let told = std::mem::replace(self.facts(), recorders).take_changes(usize::MAX);
+        let mut deeds = BTreeMap::from_iter(told.into_iter().filter_map(|(name, value)| {
+            let Record::Deed(stock, id) = journal::decode(&name)? else { return None };
+            Some(((stock, id), (name, value?)))
+        }));
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        while bytes < PAGE.1
+            && let Some((_, (name, value))) = deeds.pop_first()
+        {
+            bytes += name.len() + value.len();
+            page.push((name, value));
+        }
+        (page, deeds.into_keys().next().or(rest).map(|place| encoding::encode(&place).into()))
     }
 
     /// Takes a fact from a recorder, before the first call. One that cannot be read is no fact.

@@ -22,13 +22,15 @@ pub enum RecoveryMessage {
     Recovered(Recovery),
     /// Asks for that.
     IsRecovered(NodeId),
-    /// From a recovery node to a recorder.
+    /// From a recovery node to a recorder, or to the site itself.
     AskFacts(Bequest),
     /// `rest` is where to ask for more.
     Bequeathed {
         question: Bequest,
         facts: Vec<(ByteBuf, ByteBuf)>,
         rest: Option<ByteBuf>,
+        /// The sender knows that its pages leave no fact out.
+        is_whole: bool,
     },
     /// From a home to a recovery node: its view, and the masks of that node's slaves for the last, present and next epochs.
     /// Each has the name of the home's own.
@@ -42,6 +44,6 @@ pub enum RecoveryMessage {
 pub struct Bequest {
     pub node: NodeId,
     /// That of the recovery.
-    pub up_to: u64,
+    pub view: Incarnation,
     pub from: ByteBuf,
 }

@@ -12,7 +12,7 @@ use crate::machine::api::Line;
 use crate::machine::disk::Disk;
 use crate::machine::port::Port;
 use crate::planted::{self, Bug};
-use crate::view::register::View;
+use crate::view::register::{View, Witness};
 use crate::wire::{Entry, Incarnation, Position, RecorderMessage, Sealing, Session};
 use crate::{DamagedRecord, MILLISECOND, Micros, NodeId, RecordKey, Secret};
 
@@ -44,8 +44,12 @@ struct Open {
 
 #[derive(Default)]
 struct Recording {
-    /// In which the last session opened. It is stored under the empty name.
+    /// In which the last session opened. It and the next are stored under the empty name.
     view: Incarnation,
+    /// It was intact as it ended this view for a recovery. An empty disk does not say so, nor does one from before then.
+    whole_at: Option<Incarnation>,
+    /// This run has all that views from this one on count on its machine for: it got a whole copy then, or owed nothing.
+    intact_since: Option<Incarnation>,
     /// No successor can count on another run's seal, since a leader counts on no other run's word.
     sealed: Option<Incarnation>,
     session: Option<Open>,
@@ -110,6 +114,7 @@ impl Recordings {
         (open.line, open.received) = (from, open.received + u64::from(entry.is_some()));
         open.answer(port, (number > open.received).then_some(number));
         if let Some(entry) = entry {
+            recording.intact_since = recording.intact_since.or(entry.ends_copy.then_some(view));
             recording.enter(port.time(), entry);
             self.busy.insert(from.machine.node);
         }
@@ -124,6 +129,23 @@ impl Recordings {
     pub fn seal(&mut self, node: NodeId, view: Incarnation) {
         let recording = self.by_node.entry(node).or_default();
         recording.sealed = recording.sealed.max(Some(view));
+    }
+
+    /// This run has sealed the view for a recovery. If it is intact, it stores that for later runs.
+    pub fn vouch(&mut self, disk: &mut Disk, node: NodeId, view: Incarnation) {
+        if self.is_whole(node, view)
+            && let Some(recording) = self.by_node.get_mut(&node)
+            && recording.whole_at.replace(view) != Some(view)
+        {
+            recording.unwritten.insert(RecordKey::new(), true);
+            recording.write(disk, node);
+        }
+    }
+
+    /// Whether it knows that it has every fact that this view counts on it for.
+    pub fn is_whole(&self, node: NodeId, view: Incarnation) -> bool {
+        let Some(recording) = self.by_node.get(&node) else { return false };
+        recording.whole_at == Some(view) || recording.intact_since.is_some_and(|since| since <= view)
     }
 
     /// Some of the facts that a disk at `since` may lack, and where to go on.
@@ -150,13 +172,19 @@ impl Recordings {
 
     /// That node has chosen this view. One that needs nothing from here frees the space.
     pub fn on_view(&mut self, port: &Port, node: NodeId, view: &View) {
-        if let Some(recording) = self.by_node.get_mut(&node)
-            && view.name > recording.view
-            && view.is_plausible(node)
-            && !recording.facts.is_empty()
-            && !view.recorders.machines().any(|it| it == port.me())
-        {
+        if !view.is_plausible(node) || view.recorders.machines().any(|it| it == port.me()) {
+            return;
+        }
+        let recording = self.by_node.entry(node).or_default();
+        if view.name <= recording.view || Some(view.name) < recording.intact_since {
+            return;
+        }
+        // No earlier run was sent anything after a view that names this one. Only a guarded view's recorders have every fact.
+        let is_named = view.witnesses.contains(&Witness { machine: port.me(), run: Some(port.run) });
+        recording.intact_since = (is_named && view.recorders.guard.is_some()).then_some(view.name);
+        if !recording.facts.is_empty() {
             recording.session = None;
+            recording.unwritten.extend(recording.whole_at.take().map(|_| (RecordKey::new(), true)));
             recording.sweep_from.get_or_insert_default();
             self.busy.insert(node);
         }
@@ -175,7 +203,7 @@ impl Recordings {
 impl Recording {
     fn load(&mut self, name: &[u8], stored: &[u8]) -> Option<()> {
         if name.is_empty() {
-            self.view = journal::decode(stored)?;
+            (self.view, self.whole_at) = journal::decode(stored)?;
         } else {
             let (position, value): (_, ByteBuf) = journal::decode(stored)?;
             self.bytes += OVERHEAD + name.len() + value.len();
@@ -230,7 +258,7 @@ impl Recording {
         for (name, is_on_disk) in std::mem::take(&mut self.unwritten) {
             let value = match self.facts.get(&name) {
                 Some(fact) => Some(encode_secret(&(fact.position, Bytes::new(&fact.value)))),
-                None => name.is_empty().then(|| encode_secret(&self.view)),
+                None => name.is_empty().then(|| encode_secret(&(self.view, self.whole_at))),
             };
             if value.is_some() || is_on_disk {
                 self.last_write = disk.write_own([Record::Recorded(node).key(), name].concat(), value);

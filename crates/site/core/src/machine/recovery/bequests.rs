@@ -1,11 +1,15 @@
 //! A recovery node fetches a lost site's facts from each of its recorders in turn, a page at a time.
+//!
+//! It has them all only once each says that it has left none out. If one cannot, it asks the site, which answers
+//! once it is back.
 
 use std::collections::BTreeMap;
 
 use super::send;
+use crate::machine::directory::Directory;
 use crate::machine::port::Port;
 use crate::machine::recorder::repeat_at;
-use crate::wire::{Bequest, RecoveryMessage, RunId};
+use crate::wire::{Bequest, MachineMessage, RecoveryMessage, RunId};
 use crate::{MachineId, Micros, Node, NodeId};
 
 struct Fetch {
@@ -14,6 +18,8 @@ struct Fetch {
     question: Bequest,
     /// Those that have yet to answer, the next last.
     recorders: Vec<MachineId>,
+    /// The pages so far may have left facts out.
+    is_in_doubt: bool,
     /// When the question was first put, and last.
     asked: Option<(Micros, Micros)>,
 }
@@ -22,7 +28,7 @@ struct Fetch {
 pub(in crate::machine) struct Bequests(BTreeMap<NodeId, Fetch>);
 
 impl Bequests {
-    pub fn poll(&mut self, port: &mut Port, node: &mut Node) {
+    pub fn poll(&mut self, port: &mut Port, directory: &Directory, node: &mut Node) {
         if port.config.moves.refuges.recoveries().next().is_none() {
             return;
         }
@@ -33,27 +39,31 @@ impl Bequests {
                 self.0.remove(&recovery.node);
                 continue;
             }
-            let (run, up_to) = (node.run(), recovery.up_to);
-            let begun =
-                self.0.remove(&recovery.node).filter(|it| (it.run, it.question.up_to) == (run, up_to));
+            let (run, view) = (node.run(), recovery.view);
+            let begun = self.0.remove(&recovery.node).filter(|it| (it.run, it.question.view) == (run, view));
             let mut fetch = begun.unwrap_or_else(|| Fetch {
                 run,
-                question: Bequest { node: recovery.node, up_to, from: Default::default() },
+                question: Bequest { node: recovery.node, view, from: Default::default() },
                 recorders: recovery.recorders.iter().rev().copied().collect(),
+                is_in_doubt: false,
                 asked: None,
             });
             let is_gone =
                 |it: &mut MachineId| gone.contains(&it.node) || config.topology.retired.contains(&it.node);
             while fetch.recorders.pop_if(is_gone).is_some() {
-                fetch.question.from.clear();
+                (fetch.question.from, fetch.is_in_doubt) = (Default::default(), true);
             }
-            let Some(&recorder) = fetch.recorders.last() else {
+            if fetch.recorders.is_empty() && !fetch.is_in_doubt {
                 node.on_inherited(recovery);
                 port.wake = now;
                 continue;
-            };
+            }
             if fetch.asked.is_none_or(|(since, last)| port.reached(repeat_at(since, last))) {
-                send(port, recorder, None, RecoveryMessage::AskFacts(fetch.question.clone()));
+                let question = RecoveryMessage::AskFacts(fetch.question.clone());
+                match fetch.recorders.last() {
+                    Some(recorder) => send(port, *recorder, None, question),
+                    None => directory.tell(port, recovery.node, MachineMessage::Recovery(question.into())),
+                }
                 let (since, _) = *fetch.asked.insert((fetch.asked.map_or(now, |(since, _)| since), now));
                 port.reached(repeat_at(since, now));
             }
@@ -62,11 +72,16 @@ impl Bequests {
     }
 
     pub fn on_answer(&mut self, port: &Port, node: &mut Node, from: MachineId, answer: RecoveryMessage) {
-        let RecoveryMessage::Bequeathed { question, facts, rest } = answer else { return };
+        let RecoveryMessage::Bequeathed { question, facts, rest, is_whole } = answer else { return };
         let Some(fetch) = self.0.get_mut(&question.node) else { return };
-        if fetch.question == question && fetch.recorders.last() == Some(&from) && fetch.run == node.run() {
+        let was_asked = fetch.recorders.last().map_or(from.node == question.node, |it| *it == from);
+        if fetch.question == question && was_asked && fetch.run == node.run() {
             facts.iter().for_each(|(name, value)| node.inherit_fact(port.now, question.node, name, value));
-            let rest = rest.filter(|rest| *rest > question.from);
+            let rest = rest.filter(|rest| *rest != question.from);
+            fetch.is_in_doubt = match fetch.recorders.is_empty() {
+                true => rest.is_some(),
+                false => !is_whole || fetch.is_in_doubt,
+            };
             fetch.recorders.pop_if(|_| rest.is_none());
             (fetch.question.from, fetch.asked) = (rest.unwrap_or_default(), None);
         }

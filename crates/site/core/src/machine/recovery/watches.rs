@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::send;
+use crate::machine::disk::Disk;
 use crate::machine::notes::Notes;
 use crate::machine::port::Port;
 use crate::machine::recorder::{Recordings, repeat_at};
@@ -65,7 +66,13 @@ impl Watches {
     }
 
     /// Returns the recoveries that it knows to be chosen.
-    pub fn poll(&mut self, port: &mut Port, notes: &Notes, recordings: &mut Recordings) -> Vec<Recovery> {
+    pub fn poll(
+        &mut self,
+        port: &mut Port,
+        disk: &mut Disk,
+        notes: &Notes,
+        recordings: &mut Recordings,
+    ) -> Vec<Recovery> {
         let hails = !self.by_node.is_empty() && port.is_due(&mut self.next_hail, HAIL_EVERY);
         let mut chosen = Vec::new();
         for (&node, watch) in self.by_node.iter_mut().filter(|(_, watch)| hails || watch.is_silent()) {
@@ -82,7 +89,7 @@ impl Watches {
                 watch.unanswered = watch.unanswered.saturating_add(1);
             }
             if watch.is_silent() {
-                watch.propose(port, recordings, node, note);
+                watch.propose(port, disk, recordings, node, note);
                 let recovery = watch.proposer.as_ref().and_then(|it| it.view().recovery.as_deref());
                 chosen.extend(recovery.filter(|it| latest.recovery.as_deref() == Some(it)).cloned());
             }
@@ -97,7 +104,14 @@ impl Watch {
     }
 
     /// The site may have left a proposal half chosen, even one that names another recorder. That is finished first.
-    fn propose(&mut self, port: &mut Port, recordings: &mut Recordings, node: NodeId, note: &Note) {
+    fn propose(
+        &mut self,
+        port: &mut Port,
+        disk: &mut Disk,
+        recordings: &mut Recordings,
+        node: NodeId,
+        note: &Note,
+    ) {
         let (me, now) = (Some(port.member()), port.time());
         let is_its_task = |view: &View| view.recorders.member == me && view.may_be_recovered();
         let has_task = is_its_task(&note.view) || note.accepted.iter().any(|(_, next)| is_its_task(next));
@@ -117,6 +131,9 @@ impl Watch {
         let last = proposer.view();
         if proposer.promised().is_some() && (is_its_task(last) || proposer.inherited().is_some()) {
             recordings.seal(node, last.name);
+            if is_its_task(last) {
+                recordings.vouch(disk, node, last.name);
+            }
             assert!(proposer.propose(last.recovered(node, port.random()), None), "it has the promises");
         }
         let request = proposer.request();
