@@ -329,7 +329,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W250](W250.md): a moved pair's call overtook one that waited for its keepers
 - [W270](W270.md): an idle site with a standby said `catching_up` for any wait that ran out
 - [W380](W380.md): a city's dashboard left out pairs that start in another city
-- [W430](W430.md) (**open**): a retry gets new keys after a recovered site's recorder loses its disk
+- [W430](W430.md): a retry got new keys after a recovered site's recorder lost its disk
 - [W440](W440.md): a recorder dropped a site's facts for another node's view
 - [W450](W450.md): a peer hears `voided` for a key that the slave has
 - [W451](W451.md): a voided key is delivered after a move and an old disk
