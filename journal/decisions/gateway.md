@@ -11,7 +11,7 @@ A foreign application is enrolled at the gateway's node, which calls the key ser
 |---|---|---|
 | Outward | The master's node takes a key and withholds the reply. The gateway collects the key and sends it on. `relayed` releases the reply. Nothing new is stored. | `ready.rs`, `export.rs` |
 | Inward | The gateway takes a key of the pair as a pad. The peer's ID, the pad's ID and their XOR go in a book on the machines of both nodes. `dec_keys` claims the row and collects the pad. Erasing the pad erases the key. | `import.rs`, `book.rs` |
-| Void | A row is claimed or voided, and never changes back. A book gives out by itself only [what its run was sent](../bugs/W530.md), and `voided` needs all of them, so there is no vote. | `holders.rs` |
+| Void | A row is claimed or voided, and never changes back. A book gives out by itself only [what another machine sent to its run](../bugs/W530.md), and `voided` needs all of them, so there is no vote. | `holders.rs` |
 
 ## Options
 

@@ -48,8 +48,31 @@ impl Gateway {
     pub async fn claim(&self, route: &Route, ids: &[Uuid]) -> Result<Vec<Entry>, Failure> {
         let has_caught_up = self.has_caught_up(route);
         let mut entries = self.claim_anywhere(route, ids, has_caught_up).await?;
+        if route.gateway.iter().any(|machine| machine.is_this_one) {
+            self.claim_elsewhere(route, ids).await?;
+        }
         entries.iter_mut().for_each(|entry| entry.has_twin |= !has_caught_up);
         Ok(entries)
+    }
+
+    /// A gateway fills its own book, so a row there does not show that a void would reach this run.
+    async fn claim_elsewhere(&self, route: &Route, ids: &[Uuid]) -> Result<(), Failure> {
+        let mut answers = self.ask_holders(route, &Change::Claim { ids: ids.to_vec(), is_checked: false });
+        let (mut unconfirmed, mut voided, mut silence) = (ids.to_vec(), Vec::new(), None);
+        while let Some((machine, answer)) = answers.next().await {
+            let rows = answer.map_err(|failure| silence = Some(failure)).unwrap_or_default();
+            for row in rows.iter().filter(|_| !machine.is_this_one) {
+                match row.entry {
+                    Some(_) => unconfirmed.retain(|id| *id != row.id),
+                    None => voided.push(row.id),
+                }
+            }
+            if unconfirmed.is_empty() {
+                return Ok(());
+            }
+        }
+        let is_voided = unconfirmed.iter().any(|id| voided.contains(id));
+        silence.or(is_voided.then_some(Failure::NotFound)).map_or(Ok(()), Err)
     }
 
     async fn claim_anywhere(

@@ -5,13 +5,15 @@ use keybraid_etsi::Request;
 use super::awkward::{Awkward, KEYS, VOID, random_key, sending, voiding};
 use super::inward::assert_gone;
 use super::replace_disk;
-use crate::harness::{App, Daemon, KEYBRAID, Net, claim_ports, copy_folder, once_listening, once_recovered};
+use crate::harness::{App, Daemon, KEYBRAID, Net, PATIENCE, claim_ports, copy_folder, once_listening, once_recovered};
+
+const BOOK: [&str; 3] = ["crossings.db", "crossings.db-wal", "crossings.db-shm"];
 
 /// The stores are kept, since nothing says at once when they have restored each other's pads.
 fn lose_books(net: &mut Net, nodes: [&str; 2]) {
     nodes.into_iter().for_each(|node| net.kill(node));
     for node in nodes {
-        for file in ["crossings.db", "crossings.db-wal", "crossings.db-shm"] {
+        for file in BOOK {
             _ = std::fs::remove_file(net.layout().node(node).data().join(file));
         }
         net.restart(node);
@@ -114,4 +116,25 @@ async fn a_key_that_a_second_copy_gave_out_is_not_called_voided() {
     for key in &keys {
         assert_eq!(peer.outcome(VOID, &voiding(key)).await, "failed to void");
     }
+}
+
+/// W530.
+#[tokio::test]
+async fn a_gateway_gives_its_own_slave_a_key_only_once_another_book_knows() {
+    let (mut peer, key) = (Awkward::start(false, "").await, random_key(32));
+    peer.net.run("admin move alice --node border").succeeds();
+    peer.settle().await;
+    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "relayed");
+    for keeper in ["north", "south"] {
+        peer.net.kill(keeper);
+        for file in BOOK {
+            std::fs::write(peer.net.layout().node(keeper).data().join(file), "damaged".repeat(1000)).unwrap();
+        }
+        peer.net.restart(keeper);
+        peer.net.cluster.wait_ready(PATIENCE).await.unwrap();
+    }
+    let (alice, request) = (peer.net.app("alice"), Request::dec_keys("zoe", &[key.id]));
+    assert_eq!(alice.send(&request).await.unwrap().status, 503);
+    lose_books(&mut peer.net, ["north", "south"]);
+    alice.collect("zoe", &key).await;
 }
