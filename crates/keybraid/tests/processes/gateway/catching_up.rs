@@ -5,7 +5,9 @@ use keybraid_etsi::Request;
 use super::awkward::{Awkward, KEYS, VOID, random_key, sending, voiding};
 use super::inward::assert_gone;
 use super::replace_disk;
-use crate::harness::{App, Daemon, KEYBRAID, Net, PATIENCE, claim_ports, copy_folder, once_listening, once_recovered};
+use crate::harness::{
+    App, Daemon, KEYBRAID, Net, PATIENCE, claim_ports, copy_folder, once_listening, once_recovered,
+};
 
 const BOOK: [&str; 3] = ["crossings.db", "crossings.db-wal", "crossings.db-shm"];
 
