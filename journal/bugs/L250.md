@@ -8,4 +8,4 @@
 
 **Fix.** An heir must have a commit of the leader that it followed. A run whose lineage breaks takes its pledged keys as issued, as after a crash.
 
-**Test.** `the_standby_of_a_leader_that_never_committed_is_no_heir` in `crates/lab/sim/tests/scripted/distance.rs`.
+**Test.** `the_standby_of_an_active_run_that_never_committed_is_no_heir` in `crates/lab/sim/tests/scripted/distance.rs`.

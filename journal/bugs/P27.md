@@ -11,4 +11,4 @@ And a follower showed as ready while its active machine still waited, since it w
 
 **Cost.** A start takes a few round trips longer to show as ready, and 3 s if a node that it serves is down. Calls are served meanwhile.
 
-**Test.** `sleepers::witnesses_that_each_restart_once_the_last_is_ready_cost_no_reserve` and `readiness::a_follower_too_waits_…`.
+**Test.** `sleepers::witnesses_that_each_restart_once_the_last_is_ready_cost_no_reserve` and `readiness::a_standby_too_waits_…`.

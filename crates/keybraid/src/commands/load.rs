@@ -3,7 +3,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::LoadKit;
-use keybraid_drill::{Share, play};
+use keybraid_drill::{Shard, play};
 
 use super::generator::{ConductArgs, Progress};
 use super::interrupt::until_interrupted;
@@ -39,10 +39,10 @@ fn parse_shard(text: &str) -> Result<(usize, usize)> {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (scenario, kit) = (args.run.scenario.load()?, LoadKit::read(&args.kit)?);
-    let share = Share { masters_at: args.masters_at, shard: args.shard.0, shards: args.shard.1 };
+    let shard = Shard { masters_at: args.masters_at, index: args.shard.0, count: args.shard.1 };
     let (progress, history) = (Progress::new(&scenario)?, args.run.history.as_deref());
     let show = move |now_s, counts: &_| progress.show(now_s, counts);
     let outcome =
-        until_interrupted(play(&scenario, kit, &share, args.conduct.into(), args.start_at, history, show))?;
+        until_interrupted(play(&scenario, kit, &shard, args.conduct.into(), args.start_at, history, show))?;
     args.run.report.deliver(&outcome, &outcome.report)
 }

@@ -29,7 +29,7 @@ pub use clock::unix_now_s;
 pub use drill::{Drill, Settings};
 pub use load::{CallReport, Cause, Conduct, GeneratorReport, Interface};
 pub use part::take_part;
-pub use play::{Share, play};
+pub use play::{Shard, play};
 pub use rehearsal::{Rehearsal, RehearsalStep};
 pub use report::{DrillReport, Restart, Takeover};
 pub use resources::{Resources, Sample, Spread, Usage};

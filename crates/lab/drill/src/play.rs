@@ -18,15 +18,15 @@ const SETTLE_S: f64 = 1.0;
 
 /// Which of a scenario's pairs one generator plays.
 #[derive(Clone, Debug)]
-pub struct Share {
+pub struct Shard {
     /// Only pairs whose master is at one of these nodes. Empty means all.
     pub masters_at: Vec<String>,
-    /// Of those, every `shards`th pair, starting with number `shard`.
-    pub shard: usize,
-    pub shards: usize,
+    /// Of those, every `count`th pair, starting with number `index`.
+    pub index: usize,
+    pub count: usize,
 }
 
-impl Share {
+impl Shard {
     fn pairs(&self, scenario: &Scenario) -> Result<Vec<Pair>> {
         let find = |name: &String| {
             scenario.network.node_id(name).with_context(|| format!("there is no node named {name:?}"))
@@ -34,16 +34,16 @@ impl Share {
         let nodes = self.masters_at.iter().map(find).collect::<Result<std::collections::HashSet<_>>>()?;
         let pairs =
             scenario.pairs().into_iter().filter(|pair| nodes.is_empty() || nodes.contains(&pair.from));
-        Ok(pairs.skip(self.shard).step_by(self.shards).collect())
+        Ok(pairs.skip(self.index).step_by(self.count).collect())
     }
 }
 
-/// Plays a share of the pairs, with time 0 at `start_unix_s` or else once they have connected. It
+/// Plays a shard of the pairs, with time 0 at `start_unix_s` or else once they have connected. It
 /// injects no fault: the scenario's say only what is excused.
 pub async fn play(
     scenario: &Scenario,
     kit: LoadKit,
-    share: &Share,
+    shard: &Shard,
     conduct: Conduct,
     start_unix_s: Option<f64>,
     history: Option<&Path>,
@@ -51,11 +51,11 @@ pub async fn play(
 ) -> Result<DrillReport> {
     let ahead_s = start_unix_s.map_or(0.0, |start_s| start_s - unix_now_s());
     ensure!(ahead_s >= 0.0, "the start was {:.1} s ago", -ahead_s);
-    // One share cannot tell what is shed, which depends on all the traffic.
+    // One shard cannot tell what is shed, which depends on all the traffic.
     let mut recorder = Recorder::new(scenario, Options { wire: false, solve: false }, history)?;
     let journal = Journal::default();
     let mut generator =
-        Generator::new(&scenario.network, &share.pairs(scenario)?, &kit, conduct, journal.clone(), 0)?;
+        Generator::new(&scenario.network, &shard.pairs(scenario)?, &kit, conduct, journal.clone(), 0)?;
     drop(kit);
     generator.connect().await?.into_iter().for_each(|trouble| recorder.checker.note(trouble));
 
@@ -83,7 +83,9 @@ mod tests {
     fn shards_hold_each_pair_once() {
         let scenario = Scenario::load("steady").unwrap();
         let shard = |shard| {
-            Share { masters_at: vec!["s01".into(), "s15".into()], shard, shards: 7 }.pairs(&scenario).unwrap()
+            Shard { masters_at: vec!["s01".into(), "s15".into()], index: shard, count: 7 }
+                .pairs(&scenario)
+                .unwrap()
         };
         let mut shared: Vec<_> = (0..7).flat_map(shard).collect();
         shared.sort_by_key(|pair| pair.index);

@@ -1,7 +1,7 @@
 //! Files that people write or keep. What is accepted must come back the same once written again.
 
 use keybraid_check::{Checker, Options};
-use keybraid_config::{DirectoryIndex, NetworkMap, NodeSettings, directory_text, parse_directory};
+use keybraid_config::{AppIndex, NetworkMap, NodeSettings, directory_text, parse_directory};
 use keybraid_core::NodeId;
 use keybraid_model::{Network, Scenario};
 
@@ -148,8 +148,7 @@ pub const DIRECTORY: Target = Target {
         };
         let Some(applications) = round_trip(input, parse, |all| directory_text(all)) else { return false };
         let nodes = [("a".into(), NodeId(0)), ("b".into(), NodeId(1))].into();
-        let Ok((index, _)) = DirectoryIndex::build(&directory_text(&applications), [], &nodes, NodeId(0))
-        else {
+        let Ok((index, _)) = AppIndex::build(&directory_text(&applications), [], &nodes, NodeId(0)) else {
             return false;
         };
         assert!(applications.iter().all(|app| index.find(&app.name).is_none() == app.revoked));

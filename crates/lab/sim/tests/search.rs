@@ -329,7 +329,7 @@ mod planted {
     }
 
     #[test]
-    fn naming_a_follower_that_is_behind() {
+    fn naming_a_standby_that_is_behind() {
         is_caught_in(VIEW_SEEDS..VIEW_SEEDS + 100, Bug::JoinBehind, &[NotDurable]);
     }
 

@@ -74,7 +74,7 @@ impl Operator {
         let after = shown
             .values()
             .fold(before.clone(), |trust, edition| edition.leads_on_from(own, &trust, &revoked));
-        let is_same = after.grants() == before.grants() && after.authorities() == before.authorities();
+        let is_same = after.ca_roles() == before.ca_roles() && after.authorities() == before.authorities();
         (!is_same).then(|| Self::trusting(self.layout.clone(), self.map.clone(), after)).transpose()
     }
 

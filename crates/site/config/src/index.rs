@@ -83,7 +83,7 @@ struct Shard {
 }
 
 #[derive(Clone, Debug)]
-pub struct DirectoryIndex {
+pub struct AppIndex {
     shards: Vec<Arc<Shard>>,
     hasher: DefaultHashBuilder,
     here: NodeId,
@@ -98,7 +98,7 @@ fn set<T>(map: &mut HashMap<u32, T>, key: u32, value: Option<T>) {
     };
 }
 
-impl DirectoryIndex {
+impl AppIndex {
     /// `amendments` take the place of lines.
     pub fn build(
         text: &str,
@@ -343,9 +343,9 @@ impl DirectoryIndex {
 mod tests {
     use super::*;
 
-    fn build(text: &str) -> Result<DirectoryIndex> {
+    fn build(text: &str) -> Result<AppIndex> {
         let nodes = HashMap::from([("a".into(), NodeId(0)), ("b".into(), NodeId(1))]);
-        Ok(DirectoryIndex::build(text, [], &nodes, NodeId(0))?.0)
+        Ok(AppIndex::build(text, [], &nodes, NodeId(0))?.0)
     }
 
     #[test]

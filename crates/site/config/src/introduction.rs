@@ -2,7 +2,7 @@
 //! has missed a change of CA can get from the CAs that they know to the one that has signed.
 
 use anyhow::{Result, ensure};
-use keybraid_tls::{Certificate, Credentials, Grants, Role, Signature, Trust};
+use keybraid_tls::{CaRoles, Certificate, Credentials, Role, Signature, Trust};
 use serde::{Deserialize, Serialize};
 
 use super::revocations::Revocations;
@@ -32,9 +32,9 @@ impl Introduction {
         revoked: &Revocations,
     ) -> Result<Option<Self>> {
         let powers = |trust: &Trust| {
-            let grants = trust.grants();
+            let ca_roles = trust.ca_roles();
             let all = trust.authorities().iter().flat_map(|ca| POWERS.map(|role| (ca.clone(), role)));
-            Vec::from_iter(all.filter(|(ca, role)| grants.contains(&(ca.key_id.clone(), *role))))
+            Vec::from_iter(all.filter(|(ca, role)| ca_roles.contains(&(ca.key_id.clone(), *role))))
         };
         let now = powers(trust);
         let before =
@@ -45,15 +45,16 @@ impl Introduction {
         // A CA beneath one of them brings its own limits.
         let all = Vec::from_iter(trust.certificates().cloned());
         let matters = |ca: &Certificate| ca.lineage(&all).any(|above| now.iter().any(|(it, _)| it == above));
-        let (cas, known) = (trust.only(matters)?.without_lists()?.to_pem(), revoked.withdrawn.grants.clone());
+        let (cas, known) =
+            (trust.only(matters)?.without_lists()?.to_pem(), revoked.withdrawn.ca_roles.clone());
         let network = last.map_or_else(rand::random, |last| last.network);
         let signature = operator.sign(PURPOSE, &serde_json::to_vec(&(network, &cas, &known))?)?;
         Ok(Some(Self { network, cas, known, signature }))
     }
 
     /// Whether or not they have been withdrawn since.
-    pub fn grants(&self) -> Grants {
-        Trust::from_pem(&self.cas).map(|trust| trust.grants()).unwrap_or_default()
+    pub fn ca_roles(&self) -> CaRoles {
+        Trust::from_pem(&self.cas).map(|trust| trust.ca_roles()).unwrap_or_default()
     }
 
     fn trust(&self, revoked: &Revocations) -> Result<Trust> {

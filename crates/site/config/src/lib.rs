@@ -39,7 +39,7 @@ pub use editions::{ASIDE_FILE, DELTAS_FILE, EDITION_FILE, Editions, MAX_EDITIONS
 pub use folder::Folder;
 pub use formats::Formats;
 pub use head::Head;
-pub use index::{DirectoryIndex, Enrolment};
+pub use index::{AppIndex, Enrolment};
 pub use introduction::Introduction;
 pub use loaded::Loaded;
 pub use map::{MAP_FORMAT, MapLink, MapNode, MapStandby, NetworkMap, STANDBY_SUFFIX};
@@ -51,7 +51,7 @@ pub use settings::{DeviceSettings, NodeSettings, ServerLimits};
 pub use text::{Fingerprint, sha256_hex};
 pub use update::{Revision, Update};
 pub use vouched::Vouched;
-pub use withdrawn::{Marks, Withdrawn, grant_name};
+pub use withdrawn::{Marks, Withdrawn, ca_role_name};
 
 /// In a node's environment, `true` stands for `--crowded`.
 pub const CROWDED_VARIABLE: &str = "KEYBRAID_CROWDED";

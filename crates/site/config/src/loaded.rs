@@ -15,7 +15,7 @@ use super::edition::{Edition, SharedFile};
 use super::editions::{ASIDE_FILE, AWAITED_FILE, DELTAS_FILE, EDITION_FILE, Editions};
 use super::files::{Device, Files};
 use super::folder::{Folder, Replacement};
-use super::index::DirectoryIndex;
+use super::index::AppIndex;
 use super::map::{MapLink, MapNode, NetworkMap, STANDBY_SUFFIX, check_numbers_are_kept};
 use super::mask::{MASK_FILE, own_mask, parse_mask};
 use super::piece::{Piece, PieceText};
@@ -33,7 +33,7 @@ pub struct Loaded {
     pub core: keybraid_core::Config,
     pub machines: Machines,
     pub formats: crate::Formats,
-    pub directory: DirectoryIndex,
+    pub directory: AppIndex,
     pub revision: Revision,
     pub credentials: Credentials,
     pub trust: Arc<Trust>,
@@ -117,7 +117,7 @@ impl Loaded {
                 parse_directory(text).try_for_each(|line| line.map(drop))?;
             }
             let deltas = editions.in_force.iter().flat_map(Edition::deltas);
-            DirectoryIndex::build(text, deltas.flat_map(|delta| delta.body().applications), &ids, id)
+            AppIndex::build(text, deltas.flat_map(|delta| delta.body().applications), &ids, id)
         })?;
         let records = Path::new(SharedFile::Records.name());
         if is_signed {
@@ -225,7 +225,7 @@ impl Loaded {
 
     /// The same files, with the revocations of all these editions in force too.
     pub(super) fn under(mut self, mut editions: Editions) -> Result<Self> {
-        let before = (self.revoked.certs.len(), self.revoked.withdrawn.grants.clone());
+        let before = (self.revoked.certs.len(), self.revoked.withdrawn.ca_roles.clone());
         let overtaking = editions
             .awaited
             .iter()
@@ -244,16 +244,16 @@ impl Loaded {
         self.recall_former_links();
         // Further revocations are no mere amendment, and `only_amends` goes by whether the map is shared.
         Arc::make_mut(&mut self.core.topology);
-        let (certs, grants) = (&self.revoked.certs, &self.revoked.withdrawn.grants);
-        if (certs.len(), grants) != (before.0, &before.1) {
+        let (certs, ca_roles) = (&self.revoked.certs, &self.revoked.withdrawn.ca_roles);
+        if (certs.len(), ca_roles) != (before.0, &before.1) {
             let trust = self.trust.without(certs)?;
-            let left = self.revoked.narrow(&trust, &self.listed.withdrawn.grants)?;
+            let left = self.revoked.narrow(&trust, &self.listed.withdrawn.ca_roles)?;
             // A role that an edition gives again stays, or whoever brings its files could be shut out.
             let believed = editions.aside.iter().filter(|edition| !edition.has_signer_in(&self.revoked));
             let given = believed.fold(left.clone(), |it, edition| edition.widen(it, &self.revoked));
-            let kept = &trust.grants() & &given.grants();
-            self.trust = Arc::new(if kept == left.grants() { left } else { trust.granting(&kept)? });
-            self.trust_digest = sha256_hex(&format!("{}{certs:?}{grants:?}", self.trust_digest));
+            let kept = &trust.ca_roles() & &given.ca_roles();
+            self.trust = Arc::new(if kept == left.ca_roles() { left } else { trust.with_ca_roles(&kept)? });
+            self.trust_digest = sha256_hex(&format!("{}{certs:?}{ca_roles:?}", self.trust_digest));
             self.api_tls = keybraid_tls::api_server(&self.credentials, &self.trust)?;
             self.peer_tls = keybraid_tls::peer_server(&self.credentials, &self.trust)?;
         }

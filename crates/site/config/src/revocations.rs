@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use keybraid_tls::{Grants, Trust};
+use keybraid_tls::{CaRoles, Trust};
 use serde::{Deserialize, Serialize};
 
 use super::directory::Application;
 use super::map::{MapLink, NetworkMap};
 use super::text::{Fingerprint, is_default};
-use super::withdrawn::{Marks, Withdrawn, grant_name};
+use super::withdrawn::{Marks, Withdrawn, ca_role_name};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -40,10 +40,10 @@ impl Revocations {
         self.nodes.extend(other.nodes.iter().cloned());
         let unmarked = |name| (name, self.unmarked(name).max(other.unmarked(name)));
         let unmarked = Vec::from_iter(other.applications.keys().map(|name| unmarked(name.as_str())));
-        let Withdrawn { applications, auditors, grants, links, pads } = &other.withdrawn;
+        let Withdrawn { applications, auditors, ca_roles, links, pads } = &other.withdrawn;
         self.withdrawn.applications.add(applications);
         self.withdrawn.auditors.add(auditors);
-        self.withdrawn.grants.add(grants);
+        self.withdrawn.ca_roles.add(ca_roles);
         self.withdrawn.links.extend(links.iter().cloned());
         self.withdrawn.pads.extend(pads.iter().cloned());
         for (name, times) in unmarked {
@@ -83,9 +83,10 @@ impl Revocations {
 
     /// What is left of a trust that was given in knowledge of the marks `known`.
     pub fn narrow(&self, trust: &Trust, known: &Marks) -> Result<Trust> {
-        let (all, stands) = (trust.grants(), |it: &_| !self.withdrawn.grants.exceeds(known, &grant_name(it)));
-        let left = Grants::from_iter(all.iter().filter(|grant| stands(grant)).cloned());
-        Ok(if left == all { trust.clone() } else { trust.granting(&left)? })
+        let (all, stands) =
+            (trust.ca_roles(), |it: &_| !self.withdrawn.ca_roles.exceeds(known, &ca_role_name(it)));
+        let left = CaRoles::from_iter(all.iter().filter(|ca_role| stands(ca_role)).cloned());
+        Ok(if left == all { trust.clone() } else { trust.with_ca_roles(&left)? })
     }
 
     /// Describes each of these that `other` lacks.
@@ -101,7 +102,7 @@ impl Revocations {
             .chain(own.auditors.beyond(&theirs.auditors).map(|name| format!("auditor {name:?}")))
             .chain(own.links.difference(&theirs.links).map(|([a, b], _)| format!("link {a:?} to {b:?}")))
             .chain(own.pads.difference(&theirs.pads).map(|([a, b], _)| format!("the pad of {a:?} to {b:?}")))
-            .chain(own.grants.beyond(&theirs.grants).map(|grant| format!("the CA's role {grant}")))
+            .chain(own.ca_roles.beyond(&theirs.ca_roles).map(|ca_role| format!("the CA's role {ca_role}")))
             .chain(self.certs.difference(&other.certs).map(|cert| format!("certificate {cert}")))
     }
 

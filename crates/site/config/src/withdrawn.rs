@@ -17,9 +17,10 @@ pub struct Withdrawn {
     /// By name.
     #[serde(skip_serializing_if = "is_default")]
     pub auditors: Marks,
-    /// What a CA may certify, by [`grant_name`].
+    /// What a CA may certify, by [`ca_role_name`].
     #[serde(skip_serializing_if = "is_default")]
-    pub grants: Marks,
+    #[serde(rename = "grants")]
+    pub ca_roles: Marks,
     /// By [`MapLink::identity`](super::MapLink::identity).
     #[serde(skip_serializing_if = "is_default")]
     pub links: BTreeSet<([String; 2], u32)>,
@@ -33,7 +34,7 @@ pub struct Withdrawn {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks(BTreeMap<String, BTreeSet<u32>>);
 
-pub fn grant_name((key_id, role): &(Fingerprint, Role)) -> String {
+pub fn ca_role_name((key_id, role): &(Fingerprint, Role)) -> String {
     format!("{role} {key_id}")
 }
 

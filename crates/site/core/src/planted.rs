@@ -41,7 +41,7 @@ pub enum Bug {
     CommitToOneDisk,
     /// Use reserve once the members have erased it, before a view's base says so.
     GrantWithoutBase,
-    /// Name a follower that has yet to catch up.
+    /// Name a standby that has yet to catch up.
     JoinBehind,
     /// Let any run propose itself, with no title.
     ClaimWithAnyDisk,

@@ -9,7 +9,7 @@ use crate::view::register::{Member, Memos, Recorders, View, Witness};
 use crate::wire::{Incarnation, Position};
 use crate::{MachineId, NodeId, Recovery, serials};
 
-/// A leader's first number rises with its serials, which the clock keeps rising even if every disk goes back.
+/// An active run's first number rises with its serials, which the clock keeps rising even if every disk goes back.
 const SERIALS_PER_NUMBER: u64 = 1 << 17;
 
 /// Where a disk stands in its node's history.
@@ -35,13 +35,13 @@ pub(crate) enum Aim {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Keeping {
     pub recorder: Option<Member>,
-    /// The leader's. It sends the last recorder nothing from a later one.
+    /// The active run's. It sends the last recorder nothing from a later one.
     pub position: Position,
     /// The second member has stored every fact.
     pub is_whole: bool,
     pub guard: Option<u64>,
     pub lacks_mask: bool,
-    /// The leader has had a mask for longer than any key lasts.
+    /// The active run has had a mask for longer than any key lasts.
     pub has_outlived_memos: bool,
     /// The least that the view is to have.
     pub mask_epoch: Epoch,
@@ -50,8 +50,8 @@ pub(crate) struct Keeping {
 pub(crate) struct Draft {
     pub aim: Aim,
     pub nonce: u64,
-    pub leader: Member,
-    pub follower: Option<Member>,
+    pub active: Member,
+    pub standby: Option<Member>,
     pub keeping: Keeping,
     pub machines: Vec<MachineId>,
     pub witnesses: Vec<Witness>,
@@ -110,7 +110,7 @@ impl View {
                 let above_disk = disk.position.incarnation.number.saturating_add(1);
                 name.number = name.number.max(above_disk).max(serials.end / SERIALS_PER_NUMBER);
                 let was_left_out =
-                    self.leader.is_some() && self.members().all(|it| it.machine != draft.leader.machine);
+                    self.active.is_some() && self.members().all(|it| it.machine != draft.active.machine);
                 // No disk is at a base of the new view until a commit has applied its ruling, so that outlasts a restart.
                 base = match in_doubt && disk.position >= base {
                     true if was_left_out => {
@@ -124,7 +124,7 @@ impl View {
         };
         assert!(base >= self.base, "invariant 4: a base never falls");
         assert!(serials.end >= self.serials.end, "invariant 6: serials never fall");
-        let has_three = draft.follower.and(draft.keeping.recorder).is_some();
+        let has_three = draft.standby.and(draft.keeping.recorder).is_some();
         assert!(!has_three || draft.keeping.guard.is_some(), "only a guarded view has three members");
         let recorders = match draft.aim {
             Aim::Renew { .. } => self.recorders.successors(draft.keeping, false, &draft.witnesses),
@@ -135,14 +135,14 @@ impl View {
             }
         };
         let mask_epoch = self.mask_epoch.max(draft.keeping.mask_epoch);
-        let Draft { leader, follower, machines, witnesses, .. } = draft;
-        let (leader, followers) = (Some(leader), Vec::from_iter(follower));
+        let Draft { active, standby, machines, witnesses, .. } = draft;
+        let (active, standbys) = (Some(active), Vec::from_iter(standby));
         let (lineage, recovery) = (self.lineage, self.recovery.clone());
         Self {
             name,
             lineage,
-            leader,
-            followers,
+            active,
+            standbys,
             machines,
             witnesses,
             base,
@@ -186,7 +186,7 @@ impl View {
         self.recorders.guard.and(self.recorders.member).is_some() && self.witnesses.len() >= 3
     }
 
-    /// What becomes of the reserves on the disk from which its leader starts.
+    /// What becomes of the reserves on the disk from which its active run starts.
     pub(crate) fn ruling(&self, disk: Place) -> Ruling {
         if disk.position >= self.base {
             let is_vouched = disk.lineage == self.lineage || planted::has(Bug::OneLineage);

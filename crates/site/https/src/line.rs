@@ -60,7 +60,7 @@ pub(crate) struct Line {
 
 /// When all of one caller's work is due, by the line's clock. It changes only under the line's lock.
 #[derive(Default)]
-pub(crate) struct Share(AtomicU64);
+pub(crate) struct Usage(AtomicU64);
 
 /// When it is due, and then the order of joining.
 type Position = (u64, u64);
@@ -139,25 +139,25 @@ impl Line {
         Backlog { waited, pressure: left.as_secs_f32() * FASTEST_FALL }
     }
 
-    pub fn ticket(self: &Arc<Self>, share: Arc<Share>) -> Ticket {
+    pub fn ticket(self: &Arc<Self>, usage: Arc<Usage>) -> Ticket {
         let (task, (is_waiting, has_turn, waited_us)) =
             (Mutex::new(Waker::noop().clone()), Default::default());
-        let place = Arc::new(Place { line: self.clone(), share, task, is_waiting, has_turn, waited_us });
+        let place = Arc::new(Place { line: self.clone(), usage, task, is_waiting, has_turn, waited_us });
         Ticket { joins_line: place.clone().into(), place }
     }
 
     /// `None` if it need not wait, and then there will be no call.
-    fn join(&self, share: &Share, work: u32, ticks: u64, call: impl FnOnce() -> Call) -> Option<Position> {
+    fn join(&self, usage: &Usage, work: u32, ticks: u64, call: impl FnOnce() -> Call) -> Option<Position> {
         let mut state = lock(&self.state);
         if state.work_passed < WORK_PER_ROUND {
             state.work_passed += work;
             return None;
         }
-        let earlier_work_due = share.0.load(Ordering::Relaxed);
+        let earlier_work_due = usage.0.load(Ordering::Relaxed);
         let is_modest = work == 1 && earlier_work_due <= state.clock;
         state.joined += 1;
         let position = (earlier_work_due.max(state.clock) + ticks, state.joined);
-        share.0.store(position.0, Ordering::Relaxed);
+        usage.0.store(position.0, Ordering::Relaxed);
         state.waiters.insert(position, Waiter { since: Instant::now(), work, is_modest, call: call() });
         drop(state);
         self.has_joiners.notify_one();
@@ -189,7 +189,7 @@ impl State {
 
 struct Place {
     line: Arc<Line>,
-    share: Arc<Share>,
+    usage: Arc<Usage>,
     task: Mutex<Waker>,
     is_waiting: AtomicBool,
     /// It has been called since its last request, after waiting this long.
@@ -213,7 +213,7 @@ impl Place {
             called = Some(receiver);
             Call::ToWork(sender)
         };
-        let Some((position, called)) = self.line.join(&self.share, work, ticks, call).zip(called) else {
+        let Some((position, called)) = self.line.join(&self.usage, work, ticks, call).zip(called) else {
             return Duration::ZERO;
         };
         let (since, _leaving) = (Instant::now(), Leaving { place: self, position, ticks });
@@ -233,7 +233,7 @@ impl Drop for Leaving<'_> {
     fn drop(&mut self) {
         let mut state = lock(&self.place.line.state);
         if state.waiters.remove(&self.position).is_some() {
-            self.place.share.0.fetch_sub(self.ticks, Ordering::Relaxed);
+            self.place.usage.0.fetch_sub(self.ticks, Ordering::Relaxed);
         }
     }
 }
@@ -241,7 +241,7 @@ impl Drop for Leaving<'_> {
 impl Wake for Place {
     fn wake(self: Arc<Self>) {
         if !self.is_waiting.swap(true, Ordering::SeqCst)
-            && self.line.join(&self.share, 1, TICKS_PER_UNIT, || Call::ToRead(self.clone())).is_none()
+            && self.line.join(&self.usage, 1, TICKS_PER_UNIT, || Call::ToRead(self.clone())).is_none()
         {
             self.call(Duration::ZERO);
         }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use keybraid_tls::{Identity, Role};
 use tokio::sync::oneshot;
 
-use crate::line::Share;
+use crate::line::Usage;
 use crate::lock;
 
 /// What a caller's certificate is worth now, which may be less than when its handshake began.
@@ -32,7 +32,7 @@ struct Caller {
 struct Group {
     /// Oldest first. Dropping a sender closes that connection.
     connections: BTreeMap<u64, (Arc<Identity>, oneshot::Sender<()>)>,
-    share: Arc<Share>,
+    usage: Arc<Usage>,
 }
 
 #[derive(Default)]
@@ -109,7 +109,7 @@ impl Roster {
         seats.taken += 1;
         let group = seats.groups.entry(caller.clone()).or_default();
         group.connections.insert(number, (identity, keep_open));
-        (Seat { roster: self, share: group.share.clone(), caller, number, closed }, eviction)
+        (Seat { roster: self, usage: group.usage.clone(), caller, number, closed }, eviction)
     }
 
     /// Nobody waits for a seat while `unwanted` runs.
@@ -133,7 +133,7 @@ impl Roster {
 pub(crate) struct Seat<'a> {
     roster: &'a Roster,
     /// That of all the caller's connections.
-    pub share: Arc<Share>,
+    pub usage: Arc<Usage>,
     caller: Caller,
     number: u64,
     closed: oneshot::Receiver<()>,

@@ -199,7 +199,7 @@ impl Server {
                 body_bytes: if is_operator { limits.operator_body_bytes } else { limits.body_bytes },
             }
         };
-        let ticket = self.0.line.ticket(seat.share.clone());
+        let ticket = self.0.line.ticket(seat.usage.clone());
         let mut connection = Connection::new(stream, &ticket, limits);
         let served = connection.serve(terms, |request| handler(caller.clone(), request));
         tokio::select! {

@@ -37,7 +37,7 @@ pub use request::{KeyKind, SigningRequest};
 pub use rustls::pki_types::ServerName;
 pub use rustls::{ClientConfig, ServerConfig};
 pub use signature::Signature;
-pub use trust::{Grants, Pins, Roles, Trust};
+pub use trust::{CaRoles, Pins, Roles, Trust};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -21,7 +21,7 @@ const MAX_LINES_OF_A_CA: usize = 16;
 
 pub type Roles = BTreeSet<Role>;
 /// Each is a CA's key, and a role that it may certify.
-pub type Grants = BTreeSet<(String, Role)>;
+pub type CaRoles = BTreeSet<(String, Role)>;
 /// By a holder's name, the IDs of its only keys.
 pub type Pins = BTreeMap<String, BTreeSet<String>>;
 
@@ -219,16 +219,18 @@ impl Trust {
         &self.0.contents.limits
     }
 
-    pub fn grants(&self) -> Grants {
+    pub fn ca_roles(&self) -> CaRoles {
         let may = |ca, role: &Role| self.roles_of(ca).is_none_or(|roles| roles.contains(role));
         let all = self.authorities().iter().flat_map(|ca| Role::ALL.map(|role| (ca, role)));
         all.filter(|(ca, role)| may(ca, role)).map(|(ca, role)| (ca.key_id.clone(), role)).collect()
     }
 
     /// Its CAs with exactly these roles, and without those that are given none.
-    pub fn granting(&self, grants: &Grants) -> Result<Self, Error> {
+    pub fn with_ca_roles(&self, ca_roles: &CaRoles) -> Result<Self, Error> {
         let mut limits = BTreeMap::<String, Roles>::new();
-        grants.iter().for_each(|(key_id, role)| _ = limits.entry(key_id.clone()).or_default().insert(*role));
+        ca_roles
+            .iter()
+            .for_each(|(key_id, role)| _ = limits.entry(key_id.clone()).or_default().insert(*role));
         let kept = self.only(|ca| limits.contains_key(&ca.key_id))?;
         limits.retain(|_, roles| roles.len() < Role::ALL.len());
         kept.limited(limits)
@@ -236,7 +238,7 @@ impl Trust {
 
     /// Also trusts `other`'s CAs for `other`'s roles, unless it has been told to refuse them.
     pub fn widened_by(&self, other: &Self) -> Result<Self, Error> {
-        self.and(other)?.granting(&(&self.grants() | &other.grants()))?.refusing(self.revoked())
+        self.and(other)?.with_ca_roles(&(&self.ca_roles() | &other.ca_roles()))?.refusing(self.revoked())
     }
 
     /// All that its CRLs revoke, by names that [`refusing`](Self::refusing) takes.

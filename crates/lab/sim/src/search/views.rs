@@ -31,9 +31,9 @@ impl Successions {
     pub fn on_packet(&mut self, node: NodeId, packet: &Packet, is_within_budget: bool) -> Option<String> {
         let Packet::Machine(MachineMessage::View(message)) = packet else { return None };
         let ViewMessage::Request { request: Request { after, verb }, .. } = &**message else { return None };
-        // Every empty disk begins from the same view, which has no leader.
+        // Every empty disk begins from the same view, which has no active run.
         if let Verb::Accept(_, next) = verb
-            && after.leader.is_some()
+            && after.active.is_some()
         {
             self.proposed.insert((node, name(next)), name(after));
         }
@@ -70,7 +70,7 @@ pub(super) fn draw(seed: u64) -> Trial {
 }
 
 impl Story {
-    /// The leader dies before its copy has reached a standby that has been away, and that it can already hear.
+    /// The active run dies before its copy has reached a standby that has been away, and that it can already hear.
     fn catching_up(&mut self, at: Micros) {
         let (site, [first, second]) = (self.site, [Side::First, Side::Second].map(Which::Side));
         let deaf_for = self.rng.random_range(MILLISECOND..300 * MILLISECOND);
@@ -80,7 +80,7 @@ impl Story {
         self.plan(at + deaf_for - 1, 2 * SECOND, Fault::Kill(site, crash).at(first));
     }
 
-    /// A bare quorum chooses the standby. One of them forgets that, and joins the rest, whom the old leader then reaches.
+    /// A bare quorum chooses the standby. One of them forgets that, and joins the rest, whom the old active run then reaches.
     fn forgetful_witness(&mut self, at: Micros, mut witnesses: Vec<NodeId>) {
         let (site, [first, second]) = (self.site, [Side::First, Side::Second].map(Which::Side));
         witnesses.shuffle(&mut self.rng);

@@ -589,7 +589,7 @@ impl World {
                 if Packet::vouches(&bytes)
                     && host.running_machine().map(Machine::role) != Some(Role::Active) =>
             {
-                return self.misbehaved(node, "it vouched with neither a follower nor the vote".into());
+                return self.misbehaved(node, "it vouched with neither a standby nor the vote".into());
             }
             Action::Send { to, line, bytes } => return self.send(process, to, line, bytes),
             Action::ToPartner { line, bytes } => {

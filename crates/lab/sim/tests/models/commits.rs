@@ -26,7 +26,7 @@ enum Flaw {
     RetryWithoutCommit,
     /// A copy takes away the bytes that its source lacks.
     OverwriteBytes,
-    /// A follower joins before it has reached the base.
+    /// A standby joins before it has reached the base.
     JoinBehind,
 }
 
@@ -75,15 +75,15 @@ struct Run {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct View {
-    leader: usize,
-    follower: Option<usize>,
+    active: usize,
+    standby: Option<usize>,
     commit: Option<Commit>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 struct Commit {
     disk: Disk,
-    /// Whether the leader has yet to store it, and whether the follower has.
+    /// Whether the active run has yet to store it, and whether the standby has.
     awaits: [bool; 2],
     key: Keys,
     is_retry: bool,
@@ -119,7 +119,7 @@ enum Step {
     },
     Store {
         view: usize,
-        at_follower: bool,
+        at_standby: bool,
     },
     Seal(usize),
     /// Facts alone come by way of a spare witness.
@@ -129,8 +129,8 @@ enum Step {
         has_bytes: bool,
     },
     Lead {
-        leader: usize,
-        follower: Option<usize>,
+        active: usize,
+        standby: Option<usize>,
     },
     Restart(usize),
     Copy {
@@ -149,7 +149,7 @@ impl State {
     }
 
     fn has_bad_sole_member(&self) -> bool {
-        self.views.iter().any(|it| it.follower.is_none() && self.bad_machines[self.runs[it.leader].machine])
+        self.views.iter().any(|it| it.standby.is_none() && self.bad_machines[self.runs[it.active].machine])
     }
 
     /// Of a machine's two runs, either may be the one that lasts.
@@ -184,10 +184,10 @@ impl Site {
     }
 
     fn call(&self, state: &mut State, view: usize, has_token: bool) -> Option<()> {
-        let View { leader, follower, commit: None } = state.views[view] else { return None };
-        let Run { mut disk, has_stopped: false, .. } = state.runs[leader] else { return None };
+        let View { active, standby, commit: None } = state.views[view] else { return None };
+        let Run { mut disk, has_stopped: false, .. } = state.runs[active] else { return None };
         let is_first = disk.position.0 < view;
-        let asks_destination = is_first || follower.is_none() && !self.has(Flaw::NoCheck);
+        let asks_destination = is_first || standby.is_none() && !self.has(Flaw::NoCheck);
         (disk.position.0 <= view && !(asks_destination && state.bound_by > view)).then_some(())?;
         state.bound_by = state.bound_by.max(view);
         disk.position = (view, if is_first { 1 } else { disk.position.1 + 1 });
@@ -202,7 +202,7 @@ impl Site {
         }
         ((disk.bytes | disk.wrapped) & key != 0).then_some(())?;
         let commit =
-            Commit { disk, awaits: [true, follower.is_some()], key, is_retry, follows: state.acknowledged };
+            Commit { disk, awaits: [true, standby.is_some()], key, is_retry, follows: state.acknowledged };
         match is_retry && self.has(Flaw::RetryWithoutCommit) {
             true => state.reply(commit),
             false => state.views[view].commit = Some(commit),
@@ -211,11 +211,11 @@ impl Site {
     }
 
     /// The reply leaves with the last member's answer.
-    fn store(&self, state: &mut State, view: usize, at_follower: bool) -> Option<()> {
-        let View { leader, follower, commit } = &mut state.views[view];
+    fn store(&self, state: &mut State, view: usize, at_standby: bool) -> Option<()> {
+        let View { active, standby, commit } = &mut state.views[view];
         let (member, stored) =
-            (&mut state.runs[if at_follower { (*follower)? } else { *leader }], commit.as_mut()?);
-        (std::mem::take(&mut stored.awaits[usize::from(at_follower)]) && member.open_from <= view)
+            (&mut state.runs[if at_standby { (*standby)? } else { *active }], commit.as_mut()?);
+        (std::mem::take(&mut stored.awaits[usize::from(at_standby)]) && member.open_from <= view)
             .then_some(())?;
         self.write(member, stored.disk)?;
         commit.take_if(|it| it.awaits == [false; 2]).into_iter().for_each(|done| state.reply(done));
@@ -228,7 +228,7 @@ impl Site {
         (!state.sealed[it.machine]).then_some(())?;
         state.sealed[it.machine] = true;
         state.to_reach = state.to_reach.max(it.disk.position);
-        let is_named = view.leader == run || view.follower == Some(run);
+        let is_named = view.active == run || view.standby == Some(run);
         if is_named || self.has(Flaw::TrustOneDisk) {
             state.sealed = [true; 2];
         }
@@ -238,19 +238,19 @@ impl Site {
         Some(())
     }
 
-    fn lead(&self, state: &mut State, leader: usize, follower: Option<usize>) -> Option<()> {
-        let (it, last) = (state.runs[leader], state.views.last()?);
+    fn lead(&self, state: &mut State, active: usize, standby: Option<usize>) -> Option<()> {
+        let (it, last) = (state.runs[active], state.views.last()?);
         // No other disk could bring a sole member as far as it had come.
-        let was_alone = last.follower.is_none() && state.runs[last.leader].machine == it.machine;
+        let was_alone = last.standby.is_none() && state.runs[last.active].machine == it.machine;
         let may_lead = self.holds_bytes(&it) && (was_alone || it.disk.position >= state.to_reach);
-        let may_follow = follower.map_or(self.may_go_alone, |run| {
+        let may_follow = standby.map_or(self.may_go_alone, |run| {
             let Run { machine, disk, .. } = state.runs[run];
             machine != it.machine && (disk.position >= it.disk.position || self.has(Flaw::JoinBehind))
         });
         (state.sealed == [true; 2] && may_lead && may_follow).then_some(())?;
-        state.views.push(View { leader, follower, commit: None });
+        state.views.push(View { active, standby, commit: None });
         state.sealed = [0, 1].map(|machine| {
-            follower.is_none() && (machine != it.machine || self.has(Flaw::LeaveSoleMemberOpen))
+            standby.is_none() && (machine != it.machine || self.has(Flaw::LeaveSoleMemberOpen))
         });
         (state.base, state.to_reach) = (it.disk.position, it.disk.position);
         Some(())
@@ -259,13 +259,13 @@ impl Site {
     fn take(&self, state: &mut State, step: Step) -> Option<()> {
         match step {
             Step::Call { view, has_token } => self.call(state, view, has_token)?,
-            Step::Store { view, at_follower } => self.store(state, view, at_follower)?,
+            Step::Store { view, at_standby } => self.store(state, view, at_standby)?,
             Step::Seal(run) => self.seal(state, run)?,
             Step::CatchUp { run, from, has_bytes } => {
                 let disk = state.runs[from].disk;
                 self.write(&mut state.runs[run], if has_bytes { disk } else { Disk { bytes: 0, ..disk } })?;
             }
-            Step::Lead { leader, follower } => self.lead(state, leader, follower)?,
+            Step::Lead { active, standby } => self.lead(state, active, standby)?,
             Step::Restart(run) => {
                 let Run { machine, disk, .. } = state.runs[run];
                 state.runs[run] = Run { machine, has_stopped: true, ..Run::default() };
@@ -287,20 +287,20 @@ impl Site {
     /// Liveness. The faults end, and only each machine's newest run is left.
     fn can_go_on(&self, state: &State, machines: [usize; 2]) -> bool {
         let (state, view) = (&mut state.clone(), state.views.len());
-        let [leader, follower] =
+        let [active, standby] =
             machines.map(|machine| state.runs_of(machine).last().expect("each machine runs"));
         // A new candidate seals afresh, since the answers so far may have come from a run that has gone.
         state.to_reach = state.base;
         state.sealed = [false; 2];
-        for (run, from) in [(leader, follower), (follower, leader)] {
+        for (run, from) in [(active, standby), (standby, active)] {
             self.take(state, Step::Seal(run));
             self.take(state, Step::CatchUp { run, from, has_bytes: true });
         }
         [
-            Step::Lead { leader, follower: Some(follower) },
+            Step::Lead { active, standby: Some(standby) },
             Step::Call { view, has_token: false },
-            Step::Store { view, at_follower: false },
-            Step::Store { view, at_follower: true },
+            Step::Store { view, at_standby: false },
+            Step::Store { view, at_standby: true },
         ]
         .into_iter()
         .all(|step| self.take(state, step).is_some())
@@ -313,19 +313,19 @@ impl Model for Site {
 
     fn init_states(&self) -> Vec<State> {
         let runs = vec![Run::default(), Run { machine: 1, ..Run::default() }];
-        let views = vec![View { follower: Some(1), ..View::default() }];
+        let views = vec![View { standby: Some(1), ..View::default() }];
         vec![State { runs, views, left: self.allowance, ..State::default() }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for (view, flag) in (0..state.views.len()).flat_map(|view| [(view, false), (view, true)]) {
-            steps.extend([Step::Call { view, has_token: flag }, Step::Store { view, at_follower: flag }]);
+            steps.extend([Step::Call { view, has_token: flag }, Step::Store { view, at_standby: flag }]);
         }
         for run in state.running() {
-            steps.extend([Step::Seal(run), Step::Restart(run), Step::Lead { leader: run, follower: None }]);
+            steps.extend([Step::Seal(run), Step::Restart(run), Step::Lead { active: run, standby: None }]);
             steps.extend([false, true].map(|is_empty| Step::Copy { of: run, is_empty }));
             for other in state.running() {
-                steps.push(Step::Lead { leader: run, follower: Some(other) });
+                steps.push(Step::Lead { active: run, standby: Some(other) });
                 if state.runs[other].disk.position > state.runs[run].disk.position {
                     steps.extend([false, true].map(|has_bytes| Step::CatchUp {
                         run,
@@ -433,7 +433,7 @@ fn a_copy_that_overwrites_bytes_is_caught() {
 }
 
 #[test]
-fn a_follower_that_joins_behind_is_caught() {
+fn a_standby_that_joins_behind_is_caught() {
     breaks(Site { flaw: Some(Flaw::JoinBehind), ..PAIRED }, CAN_GO_ON);
 }
 

@@ -2,7 +2,7 @@
 //! of the core.
 //!
 //! Views form one chain, as [`register`](crate::register) shows. The site has one machine, and two witnesses may be its
-//! recorder. One joins with no facts, and the leader's position moves only now and then.
+//! recorder. One joins with no facts, and the active run's position moves only now and then.
 
 use stateright::{Model, Property};
 
@@ -16,7 +16,7 @@ enum Flaw {
     AskWithoutSealing,
     /// A view does not list a recorder that it has replaced.
     ForgetFormer,
-    /// A leader takes its recorder's word although it has proposed another.
+    /// An active run takes its recorder's word although it has proposed another.
     CountAfterProposing,
     /// A recorder that has restarted confirms in the named run's place.
     AnyRunConfirms,
@@ -36,14 +36,14 @@ struct Allowance {
     copies: u8,
 }
 
-/// The view in which a leader began, and how often it has moved its disk on since.
+/// The view in which an active run began, and how often it has moved its disk on since.
 type Position = (usize, u8);
 /// The same view, and a count. There is one token, whose latest key counts.
 type Key = (usize, u8);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Disk {
-    /// At a recorder, where the leader was when it sent the fact.
+    /// At a recorder, where the active run was when it sent the fact.
     position: Position,
     for_token: Option<Key>,
 }
@@ -67,7 +67,7 @@ struct Run {
     disk: Disk,
     /// A recorder confirms nothing in an earlier view.
     open_from: usize,
-    /// A leader's first view, and the last that it knows.
+    /// An active run's first view, and the last that it knows.
     leads: Option<(usize, usize)>,
     for_token: Option<Key>,
     call: Option<Call>,
@@ -79,7 +79,7 @@ struct Run {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct View {
-    leader: usize,
+    active: usize,
     recorder: usize,
     former: [Option<Position>; 3],
 }
@@ -112,7 +112,7 @@ enum Step {
 }
 
 impl Run {
-    /// A new leader's disk may be behind another until its first commit.
+    /// A new active run's disk may be behind another until its first commit.
     fn position(&self) -> Position {
         self.disk.position.max((self.leads.map_or(0, |(first, _)| first), 0))
     }
@@ -120,11 +120,11 @@ impl Run {
 
 impl State {
     /// The last view's successor, in which the last recorder is a former one unless it `is_whole`.
-    fn append(&mut self, leader: usize, recorder: usize, until: Position, forgets: bool) {
+    fn append(&mut self, active: usize, recorder: usize, until: Position, forgets: bool) {
         let View { recorder: last, mut former, .. } = self.views[self.views.len() - 1];
         former[self.runs[last].machine] = Some(until);
         former[self.runs[recorder].machine] = None;
-        self.views.push(View { leader, recorder, former: if forgets { [None; 3] } else { former } });
+        self.views.push(View { active, recorder, former: if forgets { [None; 3] } else { former } });
     }
 
     fn reply(&mut self, run: usize) {
@@ -142,9 +142,9 @@ impl Site {
         self.flaw == Some(flaw)
     }
 
-    /// Returns whether the leader may count on the answer.
-    fn send(&self, state: &mut State, leader: usize, to: usize, has_fact: bool) -> Option<bool> {
-        let it @ Run { leads, for_token, has_proposed, .. } = state.runs[leader];
+    /// Returns whether the active run may count on the answer.
+    fn send(&self, state: &mut State, active: usize, to: usize, has_fact: bool) -> Option<bool> {
+        let it @ Run { leads, for_token, has_proposed, .. } = state.runs[active];
         let (view, machine) = (leads?.1, state.runs[to].machine);
         let named = state.views[view].recorder;
         let is_named = to == named || self.has(Flaw::AnyRunConfirms) && machine == state.runs[named].machine;
@@ -195,7 +195,7 @@ impl Site {
             }
             Step::Learn => {
                 let (first, view) = it.leads?;
-                state.views.get(view + 1).filter(|next| next.leader == run)?;
+                state.views.get(view + 1).filter(|next| next.active == run)?;
                 own.leads = Some((first, view + 1));
                 if std::mem::take(&mut own.has_proposed) {
                     own.is_whole = false;
@@ -319,6 +319,6 @@ fn each_broken_rule_is_caught() {
 }
 
 #[test]
-fn a_bad_recorder_beside_a_bad_leader_can_lose_a_token() {
+fn a_bad_recorder_beside_a_bad_active_machine_can_lose_a_token() {
     breaks(Site { allowance: Allowance { copies: 2, ..SOUND.allowance }, ..SOUND }, ONE_KEY);
 }

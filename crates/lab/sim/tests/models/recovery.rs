@@ -16,13 +16,13 @@ const SITE: usize = 2;
 #[derive(Clone, Copy, PartialEq)]
 enum Flaw {
     RecoverWithoutSealing,
-    /// A follower's confirmation is enough for a reply.
-    TrustFollower,
+    /// A standby's confirmation is enough for a reply.
+    TrustStandby,
     /// Any run of the recorder's machine may propose a recovery.
     AnyRunRecovers,
     /// The site's next view does not tell of the recovery.
     ForgetRecovery,
-    /// A leader that hears of a recovery finishes the calls that it has begun.
+    /// An active run that hears of a recovery finishes the calls that it has begun.
     FinishCalls,
     /// A machine that the last view left out leads once it has sealed the recorder.
     LeadWhenLeftOut,
@@ -60,9 +60,9 @@ struct Call {
 struct Run {
     machine: usize,
     has_stopped: bool,
-    /// As a follower or a recorder, it confirms nothing in an earlier view.
+    /// As a standby or a recorder, it confirms nothing in an earlier view.
     open_from: usize,
-    /// A leader's first view, and the last that it knows.
+    /// An active run's first view, and the last that it knows.
     leads: Option<(usize, usize)>,
     for_token: Option<Key>,
     call: Option<Call>,
@@ -71,8 +71,8 @@ struct Run {
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 struct View {
-    leader: usize,
-    follower: Option<usize>,
+    active: usize,
+    standby: Option<usize>,
     recorder: usize,
     is_recovered: bool,
 }
@@ -98,7 +98,7 @@ enum Step {
     CallRecoveryNode { has_token: bool },
     Follow,
     Record,
-    Renew { recorder: usize, drops_follower: bool },
+    Renew { recorder: usize, drops_standby: bool },
     Learn,
     TakeOver,
     SealAndLead(usize),
@@ -124,7 +124,7 @@ impl State {
         let number = self.views.len();
         self.runs[run].leads = Some((number, number));
         (self.runs[run].for_token, self.runs[run].open_from) = (self.recorded_for_token, number);
-        self.views.push(View { leader: run, follower: None, ..next });
+        self.views.push(View { active: run, standby: None, ..next });
     }
 }
 
@@ -152,11 +152,11 @@ impl Sites {
             }
             Step::Follow => {
                 let (_, at) = it.leads?;
-                let follower = state.views[at].follower.map(|it| state.runs[it]);
-                follower.is_none_or(|it| !it.has_stopped && it.open_from <= at).then_some(())?;
+                let standby = state.views[at].standby.map(|it| state.runs[it]);
+                standby.is_none_or(|it| !it.has_stopped && it.open_from <= at).then_some(())?;
                 let call = state.runs[run].call.as_mut()?;
-                call.is_recorded |= follower.is_some() && self.has(Flaw::TrustFollower);
-                // The machine asks its follower only about a reply that its node has let go.
+                call.is_recorded |= standby.is_some() && self.has(Flaw::TrustStandby);
+                // The machine asks its standby only about a reply that its node has let go.
                 call.is_followed = call.is_recorded;
             }
             Step::Record => {
@@ -166,31 +166,27 @@ impl Sites {
                 state.runs[run].call.as_mut()?.is_recorded |= !it.has_proposed;
                 state.recorded_for_token = state.recorded_for_token.max(it.for_token);
             }
-            Step::Renew { recorder, drops_follower } => {
+            Step::Renew { recorder, drops_standby } => {
                 it.leads.filter(|(_, at)| *at == number)?;
                 state.runs[run].has_proposed = recorder != last.recorder;
-                state.views.push(View {
-                    recorder,
-                    follower: last.follower.filter(|_| !drops_follower),
-                    ..next
-                });
+                state.views.push(View { recorder, standby: last.standby.filter(|_| !drops_standby), ..next });
             }
             Step::Learn => {
                 let (first, at) = it.leads?;
                 let learnt = *state.views.get(at + 1)?;
                 let is_recovery = learnt.is_recovered && !state.views[at].is_recovered;
-                let goes_on = learnt.leader == run && (!is_recovery || self.has(Flaw::FinishCalls));
+                let goes_on = learnt.active == run && (!is_recovery || self.has(Flaw::FinishCalls));
                 let (leads, call) = (goes_on.then_some((first, at + 1)), it.call.filter(|_| goes_on));
                 state.runs[run] = Run { leads, call, has_proposed: false, ..it };
             }
             Step::TakeOver => {
-                (it.leads.is_none() && (last.follower == Some(run) || last.leader == run)).then_some(())?;
+                (it.leads.is_none() && (last.standby == Some(run) || last.active == run)).then_some(())?;
                 state.lead(run, next);
             }
             Step::SealAndLead(recorder) => {
                 let machine_of = |run: usize| state.runs[run].machine;
                 let was_member =
-                    last.follower.into_iter().chain([last.leader]).any(|run| machine_of(run) == it.machine);
+                    last.standby.into_iter().chain([last.active]).any(|run| machine_of(run) == it.machine);
                 let has_title = it.leads.is_none() && (was_member || self.has(Flaw::LeadWhenLeftOut));
                 (has_title && machine_of(recorder) == machine_of(last.recorder)).then_some(())?;
                 state.runs[recorder].open_from = number + 1;
@@ -227,7 +223,7 @@ impl Model for Sites {
     fn init_states(&self) -> Vec<State> {
         let mut runs = Vec::from_iter((0..SITE + 2).map(|machine| Run { machine, ..Run::default() }));
         runs[0].leads = Some((0, 0));
-        let views = vec![View { leader: 0, follower: Some(1), recorder: SITE, is_recovered: false }];
+        let views = vec![View { active: 0, standby: Some(1), recorder: SITE, is_recovered: false }];
         vec![State { runs, views, left: self.allowance, ..State::default() }]
     }
 
@@ -244,7 +240,7 @@ impl Model for Sites {
             }
             add(&[Call { has_token: false }, Call { has_token: true }, Follow, Record, Learn, TakeOver]);
             for (recorder, _) in running().filter(|(_, other)| other.machine >= SITE) {
-                add(&[false, true].map(|drops_follower| Renew { recorder, drops_follower }));
+                add(&[false, true].map(|drops_standby| Renew { recorder, drops_standby }));
                 add(&[SealAndLead(recorder)]);
             }
         }
@@ -295,7 +291,7 @@ fn a_site_that_may_still_run_is_recovered_beside_a_bad_machine() {
 fn each_broken_rule_is_caught() {
     for (flaw, invariant) in [
         (Flaw::RecoverWithoutSealing, IDS_RISE),
-        (Flaw::TrustFollower, IDS_RISE),
+        (Flaw::TrustStandby, IDS_RISE),
         (Flaw::AnyRunRecovers, IDS_RISE),
         (Flaw::ForgetRecovery, ONE_KEY),
         (Flaw::FinishCalls, IDS_RISE),

@@ -234,7 +234,7 @@ fn nor_does_it_take_such_a_key_for_finished() {
 
 /// Both go back to disks that pledge a key which has been issued since. The witnesses show that only if it is long ago.
 #[test]
-fn the_standby_of_a_leader_that_never_committed_is_no_heir() {
+fn the_standby_of_an_active_run_that_never_committed_is_no_heir() {
     for age in [0, 10 * SECOND] {
         let (mut net, pair) = warm(150);
         let disk = net.back_up();

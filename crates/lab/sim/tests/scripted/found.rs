@@ -21,7 +21,7 @@ fn a_link_without_a_secret_gets_past_diverged_key_in_its_device() {
 fn a_key_issued_just_after_the_slaves_node_restarted_gets_its_whole_lifetime() {
     let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 20, ..Limits::default() });
     let pair = Pair::a_to_b();
-    // Only a machine with a follower issues keys without asking.
+    // Only a machine with a standby issues keys without asking.
     net.world().add_standby(A);
     net.rekey_for(5 * SECOND, &pair);
     net.begin(Fault::Partition(Partition::of(vec![A])));
@@ -290,7 +290,7 @@ fn an_original_that_is_cut_off_does_not_deny_a_key_that_its_copy_gave_under_its_
     assert!(has_shown, "the copy never gave a key under the original's serial");
 }
 
-/// The original wakes with no follower to confirm it, among witnesses that have restarted and know of the copy.
+/// The original wakes with no standby to confirm it, among witnesses that have restarted and know of the copy.
 #[test]
 fn a_copys_key_outlives_the_return_of_an_original_that_has_a_standby() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());

@@ -166,14 +166,14 @@ fn ids_increase_after_a_witness_reports_an_absurd_ceiling() {
 }
 
 #[test]
-fn one_witness_cannot_depose_a_leader_with_a_view_that_nobody_chose() {
+fn one_witness_cannot_depose_an_active_run_with_a_view_that_nobody_chose() {
     for has_standby in [false, true] {
         let (mut net, pair) = (Net::warm(), Pair::a_to_b());
         has_standby.then(|| net.world().add_standby(A));
         net.rekey_for(5 * SECOND, &pair);
         let run = net.status(A).run;
         for _ in 0..50 {
-            report_false_view(&mut net, |view| view.leader.iter_mut().for_each(|leader| leader.run += 1));
+            report_false_view(&mut net, |view| view.active.iter_mut().for_each(|active| active.run += 1));
             net.rekey_for(SECOND / 5, &pair);
         }
         assert_eq!(net.status(A).run, run);

@@ -94,7 +94,7 @@ fn the_new_home_waits_until_the_old_one_is_known_to_have_stopped() {
     net.within(10 * SECOND, |net| net.try_rekey(&new).is_ok());
 }
 
-/// Some witnesses have accepted a copy's proposal, and do not hear the leader's later views.
+/// Some witnesses have accepted a copy's proposal, and do not hear the active run's later views.
 #[test]
 fn a_proposal_holds_up_a_move_only_if_it_may_have_been_chosen() {
     for (accepters, settled) in [(2, Ok(())), (3, Err(Unsettled::MayBeIssuing))] {

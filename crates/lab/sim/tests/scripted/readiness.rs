@@ -211,7 +211,7 @@ fn a_machine_among_a_minority_of_its_witnesses_refuses_to_hand_over_and_serves_o
 }
 
 #[test]
-fn a_follower_too_waits_for_the_nodes_that_it_is_a_witness_for() {
+fn a_standby_too_waits_for_the_nodes_that_it_is_a_witness_for() {
     let (mut net, first) = (Net::warm(), MachineId::first(A));
     net.world().add_standby(A);
     net.rekey_for(2 * SECOND, &Pair::a_to_b());

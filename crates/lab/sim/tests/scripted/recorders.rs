@@ -108,7 +108,7 @@ fn token_outlives(is_empty: bool) -> bool {
 }
 
 #[test]
-fn a_token_outlives_the_leaders_disk_and_the_recorders_memory() {
+fn a_token_outlives_the_active_disk_and_the_recorders_memory() {
     assert_eq!([false, true].map(token_outlives), [true; 2]);
 }
 

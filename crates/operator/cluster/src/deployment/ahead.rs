@@ -34,7 +34,7 @@ impl Deployment {
         for then in known {
             keys.extend(then.map.machines().flat_map(|it| then.inventory.machine(it).keys()).cloned());
             keys.extend(then.inventory.simulator_certificates.values().flatten().cloned());
-            let cas = Trust::from_pem(&then.ca)?.grants().into_iter();
+            let cas = Trust::from_pem(&then.ca)?.ca_roles().into_iter();
             keys.extend(cas.filter(|(_, role)| *role == Role::Node).map(|(key, _)| key));
             identities.extend(then.map.machines().filter_map(|it| then.certificate(it)));
         }
@@ -44,7 +44,7 @@ impl Deployment {
         };
         let mut revoked = Revocations::of(&self.map, &self.applications);
         revoked.certs.retain(|name| is_from_a_crl(name) || !is_needed(name));
-        (revoked.nodes, revoked.withdrawn.grants, revoked.withdrawn.pads) = Default::default();
+        (revoked.nodes, revoked.withdrawn.ca_roles, revoked.withdrawn.pads) = Default::default();
         let is_rejoined = |ends: &[String; 2]| self.map.links.iter().any(|it| it.identity().0 == *ends);
         revoked.withdrawn.links.retain(|(ends, _)| self.has_withdrawn_link(ends) && !is_rejoined(ends));
         let what = revoked.missing_from(enforced).take(LINES_SIGNED);

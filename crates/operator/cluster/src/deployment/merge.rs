@@ -160,7 +160,7 @@ impl Deployment {
             }
         }
         self.merge_removals(overruled)?;
-        self.merge_grants(&all, &ours.withdrawn.grants)
+        self.merge_ca_roles(&all, &ours.withdrawn.ca_roles)
     }
 
     /// For a side that no node has in force, and whose files are therefore unknown. It has revoked only the keys that it
@@ -191,17 +191,17 @@ impl Deployment {
     }
 
     /// Takes from each CA the roles that the other side took from it. `known` are the withdrawals that ours has seen.
-    fn merge_grants(&mut self, all: &Revocations, known: &Marks) -> Result<()> {
-        if all.withdrawn.grants == *known {
+    fn merge_ca_roles(&mut self, all: &Revocations, known: &Marks) -> Result<()> {
+        if all.withdrawn.ca_roles == *known {
             return Ok(());
         }
         let (trust, issuer) = (self.trust()?, self.issuer_certificates()?.swap_remove(0).key_id);
-        let (mut grants, left) = (trust.grants(), all.narrow(&trust, known)?.grants());
-        for grant @ (key_id, role) in trust.grants().difference(&left) {
-            grants.remove(grant);
-            let shut_out = self.first_shut_out(self.essential_holders(), &trust.granting(&grants)?)?;
+        let (mut ca_roles, left) = (trust.ca_roles(), all.narrow(&trust, known)?.ca_roles());
+        for ca_role @ (key_id, role) in trust.ca_roles().difference(&left) {
+            ca_roles.remove(ca_role);
+            let shut_out = self.first_shut_out(self.essential_holders(), &trust.with_ca_roles(&ca_roles)?)?;
             if shut_out.is_some() || *key_id == issuer {
-                grants.insert(grant.clone());
+                ca_roles.insert(ca_role.clone());
                 self.unsaved
                     .kept
                     .push(format!("trust CA {key_id:.16} for the {role} role, which the network runs on"));
@@ -209,8 +209,8 @@ impl Deployment {
                 roles.remove(role);
             }
         }
-        if grants != trust.grants() {
-            self.stage_trust(&trust.granting(&grants)?);
+        if ca_roles != trust.ca_roles() {
+            self.stage_trust(&trust.with_ca_roles(&ca_roles)?);
         }
         Ok(())
     }
@@ -219,7 +219,7 @@ impl Deployment {
     /// reach that machine otherwise. A CA that the winner has withdrawn stays out.
     fn merge_cas(&mut self, Loser { held, was_in_force, .. }: &Loser) -> Result<()> {
         let theirs = Trust::from_pem(&held.ca)?.without_lists()?.refusing(&self.map.revoked_certs)?;
-        let theirs = Revocations::of(&self.map, &[]).narrow(&theirs, &held.map.withdrawn.grants)?;
+        let theirs = Revocations::of(&self.map, &[]).narrow(&theirs, &held.map.withdrawn.ca_roles)?;
         for machine in Vec::from_iter(self.map.machines()) {
             let (raced, is_replaced) =
                 (&self.inventory.machine(machine).raced, self.unsaved.replaced_in_race.contains(&machine));
@@ -235,8 +235,8 @@ impl Deployment {
             let Some(Certificate { key_id, .. }) = theirs.authorities().iter().find(certifies) else {
                 continue;
             };
-            let added = theirs.granting(&[(key_id.clone(), Role::Node)].into())?;
-            self.stage_trust(&trust.and(&added)?.granting(&(&trust.grants() | &added.grants()))?);
+            let added = theirs.with_ca_roles(&[(key_id.clone(), Role::Node)].into())?;
+            self.stage_trust(&trust.and(&added)?.with_ca_roles(&(&trust.ca_roles() | &added.ca_roles()))?);
             self.unsaved
                 .kept
                 .push(format!("trust CA {key_id:.16} for the node role, which the network runs on"));

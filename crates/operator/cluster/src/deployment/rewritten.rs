@@ -86,9 +86,9 @@ fn of_trust(old: Option<&str>, new: &str) -> Result<Vec<String>> {
         return Ok(Vec::new());
     }
     let roles_by_ca = |trust: Trust| {
-        let grants = trust.grants();
+        let ca_roles = trust.ca_roles();
         let roles = |ca: &Certificate| {
-            grants.iter().filter(|(key, _)| *key == ca.key_id).map(|(_, role)| *role).collect()
+            ca_roles.iter().filter(|(key, _)| *key == ca.key_id).map(|(_, role)| *role).collect()
         };
         BTreeMap::from_iter(trust.authorities().iter().map(|ca| (subject(ca), Role::list(&roles(ca)))))
     };

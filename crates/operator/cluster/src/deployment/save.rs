@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use keybraid_config::{
-    ASIDE_FILE, DELTAS_FILE, DirectoryIndex, EDITION_FILE, Edition, Revocations, SharedFile, Vouched,
+    ASIDE_FILE, AppIndex, DELTAS_FILE, EDITION_FILE, Edition, Revocations, SharedFile, Vouched,
     directory_text, parse_directory,
 };
 use keybraid_core::hybrid::Mixer;
@@ -190,7 +190,7 @@ impl Deployment {
     /// Checked as a node will check them, since they may have been edited by hand.
     fn check(&self, directory: &str) -> Result<()> {
         self.map.topology()?;
-        let index = DirectoryIndex::build(directory, [], &self.node_ids, NodeId(0));
+        let index = AppIndex::build(directory, [], &self.node_ids, NodeId(0));
         index.map(drop).with_context(|| self.layout.applications().display().to_string())
     }
 

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use keybraid_config::{MapLink, Marks, Revocations, SharedFile, Withdrawn, grant_name};
-use keybraid_tls::{Grants, Trust};
+use keybraid_config::{MapLink, Marks, Revocations, SharedFile, Withdrawn, ca_role_name};
+use keybraid_tls::{CaRoles, Trust};
 
 use super::Deployment;
 
@@ -19,11 +19,11 @@ impl Deployment {
 
         // An introduction that lost a race must end too, or its CA could use it.
         let introduced = self.editions.all().flat_map(|edition| &edition.introductions);
-        let mut given: Vec<(Grants, &Marks)> = introduced.map(|it| (it.grants(), &it.known)).collect();
-        given.extend(saved_trust.map(|trust| (trust.grants(), &saved.withdrawn.grants)));
-        let (now, marks) = (trust.grants(), &mut self.map.withdrawn.grants);
-        for (grants, known) in given {
-            for name in grants.difference(&now).map(grant_name) {
+        let mut given: Vec<(CaRoles, &Marks)> = introduced.map(|it| (it.ca_roles(), &it.known)).collect();
+        given.extend(saved_trust.map(|trust| (trust.ca_roles(), &saved.withdrawn.ca_roles)));
+        let (now, marks) = (trust.ca_roles(), &mut self.map.withdrawn.ca_roles);
+        for (ca_roles, known) in given {
+            for name in ca_roles.difference(&now).map(ca_role_name) {
                 if !marks.exceeds(known, &name) {
                     marks.draw(&name);
                 }

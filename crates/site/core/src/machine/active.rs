@@ -6,13 +6,13 @@ use super::choice::Recorder;
 use super::disk::{DISK_HANG, DISK_LAG};
 use super::election::Plan;
 use super::fence::Fence;
-use super::follower::{FIRST_MARK, Follower, Mark};
 use super::in_flight::{InFlight, TOO_SLOW};
 use super::lag::Lag;
 use super::messages::{Call, Candidate, Follow, Order, ToPartner};
 use super::parts::{LATELY, Parts};
 use super::port::Port;
 use super::reach::ANSWER_WITHIN;
+use super::standby::{FIRST_MARK, Mark, Standby};
 use super::term::Term;
 use super::waiting::{LAST_RESORT, PATIENCE};
 use crate::env::Env;
@@ -60,10 +60,10 @@ struct Commit {
     stored_there: Option<Micros>,
 }
 
-/// A commit that this machine's disk gets only once the follower has it, or is no member.
+/// A commit that this machine's disk gets only once the standby has it, or is no member.
 ///
 /// An heir issues the keys that its own disk pledges. If that is then lost, this one leads, and must not say that they are
-/// finished or another pair's. The follower's sync takes as long as both steps here, so no call waits longer.
+/// finished or another pair's. The standby's sync takes as long as both steps here, so no call waits longer.
 struct Held {
     batch: Batch,
     /// `None` if this session has yet to be sent it.
@@ -98,7 +98,7 @@ pub(super) struct Active {
     /// See [`Waiting::is_heir`](super::waiting::Waiting::is_heir).
     is_heir: bool,
     partner: Partner,
-    follower: Option<Follower>,
+    standby: Option<Standby>,
     pub recorder: Recorder,
     /// The last that a commit has taken to the partner's disk.
     partners_ticket: Ticket,
@@ -124,7 +124,7 @@ pub(super) struct Active {
     /// Calls whose peer is silent, and that the partner may be about to serve.
     unreached: Vec<RequestId>,
     next_declaration: Micros,
-    /// The stocks whose size the follower wants to know.
+    /// The stocks whose size the standby wants to know.
     asked: Vec<(NodeId, Grade)>,
     outputs: Vec<Output>,
 }
@@ -135,20 +135,20 @@ impl Active {
         let incarnation = Incarnation { number: parts.incarnations, nonce: parts.port.run };
         parts.replaced.begin(incarnation);
         let term = parts.election.has_won().then(|| Term::begin(parts));
-        let has_follower = term.is_some() && parts.election.possible_follower().is_some();
+        let has_standby = term.is_some() && parts.election.possible_standby().is_some();
         Self {
             incarnation,
             unread: term.is_none().then(|| (parts.port.time() + ADMITTED_WITHIN, Vec::new())),
             term,
             has_word: false,
             is_heir,
-            partner: if has_follower { Partner::Joining(FIRST_MARK) } else { Partner::Out },
+            partner: if has_standby { Partner::Joining(FIRST_MARK) } else { Partner::Out },
             probed_at: None,
             unheard: None,
             stands_alone_until: 0,
             hands_over_until: 0,
             node: None,
-            follower: None,
+            standby: None,
             recorder: Recorder::default(),
             partners_ticket: Ticket::default(),
             asked: Vec::new(),
@@ -187,7 +187,7 @@ impl Active {
 
     /// Whether replies can leave.
     pub fn is_serving(&self) -> bool {
-        self.node.is_some() && (self.is_alone() || self.follower.is_some())
+        self.node.is_some() && (self.is_alone() || self.standby.is_some())
     }
 
     /// Whether the node has long waited for a commit, at either disk.
@@ -198,13 +198,13 @@ impl Active {
 
     /// Whether the partner is a member, and has every commit that the node has acted on.
     pub fn is_in_step(&self, parts: &Parts) -> bool {
-        self.follower.is_some()
+        self.standby.is_some()
             && self.partner == Partner::InStep
-            && !parts.election.view().followers.is_empty()
+            && !parts.election.view().standbys.is_empty()
     }
 
-    pub fn followers_line(&self) -> Option<u64> {
-        self.follower.as_ref().map(|follower| follower.line)
+    pub fn standbys_line(&self) -> Option<u64> {
+        self.standby.as_ref().map(|standby| standby.line)
     }
 
     pub fn is_covered(&self, parts: &Parts) -> bool {
@@ -233,10 +233,10 @@ impl Active {
         self.is_backed(parts, SURE_FOR)
     }
 
-    /// Whether it has been admitted, and is alone or has heard its follower `within` this time.
+    /// Whether it has been admitted, and is alone or has heard its standby `within` this time.
     fn is_backed(&self, parts: &Parts, within: Micros) -> bool {
-        let is_heard = |follower: &Follower| parts.port.time() < follower.heard + within;
-        self.is_admitted() && (self.is_alone() || self.follower.as_ref().is_some_and(is_heard))
+        let is_heard = |standby: &Standby| parts.port.time() < standby.heard + within;
+        self.is_admitted() && (self.is_alone() || self.standby.as_ref().is_some_and(is_heard))
     }
 
     /// A node that may have been replaced is asked for no keys. It would store them for a retry, under IDs
@@ -257,36 +257,36 @@ impl Active {
     pub fn on_candidate(&mut self, parts: &mut Parts, line: u64, candidate: Candidate) {
         let now = parts.port.time();
         let is_deaf = |(session, until)| session == candidate.session && now < until;
-        if self.follower.as_ref().is_some_and(|follower| follower.session == candidate.session)
+        if self.standby.as_ref().is_some_and(|standby| standby.session == candidate.session)
             || self.unheard.is_some_and(is_deaf) && !self.is_alone()
             || !self.is_admitted()
         {
             return;
         }
-        if self.follower.as_ref().is_some_and(|follower| follower.run == candidate.run) {
+        if self.standby.as_ref().is_some_and(|standby| standby.run == candidate.run) {
             self.end_session();
         }
         self.declare(parts, Some(line));
         // Only the run that the view names can say that it has not taken over. Any other waits until that is dropped.
-        let is_welcome = parts.election.possible_follower().is_none_or(|member| member.run == candidate.run)
+        let is_welcome = parts.election.possible_standby().is_none_or(|member| member.run == candidate.run)
             || planted::has(Bug::ResumeAfterTakeover);
-        if self.follower.is_none() && is_welcome && parts.port.has_partner() {
+        if self.standby.is_none() && is_welcome && parts.port.has_partner() {
             let is_same = candidate.disk == parts.disk.place && !candidate.disk.has_more;
-            self.follower = Some(Follower::new(&mut parts.port, line, candidate, !is_same));
+            self.standby = Some(Standby::new(&mut parts.port, line, candidate, !is_same));
             self.partner_behind = Some((FIRST_MARK, now, now));
         }
     }
 
     pub fn on_follow(&mut self, port: &mut Port, follow: Follow) {
-        if self.follower.is_none() {
+        if self.standby.is_none() {
             // A partner that was held up still says which replies came too late for their callers.
             let calls = follow.calls.iter().filter_map(|call| decode(call.expose()));
             self.fence.for_node.extend(calls.filter(|call| matches!(call, Call::Replied { .. })));
         }
-        let Some(follower) = self.follower.as_mut().filter(|follower| follower.nonce == follow.nonce) else {
+        let Some(standby) = self.standby.as_mut().filter(|standby| standby.nonce == follow.nonce) else {
             return;
         };
-        if !follower.on_follow(port, &follow) {
+        if !standby.on_follow(port, &follow) {
             return self.end_session();
         }
         for call in follow.calls.iter().filter_map(|call| decode(call.expose())) {
@@ -297,13 +297,13 @@ impl Active {
         }
     }
 
-    /// Asks the follower for a sign of life. Returns whether there is one.
-    pub fn ask_follower(&mut self) -> bool {
-        self.follower.as_mut().map(Follower::mark).is_some()
+    /// Asks the standby for a sign of life. Returns whether there is one.
+    pub fn ask_standby(&mut self) -> bool {
+        self.standby.as_mut().map(Standby::mark).is_some()
     }
 
     pub fn end_session(&mut self) {
-        (self.follower, self.partner_behind) = (None, None);
+        (self.standby, self.partner_behind) = (None, None);
         if let Partner::Joining(_) | Partner::InStep = self.partner {
             self.partner = Partner::Joining(FIRST_MARK);
         }
@@ -325,7 +325,7 @@ impl Active {
     }
 
     pub fn start_node(&mut self, parts: &mut Parts) -> Result<(), DamagedRecord> {
-        let is_shared = self.follower.as_ref().is_some_and(|follower| follower.synced >= FIRST_MARK);
+        let is_shared = self.standby.as_ref().is_some_and(|standby| standby.synced >= FIRST_MARK);
         if self.node.is_none() && (is_shared || self.is_alone()) {
             let start = parts.disk.for_node(parts.port.config.id, parts.port.has_partner())?;
             let Some((ledger, stored)) = start else { return Ok(()) };
@@ -341,10 +341,10 @@ impl Active {
                     false => self.on_call(parts, call),
                 }
             }
-            parts.directory.renew_trust(parts.port.time());
+            parts.peer_table.renew_trust(parts.port.time());
             self.announcement(0)
                 .into_iter()
-                .for_each(|here| parts.directory.tell_connected(&mut parts.port, here));
+                .for_each(|here| parts.peer_table.tell_connected(&mut parts.port, here));
         }
         Ok(())
     }
@@ -360,7 +360,7 @@ impl Active {
         let holds_node = match &self.term {
             // The witnesses may have forgotten that its partner has led since, so its memory is no better than its disk.
             Some(_) if parts.election.is_forgotten(&parts.port) => false,
-            Some(term) => parts.is_leader(parts.port.run) && term.recovery == parts.election.view().recovery,
+            Some(term) => parts.is_active(parts.port.run) && term.recovery == parts.election.view().recovery,
             None => parts.has_one_machine() || self.has_word,
         };
         if is_replaced || parts.port.is_shut_out() || !holds_node || self.should_give_way(parts) {
@@ -378,10 +378,10 @@ impl Active {
             parts.disk.is_unreadable = true;
             return false;
         }
-        let silent_since = self.follower.as_ref().and_then(|follower| follower.silent_since);
+        let silent_since = self.standby.as_ref().and_then(|standby| standby.silent_since);
         if !self.is_sure(parts) {
             let wants_word = self.withheld_from.is_some() && silent_since.is_none();
-            self.follower.iter_mut().filter(|_| wants_word).for_each(|follower| _ = follower.mark());
+            self.standby.iter_mut().filter(|_| wants_word).for_each(|standby| _ = standby.mark());
         } else if let Some(first) = self.withheld_from.take() {
             let is_withheld =
                 |call: &Call| matches!(call, Call::Issue(id, _) | Call::Collect(id, _) if *id >= first);
@@ -397,18 +397,18 @@ impl Active {
             None => parts.election.rest(),
         }
         if let Some(node) = &mut self.node {
-            parts.reach.doubt(&mut parts.port, &parts.directory, node.take_probed());
+            parts.reach.doubt(&mut parts.port, &parts.peer_table, node.take_probed());
         }
         let is_ready = self.node.as_ref().is_some_and(Node::is_ready);
         let (is_covered, has_hung) = (self.is_covered(parts), self.has_hung(parts.port.time()));
-        if let Some(follower) = &mut self.follower {
-            (follower.is_ready, follower.is_covered, follower.has_hung) = (is_ready, is_covered, has_hung);
-            follower.is_rejoining = parts.notes.is_rejoining(&parts.port);
+        if let Some(standby) = &mut self.standby {
+            (standby.is_ready, standby.is_covered, standby.has_hung) = (is_ready, is_covered, has_hung);
+            standby.is_rejoining = parts.notes.is_rejoining(&parts.port);
             for (destination, grade) in self.asked.drain(..) {
                 let bytes = self.node.as_ref().map_or(0, |node| node.stock_bytes(destination, grade));
-                follower.push(&mut parts.port, Order::Stock(destination, grade, bytes));
+                standby.push(&mut parts.port, Order::Stock(destination, grade, bytes));
             }
-            follower.flush(&mut parts.port, parts.disk.records());
+            standby.flush(&mut parts.port, parts.disk.records());
         } else if parts.port.has_partner() && parts.port.is_due(&mut self.next_declaration, DECLARE_EVERY) {
             self.declare(parts, None);
         }
@@ -422,21 +422,21 @@ impl Active {
         parts.port.out.extend(cleared);
         let (batch, unissued, ledger) = node.stop(self.is_in_step(parts));
         parts.disk.preload.discard(ledger);
-        // A follower that lacks a commit must be sent no later one.
+        // A standby that lacks a commit must be sent no later one.
         if self.held.as_ref().is_some_and(|held| held.mark.is_none()) {
-            self.follower = None;
+            self.standby = None;
         }
         self.write(parts, batch);
         if let Some(Held { batch, .. }) = self.held.take() {
             parts.disk.write(Batch { writes: Vec::new(), ..batch });
         }
-        if let Some(follower) = &mut self.follower {
+        if let Some(standby) = &mut self.standby {
             for keys in unissued.chunks(KEYS_PER_ORDER) {
-                follower.push(&mut parts.port, Order::Unissued(keys.to_vec()));
+                standby.push(&mut parts.port, Order::Unissued(keys.to_vec()));
             }
-            follower.flush(&mut parts.port, None);
+            standby.flush(&mut parts.port, None);
         }
-        parts.directory.tell_connected(&mut parts.port, MachineMessage::Vacated(self.incarnation));
+        parts.peer_table.tell_connected(&mut parts.port, MachineMessage::Vacated(self.incarnation));
     }
 
     /// The next view, if it wants one now.
@@ -444,22 +444,22 @@ impl Active {
         let Some(term) = &self.term else {
             let (has_word, keeping) = (self.has_word, Recorder::for_newcomer(parts, false));
             let aim = Aim::Lead { disk: parts.disk.place, in_doubt: has_word };
-            let plan = Plan { aim, follower: None, keeping, may_change_list: true, has_word };
+            let plan = Plan { aim, standby: None, keeping, may_change_list: true, has_word };
             return (self.node.is_some() && parts.has_recalled(has_word, false)).then_some(plan);
         };
-        let member = parts.election.view().followers.first().copied();
-        let follower = match (self.partner, &self.follower) {
+        let member = parts.election.view().standbys.first().copied();
+        let standby = match (self.partner, &self.standby) {
             (Partner::Dropping(since), _) if !may_drop_partner(parts, since) => return None,
             (Partner::Dropping(_) | Partner::Out, _) => None,
             (Partner::InStep, Some(it)) => Some(Member { machine: parts.port.me().partner(), run: it.run }),
             _ => member,
         };
         let (keeping, is_recorder_due) =
-            match (follower, self.recorder.plan(parts, self.node.as_ref(), term.position())) {
+            match (standby, self.recorder.plan(parts, self.node.as_ref(), term.position())) {
                 // Both machines may yet go back to disks from before a key, so its wrap stays where it is until it ends.
                 (Some(_), (keeping, _)) if keeping.guard.is_none() => {
                     let has_no_wraps = self.node.as_ref().is_some_and(|node| !node.has_wraps());
-                    let is_whole = term.has_begun() && follower == member && has_no_wraps;
+                    let is_whole = term.has_begun() && standby == member && has_no_wraps;
                     let has_former = !parts.election.view().recorders.former.is_empty();
                     (Keeping { recorder: None, is_whole, ..keeping }, is_whole && has_former)
                 }
@@ -467,14 +467,14 @@ impl Active {
             };
         let Parts { port, election, .. } = parts;
         // A machine that has been restored with old settings does not undo a change while its partner is there.
-        let may_change_list = match &self.follower {
-            Some(follower) => follower.wanted == list_hash(&port.config.witnesses),
+        let may_change_list = match &self.standby {
+            Some(standby) => standby.wanted == list_hash(&port.config.witnesses),
             None => self.is_alone(),
         };
         let floor = self.node.as_ref().and_then(Node::wanted_serials);
         let is_wanted = election.is_seeking()
-            || follower != member
-            || follower != election.possible_follower()
+            || standby != member
+            || standby != election.possible_standby()
             || is_recorder_due
             || keeping.guard != election.view().recorders.guard
             || election.may_change_recorder()
@@ -485,7 +485,7 @@ impl Active {
             || self
                 .probed_at
                 .is_some_and(|at| port.time() < at + PROBE_LASTS && !election.has_stored_since(at));
-        is_wanted.then(|| Plan { aim: term.aim(floor), follower, keeping, may_change_list, has_word: false })
+        is_wanted.then(|| Plan { aim: term.aim(floor), standby, keeping, may_change_list, has_word: false })
     }
 
     /// Whether the witnesses have just shown that they could store a successor's view. If not, they are asked.
@@ -496,12 +496,12 @@ impl Active {
     }
 
     fn partner_could_win(&self) -> bool {
-        self.follower.as_ref().is_some_and(|follower| follower.could_win)
+        self.standby.as_ref().is_some_and(|standby| standby.could_win)
     }
 
     /// The disks are compared by the oldest commit, which one of them may have stored long before its turn.
     fn note_stored(&mut self, parts: &Parts) {
-        let (now, synced) = (parts.port.time(), self.follower.as_ref().map_or(0, |it| it.synced));
+        let (now, synced) = (parts.port.time(), self.standby.as_ref().map_or(0, |it| it.synced));
         for commit in self.commits.iter_mut() {
             commit.stored_here = commit.stored_here.or(parts.disk.is_durable(commit.write).then_some(now));
             commit.stored_there = (synced >= commit.mark).then(|| commit.stored_there.unwrap_or(now));
@@ -541,7 +541,7 @@ impl Active {
             && (self.has_stalled(parts)
                 || parts.port.is_expiring
                 || parts.port.is_stopping
-                || parts.reach.is_outdone(&mut parts.port, &parts.directory))
+                || parts.reach.is_outdone(&mut parts.port, &parts.peer_table))
     }
 
     /// Whether this disk is too far behind the partner's. One that is only slowish still serves some calls, which is
@@ -563,21 +563,21 @@ impl Active {
     /// Moves between being alone and being in step.
     fn review_partner(&mut self, parts: &mut Parts) {
         let now = parts.port.time();
-        let silent_since = self.follower.as_ref().and_then(|follower| follower.silent_since);
-        // Nothing waits for a lone machine's follower, which may be busy with its copy.
+        let silent_since = self.standby.as_ref().and_then(|standby| standby.silent_since);
+        // Nothing waits for a lone machine's standby, which may be busy with its copy.
         let silence = if self.is_alone() { PATIENCE } else { SILENCE };
         if silent_since.is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(silence)))
-            || (self.follower.is_some() && !parts.port.has_partner())
+            || (self.standby.is_some() && !parts.port.has_partner())
         {
-            let unheard = self.follower.as_ref().filter(|follower| follower.confirmed == 0);
-            self.unheard = unheard.map(|follower| (follower.session, now + PATIENCE));
+            let unheard = self.standby.as_ref().filter(|standby| standby.confirmed == 0);
+            self.unheard = unheard.map(|standby| (standby.session, now + PATIENCE));
             self.end_session();
         } else if silent_since
             .is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(silence - ANSWER_WITHIN)))
         {
             parts.miss_partner();
         }
-        let synced = self.follower.as_ref().map_or(0, |follower| follower.synced);
+        let synced = self.standby.as_ref().map_or(0, |standby| standby.synced);
         let there = parts.port.machines.side.other();
         if let Some((_, began, ended)) = self.partner_behind.take_if(|(mark, ..)| synced >= *mark) {
             self.lag.note(now, there, now - self.partner_synced.1.max(began)..=now - began, ended - began);
@@ -587,15 +587,15 @@ impl Active {
         {
             self.partner_behind.get_or_insert((mark, began, ended));
         }
-        // A follower that has gone is found out sooner than one whose disk is slow.
-        if let Some(((.., since), follower)) = self.partner_behind.zip(self.follower.as_mut())
-            && follower.heard <= since
-            && follower.silent_since.is_none()
+        // A standby that has gone is found out sooner than one whose disk is slow.
+        if let Some(((.., since), standby)) = self.partner_behind.zip(self.standby.as_mut())
+            && standby.heard <= since
+            && standby.silent_since.is_none()
             && parts.port.reached(since + parts.port.patience(ASK_LAGGARD_AFTER))
         {
-            follower.mark();
+            standby.mark();
         }
-        let writes = self.follower.as_ref().map_or(0, |follower| follower.writes);
+        let writes = self.standby.as_ref().map_or(0, |standby| standby.writes);
         if self.partner_synced.0 != writes {
             self.partner_synced = (writes, now);
         }
@@ -615,9 +615,9 @@ impl Active {
         let is_claiming = is_on_probation && !self.is_alone() && parts.election.could_win(&parts.port);
         // It would wait for nothing, while no view can name the partner.
         let is_too_soon = synced == 0 || is_on_probation || parts.election.is_overdue(now);
-        let may_be_named = self.is_admitted() && parts.election.possible_follower().is_some();
+        let may_be_named = self.is_admitted() && parts.election.possible_standby().is_some();
         self.partner =
-            match (self.follower.as_mut().filter(|_| !lags && !stands_alone && !is_claiming), self.partner) {
+            match (self.standby.as_mut().filter(|_| !lags && !stands_alone && !is_claiming), self.partner) {
                 (None, _) | (_, Partner::Dropping(_)) if !may_be_named => Partner::Out,
                 (None, Partner::Dropping(since)) => Partner::Dropping(since),
                 (None, _) => {
@@ -626,7 +626,7 @@ impl Active {
                 }
                 (Some(_), _) if planted::has(Bug::JoinBehind) => Partner::InStep,
                 (Some(_), Partner::Out) if is_too_soon => Partner::Out,
-                (Some(follower), Partner::Out | Partner::Dropping(_)) => Partner::Joining(follower.mark()),
+                (Some(standby), Partner::Out | Partner::Dropping(_)) => Partner::Joining(standby.mark()),
                 (Some(_), Partner::Joining(mark)) if synced < mark => Partner::Joining(mark),
                 (Some(_), _) => Partner::InStep,
             };
@@ -637,7 +637,7 @@ impl Active {
         for id in std::mem::take(&mut self.unreached) {
             self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::PeerUnreachable))));
         }
-        let synced = self.follower.as_ref().map_or(0, |follower| follower.synced);
+        let synced = self.standby.as_ref().map_or(0, |standby| standby.synced);
         let needs_partner = !self.is_alone() && !planted::has(Bug::CommitToOneDisk);
         let is_done = |commit: &Commit| {
             parts.disk.is_durable(commit.write) && (!needs_partner || synced >= commit.mark)
@@ -662,7 +662,7 @@ impl Active {
             let view = parts.election.view();
             let is_guarded = self.recorder.is_guarded(parts) && !planted::has(Bug::ServeUnguarded);
             node.set_guarded(is_guarded);
-            let second = if !view.followers.is_empty() && !is_alone && !is_guarded {
+            let second = if !view.standbys.is_empty() && !is_alone && !is_guarded {
                 node.on_facts_stored(self.partners_ticket);
                 Second::Standby
             } else if view.witnesses.is_empty() {
@@ -682,7 +682,7 @@ impl Active {
             }
             parts.port.wake = parts.port.wake.min(node.wake_at());
             outputs.drain(..).for_each(|output| self.perform(parts, output));
-            self.fence.release(parts, self.follower.as_mut(), is_alone);
+            self.fence.release(parts, self.standby.as_mut(), is_alone);
             if self.fence.for_node.is_empty() {
                 break;
             }
@@ -694,7 +694,7 @@ impl Active {
         match output {
             Output::Send { to, bytes } => {
                 let is_alone = self.is_alone();
-                self.fence.send(parts, self.follower.as_mut(), is_alone, to, bytes)
+                self.fence.send(parts, self.standby.as_mut(), is_alone, to, bytes)
             }
             Output::Commit(batch) => self.write(parts, batch),
             Output::Reply(id, Err(Denied::NotFound)) if parts.replaced.is_in_doubt(parts.port.time()) => {
@@ -706,8 +706,8 @@ impl Active {
                 self.unreached.push(id)
             }
             Output::Reply(id, reply) => {
-                self.follower.iter_mut().for_each(|follower| follower.needed_at = Some(parts.port.time()));
-                self.fence.hold_reply(self.follower.as_mut(), id, reply)
+                self.standby.iter_mut().for_each(|standby| standby.needed_at = Some(parts.port.time()));
+                self.fence.hold_reply(self.standby.as_mut(), id, reply)
             }
             other => parts.port.out.push(Action::Node(other)),
         }
@@ -718,13 +718,13 @@ impl Active {
         let place = self.term.as_mut().and_then(|term| term.place(parts, awaits));
         parts.disk.mark(&mut batch, place);
         let mark =
-            self.follower.as_mut().map_or(FIRST_MARK, |follower| follower.commit(&mut parts.port, &batch));
+            self.standby.as_mut().map_or(FIRST_MARK, |standby| standby.commit(&mut parts.port, &batch));
         let mut write = u64::MAX;
         match &mut self.held {
             // Only a run's last can follow one that is held.
             Some(held) => held.batch.audit.append(&mut batch.audit),
             None if self.partner != Partner::Out && parts.disk.is_pledged(&batch) => {
-                self.held = Some(Held { batch, mark: self.follower.as_mut().map(Follower::mark) })
+                self.held = Some(Held { batch, mark: self.standby.as_mut().map(Standby::mark) })
             }
             None => write = parts.disk.write(batch),
         }
@@ -739,14 +739,13 @@ impl Active {
             return;
         };
         // A new session's copy is of this disk, and so lacks it.
-        if let Some(follower) =
-            self.follower.as_mut().filter(|it| held.mark.is_none() && it.synced >= FIRST_MARK)
+        if let Some(standby) =
+            self.standby.as_mut().filter(|it| held.mark.is_none() && it.synced >= FIRST_MARK)
         {
             let batch = Batch { writes: held.batch.writes.clone(), ..Batch::default() };
-            (commit.mark, held.mark) = (follower.commit(&mut parts.port, &batch), Some(follower.mark()));
+            (commit.mark, held.mark) = (standby.commit(&mut parts.port, &batch), Some(standby.mark()));
         }
-        let has_arrived =
-            self.follower.as_ref().zip(held.mark).is_some_and(|(it, mark)| it.confirmed >= mark);
+        let has_arrived = self.standby.as_ref().zip(held.mark).is_some_and(|(it, mark)| it.confirmed >= mark);
         if let Some(held) = self.held.take_if(|_| has_arrived || self.partner == Partner::Out) {
             commit.write = parts.disk.write(held.batch);
         }

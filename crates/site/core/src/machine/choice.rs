@@ -1,4 +1,4 @@
-//! Which witness a leader names as its recorder, and when it names another. No promise rests on the timers here.
+//! Which witness an active run names as its recorder, and when it names another. No promise rests on the timers here.
 
 use std::collections::BTreeMap;
 
@@ -57,7 +57,7 @@ impl Recorder {
         self.is_needed && !self.lack.is_some_and(is_given_up)
     }
 
-    /// Whether every reply must wait for one, even beside a follower.
+    /// Whether every reply must wait for one, even beside a standby.
     pub fn is_guarded(&self, parts: &Parts) -> bool {
         let view = parts.election.view();
         self.guarded_in == Some(view.name) || view.recorders.guard.or_else(|| parts.wanted_guard()).is_some()
@@ -81,7 +81,7 @@ impl Recorder {
         self.guarded_in = is_guarded.then_some(view.name);
         self.is_needed = is_guarded
             || node.needs_second_member(view.recorders.member.is_some()) && !view.witnesses.is_empty();
-        let is_wanted = is_guarded || self.is_needed && view.followers.is_empty();
+        let is_wanted = is_guarded || self.is_needed && view.standbys.is_empty();
         let (named, last) = (view.recorders.member, self.session.as_ref());
         let is_stale = last.and_then(|it| it.silent_since).is_some_and(|at| now >= at + START_AGAIN_AFTER);
         if named != last.map(|it| it.recorder) {
@@ -142,14 +142,14 @@ impl Recorder {
     }
 
     /// For a run that is to lead. Its node has yet to say whether it needs one, so it goes by the last view.
-    pub fn for_newcomer(parts: &Parts, has_follower: bool) -> Keeping {
+    pub fn for_newcomer(parts: &Parts, has_standby: bool) -> Keeping {
         let view = parts.election.view();
-        let had_second = !view.followers.is_empty() || view.recorders.member.is_some();
+        let had_second = !view.standbys.is_empty() || view.recorders.member.is_some();
         let guard = parts.wanted_guard();
         Keeping {
             recorder: Self::default()
                 .choose(parts, None)
-                .filter(|_| had_second && !has_follower || guard.is_some()),
+                .filter(|_| had_second && !has_standby || guard.is_some()),
             guard,
             lacks_mask: parts.port.config.own_mask.is_none(),
             mask_epoch: parts.port.config.own_mask.as_ref().map_or(0, Masks::first),
@@ -157,14 +157,14 @@ impl Recorder {
         }
     }
 
-    /// For a leader's next view, if that has no follower or is guarded. Also whether that is worth a view now.
+    /// For an active run's next view, if that has no standby or is guarded. Also whether that is worth a view now.
     pub fn plan(&self, parts: &Parts, node: Option<&Node>, position: Position) -> (Keeping, bool) {
         let (election, named) = (&parts.election, parts.election.view().recorders.member);
         let (recorder, is_due) = match self.lack {
             _ if node.is_none() => return (Keeping { position, ..Self::for_newcomer(parts, false) }, false),
             _ if !self.is_needed => (None, named.is_some()),
             _ if named.is_none() => {
-                (self.choose(parts, node), election.view().followers.is_empty() || self.is_guarded(parts))
+                (self.choose(parts, node), election.view().standbys.is_empty() || self.is_guarded(parts))
             }
             // It would lose the use of this one, if that came back first.
             Some(Lack { since, .. }) if !election.is_heard_since(since) => (named, false),

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use super::api::{Line, MachineId};
-use super::directory::Directory;
 use super::hearsay::Hearsay;
+use super::peer_table::PeerTable;
 use super::port::Port;
 use super::voters::{Heard, Urgency, Voters};
 use crate::planted::{self, Bug};
@@ -24,7 +24,7 @@ const CONTEST: Micros = 40 * MILLISECOND;
 /// How long to wait for every witness before settling for a wide quorum.
 const GRACE: Micros = 150 * MILLISECOND;
 /// A new lineage costs the reserves. So a silent named run is waited for, and longest by a node that serves meanwhile.
-const LEADERS_PATIENCE: Micros = 5 * SECOND;
+const ACTIVES_PATIENCE: Micros = 5 * SECOND;
 const NEWCOMERS_PATIENCE: Micros = SECOND / 2;
 /// A witness is reported after this long, and a list may be given up.
 const SILENT_AFTER: Micros = 5 * SECOND;
@@ -36,7 +36,7 @@ const MOST_ROUNDS: u64 = 1 << 62;
 #[derive(Clone, Copy)]
 pub(super) struct Plan {
     pub aim: Aim,
-    pub follower: Option<Member>,
+    pub standby: Option<Member>,
     pub keeping: Keeping,
     /// Whether it may put the witnesses of its settings in force.
     pub may_change_list: bool,
@@ -57,7 +57,7 @@ struct Attempt {
     phase_began: Micros,
     ballots: u32,
     /// It serves meanwhile.
-    is_leader: bool,
+    is_active: bool,
     /// A silent witness's other machine answers for it, as if that had lost its disk.
     takes_stand_ins: bool,
     retry_at: Option<Micros>,
@@ -69,7 +69,7 @@ struct Attempt {
 #[derive(Default)]
 struct Proposed {
     last: Option<Incarnation>,
-    follower: Option<Member>,
+    standby: Option<Member>,
     changes_recorder: bool,
     abandons_list: bool,
 }
@@ -115,22 +115,22 @@ impl Election {
         self.outcome.abandons_list
     }
 
-    /// The follower of the last view, or of one that this run has proposed to succeed it.
-    pub fn possible_follower(&self) -> Option<Member> {
-        self.view().followers.first().copied().or(self.proposed.follower)
+    /// The standby of the last view, or of one that this run has proposed to succeed it.
+    pub fn possible_standby(&self) -> Option<Member> {
+        self.view().standbys.first().copied().or(self.proposed.standby)
     }
 
     /// Whether it has proposed a view with another member, who could lead from that one's base. This run must then store
     /// no more commits of the last view.
     pub fn is_sealed(&self) -> bool {
-        self.proposed.follower.is_some()
+        self.proposed.standby.is_some()
     }
 
-    /// Whether only a wide quorum can choose the next view, and the follower has restarted.
+    /// Whether only a wide quorum can choose the next view, and the standby has restarted.
     pub fn is_forgotten(&self, port: &Port) -> bool {
         let has_restarted =
             |it: &Member| self.voters.heard(it.machine).is_some_and(|heard| heard.run != it.run);
-        self.view().followers.iter().any(has_restarted)
+        self.view().standbys.iter().any(has_restarted)
             && self.proposer.promised() == Some(Quorum::Wide)
             && self.lacks_named_quorum(port, true, false)
     }
@@ -190,10 +190,10 @@ impl Election {
         }
         self.learn(port, &answer.note.view);
         self.voters.on_answer(port, from, question, &answer, is_stored);
-        let is_leader = self.attempt.as_ref().is_some_and(|attempt| attempt.is_leader);
+        let is_active = self.attempt.as_ref().is_some_and(|attempt| attempt.is_active);
         let leaves_out = accepted.is_some_and(|next| {
             next.members().all(|it| it.machine != port.me())
-                || is_leader && next.leader != Some(port.member())
+                || is_active && next.active != Some(port.member())
         });
         let seat = self.seat_of(port, from.machine);
         match &mut self.attempt {
@@ -208,10 +208,10 @@ impl Election {
     /// Call on every poll for as long as this run wants another view, and [`rest`](Self::rest) otherwise.
     pub fn seek(&mut self, port: &mut Port, plan: Plan) {
         let (now, name) = (port.time(), self.view().name);
-        let is_leader = matches!(plan.aim, Aim::Renew { .. });
-        let had_follower = !self.view().followers.is_empty();
+        let is_active = matches!(plan.aim, Aim::Renew { .. });
+        let had_standby = !self.view().standbys.is_empty();
         let abandons = plan.may_change_list && self.is_list_gone(port);
-        let lacks_named = abandons || self.lacks_named_quorum(port, is_leader, plan.has_word);
+        let lacks_named = abandons || self.lacks_named_quorum(port, is_active, plan.has_word);
         let Some(attempt) = &mut self.attempt else {
             let (phase, put_aside) = (Phase::Preparing, Vec::new());
             self.attempt = Some(Attempt {
@@ -219,22 +219,22 @@ impl Election {
                 phase,
                 phase_began: now,
                 ballots: 0,
-                is_leader,
+                is_active,
                 takes_stand_ins: plan.has_word,
                 retry_at: None,
                 put_aside,
             });
             let has_promises = self.proposer.promised() == Some(Quorum::Named) && !self.proposer.is_outbid();
-            return match is_leader && has_promises && !lacks_named {
+            return match is_active && has_promises && !lacks_named {
                 true => self.propose(port, plan, Quorum::Named, false),
                 false => self.prepare(now),
             };
         };
         if self.proposer.is_outbid() {
-            // Two runs that went on outbidding each other would choose nothing. A leader goes first, but not so soon
+            // Two runs that went on outbidding each other would choose nothing. An active run goes first, but not so soon
             // that it would drop a partner which has just revoked it.
             let at = *attempt.retry_at.get_or_insert_with(|| match attempt.ballots {
-                0 if plan.follower.is_none() && had_follower => now + CONTEST / 2,
+                0 if plan.standby.is_none() && had_standby => now + CONTEST / 2,
                 0 => now,
                 _ => now + CONTEST + port.random() % (now - attempt.began).clamp(CONTEST, SECOND),
             });
@@ -255,8 +255,8 @@ impl Election {
         }
         match (phase, self.proposer.promised()) {
             (Phase::Proposing(Quorum::Named), _) if lacks_named => self.prepare(now),
-            // Its own promise shows that its disk works. A leader that could not serve would stop its site.
-            (Phase::Preparing, _) if !is_leader && !self.voters.has_answered(port.me()) => {}
+            // Its own promise shows that its disk works. An active run that could not serve would stop its site.
+            (Phase::Preparing, _) if !is_active && !self.voters.has_answered(port.me()) => {}
             (Phase::Preparing, _) if !self.is_known_to_be_first(port) => {}
             (Phase::Preparing, Some(Quorum::Named)) => self.propose(port, plan, Quorum::Named, false),
             (Phase::Preparing, Some(Quorum::Wide)) if lacks_named && self.may_go_wide(port, plan) => {
@@ -287,7 +287,7 @@ impl Election {
         self.attempt.as_ref().is_some_and(|attempt| now >= attempt.began + OVERDUE_AFTER)
     }
 
-    /// Whether a leader should renew its view for the voters' sake: to name other runs, or to end a rival's ballot.
+    /// Whether an active run should renew its view for the voters' sake: to name other runs, or to end a rival's ballot.
     pub fn is_outdated(&self, port: &Port, may_change_list: bool) -> bool {
         let is_unnamed = |it: &Witness| self.name(port, it.machine.node) != *it;
         self.proposer.is_outbid()
@@ -348,7 +348,7 @@ impl Election {
         nodes.into_iter().filter(|node| is_silent(&self.name(port, *node).machine)).collect()
     }
 
-    pub fn poll(&mut self, port: &mut Port, directory: &Directory) {
+    pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable) {
         self.weigh_hearsay(port);
         self.hearsay.first().inspect(|(since, _)| _ = port.reached(since + GRACE));
         if port.has_partner() && port.reached(self.voters.asked_at() + ASK_EVERY) {
@@ -367,13 +367,13 @@ impl Election {
         let (question, due) = self.voters.take_due(port, &targets, urgency, has_quorum);
         for (to, line) in due {
             let Request { after, verb } = self.proposer.request();
-            // A leader's first ballot needs only its own machine, so it holds up no commit at its follower.
+            // An active run's first ballot needs only its own machine, so it holds up no commit at its standby.
             let is_needed =
                 self.attempt.as_ref().is_some_and(|it| it.ballots > 0 || to != port.me().partner())
                     && after.voters().any(|voter| voter == self.seat_of(port, to));
             let request = Request { after, verb: if is_needed { verb } else { Verb::Ask } };
             let message = ViewMessage::Request { question, request, has_partner: port.has_partner() };
-            port.tell_voter(to, line.or(directory.line_to(to)), message);
+            port.tell_voter(to, line.or(peer_table.line_to(to)), message);
         }
     }
 
@@ -407,13 +407,13 @@ impl Election {
         targets
     }
 
-    /// They matter only until it knows of a leader, since each view leads on to the next list.
+    /// They matter only until it knows of an active run, since each view leads on to the next list.
     fn former_lists<'a>(&self, port: &'a Port) -> impl Iterator<Item = &'a Vec<NodeId>> + use<'a> {
-        let knows_no_leader = self.view().leader.is_none();
-        port.machines.former_witnesses.iter().filter(move |list| knows_no_leader && !list.is_empty())
+        let knows_no_active = self.view().active.is_none();
+        port.machines.former_witnesses.iter().filter(move |list| knows_no_active && !list.is_empty())
     }
 
-    /// Whether a quorum of each former list knows of no leader either. A change may never have reached the present one.
+    /// Whether a quorum of each former list knows of no active run either. A change may never have reached the present one.
     fn is_known_to_be_first(&self, port: &Port) -> bool {
         let has_answered = |node: NodeId| {
             port.machines.gone.contains(&node) || self.voters.heard(self.name(port, node).machine).is_some()
@@ -424,7 +424,7 @@ impl Election {
     /// A run that is about to end leaves its reserves for the next to freeze. And with under three witnesses, one that has
     /// forgotten could make a wide quorum for each of two members.
     fn may_go_wide(&self, port: &Port, plan: Plan) -> bool {
-        let needs_partner = !self.view().followers.is_empty() && port.has_partner() && !plan.has_word;
+        let needs_partner = !self.view().standbys.is_empty() && port.has_partner() && !plan.has_word;
         let needs_partner =
             needs_partner && !self.view().needs_one_machine() && !planted::has(Bug::AnyMajority);
         !port.is_stopping && (!needs_partner || self.voters.has_answered(port.me().partner()))
@@ -474,8 +474,8 @@ impl Election {
                 renewal => renewal,
             },
             nonce: port.random(),
-            leader: port.member(),
-            follower: plan.follower,
+            active: port.member(),
+            standby: plan.standby,
             keeping: plan.keeping,
             machines: port.own_machines(),
             witnesses,
@@ -494,7 +494,7 @@ impl Election {
         if is_own {
             self.proposed.last = Some(name);
             self.proposed.changes_recorder |= plan.keeping.recorder != self.view().recorders.member;
-            self.proposed.follower = self.proposed.follower.or(plan.follower);
+            self.proposed.standby = self.proposed.standby.or(plan.standby);
         }
         self.proposed.abandons_list |= abandons;
         self.enter(now, Phase::Proposing(quorum));
@@ -534,8 +534,8 @@ impl Election {
         })
     }
 
-    fn lacks_named_quorum(&self, port: &Port, is_leader: bool, has_word: bool) -> bool {
-        let patience = if is_leader { LEADERS_PATIENCE } else { NEWCOMERS_PATIENCE };
+    fn lacks_named_quorum(&self, port: &Port, is_active: bool, has_word: bool) -> bool {
+        let patience = if is_active { ACTIVES_PATIENCE } else { NEWCOMERS_PATIENCE };
         let may_answer = |it: &Witness| {
             it.run.is_some_and(|run| self.voters.heard(it.machine).is_none_or(|heard| heard.run == run))
                 && !self.voters.is_lost(port.time(), it.machine, patience)
@@ -544,7 +544,7 @@ impl Election {
         match self.witnesses.is_empty() {
             true => !self
                 .view()
-                .leader
+                .active
                 .is_some_and(|it| may_answer(&Witness { machine: it.machine, run: Some(it.run) })),
             false => !self.most(may_answer),
         }
@@ -573,9 +573,9 @@ impl Election {
     }
 }
 
-/// Before a node's first leader, its settings supply what its disk does not.
+/// Before a node's first active run, its settings supply what its disk does not.
 fn completed(port: &Port, mut view: View) -> View {
-    if view.leader.is_none() {
+    if view.active.is_none() {
         view.machines = std::cmp::max_by_key(port.own_machines(), view.machines, Vec::len);
         if view.witnesses.is_empty() {
             view.witnesses = port.config.witnesses.iter().copied().map(Witness::unnamed).collect();

@@ -3,9 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::follower::{FIRST_MARK, Follower, Mark};
 use super::messages::{Call, Order};
 use super::parts::Parts;
+use super::standby::{FIRST_MARK, Mark, Standby};
 use crate::planted::{self, Bug};
 use crate::wire::Packet;
 use crate::{Denied, KeyId, NodeId, Progress, RequestId, Served};
@@ -62,12 +62,12 @@ impl Fence {
 
     pub fn hold_reply(
         &mut self,
-        follower: Option<&mut Follower>,
+        standby: Option<&mut Standby>,
         id: RequestId,
         reply: Result<Served, Denied>,
     ) {
         // A partner that takes a reply thereby confirms it.
-        let mark = if id.0 < PARTNERS_CALLS { follower.map_or(FIRST_MARK, Follower::mark_reply) } else { 0 };
+        let mark = if id.0 < PARTNERS_CALLS { standby.map_or(FIRST_MARK, Standby::mark_reply) } else { 0 };
         self.replies.push_back((mark, id, reply));
     }
 
@@ -76,29 +76,29 @@ impl Fence {
     pub fn send(
         &mut self,
         parts: &mut Parts,
-        follower: Option<&mut Follower>,
+        standby: Option<&mut Standby>,
         is_alone: bool,
         to: NodeId,
         bytes: Vec<u8>,
     ) {
         let asks = !is_alone && Packet::vouches(&bytes) && !planted::has(Bug::VouchUnconfirmed);
         if !asks && !self.packets.contains_key(&to) {
-            return parts.directory.send(&mut parts.port, to, bytes);
+            return parts.peer_table.send(&mut parts.port, to, bytes);
         }
         let held = self.packets.entry(to).or_default();
         if held.len() < MAX_HELD_FOR_PEER {
-            held.push_back((if asks { follower.map_or(FIRST_MARK, Follower::mark) } else { 0 }, bytes));
+            held.push_back((if asks { standby.map_or(FIRST_MARK, Standby::mark) } else { 0 }, bytes));
         }
     }
 
     /// Lets go, in order, of all that may go.
-    pub fn release(&mut self, parts: &mut Parts, mut follower: Option<&mut Follower>, is_alone: bool) {
-        let taken = follower.as_ref().map_or(0, |follower| follower.confirmed);
+    pub fn release(&mut self, parts: &mut Parts, mut standby: Option<&mut Standby>, is_alone: bool) {
+        let taken = standby.as_ref().map_or(0, |standby| standby.confirmed);
         while self.issuing.pop_front_if(|(mark, _)| *mark <= taken).is_some() {}
         let confirmed = if is_alone { Mark::MAX } else { taken };
         self.packets.retain(|to, held| {
             while let Some((_, bytes)) = held.pop_front_if(|(mark, _)| *mark <= confirmed) {
-                parts.directory.send(&mut parts.port, *to, bytes);
+                parts.peer_table.send(&mut parts.port, *to, bytes);
             }
             !held.is_empty()
         });
@@ -107,14 +107,14 @@ impl Fence {
         {
             match id.0 {
                 ..PARTNERS_CALLS => self.for_node.extend(parts.calls.answer(&mut parts.port, id, reply)),
-                _ => match self.passed.remove(&id).zip(follower.as_mut()) {
-                    Some(((theirs, collects), follower)) => {
+                _ => match self.passed.remove(&id).zip(standby.as_mut()) {
+                    Some(((theirs, collects), standby)) => {
                         let ids = reply.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
                         match collects {
                             true => self.handing_over.extend(ids),
-                            false => self.issuing.extend(ids.map(|id| (follower.sent + 1, id))),
+                            false => self.issuing.extend(ids.map(|id| (standby.sent + 1, id))),
                         }
-                        follower.push(&mut parts.port, Order::Reply(theirs, reply));
+                        standby.push(&mut parts.port, Order::Reply(theirs, reply));
                     }
                     None => self.for_node.extend(Call::unsent(&reply)),
                 },

@@ -4,11 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::disk::apply;
-use super::follower::{IDLE_BEAT, OVERDUE};
 use super::lateness::Transit;
 use super::messages::{Call, Follow, Lead, Order, ToPartner};
 use super::parts::Parts;
 use super::reach::ANSWER_WITHIN;
+use super::standby::{IDLE_BEAT, OVERDUE};
 use crate::encoding::encode_secret;
 use crate::env::STARVED_SLACK;
 use crate::journal::{Records, decode};
@@ -22,7 +22,7 @@ const DISK_HUNG: Micros = 5 * SECOND;
 const CALLS_PER_MESSAGE: usize = 512;
 
 pub(super) struct Following {
-    leader: RunId,
+    active: RunId,
     pub line: u64,
     pub session: u64,
     nonce: u64,
@@ -55,11 +55,11 @@ pub(super) struct Following {
 
 impl Following {
     /// The active machine has begun a session with this message.
-    pub fn new(parts: &mut Parts, line: u64, &Lead { session, nonce, leader, .. }: &Lead) -> Self {
+    pub fn new(parts: &mut Parts, line: u64, &Lead { session, nonce, active, .. }: &Lead) -> Self {
         parts.unissued.clear();
         parts.recall.end();
         Self {
-            leader,
+            active,
             line,
             session,
             nonce,
@@ -88,9 +88,9 @@ impl Following {
         self.reported.0 > 0
     }
 
-    /// Whether its disk has a commit of the leader's. Until then it may pledge keys that an earlier run has issued.
+    /// Whether its disk has a commit of the active run's. Until then it may pledge keys that an earlier run has issued.
     pub fn is_heir(&self, parts: &Parts) -> bool {
-        self.has_caught_up() && parts.disk.place.position.incarnation.nonce == self.leader
+        self.has_caught_up() && parts.disk.place.position.incarnation.nonce == self.active
     }
 
     pub fn pass_on(&mut self, call: Call) {
@@ -102,7 +102,7 @@ impl Following {
 
     /// Returns false if a message has been lost, or its sender replaced.
     pub fn on_lead(&mut self, parts: &mut Parts, lead: Lead) -> bool {
-        if (lead.nonce, lead.number) != (self.nonce, self.received + 1) || !parts.is_leader(self.leader) {
+        if (lead.nonce, lead.number) != (self.nonce, self.received + 1) || !parts.is_active(self.active) {
             return false;
         }
         let (now, beat) = (parts.port.time(), if lead.beat == 0 { IDLE_BEAT } else { lead.beat.min(SECOND) });
@@ -149,7 +149,7 @@ impl Following {
 
     /// Returns false once this machine should stop following.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
-        if !parts.is_leader(self.leader) {
+        if !parts.is_active(self.active) {
             return false;
         }
         let Parts { port, disk, election, calls, .. } = parts;
@@ -176,7 +176,7 @@ impl Following {
                 calls.answer(port, id, Err(Denied::Refused(Refusal::CatchingUp)));
             }
         }
-        let could_win = election.view().followers.contains(&port.member()) && election.could_win(port);
+        let could_win = election.view().standbys.contains(&port.member()) && election.could_win(port);
         let wanted = list_hash(&port.config.witnesses);
         self.owes_answer |= (could_win, wanted) != (self.reported.1, self.reported.2);
         while std::mem::take(&mut self.owes_answer) || !self.calls.is_empty() {

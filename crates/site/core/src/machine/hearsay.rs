@@ -1,6 +1,6 @@
 //! Witnesses' reports of views that this run has not seen chosen.
 //!
-//! A later view deposes a leader, which no one witness may do. So a report waits a moment, and is dropped if a quorum
+//! A later view deposes an active run, which no one witness may do. So a report waits a moment, and is dropped if a quorum
 //! of named runs has accepted nothing that could have led to it. To the register that is a lost message.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -73,7 +73,7 @@ impl Machine {
         self.announce(line, 0);
         self.parts.recoveries.news.on_connected(&mut self.parts.port, line);
         self.parts.election.on_connected(line.machine);
-        if self.parts.directory.on_connected(line) {
+        if self.parts.peer_table.on_connected(line) {
             self.give(Input::Connected(line.machine.node));
         }
     }
@@ -100,7 +100,7 @@ impl Machine {
     }
 
     fn on_recorder_message(&mut self, from: Line, message: RecorderMessage, bytes: Vec<u8>) {
-        let Parts { port, directory, recordings, recall, replaced, .. } = &mut self.parts;
+        let Parts { port, peer_table, recordings, recall, replaced, .. } = &mut self.parts;
         match (message, &mut self.state) {
             (RecorderMessage::Record { session, number, entry }, _) => {
                 recordings.on_record(port, from, session, number, entry)
@@ -112,9 +112,9 @@ impl Machine {
             (RecorderMessage::Seal { .. }, _) if replaced.is_copy => {}
             // A copy of a node's sole machine must not hold up its original.
             (RecorderMessage::Seal { question, since }, _) => {
-                match port.is_paired(from.machine.node) || directory.admits(port, from) {
+                match port.is_paired(from.machine.node) || peer_table.admits(port, from) {
                     true => recordings.on_seal(port, from, question, since),
-                    false => directory.defer(port.time(), from, bytes),
+                    false => peer_table.defer(port.time(), from, bytes),
                 }
             }
             (answer @ RecorderMessage::Sealed { .. }, _) => recall.on_sealed(port, from.machine, answer),
@@ -122,25 +122,25 @@ impl Machine {
     }
 
     pub(super) fn on_message(&mut self, from: Line, bytes: Vec<u8>) {
-        let Parts { port, directory, election, reach, replaced, .. } = &mut self.parts;
+        let Parts { port, peer_table, election, reach, replaced, .. } = &mut self.parts;
         let node = from.machine.node;
         match Packet::machine_message(&bytes) {
             None => {
                 reach.on_heard(from.machine);
-                if directory.admits(port, from) {
+                if peer_table.admits(port, from) {
                     self.give(Input::Message { from: node, bytes });
                 } else {
-                    directory.defer(port.time(), from, bytes);
+                    peer_table.defer(port.time(), from, bytes);
                 }
             }
             Some(Err(_)) => {}
             Some(Ok(MachineMessage::Here { incarnation, is_waiting: true, .. })) => {
-                directory.on_copy_waiting(port, from, incarnation)
+                peer_table.on_copy_waiting(port, from, incarnation)
             }
             Some(Ok(MachineMessage::Here { incarnation, answers, .. })) => {
                 let is_new =
-                    directory.on_here(port, from, incarnation, answers, election.round_trip(from.machine));
-                for bytes in directory.take_deferred(port.time(), from) {
+                    peer_table.on_here(port, from, incarnation, answers, election.round_trip(from.machine));
+                for bytes in peer_table.take_deferred(port.time(), from) {
                     self.on_message(from, bytes);
                 }
                 if is_new {
@@ -163,7 +163,7 @@ impl Machine {
             Some(Ok(MachineMessage::Recovery(message))) => self.on_recovery_message(from, *message),
             Some(Ok(MachineMessage::Seat(seat))) => self.on_seat(from, seat),
             Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
-            Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
+            Some(Ok(MachineMessage::Vacated(incarnation))) => peer_table.on_vacated(from, incarnation),
             Some(Ok(MachineMessage::ReachedAll { repeats })) => {
                 reach.callers.on_reached_all(port.time(), from.machine, repeats)
             }
@@ -178,21 +178,21 @@ impl Machine {
                     if port.is_paired(node) {
                         return;
                     }
-                    match request.after.machines.len() > 1 || directory.admits(port, from) {
+                    match request.after.machines.len() > 1 || peer_table.admits(port, from) {
                         true => self.on_view_message(from, *message),
-                        false => directory.defer(port.time(), from, bytes),
+                        false => peer_table.defer(port.time(), from, bytes),
                     }
                 }
                 ViewMessage::Request { request, .. }
                     if may_drop_member(request)
-                        && reach.callers.puts_off_claim(port, directory, from.machine) => {}
+                        && reach.callers.puts_off_claim(port, peer_table, from.machine) => {}
                 _ => self.on_view_message(from, *message),
             },
             Some(Ok(MachineMessage::Ping { nonce, misses_partner })) => {
                 reach.callers.on_ping(port, from, nonce, misses_partner);
                 match (&mut self.state, misses_partner) {
-                    // Machines often fail together, and an idle one would not miss its follower until it was needed.
-                    (State::Active(active), true) => _ = active.ask_follower(),
+                    // Machines often fail together, and an idle one would not miss its standby until it was needed.
+                    (State::Active(active), true) => _ = active.ask_standby(),
                     (State::Following(_), false) if nonce == UNHEARD => {
                         port.tell_partner(None, &ToPartner::Ping { nonce, machines: [from.machine].into() })
                     }
@@ -204,7 +204,7 @@ impl Machine {
             }
             Some(Ok(MachineMessage::Missed)) => {
                 let has_role = match &mut self.state {
-                    State::Active(active) => active.ask_follower() || active.is_alone(),
+                    State::Active(active) => active.ask_standby() || active.is_alone(),
                     State::Following(following) => following.is_covered,
                     State::Waiting(_) => false,
                 };
@@ -217,10 +217,10 @@ impl Machine {
 }
 
 fn may_drop_member(Request { after, verb }: &Request) -> bool {
-    !after.followers.is_empty()
+    !after.standbys.is_empty()
         && match verb {
             Verb::Ask => false,
             Verb::Prepare(_) => true,
-            Verb::Accept(ballot, next) => ballot.round == 0 && next.followers.is_empty(),
+            Verb::Accept(ballot, next) => ballot.round == 0 && next.standbys.is_empty(),
         }
 }

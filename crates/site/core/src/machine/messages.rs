@@ -53,7 +53,7 @@ pub(crate) struct Candidate {
     pub gives_way: bool,
 }
 
-/// From the active machine to its follower. Each is numbered from 1, and a gap ends the session.
+/// From the active machine to its standby. Each is numbered from 1, and a gap ends the session.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Lead {
     pub session: u64,
@@ -65,13 +65,13 @@ pub(crate) struct Lead {
     pub is_covered: bool,
     /// How many moves of applications the sender knows of.
     pub moves: u64,
-    /// No reply waits for this one, so the follower need not confirm it.
+    /// No reply waits for this one, so the standby need not confirm it.
     pub needs_no_answer: bool,
     /// By the sender's own clock.
     pub sent_at: Micros,
     /// The next is due within this long. 0 from a release that does not say.
     pub beat: Micros,
-    pub leader: RunId,
+    pub active: RunId,
     /// A commit has waited so long, for either disk, that no call can be served.
     pub has_hung: bool,
     /// The node has just started, and some for which it is a witness do not count on it yet.
@@ -101,7 +101,7 @@ pub(crate) struct Follow {
     /// That of the `Lead`s which it answers.
     pub nonce: u64,
     pub number: u64,
-    /// The follower was still following when it had this `Lead`.
+    /// The standby was still following when it had this `Lead`.
     pub confirmed: u64,
     /// Every commit up to this `Lead` is on its disk. 0 until it has caught up.
     pub synced: u64,

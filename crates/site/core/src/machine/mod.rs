@@ -2,18 +2,16 @@
 //! stands by or waits.
 //!
 //! Each start of the node is an incarnation, whether it follows a restart, a takeover or the end of
-//! a second copy. Other nodes keep track of them in their [`directory`]. Between a node's own two
+//! a second copy. Other nodes keep track of them in their [`peer_table`]. Between a node's own two
 //! machines, the [`fence`] and the [views](crate::view) see to it that only one serves at a time.
 
 mod active;
 mod api;
 mod calls;
 mod choice;
-mod directory;
 mod disk;
 mod election;
 mod fence;
-mod follower;
 mod following;
 mod hearsay;
 mod in_flight;
@@ -24,6 +22,7 @@ mod latest;
 pub(crate) mod messages;
 mod notes;
 mod parts;
+mod peer_table;
 mod port;
 mod reach;
 mod recorder;
@@ -32,6 +31,7 @@ mod recovery;
 mod replaced;
 mod roles;
 mod seat;
+mod standby;
 mod term;
 #[cfg(test)]
 mod tests;
@@ -86,7 +86,7 @@ impl Machine {
     ) -> Result<Self, DamagedRecord> {
         let mut recoveries = Recoveries::load(&mut stored, &mut config)?;
         let mut port = Port::new(config, machines, entropy(), now);
-        let (directory, reach, calls, replaced, latest_disk, recall) = Default::default();
+        let (peer_table, reach, calls, replaced, latest_disk, recall) = Default::default();
         let recordings = Recordings::load(&mut stored)?;
         let (disk, notes) = Disk::new(stored)?;
         notes.iter().for_each(|(node, note)| recoveries.watches.on_noted(&port, *node, note));
@@ -95,7 +95,7 @@ impl Machine {
             notes: Notes::new(&mut port, notes),
             port,
             disk,
-            directory,
+            peer_table,
             reach,
             recordings,
             recall,
@@ -152,13 +152,13 @@ impl Machine {
             Event::Connected(line) => self.on_connected(line),
             Event::Disconnected(machine) => {
                 // The standby is asked while the trouble lasts. Afterwards it would only seem to do better.
-                if matches!(self.state, State::Active(_)) && self.parts.directory.is_held_by(machine) {
+                if matches!(self.state, State::Active(_)) && self.parts.peer_table.is_held_by(machine) {
                     self.parts.reach.suspect(&mut self.parts.port, machine.node);
                 }
                 if let State::Active(active) = &mut self.state {
                     active.recorder.on_disconnected(machine);
                 }
-                if self.parts.directory.on_disconnected(&self.parts.port, machine) {
+                if self.parts.peer_table.on_disconnected(&self.parts.port, machine) {
                     self.give(Input::Disconnected(machine.node));
                 }
             }
@@ -198,7 +198,7 @@ impl Machine {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
         self.parts.port.set_time(now);
         self.parts.port.wake = Micros::MAX;
-        for input in self.parts.directory.poll(&mut self.parts.port) {
+        for input in self.parts.peer_table.poll(&mut self.parts.port) {
             self.give(input);
         }
         loop {
@@ -208,7 +208,7 @@ impl Machine {
                     break;
                 }
             }
-            self.parts.election.poll(&mut self.parts.port, &self.parts.directory);
+            self.parts.election.poll(&mut self.parts.port, &self.parts.peer_table);
             if self.parts.port.own_mail.is_empty() {
                 break;
             }
@@ -221,10 +221,10 @@ impl Machine {
         self.tell_of_disk();
         let is_running = self.node().is_some();
         let wants_records = self.parts.port.has_partner() || !is_running;
-        let Parts { port, disk, directory, reach, replaced, recordings, .. } = &mut self.parts;
+        let Parts { port, disk, peer_table, reach, replaced, recordings, .. } = &mut self.parts;
         recordings.poll(port, disk);
-        reach.poll(port, directory);
-        replaced.poll(port, directory, is_running);
+        reach.poll(port, peer_table);
+        replaced.poll(port, peer_table, is_running);
         disk.poll(
             port,
             wants_records,

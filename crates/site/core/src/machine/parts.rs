@@ -3,11 +3,11 @@
 use rand::CryptoRng;
 
 use super::calls::Calls;
-use super::directory::Directory;
 use super::disk::Disk;
 use super::election::Election;
 use super::latest::Latest;
 use super::notes::Notes;
+use super::peer_table::PeerTable;
 use super::port::Port;
 use super::reach::Reach;
 use super::recorder::{Recall, Recordings};
@@ -28,7 +28,7 @@ pub(super) type Entropy = Box<dyn FnMut() -> Box<dyn CryptoRng + Send> + Send>;
 pub(super) struct Parts {
     pub port: Port,
     pub disk: Disk,
-    pub directory: Directory,
+    pub peer_table: PeerTable,
     pub election: Election,
     pub reach: Reach,
     pub notes: Notes,
@@ -49,8 +49,8 @@ pub(super) struct Parts {
 
 impl Parts {
     /// Whether this run leads the last view that is known.
-    pub fn is_leader(&self, run: RunId) -> bool {
-        self.election.view().leader.is_some_and(|leader| leader.run == run)
+    pub fn is_active(&self, run: RunId) -> bool {
+        self.election.view().active.is_some_and(|active| active.run == run)
             || run != self.port.run && planted::has(Bug::ResumeAfterTakeover)
     }
 
@@ -63,7 +63,7 @@ impl Parts {
     /// of the network, and this one may be deaf.
     pub fn should_yield(&mut self, since: Micros) -> bool {
         if self.reach.has_stale_success(&self.port) && self.port.time() < since + PREFERRED_FOR {
-            self.reach.miss_partner(&mut self.port, &self.directory, self.election.witnesses());
+            self.reach.miss_partner(&mut self.port, &self.peer_table, self.election.witnesses());
         }
         self.port.time() >= self.hurries_until
             && (self.reach.should_yield(&mut self.port)
@@ -72,7 +72,7 @@ impl Parts {
 
     /// Call on every poll while the partner is silent. What a claim must first show is then known in time.
     pub fn miss_partner(&mut self) {
-        if self.reach.miss_partner(&mut self.port, &self.directory, self.election.witnesses()) {
+        if self.reach.miss_partner(&mut self.port, &self.peer_table, self.election.witnesses()) {
             self.election.ask_now(&self.port);
             self.disk.try_out();
         }
@@ -83,22 +83,22 @@ impl Parts {
         for witness in &self.election.view().witnesses {
             self.port.send(
                 witness.machine,
-                self.directory.line_to(witness.machine),
+                self.peer_table.line_to(witness.machine),
                 MachineMessage::PartnerRevoked,
             );
         }
     }
 
     /// Whether it has sealed the last view's recorder, and has the facts that this disk lacks. If not, it sees to that.
-    /// It `is_fenced` if the site's own machines show that no follower confirms that view any more.
+    /// It `is_fenced` if the site's own machines show that no standby confirms that view any more.
     pub fn has_recalled(&mut self, has_word: bool, is_fenced: bool) -> bool {
         if has_word {
             self.recall.on_word(self.port.time());
         }
-        self.is_leader(self.port.run)
+        self.is_active(self.port.run)
             || self.recall.is_done(
                 &mut self.port,
-                &self.directory,
+                &self.peer_table,
                 self.election.view(),
                 self.disk.place.position,
                 is_fenced,

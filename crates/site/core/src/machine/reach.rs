@@ -17,8 +17,8 @@ use callers::Callers;
 use history::History;
 
 use super::api::MachineId;
-use super::directory::Directory;
 use super::messages::ToPartner;
+use super::peer_table::PeerTable;
 use super::port::Port;
 use crate::quorum::majority;
 use crate::wire::MachineMessage;
@@ -99,7 +99,7 @@ impl Reach {
     pub fn doubt(
         &mut self,
         port: &mut Port,
-        directory: &Directory,
+        peer_table: &PeerTable,
         [by_stocks, by_links]: [BTreeSet<NodeId>; 2],
     ) {
         for node in by_stocks.union(&by_links) {
@@ -109,7 +109,7 @@ impl Reach {
             port.has_waited_until(*since + self.history.round_trip(*node) + port.patience(DOUBT_AFTER))
         });
         for (node, (_, is_awaited)) in Vec::from_iter(overdue) {
-            if directory.is_settling(port.time(), node) {
+            if peer_table.is_settling(port.time(), node) {
                 continue;
             }
             if !is_awaited {
@@ -148,13 +148,13 @@ impl Reach {
     }
 
     /// Call on every poll while the partner is silent. Returns whether that begins a roll call.
-    pub fn miss_partner(&mut self, port: &mut Port, directory: &Directory, voters: &[NodeId]) -> bool {
+    pub fn miss_partner(&mut self, port: &mut Port, peer_table: &PeerTable, voters: &[NodeId]) -> bool {
         let is_stale = self.has_stale_success(port);
         let has_asked =
             matches!(self.call.purpose, Purpose::Vote(_)) && port.time() < self.rest_until && !is_stale;
         if !has_asked {
             let (nonce, voters) = (port.random(), voters.iter().map(|voter| MachineId::first(*voter)));
-            let called = sample(port, directory, &self.history, voters.clone());
+            let called = sample(port, peer_table, &self.history, voters.clone());
             self.begin(port, nonce, called, Purpose::Vote(voters.collect()));
             self.rest_until = port.time() + port.patience(REST);
         }
@@ -175,7 +175,7 @@ impl Reach {
     }
 
     /// Whether the partner, which must be in step, reaches all that this machine does and more.
-    pub fn is_outdone(&mut self, port: &mut Port, directory: &Directory) -> bool {
+    pub fn is_outdone(&mut self, port: &mut Port, peer_table: &PeerTable) -> bool {
         let furthest = self.furthest_silent();
         let RollCall { began, silent, purpose, .. } = &mut self.call;
         let (is_wide, called) = match purpose {
@@ -187,7 +187,7 @@ impl Reach {
             }
             Purpose::Compare { is_wide, theirs: Some((at, theirs)) } if port.has_waited_until(*at) => {
                 // A peer that has itself handed over no longer matters.
-                let matters = |machine: &MachineId| directory.holder(machine.node) == *machine;
+                let matters = |machine: &MachineId| peer_table.holder(machine.node) == *machine;
                 [&mut *silent, &mut *theirs].into_iter().for_each(|machines| machines.retain(matters));
                 let is_outdone = theirs.len() < silent.len() && theirs.is_subset(silent);
                 if *is_wide || !is_outdone {
@@ -206,13 +206,13 @@ impl Reach {
                     }
                     return gives_way;
                 }
-                (true, sample(port, directory, &self.history, silent.iter().copied()))
+                (true, sample(port, peer_table, &self.history, silent.iter().copied()))
             }
             Purpose::Compare { .. } => return false,
             _ if self.suspects.is_empty() || !port.reached(self.rest_until) => return false,
             _ => {
                 let suspects = std::mem::take(&mut self.suspects).into_iter().take(MOST_CALLED);
-                (false, suspects.map(|node| directory.holder(node)).collect())
+                (false, suspects.map(|node| peer_table.holder(node)).collect())
             }
         };
         let nonce = port.random();
@@ -263,9 +263,9 @@ impl Reach {
         }
     }
 
-    pub fn poll(&mut self, port: &mut Port, directory: &Directory) {
+    pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable) {
         let (now, furthest) = (port.time(), self.furthest_silent());
-        for machine in self.history.watch(port, directory) {
+        for machine in self.history.watch(port, peer_table) {
             port.send(machine, None, MachineMessage::Ping { nonce: now, misses_partner: false });
         }
         let Self { call, history, .. } = self;
@@ -322,10 +322,10 @@ fn count_paired(port: &Port, machines: &BTreeSet<MachineId>) -> usize {
 /// These, and some of the near machines that this one deals with.
 fn sample(
     port: &Port,
-    directory: &Directory,
+    peer_table: &PeerTable,
     history: &History,
     these: impl Iterator<Item = MachineId>,
 ) -> BTreeSet<MachineId> {
-    let near = directory.connected_holders(port.config.id).filter(|it| history.round_trip(it.node) <= NEAR);
+    let near = peer_table.connected_holders(port.config.id).filter(|it| history.round_trip(it.node) <= NEAR);
     these.chain(near.take(MOST_CALLED)).collect()
 }

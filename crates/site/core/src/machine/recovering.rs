@@ -23,17 +23,17 @@ impl Machine {
     }
 
     pub(super) fn poll_recoveries(&mut self) {
-        let Parts { port, disk, directory, election, notes, recordings, recoveries, .. } = &mut self.parts;
+        let Parts { port, disk, peer_table, election, notes, recordings, recoveries, .. } = &mut self.parts;
         recoveries
             .watches
             .poll(port, disk, notes, recordings)
             .iter()
             .for_each(|it| recoveries.news.believe(disk, it));
-        recoveries.news.poll(port, directory);
+        recoveries.news.poll(port, peer_table);
         if let State::Active(active) = &mut self.state
             && let Some(node) = &mut active.node
         {
-            recoveries.bequests.poll(port, directory, node);
+            recoveries.bequests.poll(port, peer_table, node);
             let config = &port.config;
             if config.moves.refuges.nodes_for(config.id).next().is_some()
                 && port.is_due(&mut recoveries.next_masks, SEND_MASKS_EVERY)
@@ -45,7 +45,7 @@ impl Machine {
                         .map(|it| own.at(it));
                     let masks = masks.map(|(name, mask)| (name, mask.for_heir(heir))).collect();
                     let message = RecoveryMessage::Masks(election.view().name, masks);
-                    directory.tell(port, heir, MachineMessage::Recovery(message.into()));
+                    peer_table.tell(port, heir, MachineMessage::Recovery(message.into()));
                 }
             }
         }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::directory::Directory;
+use super::peer_table::PeerTable;
 use super::port::Port;
 use crate::wire::{Incarnation, MachineMessage};
 use crate::{AlarmKind, MILLISECOND, Micros, NodeId, SECOND, Side, quorum};
@@ -91,7 +91,7 @@ impl Replaced {
     }
 
     /// One peer's word makes a running process ask its witnesses, and a copy that has stopped keeps them told of it.
-    pub fn poll(&mut self, port: &mut Port, directory: &Directory, is_running: bool) {
+    pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable, is_running: bool) {
         let is_waiting = self.is_copy;
         if is_waiting {
             self.on_copy_seen(port.time());
@@ -101,7 +101,7 @@ impl Replaced {
         {
             let wanted = port.config.witnesses.iter().filter(|witness| !self.witnesses.contains(witness));
             for witness in Vec::from_iter(self.witnesses.iter().chain(wanted).copied()) {
-                directory.tell(
+                peer_table.tell(
                     port,
                     witness,
                     MachineMessage::Here { incarnation: self.own, is_waiting, answers: 0 },

@@ -81,7 +81,7 @@ impl Machine {
         match &self.state {
             State::Waiting(_) => None,
             State::Following(following) => Some(following.line),
-            State::Active(active) => active.followers_line(),
+            State::Active(active) => active.standbys_line(),
         }
     }
 
@@ -195,7 +195,7 @@ impl Machine {
         match (&mut self.state, message) {
             _ if parts.is_out() => {}
             (State::Active(active), ToPartner::Follow(follow)) => active.on_follow(&mut parts.port, follow),
-            (State::Active(active), ToPartner::Waiting(candidate, _)) if parts.is_leader(parts.port.run) => {
+            (State::Active(active), ToPartner::Waiting(candidate, _)) if parts.is_active(parts.port.run) => {
                 active.on_candidate(parts, line, candidate)
             }
             (State::Following(following), ToPartner::Lead(lead)) if lead.session == following.session => {
@@ -210,7 +210,7 @@ impl Machine {
             }
             (State::Waiting(waiting), ToPartner::Lead(lead))
                 if lead.session == waiting.session
-                    && parts.is_leader(lead.leader)
+                    && parts.is_active(lead.active)
                     && !parts.election.is_sealed() =>
             {
                 self.state = State::Following(Following::new(parts, line, &lead).into());

@@ -8,9 +8,9 @@
 use std::collections::BTreeSet;
 
 use super::api::Line;
-use super::directory::ANSWER_WITHIN;
 use super::messages::ToPartner;
 use super::parts::Parts;
+use super::peer_table::ANSWER_WITHIN;
 use super::port::Port;
 use super::replaced::ASK_EVERY;
 use super::{Machine, State};
@@ -49,10 +49,10 @@ impl Seeking {
 
     /// Returns whether its quiet has just ended.
     pub fn poll(&mut self, parts: &mut Parts, session: u64) -> bool {
-        let Parts { port, directory, election, .. } = parts;
+        let Parts { port, peer_table, election, .. } = parts;
         if port.is_due(&mut self.next_ask, ASK_EVERY) {
             for &voter in election.witnesses() {
-                directory.tell_first_machine(port, voter, MachineMessage::Seat(Seat::Wanted { session }));
+                peer_table.tell_first_machine(port, voter, MachineMessage::Seat(Seat::Wanted { session }));
             }
         }
         self.quiet_until.take_if(|until| port.has_waited_until(*until)).is_some()
@@ -62,14 +62,14 @@ impl Seeking {
 impl Machine {
     /// Takes a message from the partner or from another node.
     pub(super) fn on_seat(&mut self, from: Line, seat: Seat) {
-        let Parts { port, directory, election, replaced, .. } = &mut self.parts;
+        let Parts { port, peer_table, election, replaced, .. } = &mut self.parts;
         let is_partners = from.machine == port.me().partner();
         if is_partners && let State::Waiting(waiting) = &mut self.state {
             waiting.seeking.on_partner_reached(port);
         }
         let holder = match &self.state {
-            _ if !is_partners => directory.line_to(from.machine),
-            State::Active(active) => active.followers_line(),
+            _ if !is_partners => peer_table.line_to(from.machine),
+            State::Active(active) => active.standbys_line(),
             State::Following(following) => Some(following.line),
             State::Waiting(_) => None,
         };

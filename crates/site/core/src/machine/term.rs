@@ -1,4 +1,4 @@
-//! One run's spell as leader, which lasts for as long as each view's successor is its own.
+//! One run's spell as the active one, which lasts for as long as each view's successor is its own.
 //!
 //! It numbers the node's commits, and tells the node what each view has made safe.
 
@@ -30,7 +30,7 @@ impl Term {
     /// This run has just won.
     pub fn begin(parts: &Parts) -> Self {
         let (view, disk) = (parts.election.view(), parts.disk.place.position);
-        assert_eq!(view.leader, Some(parts.port.member()), "invariant 1: only a view's leader serves");
+        assert_eq!(view.active, Some(parts.port.member()), "invariant 1: only a view's active run serves");
         let name = Incarnation { number: view.name.number, nonce: parts.port.run };
         Self {
             name,
@@ -58,7 +58,7 @@ impl Term {
         node.on_view(parts.port.now, view, parts.disk.place, parts.election.has_abandoned_list());
         self.witness(node, view.base);
         let has_lost_member = |last: View| {
-            last.followers.len() > view.followers.len()
+            last.standbys.len() > view.standbys.len()
                 || last.recorders.member.is_some_and(|it| Some(it) != view.recorders.member)
         };
         if self.told.replace(view.clone()).is_some_and(has_lost_member) {

@@ -1,4 +1,4 @@
-//! A machine with no role. It proposes itself as the next leader if it has a [`Title`], unless its partner leads it first.
+//! A machine with no role. It proposes itself as the next active run if it has a [`Title`], unless its partner leads it first.
 
 use super::choice::Recorder;
 use super::disk::DISK_LAG;
@@ -200,12 +200,12 @@ impl Waiting {
             Title::Member | Title::SoleMachine | Title::Guarded => false,
             Title::WholeSite | Title::Word => !partner.is_some_and(is_of_this_history),
         };
-        let follower = partner.filter(|it| is_agreed && it.disk == disk && !disk.has_more);
+        let standby = partner.filter(|it| is_agreed && it.disk == disk && !disk.has_more);
         let is_fenced = matches!(title, Title::Member | Title::WholeSite);
         parts.has_recalled(self.has_word, is_fenced).then(|| Plan {
             aim: Aim::Lead { disk, in_doubt },
-            follower: follower.map(|it| Member { machine: parts.port.me().partner(), run: it.run }),
-            keeping: Recorder::for_newcomer(parts, follower.is_some()),
+            standby: standby.map(|it| Member { machine: parts.port.me().partner(), run: it.run }),
+            keeping: Recorder::for_newcomer(parts, standby.is_some()),
             may_change_list: title != Title::Member,
             has_word: self.has_word,
         })
@@ -214,8 +214,7 @@ impl Waiting {
     fn title(&self, parts: &Parts, partner: Option<Candidate>) -> Option<Title> {
         let (view, disk) = (parts.election.view(), parts.disk.place.position);
         let is_sealed = |it: Candidate| it.view == view.name && self.outranks(parts, &it);
-        let is_sole =
-            view.leader.is_some_and(|it| it.machine == parts.port.me()) && view.followers.is_empty();
+        let is_sole = view.active.is_some_and(|it| it.machine == parts.port.me()) && view.standbys.is_empty();
         let was_member = view.members().any(|it| it.machine == parts.port.me());
         let is_unheard =
             parts.port.time() >= self.partner_heard.unwrap_or(self.began) + PARTNER_STARTS_WITHIN;

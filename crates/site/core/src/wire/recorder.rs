@@ -10,7 +10,7 @@ pub type Change = (ByteBuf, Option<ByteBuf>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecorderMessage {
-    /// From a leader. Entries are numbered from 1 in each session. With none, it asks whether that one has come.
+    /// From an active run. Entries are numbered from 1 in each session. With none, it asks whether that one has come.
     Record { session: Session, number: u64, entry: Option<Entry> },
     /// The recorder had not been sealed when it `received` that entry. `lacks` is a later one that it has heard of.
     Recorded { nonce: u64, received: u64, stored: u64, lacks: Option<u64> },
@@ -23,10 +23,10 @@ pub enum RecorderMessage {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Session {
-    /// The last that the leader knows, and the run that this names as recorder.
+    /// The last that the active run knows, and the run that this names as recorder.
     pub view: Incarnation,
     pub recorder: RunId,
-    /// Rises in each run of a leader.
+    /// Rises in each run of an active run.
     pub number: u64,
     /// Names the session, so that no other run's can pass for it.
     pub nonce: u64,

@@ -98,10 +98,10 @@ fn first_view(
     let name = (note.incarnation, note.stamp_count.saturating_add(note.serial_ceiling / LEASE));
     let list = roster.into_iter().flat_map(|(_, list, _)| list);
     let witnesses = Vec::from_iter(list.map(|witness| (MachineId::first(witness), None::<u64>)));
-    let (lineage, leader, followers) = (0u64, None::<()>, Vec::<()>::new());
+    let (lineage, active, standbys) = (0u64, None::<()>, Vec::<()>::new());
     let (serials, recorders) =
         ((0u64, note.serial_ceiling), (None::<()>, Vec::<()>::new(), None::<()>, Memos::Spare));
-    let view = (name, lineage, leader, followers, machines, witnesses, base, serials, recorders, None::<()>);
+    let view = (name, lineage, active, standbys, machines, witnesses, base, serials, recorders, None::<()>);
     let (promised, accepted) = ((0u64, 0u64), None::<()>);
     record((NOTE, node), (view, promised, accepted))
 }

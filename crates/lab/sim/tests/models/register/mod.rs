@@ -31,7 +31,7 @@ enum Flaw {
     KeepLineage,
     /// The node's own machines agree to anything, and keep no note.
     NoOwnNote,
-    /// A leader uses its ballot 0 a second time.
+    /// An active run uses its ballot 0 a second time.
     ForgetBallot,
     /// An empty disk takes its first view's witnesses from today's settings.
     TrustSettings,
@@ -166,8 +166,8 @@ impl Register {
     }
 
     fn led_by(&self, state: &State, run: usize, list: usize, name: Incarnation) -> View {
-        let leader = Some(Member { machine: state.runs[run].machine, run: run as u64 });
-        let mut view = View { name, leader, ..self.voters(list) };
+        let active = Some(Member { machine: state.runs[run].machine, run: run as u64 });
+        let mut view = View { name, active, ..self.voters(list) };
         view.witnesses
             .iter_mut()
             .for_each(|it| it.run = Some(state.runs[state.newest(it.machine)].answers_as as u64));

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use super::{ANSWER_WITHIN, YIELD_FOR};
 use crate::machine::api::{Line, MachineId};
-use crate::machine::directory::Directory;
+use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::wire::MachineMessage;
 use crate::{Micros, SECOND};
@@ -57,12 +57,12 @@ impl Callers {
 
     /// Whether this machine's claim should go unheard for now. It may never learn that it should yield, since word of
     /// that must cross its bad line. Of two that do equally well, the one that has the node keeps it.
-    pub fn puts_off_claim(&mut self, port: &mut Port, directory: &Directory, machine: MachineId) -> bool {
+    pub fn puts_off_claim(&mut self, port: &mut Port, peer_table: &PeerTable, machine: MachineId) -> bool {
         let (now, partner) = (port.time(), machine.partner());
-        let rank = |machine| Some((Reverse(self.repeats(now, machine)?), directory.is_held_by(machine)));
+        let rank = |machine| Some((Reverse(self.repeats(now, machine)?), peer_table.is_held_by(machine)));
         match rank(partner) {
             _ if self.urgent_until.get(&machine) > Some(&now) => false,
-            None => directory.is_held_by(partner) && now < self.tell_missed(port, partner) + PARTNERS_TURN,
+            None => peer_table.is_held_by(partner) && now < self.tell_missed(port, partner) + PARTNERS_TURN,
             partners => partners > rank(machine),
         }
     }

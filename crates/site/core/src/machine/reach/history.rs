@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::RELAY_GRACE;
 use crate::machine::api::MachineId;
-use crate::machine::directory::Directory;
+use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::round_trip::RoundTrip;
 use crate::{Micros, NodeId, SECOND};
@@ -81,12 +81,12 @@ impl History {
     }
 
     /// The peers that are due a ping, to see whether they are steady again.
-    pub fn watch(&mut self, port: &mut Port, directory: &Directory) -> Vec<MachineId> {
+    pub fn watch(&mut self, port: &mut Port, peer_table: &PeerTable) -> Vec<MachineId> {
         if self.unsteady.is_empty() || !port.is_due(&mut self.next_watch, WATCH_EVERY) {
             return Vec::new();
         }
         let matters = |machine: &MachineId| {
-            directory.holder(machine.node) == *machine && !port.machines.gone.contains(&machine.node)
+            peer_table.holder(machine.node) == *machine && !port.machines.gone.contains(&machine.node)
         };
         self.unsteady.retain(|machine, state| match *state {
             Unsteady::SilentSince(_) if matters(machine) => true,

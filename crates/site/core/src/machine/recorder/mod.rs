@@ -1,10 +1,10 @@
-//! A leader that has no standby in step has a **recorder** as its view's second member: a witness that is sent its
+//! An active run that has no standby in step has a **recorder** as its view's second member: a witness that is sent its
 //! [facts](crate::facts), and confirms each reply. So has any whose view is [guarded](super::recovery).
 //!
 //! | Part | Is |
 //! |---|---|
 //! | [`Recordings`] | What a machine keeps for the nodes that name it |
-//! | [`Session`] | A leader's side, with the witness of its [choice](super::choice) |
+//! | [`Session`] | An active run's side, with the witness of its [choice](super::choice) |
 //! | [`Recall`] | A successor's side: it seals the recorder, and fetches what its own disk lacks |
 
 mod recall;

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde_bytes::ByteBuf;
 
 use super::{repeat_at, send};
-use crate::machine::directory::Directory;
+use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::planted::{self, Bug};
 use crate::view::register::View;
@@ -45,13 +45,13 @@ impl Recall {
     pub fn is_done(
         &mut self,
         port: &mut Port,
-        directory: &Directory,
+        peer_table: &PeerTable,
         view: &View,
         disk: Position,
         is_fenced: bool,
     ) -> bool {
         let now = port.time();
-        let is_spared = is_fenced && !view.followers.is_empty() && disk >= view.base;
+        let is_spared = is_fenced && !view.standbys.is_empty() && disk >= view.base;
         if self.aim.replace((view.name, disk, is_spared)) != Some((view.name, disk, is_spared)) {
             let former = view.recorders.former.iter().filter(|(_, until)| disk <= *until).map(|(it, _)| *it);
             let asked = former.chain(view.recorders.member.filter(|_| !is_spared).map(|it| it.machine));
@@ -73,7 +73,7 @@ impl Recall {
                 send(
                     port,
                     *machine,
-                    directory.line_to(*machine),
+                    peer_table.line_to(*machine),
                     RecorderMessage::Seal { question, since: disk },
                 );
                 port.reached(repeat_at(*since, *asked_at.insert(now)));

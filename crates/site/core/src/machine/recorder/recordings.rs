@@ -24,14 +24,14 @@ const OVERHEAD: usize = 96;
 const FACTS_PER_STEP: usize = 4096;
 
 struct Fact {
-    /// The leader's, when it sent this value.
+    /// The active run's, when it sent this value.
     position: Position,
     value: ByteBuf,
     /// The last in which it was sent.
     session: Option<u64>,
 }
 
-/// A leader's session, as its recorder sees it.
+/// An active run's session, as its recorder sees it.
 struct Open {
     number: u64,
     nonce: u64,
@@ -50,7 +50,7 @@ struct Recording {
     whole_at: Option<Incarnation>,
     /// This run has all that views from this one on count on its machine for: it got a whole copy then, or owed nothing.
     intact_since: Option<Incarnation>,
-    /// No successor can count on another run's seal, since a leader counts on no other run's word.
+    /// No successor can count on another run's seal, since an active run counts on no other run's word.
     sealed: Option<Incarnation>,
     session: Option<Open>,
     facts: BTreeMap<RecordKey, Fact>,

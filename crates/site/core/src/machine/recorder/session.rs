@@ -1,4 +1,4 @@
-//! A leader's session with its recorder: what it has sent, and what the recorder has confirmed and stored.
+//! An active run's session with its recorder: what it has sent, and what the recorder has confirmed and stored.
 //!
 //! What replies wait for goes first. A copy of all other facts follows, a part at a time, so a new recorder serves at once.
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::send;
-use crate::machine::directory::Directory;
+use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::machine::recorder::repeat_at;
 use crate::wire::{Bequest, MachineMessage, RecoveryMessage, RunId};
@@ -28,7 +28,7 @@ struct Fetch {
 pub(in crate::machine) struct Bequests(BTreeMap<NodeId, Fetch>);
 
 impl Bequests {
-    pub fn poll(&mut self, port: &mut Port, directory: &Directory, node: &mut Node) {
+    pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable, node: &mut Node) {
         if port.config.moves.refuges.recoveries().next().is_none() {
             return;
         }
@@ -62,7 +62,7 @@ impl Bequests {
                 let question = RecoveryMessage::AskFacts(fetch.question.clone());
                 match fetch.recorders.last() {
                     Some(recorder) => send(port, *recorder, None, question),
-                    None => directory.tell(port, recovery.node, MachineMessage::Recovery(question.into())),
+                    None => peer_table.tell(port, recovery.node, MachineMessage::Recovery(question.into())),
                 }
                 let (since, _) = *fetch.asked.insert((fetch.asked.map_or(now, |(since, _)| since), now));
                 port.reached(repeat_at(since, now));

@@ -1,6 +1,6 @@
 //! Moves a lost site's applications to their [recovery nodes](crate::Refuge), with no operator.
 //!
-//! Such a site's view is **guarded**: a recorder confirms each reply, whether or not there is a follower. So sealing that
+//! Such a site's view is **guarded**: a recorder confirms each reply, whether or not there is a standby. So sealing that
 //! recorder fences the site, and no promise rests on the timers here.
 //!
 //! | Part | Is |

@@ -10,9 +10,9 @@ use super::send;
 use crate::encoding::encode_secret;
 use crate::journal::{self, Record};
 use crate::machine::api::Line;
-use crate::machine::directory::Directory;
 use crate::machine::disk::Disk;
 use crate::machine::notes::Notes;
+use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::wire::{MachineMessage, RecoveryMessage};
 use crate::{Config, DamagedRecord, MILLISECOND, Micros, Moves, NodeId, RecordKey, Recovery, SECOND, Secret};
@@ -105,12 +105,12 @@ impl News {
         in_force(port).into_iter().for_each(|message| port.answer(line, message));
     }
 
-    pub fn poll(&mut self, port: &mut Port, directory: &Directory) {
+    pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable) {
         let (at, pause) = self.next_telling;
         if self.has_new_moves {
             port.wake = port.time();
         } else if port.config.moves.refuges.recoveries().next().is_some() && port.reached(at) {
-            in_force(port).into_iter().for_each(|message| directory.tell_connected(port, message));
+            in_force(port).into_iter().for_each(|message| peer_table.tell_connected(port, message));
             let pause = (2 * pause).clamp(RETELL[0], RETELL[1]);
             self.next_telling = (port.time() + pause, pause);
         }

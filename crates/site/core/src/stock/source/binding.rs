@@ -110,7 +110,7 @@ impl Source {
             need.bytes = (need.bytes + keys * order.request.key_bytes).min(MAX_NEED_BYTES);
             need.keys += keys;
             let ends_tier = self.waiting.get(place + 1).is_none_or(|(_, next)| next.tier() > rank.tier());
-            if ends_tier && let modesty @ Some(_) = self.shares.modesty(cx.env.now, *rank) {
+            if ends_tier && let modesty @ Some(_) = self.fairness.modesty(cx.env.now, *rank) {
                 let need = Need { modesty, ..need };
                 outcomes.resize(place + 1, self.supply.meet(cx, shared, need, is_in_step));
             }

@@ -4,7 +4,7 @@
 //! and the last of those are kept for modest pairs, which could not fetch their own in time.
 
 use super::Source;
-use super::shares::Rank;
+use super::fairness::Rank;
 use crate::env::REQUEST_DEADLINE;
 use crate::stock::shared::Shared;
 use crate::{IssueRequest, Micros, SECOND};
@@ -45,12 +45,12 @@ impl Source {
         request: &IssueRequest,
         rank: Rank,
     ) -> bool {
-        if !self.ration.holds(now, shared) || self.shares.modesty(now, rank).is_some() {
+        if !self.ration.holds(now, shared) || self.fairness.modesty(now, rank).is_some() {
             return false;
         }
         let waiting = self.waiting.iter().map(|(order, _)| &order.request);
         let claimed: u32 = waiting.filter(|it| it.key_bytes == request.key_bytes).map(|it| it.count).sum();
-        let kept = self.shares.kept_for_modest(now) / request.key_bytes;
+        let kept = self.fairness.kept_for_modest(now) / request.key_bytes;
         self.ready.count(request.key_bytes) < claimed + kept + request.count
     }
 }

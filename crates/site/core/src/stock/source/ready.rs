@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use super::shares::Rank;
+use super::fairness::Rank;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::stock::context::{Common, Context};

@@ -43,12 +43,12 @@ pub struct Witness {
 /// The witnesses that keep a node's facts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recorders {
-    /// The second member of a view that has no follower, or is guarded.
+    /// The second member of a view that has no standby, or is guarded.
     pub member: Option<Member>,
     /// Each may have facts that the members were never sent, and that a disk lacks unless it is past that position.
     pub former: Vec<(MachineId, Position)>,
     /// The highest [stamp](crate::Refuge::stamp) of the applications that have a recovery node. With any, the view is
-    /// *guarded*: it has a recorder beside its follower, and no reply leaves without that.
+    /// *guarded*: it has a recorder beside its standby, and no reply leaves without that.
     pub guard: Option<u64>,
     pub memos: Memos,
 }
@@ -86,14 +86,14 @@ pub struct View {
     pub name: Incarnation,
     /// A view that a wide quorum chooses again keeps its name, and differs only in this.
     pub lineage: u64,
-    pub leader: Option<Member>,
-    /// The members that are the node's own machines, besides the leader.
-    pub followers: Vec<Member>,
+    pub active: Option<Member>,
+    /// The members that are the node's own machines, besides the active run.
+    pub standbys: Vec<Member>,
     /// The node's own machines, members or not. Every quorum has one of them, unless there are none.
     pub machines: Vec<MachineId>,
     /// Each of a different node. The first breaks a tie.
     pub witnesses: Vec<Witness>,
-    /// The leader's position when it proposed.
+    /// The active run's position when it proposed.
     pub base: Position,
     pub serials: Range<u64>,
     /// Keys are wrapped under this [mask](crate::masks). None that is unfinished needs one before the last.
@@ -106,7 +106,7 @@ pub struct View {
 impl View {
     /// Without any recorder.
     pub fn members(&self) -> impl Iterator<Item = Member> {
-        self.leader.iter().chain(&self.followers).copied()
+        self.active.iter().chain(&self.standbys).copied()
     }
 
     /// Those to whom each [`Request`] goes.

@@ -76,10 +76,10 @@ impl Proposer {
         }
     }
 
-    /// The quorum on which it may propose now. A leader's first proposal needs no promises, as no ballot is lower.
+    /// The quorum on which it may propose now. An active run's first proposal needs no promises, as no ballot is lower.
     pub fn promised(&self) -> Option<Quorum> {
         match self.stage {
-            Stage::Idle => self.view.leader.filter(|leader| leader.run == self.run).map(|_| Quorum::Named),
+            Stage::Idle => self.view.active.filter(|active| active.run == self.run).map(|_| Quorum::Named),
             Stage::Preparing { .. } => quorum(&self.view, &self.agreed, self.is_recorder),
             Stage::Proposing { .. } => None,
         }

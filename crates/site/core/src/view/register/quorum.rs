@@ -9,7 +9,7 @@ use crate::quorum::is_quorum;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Quorum {
-    /// Most of the named runs, or the leader's if there are no witnesses. Any two share a run, so the lineage goes on.
+    /// Most of the named runs, or the active run's if there are no witnesses. Any two share a run, so the lineage goes on.
     Named,
     /// Any runs of enough voters to share two with every other quorum, so that one may have forgotten. Failing that
     /// many, it is every witness. It begins a lineage.
@@ -27,7 +27,7 @@ impl View {
         let is_whole =
             !self.machines.is_empty() && self.machines.iter().all(has) && self.recorders.guard.is_none();
         let (is_named, is_wide) = if self.witnesses.is_empty() {
-            (self.leader.is_some_and(|leader| runs.contains(&leader)), is_whole)
+            (self.active.is_some_and(|active| runs.contains(&active)), is_whole)
         } else {
             let can_spare = |spared: &Witness| self.most(|it| it != spared && has(&it.machine));
             let is_wide = ((is_whole || planted::has(Bug::AnyMajority)) && self.most(|it| has(&it.machine)))
@@ -66,7 +66,7 @@ mod tests {
         let witness =
             |node| Witness { machine: MachineId { node: NodeId(node), side: Side::First }, run: Some(NAMED) };
         View {
-            leader: Some(Member { machine: own[0], run: NAMED }),
+            active: Some(Member { machine: own[0], run: NAMED }),
             machines: own[..machines].to_vec(),
             witnesses: (1..=witnesses).map(witness).collect(),
             ..View::default()
@@ -126,7 +126,7 @@ mod tests {
     }
 
     #[test]
-    fn with_no_witnesses_only_the_leaders_run_continues_a_lineage() {
+    fn with_no_witnesses_only_the_active_run_continues_a_lineage() {
         assert_eq!(quorum(&view(2, 0), 0b01, NAMED), Some(Quorum::Named));
         assert_eq!(quorum(&view(2, 0), 0b10, NAMED), None);
         assert_eq!(quorum(&view(2, 0), 0b01, RESTARTED), None);

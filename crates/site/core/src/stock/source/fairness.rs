@@ -51,7 +51,7 @@ impl Pair {
 }
 
 #[derive(Default)]
-pub(super) struct Shares {
+pub(super) struct Fairness {
     pairs: ByName<(AppName, AppName), Pair>,
     /// Idle pairs are forgotten whenever there are more pairs than this.
     room: usize,
@@ -64,7 +64,7 @@ pub(super) struct Shares {
     short: Option<(Rank, Micros)>,
 }
 
-impl Shares {
+impl Fairness {
     /// Counts a request as waiting, until it [leaves](Self::leave).
     pub fn enter(&mut self, now: Micros, request: &IssueRequest) -> Rank {
         if self.pairs.len() > self.room {

@@ -17,7 +17,7 @@ pub(super) const IDLE_BEAT: Micros = 45 * MILLISECOND;
 pub(super) const OVERDUE: Micros = 50 * MILLISECOND;
 const BRISK_BEAT: Micros = 20 * MILLISECOND;
 const BRISK_FOR: Micros = 2 * SECOND;
-/// Only a reply needs to know at once that the follower has gone, so most beats ask for no answer.
+/// Only a reply needs to know at once that the standby has gone, so most beats ask for no answer.
 const ASK_AFTER: Micros = 200 * MILLISECOND;
 /// So many replies are worth a confirmation, however busy the machine is.
 const FULL_BATCH: usize = 16;
@@ -38,7 +38,7 @@ struct Copying {
     last_part: Mark,
 }
 
-pub(super) struct Follower {
+pub(super) struct Standby {
     pub run: RunId,
     pub line: u64,
     pub session: u64,
@@ -77,7 +77,7 @@ pub(super) struct Follower {
     copying: Option<Copying>,
 }
 
-impl Follower {
+impl Standby {
     pub fn new(port: &mut Port, line: u64, candidate: Candidate, needs_copy: bool) -> Self {
         Self {
             run: candidate.run,
@@ -142,7 +142,7 @@ impl Follower {
         let entries = batch.audit.iter().cloned().map(Order::Audit);
         let writes = batch.writes.iter().map(|(key, value)| Order::Write(key.clone(), value.clone()));
         entries.chain(writes).chain([Order::Commit]).for_each(|order| self.push(port, order));
-        // The follower speaks when it has stored this.
+        // The standby speaks when it has stored this.
         self.sent + 1
     }
 
@@ -227,7 +227,7 @@ impl Follower {
             needs_no_answer,
             sent_at,
             beat,
-            leader: port.run,
+            active: port.run,
             nonce: self.nonce,
         };
         port.tell_partner(Some(self.line), &ToPartner::Lead(lead));

@@ -56,7 +56,7 @@ struct Peer {
 }
 
 #[derive(Default)]
-pub(super) struct Directory {
+pub(super) struct PeerTable {
     peers: BTreeMap<NodeId, Peer>,
     connected: BTreeSet<MachineId>,
     /// The peers that have a timer running.
@@ -65,7 +65,7 @@ pub(super) struct Directory {
     started_at: Micros,
 }
 
-impl Directory {
+impl PeerTable {
     pub fn send(&self, port: &mut Port, to: NodeId, bytes: Vec<u8>) {
         let mut machine = MachineId::first(to);
         if port.is_paired(to) {
