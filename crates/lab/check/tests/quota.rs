@@ -5,22 +5,7 @@ use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Refusal, Secret, Served
 use uuid::Uuid;
 
 fn request() -> IssueRequest {
-    IssueRequest {
-        master: "master".into(),
-        slave: "slave".into(),
-        slave_node: NodeId(1),
-        grade: Default::default(),
-        count: 1,
-        key_bytes: 1,
-        refuse_single_path: false,
-        retry: None,
-        max_bits_per_s: None,
-        waited: 0,
-        queued: 0,
-        revoked: Default::default(),
-        slave_accepts_single_path: false,
-        certificate: None,
-    }
+    IssueRequest { key_bytes: 1, ..IssueRequest::new("master".into(), "slave".into(), NodeId(1)) }
 }
 
 /// A slave collects 1280 keys, of which his node sees him read `read`. His master is refused well after that.

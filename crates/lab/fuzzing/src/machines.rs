@@ -43,23 +43,7 @@ pub fn start(id: MachineId) -> Machine {
 }
 
 fn local_request() -> IssueRequest {
-    let (master, slave, grade) = ("alice".into(), "bob".into(), Grade::default());
-    IssueRequest {
-        master,
-        slave,
-        slave_node: PAIRED,
-        grade,
-        count: 1,
-        key_bytes: 32,
-        refuse_single_path: false,
-        max_bits_per_s: None,
-        waited: 0,
-        queued: 0,
-        revoked: [0; 2],
-        slave_accepts_single_path: false,
-        certificate: None,
-        retry: None,
-    }
+    IssueRequest::new("alice".into(), "bob".into(), PAIRED)
 }
 
 /// Returns whether the first machine serves in the end.

@@ -72,22 +72,7 @@ struct Run {
 fn issue(shielded: bool) -> IssueRequest {
     let (master, slave, grade) = ("m".into(), "s".into(), Grade { shielded, ..Grade::default() });
     let (slave_node, refuse_single_path) = (SLAVE_NODE, false);
-    IssueRequest {
-        master,
-        slave,
-        slave_node,
-        grade,
-        count: 2,
-        key_bytes: 32,
-        refuse_single_path,
-        max_bits_per_s: None,
-        waited: 0,
-        queued: 0,
-        revoked: [0; 2],
-        slave_accepts_single_path: false,
-        certificate: None,
-        retry: None,
-    }
+    IssueRequest { grade, count: 2, refuse_single_path, ..IssueRequest::new(master, slave, slave_node) }
 }
 
 fn collect(ids: Vec<KeyId>) -> CollectRequest {

@@ -239,6 +239,26 @@ pub struct IssueRequest {
 }
 
 impl IssueRequest {
+    /// For one key of 256 bits, on default terms.
+    pub fn new(master: AppName, slave: AppName, slave_node: NodeId) -> Self {
+        Self {
+            master,
+            slave,
+            slave_node,
+            grade: Grade::default(),
+            count: 1,
+            key_bytes: 32,
+            refuse_single_path: false,
+            retry: None,
+            max_bits_per_s: None,
+            waited: 0,
+            revoked: [0; 2],
+            slave_accepts_single_path: false,
+            queued: 0,
+            certificate: None,
+        }
+    }
+
     pub(crate) fn stock_at(&self, source: NodeId) -> StockId {
         StockId { source, destination: self.slave_node, grade: self.grade }
     }

@@ -14,11 +14,7 @@
 //! let config = Config { id, topology, moves, revocations, witnesses: vec![], limits, own_mask: None };
 //! let entropy = || Box::new(rand_chacha::ChaCha20Rng::from_seed(rand::random())) as _;
 //! let mut machine = Machine::new(config, Machines::default(), Vec::new(), entropy, now)?;
-//! let request = IssueRequest {
-//!     master: "alice".into(), slave: "bob".into(), slave_node: id, grade: Grade::default(),
-//!     count: 1, key_bytes: 32, refuse_single_path: false, retry: None, max_bits_per_s: None, waited: 0, queued: 0,
-//!     revoked: [0; 2], slave_accepts_single_path: false, certificate: None,
-//! };
+//! let request = IssueRequest::new("alice".into(), "bob".into(), id);
 //! machine.handle(now, Event::Node(Input::Issue(RequestId(1), request)));
 //!
 //! let (mut now, mut actions, mut reply) = (now, Vec::new(), None);

@@ -147,22 +147,12 @@ impl PairState {
             Call::Issue => {
                 self.tokens = self.tokens.map(|used| used + u128::from(is_first_try));
                 let request = IssueRequest {
-                    master,
-                    slave,
-                    slave_node: to,
                     grade: Grade { priority, ..grade },
-                    count: 1,
                     key_bytes: key_bits / 8,
-                    refuse_single_path: false,
-                    max_bits_per_s: None,
-                    waited: 0,
-                    queued: 0,
-                    revoked: [0; 2],
-                    slave_accepts_single_path: false,
-                    certificate: None,
                     retry: self
                         .tokens
                         .map(|used| (u128::from(self.schedule.index) << 64 | used).to_be_bytes()),
+                    ..IssueRequest::new(master, slave, to)
                 };
                 *self.last_issue.insert(world.call(
                     recovery[0].unwrap_or(from),

@@ -251,20 +251,11 @@ fn draw_pair(
     let bytes_per_s = pick(rng, &[100, 300, 300, 600, 600, 5000, 20_000]);
     let usual_start = faults.start / 2;
     let request = IssueRequest {
-        master: format!("master-{index}").into(),
-        slave: format!("slave-{index}").into(),
-        slave_node,
         grade,
         count,
         key_bytes,
         refuse_single_path,
-        max_bits_per_s: None,
-        waited: 0,
-        queued: 0,
-        revoked: [0; 2],
-        slave_accepts_single_path: false,
-        certificate: None,
-        retry: None,
+        ..IssueRequest::new(format!("master-{index}").into(), format!("slave-{index}").into(), slave_node)
     };
     let mut other_request = request.clone();
     match rng.random_range(0..6) {

@@ -60,20 +60,8 @@ pub(super) fn loss(
 pub(super) fn light_pair(index: usize, ring: &[NodeId], rng: &mut impl Rng) -> Habits {
     let [node, slave_node] = ring.choose_multiple_array(rng).expect("a ring has three nodes");
     let request = IssueRequest {
-        master: format!("master-{index}").into(),
-        slave: format!("slave-{index}").into(),
-        slave_node,
-        grade: Default::default(),
-        count: 1,
         key_bytes: 16,
-        refuse_single_path: false,
-        max_bits_per_s: None,
-        waited: 0,
-        queued: 0,
-        revoked: [0; 2],
-        slave_accepts_single_path: false,
-        certificate: None,
-        retry: None,
+        ..IssueRequest::new(format!("master-{index}").into(), format!("slave-{index}").into(), slave_node)
     };
     Habits {
         node,

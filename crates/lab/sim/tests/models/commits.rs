@@ -6,7 +6,7 @@
 
 use stateright::{Model, Property};
 
-use crate::explore::{Bounded, breaks, holds};
+use crate::explore::{Allowance, Bounded, breaks, holds};
 
 const IDS_RISE: &str = "IDs rise";
 const REMEMBERED: &str = "whoever answers knows every acknowledged key";
@@ -37,14 +37,6 @@ struct Site {
     may_go_alone: bool,
     allowance: Allowance,
     flaw: Option<Flaw>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-struct Allowance {
-    views: u8,
-    calls: u8,
-    restarts: u8,
-    copies: u8,
 }
 
 /// A view's place in [`State::views`], and a count of its commits.

@@ -5,6 +5,15 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+/// How many of each a history may have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct Allowance {
+    pub views: u8,
+    pub calls: u8,
+    pub restarts: u8,
+    pub copies: u8,
+}
+
 pub trait Bounded:
     Model<State: Hash + Clone + Debug + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
     + Send

@@ -6,7 +6,7 @@
 
 use stateright::{Model, Property};
 
-use crate::explore::{Bounded, breaks, holds};
+use crate::explore::{Allowance, Bounded, breaks, holds};
 
 const IDS_RISE: &str = "IDs rise";
 const ONE_KEY: &str = "a token gets one key";
@@ -26,14 +26,6 @@ enum Flaw {
 struct Site {
     allowance: Allowance,
     flaw: Option<Flaw>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-struct Allowance {
-    views: u8,
-    calls: u8,
-    restarts: u8,
-    copies: u8,
 }
 
 /// The view in which an active run began, and how often it has moved its disk on since.

@@ -13,9 +13,8 @@ use keybraid_core::wire::{
     Frame, MachineMessage, Message, Packet, Place, Question, RelayMessage, ViewMessage, Wrap,
 };
 use keybraid_core::{
-    Alarm, AlarmKind, AlarmSubject, CollectRequest, Denied, Grade, IssueRequest, Limits, LinkEnds,
-    LinkStatus, MILLISECOND, MachineId, Micros, NodeId, NodeStatus, Refusal, RequestId, SECOND, Secret,
-    Served,
+    Alarm, AlarmKind, AlarmSubject, CollectRequest, Denied, IssueRequest, Limits, LinkEnds, LinkStatus,
+    MILLISECOND, MachineId, Micros, NodeId, NodeStatus, Refusal, RequestId, SECOND, Secret, Served,
 };
 use keybraid_model::{Link, LinkFault, Network, Node, Scenario};
 use keybraid_sim::lab::Lab;
@@ -50,22 +49,11 @@ pub struct Pair {
 
 impl Pair {
     pub fn new(number: u32, node: NodeId, slave_node: NodeId) -> Self {
-        let request = IssueRequest {
-            master: format!("master-{number}").into(),
-            slave: format!("slave-{number}").into(),
+        let request = IssueRequest::new(
+            format!("master-{number}").into(),
+            format!("slave-{number}").into(),
             slave_node,
-            grade: Grade::default(),
-            count: 1,
-            key_bytes: 32,
-            refuse_single_path: false,
-            max_bits_per_s: None,
-            waited: 0,
-            queued: 0,
-            revoked: [0; 2],
-            slave_accepts_single_path: false,
-            certificate: None,
-            retry: None,
-        };
+        );
         Self { number, node, request }
     }
 

@@ -71,20 +71,8 @@ fn a_full_stock_refuses_even_a_pair_that_has_no_keys() {
     let mut machine = Machine::new(config, Machines::default(), Vec::new(), entropy, now).unwrap();
     let mut ask = |number: usize| {
         let request = IssueRequest {
-            master: format!("master {number}").into(),
-            slave: "bob".into(),
-            slave_node: id,
-            grade: Default::default(),
             count: 128,
-            key_bytes: 32,
-            refuse_single_path: false,
-            retry: None,
-            max_bits_per_s: None,
-            waited: 0,
-            queued: 0,
-            revoked: [0; 2],
-            slave_accepts_single_path: false,
-            certificate: None,
+            ..IssueRequest::new(format!("master {number}").into(), "bob".into(), id)
         };
         machine.handle(now, Event::Node(Input::Issue(RequestId(number as u64), request)));
         let (mut actions, mut reply) = (Vec::new(), None);

@@ -233,20 +233,10 @@ impl Passes {
         let (master, slave) = stored.issued.as_ref().map(|issued| issued.pair()).unwrap_or_default();
         let least = if self.wrapped_bytes < NEWEST_BYTES { Priority::Normal } else { Priority::Bulk };
         let mut request = IssueRequest {
-            master,
-            slave,
-            slave_node: env.me(),
             grade: Grade { priority: own.grade.priority.max(least), ..own.grade },
-            count: 1,
             key_bytes: stored.key.as_ref().map_or(0, |key| key.len() as u32),
-            refuse_single_path: false,
-            retry: None,
-            max_bits_per_s: None,
-            waited: 0,
             revoked: stored.revoked,
-            slave_accepts_single_path: false,
-            certificate: None,
-            queued: 0,
+            ..IssueRequest::new(master, slave, env.me())
         };
         request.refuse_single_path = !stored.single_path
             && (stored.refuses_single_path

@@ -84,7 +84,7 @@ impl Calls {
 
 #[cfg(test)]
 mod tests {
-    use keybraid_core::{CollectRequest, Grade, IssueRequest, NodeId, Progress};
+    use keybraid_core::{CollectRequest, IssueRequest, NodeId, Progress};
     use tokio::sync::mpsc;
 
     use super::*;
@@ -109,22 +109,7 @@ mod tests {
     fn past_the_limit_a_master_is_refused_and_a_slave_is_not() {
         let mut calls = Calls::default();
         let _first = collect(&mut calls, 0);
-        let request = IssueRequest {
-            master: "a".into(),
-            slave: "b".into(),
-            slave_node: NodeId(1),
-            grade: Grade::default(),
-            count: 1,
-            key_bytes: 32,
-            refuse_single_path: false,
-            retry: None,
-            max_bits_per_s: None,
-            waited: 0,
-            queued: 0,
-            slave_accepts_single_path: false,
-            certificate: None,
-            revoked: Default::default(),
-        };
+        let request = IssueRequest::new("a".into(), "b".into(), NodeId(1));
         let (caller, mut second) = oneshot::channel();
         let input = calls.start(0, KeyRequest::Issue(request), caller, 1);
         assert!(input.is_none() && matches!(second.try_recv(), Ok(Err(OVERLOADED))));
