@@ -60,12 +60,14 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
     ] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
-    for seed in [20_031_318, 450_191_820] {
-        let drill = failures.remove(&seed);
-        keybraid_bugs::timing_bug("P8", "missed a rekey", || assert!(drill.is_none(), "{drill:?}"));
-    }
-    let thin = failures.remove(&940_000_104);
-    keybraid_bugs::timing_bug("S76", "gets no keys", || assert!(thin.is_none(), "{thin:?}"));
+    let mut take = |seed, reason| {
+        let found: Vec<keybraid_check::Violation> = failures.remove(&seed).unwrap_or_default();
+        assert!(found.iter().all(|it| it.detail.contains(reason)), "{found:?}");
+        found
+    };
+    let (drill, thin) = (take(20_031_318, "missed a rekey"), take(940_000_104, "gets no keys"));
+    keybraid_bugs::timing_bug("P8", "missed a rekey", || assert_eq!(drill, []));
+    keybraid_bugs::timing_bug("S76", "gets no keys", || assert_eq!(thin, []));
     open_bug_seed("S60", "gets no keys", 770_010_878, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }
@@ -114,6 +116,13 @@ fn the_seeds_of_l230_to_l234_and_t230_pass() {
 #[test]
 fn the_seeds_of_w430_pass() {
     for seed in [21_990_233_755_561, 21_990_742_555_544, 21_990_742_555_778, 21_990_742_555_982] {
+        assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
+    }
+}
+
+#[test]
+fn the_seeds_of_k420_s300_and_p420_pass() {
+    for seed in [51_007_586, AREA_SEEDS + 1848, AREA_SEEDS + 101_117, 8_796_113_028_968, 8_796_127_022_974] {
         assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
     }
 }
