@@ -109,21 +109,16 @@ fn a_machine_that_is_taken_over_from_during_its_sync_sends_no_id_below_its_succe
     }
 }
 
-/// Service is left to the next test.
 #[test]
 fn a_trial_of_each_kind_gives_no_wrong_answer() {
     for seed in SLOW_DISK_SEEDS..SLOW_DISK_SEEDS + 21 {
-        let violations = Trial::draw(seed).run(None).violations;
-        assert!(
-            violations.iter().all(|it| it.detail.contains("gets no keys")),
-            "seed {seed}: {violations:?}"
-        );
+        assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
     }
 }
 
 #[test]
 fn every_pair_would_be_served_in_the_end() {
-    let mut violations = Trial::draw(SLOW_DISK_SEEDS + 355).run(None).violations;
-    violations.retain(|it| it.detail.contains("gets no keys"));
+    let violations = Trial::draw(SLOW_DISK_SEEDS + 355).run(None).violations;
+    assert!(violations.iter().all(|it| it.detail.contains("gets no keys")), "{violations:?}");
     keybraid_bugs::timing_bug("S460", "gets no keys", || assert_eq!(violations, []));
 }
