@@ -29,7 +29,8 @@ Verdicts come from reading, unless a row says that something was run. Nobody els
 14. **No test** has an edition take over a minute on a real connection, or reaches the comparison's `MAX_UNCHECKED`.
 15. **Staging is kinder** in two places. A hoarding master gets 10 s of link key for each slave. Tests of L33, L66 and L76 wait until keys are wrapped before a disk is lost, but they had been expected to fail.
 
-Some tests that are newer than 0.2.0 were loosened after they were written: those of P51, P52 and P140 [may fail by timing][distance], and S95's [asks half as often][last].
+Some tests that are newer than 0.2.0 were loosened after they were written: those of P51, P52 and P140 [may fail by timing][distance], as may [K490](../bugs/K490.md)'s. S95's [asks half as often][last].
+The gateways' test of 1,000 rekeys a second runs only on request. A draft of another lost a key with three disks in 0.7 s, past the fault budget, and now waits between its losses.
 
 ## Restored
 
@@ -38,6 +39,9 @@ Some tests that are newer than 0.2.0 were loosened after they were written: thos
 | The wire checker's wraps | It passed a masked wrap whose text or pad was the key. No test showed that it caught a wrong wrap. | It catches both, and a test has five wrong wraps |
 | 0.1.0's stored reply | Erased within 700 s | Within the test's lifetime of 30 s |
 | `ids_increase_whatever_restarts_…` | Its guard counted any `catching_up` | Only those at a node that is not ready |
+| The seeds of P8, S76 and [S460](../bugs/S460.md) | Any violation passed beside the known one, even a wrong key | Only that one. P8's seed 450191820 must pass again. |
+| The 21 seeds with slow disks | Each could leave any pair without keys, with no mark | None may. All pass. |
+| The seeds of K420, S300 and P420; S420's test | Deleted once fixed; it could pass or fail | Five seeds must pass; it must show its bug |
 
 ## By file
 
@@ -47,7 +51,7 @@ Files that changed only in imports, names, types or added tests are left out. "M
 |---|---|---|
 | **`crates/lab/sim/tests/`** | | |
 | `models/changeover.rs`, `models/views.rs` | Deleted with the vote | `models/register` drives the code that replaced it, with one to three witnesses, changes of list and seven planted mistakes. It adds copies, but takes a request and its answer as one step. `commits.rs`, which says who may reply, models only the design. |
-| `search.rs` | Six plants replaced or deleted, and seeds moved | [12, 13][last]. The vote's plants gave way to plants for views. |
+| `search.rs` | Six plants replaced or deleted, and seeds moved | [12, 13][last]. The vote's plants gave way to plants for views. Each new case that the first 2,000 seeds need not reach is demanded of other seeds. |
 | `devices.rs` | W19 | [5][retries] |
 | `scenarios/classes.rs`, `recipes.rs` | Eight seeds for one; a new shape left out | [Stricter][distance]; [as strict][cities] |
 | **`scripted/`** | | |
@@ -63,6 +67,8 @@ Files that changed only in imports, names, types or added tests are left out. "M
 | `frozen.rs` | The plant moved; P43 must pass | [12][views] |
 | `behind.rs`, `hostile.rs` | New formats and messages | As strict, once [restored][views] and [mended][ledgers] |
 | `sleepers.rs`, `tampering.rs` | The recorder is killed; views' packets are forged too | As strict |
+| `hybrid/attacker.rs`; `areas.rs` | It takes each epoch's mask; P380 must pass | As strict; stricter |
+| `recorders.rs` | W430's expected failure became three tests | Stricter: a refusal, and then the first keys |
 | `standbys/exposed.rs` | A retry gets its keys in place of a refusal, and they outlive a disk | Stricter |
 | `supply/hitches.rs` | P34, P39 and P45 must pass; W50 is a script | [Stricter][retries] |
 | `delivery/moved.rs` | Three tests became one of 16 cases; K15 must pass | [2][distance]. Each case still demands the mark. |
@@ -81,17 +87,20 @@ Files that changed only in imports, names, types or added tests are left out. "M
 | `atomic.rs`, `up.rs` | `mask.key` | [As strict][hybrid] |
 | `harness/calls.rs` | `warming_up` | [11][upgrades] |
 | `daemon/mod.rs`, `daemon/delivery.rs` | They ask again after `overloaded`, which any stall of the host gives | 11. A needless one would pass. The keys are still demanded. |
-| `editions/deltas.rs` | A revoked caller's connection may be closed once | As strict: it is never served, and then gets 401 |
+| `gateway/` | Two tests are staged anew, one issues its own certificate, and links are slower | As strict, but for the two named above |
+| `editions.rs`, `editions/deltas.rs`, `daemon/revocation.rs` | A revoked caller's connection may be closed once | As strict: the first answer still counts |
 | **`crates/lab/`** | | |
 | `check/src/wire/` | Mixers, wraps, and binds ahead of their block | 10. A pad is now held to one use as its deed is sent. |
 | `check/src/service/`, `check/tests/shortage.rs` | Three allowances | [7][distance], each with a test of [its bound][deltas] |
 | `check/src/safety/`, `outage.rs`; `sim/src/search/`, `lab.rs` | Excuses; the fault budget; a lost site | [8][views], [9][retries]. A lost site is [a new fault][sites]. |
 | `sim/src/world/`, `scenario/`, `generate/`; `drill/` | Lines, threads, new faults and a check of second members | No check was dropped. The demo's fixed load, and its test, gave way to a rehearsal. |
+| `sim/src/world/host.rs` | It allowed one commit in flight, and now `COMMITS_IN_FLIGHT` | The design has changed. A crash keeps any first few of them. |
 | `fuzzing/` | `catch_up` follows the new exchange | As strict |
 | **Elsewhere** | | |
 | The core's golden bytes | Split by protocol. 70 of 123 samples changed or went, all of them messages between machines. | Protocol 4 is new. Every kind still needs a sample. |
 | Unit tests of `serials/`, `shown.rs`, `engine/editions.rs` and `reconcile.rs` | Deleted with loans and hearsay; two became one | [A search][heads] replaces hearsay's; [14][ledgers] |
 | Unit tests of `refused.rs` and the model's `witnesses.rs` | New rules | 5; as strict |
+| The router's `links_that_come_into_hearing_…`; the dashboard's `server.rs` | One had demanded P380's cause; the other counts more calls | Stricter; still exact |
 | `store/tests/audit.rs` | L71 must pass; an export may repeat lines | Stricter; [no forgery gains][gathering] |
 | The dashboard's `overview.rs` and `troubles.test.js` | Two checks of a link's forecast | [5][retries] |
 | The other browser tests | They wait for a state where they read it once. Clients keep to the clock. | As strict, but that a state may now come late. Keys must flow during a cut, and a forecast needs a real shortage. The warning is staged with three clients, since six outrun it. |
