@@ -136,6 +136,19 @@ async fn a_backup_has_no_key_material_and_remakes_the_network() {
 }
 
 #[test]
+fn a_restored_bundle_has_its_mask_although_the_ca_has_changed() {
+    let deployed = Deployed::bundle();
+    let (file, restored) = (deployed.machine("backup.tar"), deployed.machine("restored"));
+    let mask_in = |dir: &Path| std::fs::read(Layout::new(dir).unwrap().node("west").mask_key()).unwrap();
+    let mask = mask_in(&deployed.dir);
+    run_in(&deployed.dir, "admin --offline add-ca").succeeds();
+    run_in(&deployed.dir, &format!("admin backup {}", file.display())).succeeds();
+    run_in(&restored, &format!("admin restore {}", file.display())).succeeds();
+    run_in(&restored, "admin --offline replace west").succeeds();
+    assert_eq!(mask_in(&restored), mask);
+}
+
+#[test]
 fn both_machines_of_a_node_go_to_the_nearest_region() {
     let scratch = Scratch::new();
     let (network, dir) = (scratch.path().join("network.toml"), scratch.path().join("net"));

@@ -40,10 +40,12 @@ pub fn back_up(deployment: &Deployment, to: &Path) -> Result<usize> {
     let waiting = waiting.into_iter().flatten().flatten().flatten().map(|entry| entry.path());
     let optional =
         optional.chain(auditors.flat_map(|IdentityFiles { cert, key }| [cert, key])).chain(waiting);
-    let gateways = deployment.map.machines().map(|machine| {
-        deployment.layout.node(&deployment.map.machine_name(machine)).config().with_file_name("gateway.toml")
+    let of_machines = deployment.map.machines().flat_map(|machine| {
+        let bundle = deployment.layout.node(&deployment.map.machine_name(machine));
+        // A mask cannot be derived again once the CA has changed, or if that keeps its key.
+        [bundle.config().with_file_name("gateway.toml"), bundle.mask_key()]
     });
-    paths.extend(optional.chain(gateways).filter(|path| path.exists()));
+    paths.extend(optional.chain(of_machines).filter(|path| path.exists()));
     // An edit or a race that is yet to be signed is taken again from these, though it may leave them out.
     let signed = deployment.last_saved_records()?.into_iter().flatten().map(|(name, _)| root.join(name));
     paths.extend(Vec::from_iter(signed.filter(|path| path.exists() && !paths.contains(path))));
