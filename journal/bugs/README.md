@@ -154,6 +154,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L360](L360.md): a peer's key is not copied again after a move or a lost disk
 - [L420](L420.md): a recovery node was retired with the last wraps
 - [L430](L430.md): a retry's second reply erased its key at the recovery node
+- [L520](L520.md): a backup left out the masks
 
 ## A revocation does not hold, or one caller stops a node
 
