@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 import tomllib
+from contextlib import suppress
 from itertools import permutations
 from pathlib import Path
 from typing import Any
@@ -87,12 +88,15 @@ class Cluster:
 
     def states(self, name: str) -> set[str]:
         """The states of a node's threads. A process that has ended has none."""
-        try:
-            tasks = Path(f"/proc/{self.nodes[name]['pid']}/task").iterdir()
-            stats = [(task / "stat").read_text() for task in tasks]
-        except (FileNotFoundError, ProcessLookupError):
-            return set()
-        return {stat.rsplit(") ", 1)[1][0] for stat in stats} - {"Z"}
+        process = Path(f"/proc/{self.nodes[name]['pid']}")
+        while process.exists():
+            # A thread that ends meanwhile fails the reading, or cuts the listing short.
+            with suppress(FileNotFoundError, ProcessLookupError):
+                tasks = (process / "task").iterdir()
+                stats = [(task / "stat").read_text() for task in tasks]
+                if f"Threads:\t{len(stats)}\n" in (process / "status").read_text():
+                    return {stat.rsplit(") ", 1)[1][0] for stat in stats} - {"Z"}
+        return set()
 
     def log(self, fault: Fault) -> None:
         operate.log(self.folder, fault)

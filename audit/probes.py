@@ -115,10 +115,10 @@ async def quota(rig: Rig, sabotaged: bool) -> Broken:
 
 
 async def quota_in_all(rig: Rig, sabotaged: bool) -> Broken:
-    """Past ten quotas in all, a master's pairs get 256 keys each. These use no link."""
+    """Past ten quotas in all, a master's pairs get 256 keys each. West has no link, so these cost no link key."""
     each, spare = 512, 256
     slaves = {f"slave-{n}": "normal" for n in range(11)}
-    await rig.start(limits={"quota_keys": each}, priorities=slaves)
+    await rig.start(limits={"quota_keys": each}, priorities=slaves, linked=["east"])
     *filled, last = slaves
     await rig.dec(last, "alice", await rig.key("alice", last))
     for slave in filled[sabotaged:]:
