@@ -1,0 +1,13 @@
+# P530: a gateway needs far quicker disks than a node
+
+**Known issue.** Once syncs take over about 10 ms, `enc_keys` across a gateway is often refused as `peer_unreachable`, with key to spare. A retry gets the keys. Give both networks' machines quick disks.
+
+**Found by** a model in the last check of release 0.3.0.
+
+**How it shows.** With syncs of 60 ms, which a node [allows](../../docs/storage.md#crashes), every first call with an `Idempotency-Key` is refused after 180 ms. A call with none can take the keys that an earlier one left.
+
+**Cause.** The reply waits for commits at four nodes, [one after another](../decisions/gateway.md#measured).
+
+**Fix to try.** Run the gateways' two commits to the trail beside the next step, and write both books at once.
+
+**Test.** `bugs/cases/p530_gateway_on_slow_disks.py`.
