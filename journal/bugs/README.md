@@ -534,6 +534,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P410](P410.md) (**open**): a lasting flood of large normal calls makes critical ones miss
 - [P420](P420.md): a restarted node's first refusals were late
 - [P460](P460.md) (**open**): past a machine's rate of handshakes, new callers hang
+- [P530](P530.md) (**open**): a gateway needs far quicker disks than a node
 
 ## Checks that judge wrongly
 
@@ -553,3 +554,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T230](T230.md): the search excused a lost deed only with its first recorder's disk
 - [T240](T240.md): an earlier shortage excuses a bystander's needless refusals
 - [T470](T470.md): the example scripts stopped strangers' processes as they ended
+- [T530](T530.md): two of the audit's probes failed on a sound network
