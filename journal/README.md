@@ -15,11 +15,10 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [takeover](decisions/takeover.md): one process at a time, and the vote between two machines.
 - [voters](decisions/voters.md): who votes, changing the list, and losing a machine at every site.
 - [quicker-takeover](decisions/quicker-takeover.md): where the time and the link key go in a change of role.
+- [changes-of-role](decisions/changes-of-role.md): when a hand-over or a takeover can help.
+- [comparing-ledgers](decisions/comparing-ledgers.md): sending only what differs.
 - [lost-replies](decisions/lost-replies.md): when a reply counts as read, and whom a quota stops.
 - [moving-applications](decisions/moving-applications.md): keeping keys and the order of IDs through a move.
-- [upgrades](decisions/upgrades.md): keeping a way back until `finalise`, and evacuating a node.
-- [history](decisions/history.md): the record of use and refusals, and forecasts.
-- [dashboard-by-city](decisions/dashboard-by-city.md): watching one part of a large network.
 - [hybrid-keys](decisions/hybrid-keys.md): hiding every key from its relays and keepers.
 - [renewing-masks](decisions/renewing-masks.md): erasing old masks, while any bundle still serves.
 - [recovery-sites](decisions/recovery-sites.md): fencing a lost site, and moving its applications with no operator.
@@ -74,17 +73,24 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [telling-the-operator](decisions/telling-the-operator.md): one answer for `status`, the page and the alerts, and one page for one cause.
 - [tunnel-agent](decisions/tunnel-agent.md): keying WireGuard and IPsec.
 - [dashboard](decisions/dashboard.md): showing who is going without.
+- [upgrades](decisions/upgrades.md): keeping a way back until `finalise`, and evacuating a node.
+- [history](decisions/history.md): the record of use and refusals, and forecasts.
+- [dashboard-by-city](decisions/dashboard-by-city.md): watching one part of a large network.
 
-## Testing and review
+## Testing
 
 - [lines-in-the-laboratory](decisions/lines-in-the-laboratory.md): modelling TCP over poor lines, and what a long turn costs.
 - [checker](decisions/checker.md): checking pad from the wire in bounded memory.
 - [judging-shortages](decisions/judging-shortages.md): deciding whether a refusal was justified.
-- [changes-of-role](decisions/changes-of-role.md): when a hand-over or a takeover can help.
-- [comparing-ledgers](decisions/comparing-ledgers.md): sending only what differs.
 - [fault-search](decisions/fault-search.md): the simulator, and the bugs that its search found.
 - [modelling-views](decisions/modelling-views.md): who votes, what the models changed, and the fault budget in the search.
 - [load-generator](decisions/load-generator.md): playing 6,000 applications on two cores.
+- [quicker-ci](decisions/quicker-ci.md): running the checks side by side.
+- [steady-ci](decisions/steady-ci.md): what made CI fail by chance.
+- [refusals-and-retries](decisions/refusals-and-retries.md): what the independent audit changed.
+
+## Reviews
+
 - [cryptographic-review](reviews/cryptographic-review.md): a model's review of the cryptography.
 - [second-review](reviews/second-review.md): a model's review of the later code, and of the checker's excuses.
 - [third-review](reviews/third-review.md): a model's review of every changed check, the certificate code and the change of voters.
@@ -95,7 +101,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [hybrid-keys](reviews/hybrid-keys.md): a model's review and tests of the mixing and the masks.
 - [heads-and-atomic-changes](reviews/heads-and-atomic-changes.md): a model's test of signed heads, changes of files and constrained CAs.
 - [after-the-last-fixes](reviews/after-the-last-fixes.md): a model's fault check of hybrid keys, heads and retries together.
-- [quicker-ci](decisions/quicker-ci.md): running the checks side by side.
+- [pacing](reviews/pacing.md): a model's test of pacing between bursts.
 - [ledgers-and-roles](reviews/ledgers-and-roles.md): a model's test of the comparison of ledgers, and of changes of role.
 - [distance-and-supply](reviews/distance-and-supply.md): a model's test of far pairs and shortages, and of their changed checks.
 - [views-recorders-and-wraps](reviews/views-recorders-and-wraps.md): a model's fault check of those three, and of the checks that they changed.
@@ -113,7 +119,6 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [older-scripts](reviews/older-scripts.md): the scripts of earlier bugs, run again under views.
 - [last-wraps-and-backlogs](reviews/last-wraps-and-backlogs.md): a model's reading of six late fixes.
 - [changed-checks-0.3.0](reviews/changed-checks-0.3.0.md): every check that changed since 0.2.0, and which are looser.
-- [refusals-and-retries](decisions/refusals-and-retries.md): what that audit changed.
 
 ## Measurements
 
@@ -131,6 +136,4 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [hybrid-and-calls](measurements/hybrid-and-calls.md): drills and `demo` with hybrid keys, beside 0.2.0.
 - [beside-0.2.0](measurements/beside-0.2.0.md): cost and peak rates beside 0.2.0, a cheaper build, and a lost site at full load.
 
-## Unfinished
-
-`unfinished/` has changes that have not landed, each as a patch with a page on where it stands.
+The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.

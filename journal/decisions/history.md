@@ -56,3 +56,8 @@ The command itself takes 1 s of CPU, and the rest is the machines' reading of sh
 | Postcard (chosen), so a new total must go in the JSON beside them | 6.7, 4.6 and 4.8 s |
 
 Each pair's totals were the same in both.
+
+## Not built, and not measured
+
+- A retired node's history goes with it, and a stock's discarded reserve is not recorded.
+- These were not measured: the history's cost to the reply path and to an idle relay, and forecasts with bursty links, critical pairs or full reserves.

@@ -137,6 +137,27 @@ Either machine takes calls. The follower passes them on, and keeps them through 
 A lease is worth 32 ms of the clock, and is renewed while 33 million serials are left. None may begin more than 17 minutes ahead of the clock. A start without first-hand witnesses begins at that bound, so it is above every earlier ID even if all records are lost.
 A start straight after that waits up to 48 ms for the clock.
 
+### Who may propose itself
+
+A machine proposes itself once it has [sealed](../../docs/recorders.md#when-the-machine-restarts) any recorder, and only if one of these is true. Otherwise it raises `no-active`.
+
+| Condition | Why it is safe |
+|---|---|
+| The last view names its run | It has every commit |
+| The view names neither machine's run, and it has the later disk. Or the node has no other machine. | Only one disk is bad at a time |
+| The view has no standby, its active run was on this machine, and the disk has reached the base | Nobody else can have gone on |
+| The view is guarded and had a member on this machine, the disk has reached the base, and the partner has been silent for 2 s | The sealed recorder stops the partner |
+| An operator has ordered `take-over`, and the partner is silent | The operator says so |
+
+The active machine keeps one of four states for its partner, in this order:
+
+| The partner is | Commits wait for it | Until |
+|---|---|---|
+| Out | No | It has been sent every record |
+| Joining | Yes | It has stored all that was done without it |
+| In step | Yes | It is silent, its disk is slow, or it is revoked |
+| Dropping | Yes | A view without it is chosen, and it is out again |
+
 ### Busy machines
 
 A machine that is short of CPU probably shares the cause with its partner, and a change of role would add to the load. So each measures how late it has been running. While that is over 3 ms, it waits

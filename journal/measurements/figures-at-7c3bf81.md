@@ -98,8 +98,8 @@ A drill's nodes run in the `keybraid` program, which is larger than `keybraidd`.
 | At full load | Result |
 |---|---|
 | `tampering` | Each alarm comes within 4.1 s, and links are back in use within 4.6 s |
-| [Maintenance](../../docs/operations.md#under-load) | No miss; longest wait 104 ms |
-| [Rollout](../../docs/operations.md#under-load): `examples/rollout.sh DIR steady r05 30 30`, three runs on an idle 32-core machine | No miss and nothing excused, in 90,000 rekeys each; longest wait 31 to 49 ms |
+| [Maintenance](../../docs/operations.md) | No miss; longest wait 104 ms |
+| [Rollout](../../docs/operations.md): `examples/rollout.sh DIR steady r05 30 30`, three runs on an idle 32-core machine | No miss and nothing excused, in 90,000 rekeys each; longest wait 31 to 49 ms |
 | The [independent audit](../reviews/independent-audit.md) on 12 machines: 31 power cuts, with pauses, partitions, and old and lost disks | No safety promise broken. **240 of 1,500,000 rekeys** were refused without an excuse. |
 | Its `full`, `short` and `cold` plans, each on one 8-core machine | No safety promise broken. **4, 47 and 0 misses**, nearly all just after all 60 nodes restart at once. |
 
