@@ -116,6 +116,12 @@ impl Moves {
         self.of(application).map(|history| history.home).or_else(|| Some(self.refuges.of(application)?.home))
     }
 
+    /// Whether any application that has left `home` has lived at `node`, or may have. It looks at every move.
+    pub(crate) fn has_sheltered(&self, node: NodeId, home: NodeId) -> bool {
+        let mut left = self.histories.values().filter(|it| it.former_homes().any(|former| former == home));
+        left.any(|it| it.home == node || it.former_homes().any(|former| former == node))
+    }
+
     /// It only grows, so two nodes with the same count know of the same moves, unless their editions have raced.
     pub(crate) fn count(&self) -> u64 {
         self.count

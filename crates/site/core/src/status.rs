@@ -42,6 +42,9 @@ pub struct NodeStatus {
     /// Those that have moved any application, until an operator ends its stay.
     #[serde(default)]
     pub recoveries: Vec<crate::Recovery>,
+    /// Each lost node whose facts this recovery node is fetching, and the recorder that it waits for.
+    #[serde(default)]
+    pub awaited_facts: Vec<(NodeId, NodeId)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

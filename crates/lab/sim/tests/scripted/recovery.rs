@@ -396,3 +396,42 @@ fn a_recovery_node_keeps_a_keys_mask_while_the_site_is_back_and_renews_its_own()
     assert_eq!(net.ask(&recovered(&pair)).unwrap().keys, keys.keys);
     net.collect_within(SECOND, &recovered(&pair), &keys);
 }
+
+#[test]
+fn a_recovery_node_fetches_the_wraps_from_a_recorder_that_was_silent_until_after_an_evacuation() {
+    let (mut net, mut mover) = guarded(true);
+    // Their deeds fill several pages.
+    let calls = Vec::from_iter((0..40).map(|number| {
+        let pair = pairs()[2].clone().with(|it| (it.retry, it.count) = (Some([number; 16]), 4));
+        net.wait(SECOND);
+        (net.ask(&pair).unwrap(), recovered(&pair))
+    }));
+    let recorder = net.recorder(A).unwrap();
+    assert_ne!(recorder, HEIR);
+    let heir = net.begin(Fault::Pause(HEIR));
+    destroy(&mut net);
+    net.wait(6 * SECOND);
+    let silence = net.begin(Fault::Pause(recorder));
+    net.end(heir);
+    net.within(10 * SECOND, |net| is_recovered(net, HEIR));
+    for name in NAMES {
+        mover.give_refuge(&name.into(), A, None);
+        mover.relocate(&name.into(), A, HEIR);
+    }
+    mover.tell_all(net.world());
+    net.wait(SECOND);
+    NAMES.iter().for_each(|name| mover.settle(net.world(), name, true, |it| it.node != recorder).unwrap());
+    mover.tell_all(net.world());
+    net.wait(5 * SECOND);
+    assert_eq!(net.status(HEIR).awaited_facts, [(A, recorder)]);
+    net.within(20 * SECOND, |net| net.ask(&calls[0].1).is_ok());
+    let second = net.ask(&calls[0].1).unwrap();
+
+    net.end(silence);
+    net.within(20 * SECOND, |net| net.status(HEIR).awaited_facts.is_empty());
+    assert_eq!(net.ask(&calls[0].1).unwrap().keys, second.keys);
+    retire(&mut net, A);
+    for (keys, pair) in &calls {
+        net.collect_within(5 * SECOND, pair, keys);
+    }
+}

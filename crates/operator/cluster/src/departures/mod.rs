@@ -301,6 +301,9 @@ impl Departure {
         }
         let Some(survivor) = self.survivor else {
             self.check_no_site_needs_its_vote(deployment).await?;
+            if self.kind == Kind::Retired && self.report.is_none() {
+                only_copies::check_wraps_are_fetched(self.machine.node, deployment).await?;
+            }
             return self.check_nothing_is_only_here(deployment, all).await;
         };
         let partner = operator.map.machine_name(survivor);

@@ -194,6 +194,7 @@ impl Departure {
         all: &Departures,
         staying: &Operator,
     ) -> Result<()> {
+        check_wraps_are_fetched(lost, deployment).await?;
         let check = async |home: NodeId| {
             let (name, lost_name) = (deployment.name(home), deployment.name(lost));
             // One that leaves with any wrap is refused itself.
@@ -222,6 +223,25 @@ impl Departures {
     fn last_machine_of(&self, node: NodeId) -> Option<&Departure> {
         self.all.iter().find(|it| it.machine.node == node && it.survivor.is_none() && it.report.is_some())
     }
+}
+
+/// Until a recovery node has a lost site's wraps, it knows neither those keys nor their pads.
+pub(super) async fn check_wraps_are_fetched(lost: NodeId, deployment: &Deployment) -> Result<()> {
+    let check = async |home: NodeId| {
+        let Ok(report) = Operator::open(deployment.layout.root())?.status(home).await else { return Ok(()) };
+        let mut awaited = report.status.awaited_facts.into_iter();
+        if let Some((_, recorder)) = awaited.find(|(of, from)| *of == lost && !is_retired(deployment, *from)) {
+            bail!(
+                "{:?} has yet to fetch the wraps of keys within {:?} from {:?}. Bring that recorder back first, or retire it",
+                deployment.name(home),
+                deployment.name(lost),
+                deployment.name(recorder)
+            );
+        }
+        Ok(())
+    };
+    let homes = deployment.homes_of_those_from(lost).into_iter().filter(|it| !is_retired(deployment, *it));
+    try_join_all(homes.map(check)).await.map(drop)
 }
 
 pub(super) fn ever_linked_to(map: &NetworkMap, node: NodeId) -> impl Iterator<Item = NodeId> {

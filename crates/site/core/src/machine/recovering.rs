@@ -33,7 +33,7 @@ impl Machine {
         if let State::Active(active) = &mut self.state
             && let Some(node) = &mut active.node
         {
-            recoveries.bequests.poll(port, peer_table, node);
+            recoveries.bequests.poll(port, peer_table, &recoveries.news, node);
             let config = &port.config;
             if config.moves.refuges.nodes_for(config.id).next().is_some()
                 && port.is_due(&mut recoveries.next_masks, SEND_MASKS_EVERY)
@@ -89,6 +89,14 @@ impl Machine {
                 };
                 let Some((facts, rest)) = page else { return };
                 let is_whole = is_own || recordings.is_whole(question.node, question.view);
+                Bequeathed { question, facts, rest, is_whole }
+            }
+            // Its applications have moved on. A site that is back has the facts itself.
+            AskFacts(question) if port.config.moves.has_sheltered(from.machine.node, question.node) => {
+                let page = (!recordings.has_passed(question.node, question.view))
+                    .then(|| recordings.page(question.node, &question.from, Default::default()));
+                let is_whole = page.is_some() && recordings.is_whole(question.node, question.view);
+                let (facts, rest) = page.unwrap_or_default();
                 Bequeathed { question, facts, rest, is_whole }
             }
             answer @ Bequeathed { .. } => {

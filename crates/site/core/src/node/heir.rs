@@ -32,6 +32,10 @@ impl Node {
         self.stocks.common.estates.keep_masks(&mut self.env, home, view, masks)
     }
 
+    pub(crate) fn has_masks_of(&self, home: NodeId) -> bool {
+        self.stocks.common.estates.has_masks_of(home)
+    }
+
     pub(crate) fn inherit_fact(&mut self, now: Now, lost: NodeId, name: &[u8], value: &[u8]) {
         self.set_time(now);
         self.stocks.common.estates.inherit(&mut self.env, lost, name, value);

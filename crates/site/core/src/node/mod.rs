@@ -258,6 +258,7 @@ impl Node {
             machine: Default::default(),
             voters: None,
             recoveries: Vec::new(),
+            awaited_facts: Vec::new(),
             full_quotas: self.stocks.common.ledger.pairs.full_quotas(),
         }
     }

@@ -59,6 +59,10 @@ impl Estates {
         env.journal.is_done(&self.masks_stored).then_some(last)
     }
 
+    pub fn has_masks_of(&self, node: NodeId) -> bool {
+        self.masks.contains_key(&node)
+    }
+
     fn mask(&self, node: NodeId, name: MaskName) -> Option<&Mixer> {
         self.masks.get(&node)?.1.iter().find(|(known, _)| *known == name).map(|(_, mask)| mask)
     }

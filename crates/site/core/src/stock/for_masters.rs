@@ -63,7 +63,10 @@ impl Stocks {
     /// What an earlier call with the same token got.
     pub fn replay(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
         let Some(call) = request.call() else { return Replay::New };
-        if let Some(inherited) = self.replay_inherited(env, request) {
+        // A lost site's deed may come after this node has answered the call, on the operator's word.
+        if self.common.ledger.unfinished_of(call).is_none()
+            && let Some(inherited) = self.replay_inherited(env, request)
+        {
             return inherited;
         }
         self.common.ledger.name_memos(env, request, call);

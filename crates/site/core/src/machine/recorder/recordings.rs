@@ -148,6 +148,11 @@ impl Recordings {
         recording.whole_at == Some(view) || recording.intact_since.is_some_and(|since| since <= view)
     }
 
+    /// Whether the node has sent facts in a later view.
+    pub fn has_passed(&self, node: NodeId, view: Incarnation) -> bool {
+        self.by_node.get(&node).is_some_and(|it| it.view > view)
+    }
+
     /// Some of the facts that a disk at `since` may lack, and where to go on.
     pub fn page(
         &self,

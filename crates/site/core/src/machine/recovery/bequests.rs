@@ -1,11 +1,11 @@
 //! A recovery node fetches a lost site's facts from each of its recorders in turn, a page at a time.
 //!
 //! It has them all only once each says that it has left none out. If one cannot, it asks the site, which answers
-//! once it is back.
+//! once it is back. The recorders may have the last wraps, so it goes on asking them after the applications have moved on.
 
 use std::collections::BTreeMap;
 
-use super::send;
+use super::{News, send};
 use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::machine::recorder::repeat_at;
@@ -28,14 +28,16 @@ struct Fetch {
 pub(in crate::machine) struct Bequests(BTreeMap<NodeId, Fetch>);
 
 impl Bequests {
-    pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable, node: &mut Node) {
-        if port.config.moves.refuges.recoveries().next().is_none() {
+    pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable, news: &News, node: &mut Node) {
+        if news.all().next().is_none() {
             return;
         }
         let (config, gone, now) = (port.config.clone(), port.machines.gone.clone(), port.time());
         let refuges = &config.moves.refuges;
-        for recovery in refuges.recoveries() {
-            if node.has_inherited(recovery) || refuges.nodes_for(recovery.node).all(|it| it != config.id) {
+        for recovery in news.all() {
+            let is_heir = refuges.recoveries().any(|it| it.node == recovery.node)
+                && refuges.nodes_for(recovery.node).any(|it| it == config.id);
+            if node.has_inherited(recovery) || !is_heir && !node.has_masks_of(recovery.node) {
                 self.0.remove(&recovery.node);
                 continue;
             }
@@ -58,7 +60,8 @@ impl Bequests {
                 port.wake = now;
                 continue;
             }
-            if fetch.asked.is_none_or(|(since, last)| port.reached(repeat_at(since, last))) {
+            let has_question = is_heir || !fetch.recorders.is_empty();
+            if has_question && fetch.asked.is_none_or(|(since, last)| port.reached(repeat_at(since, last))) {
                 let question = RecoveryMessage::AskFacts(fetch.question.clone());
                 match fetch.recorders.last() {
                     Some(recorder) => send(port, *recorder, None, question),
@@ -69,6 +72,11 @@ impl Bequests {
             }
             self.0.insert(recovery.node, fetch);
         }
+    }
+
+    /// Each lost node, and the recorder that has yet to give its facts.
+    pub fn awaited(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.0.iter().filter_map(|(lost, fetch)| Some((*lost, fetch.recorders.last()?.node)))
     }
 
     pub fn on_answer(&mut self, port: &Port, node: &mut Node, from: MachineId, answer: RecoveryMessage) {

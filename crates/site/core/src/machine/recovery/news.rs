@@ -67,6 +67,10 @@ impl News {
         self.believed.get(&node)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Recovery> {
+        self.believed.values()
+    }
+
     pub fn believe(&mut self, disk: &mut Disk, recovery: &Recovery) {
         if Some(recovery) > self.of(recovery.node) {
             disk.write_own(Record::Recovery(recovery.node).key(), Some(encode_secret(recovery)));
