@@ -230,7 +230,8 @@ pub(super) async fn check_wraps_are_fetched(lost: NodeId, deployment: &Deploymen
     let check = async |home: NodeId| {
         let Ok(report) = Operator::open(deployment.layout.root())?.status(home).await else { return Ok(()) };
         let mut awaited = report.status.awaited_facts.into_iter();
-        if let Some((_, recorder)) = awaited.find(|(of, from)| *of == lost && !is_retired(deployment, *from)) {
+        if let Some((_, recorder)) = awaited.find(|(of, from)| *of == lost && !is_retired(deployment, *from))
+        {
             bail!(
                 "{:?} has yet to fetch the wraps of keys within {:?} from {:?}. Bring that recorder back first, or retire it",
                 deployment.name(home),

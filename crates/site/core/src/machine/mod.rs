@@ -344,7 +344,8 @@ impl Machine {
         status.voters = port.has_partner().then_some(Voters { in_force, is_changing });
         status.alarms.extend(&port.alarms);
         status.recoveries = port.config.moves.refuges.recoveries().cloned().collect();
-        status.awaited_facts = self.parts.recoveries.bequests.awaited().filter(|_| self.node().is_some()).collect();
+        status.awaited_facts =
+            self.parts.recoveries.bequests.awaited().filter(|_| self.node().is_some()).collect();
         for (refusal, count) in &calls.refused {
             *status.counters.refusals.entry(*refusal).or_default() += count;
         }
