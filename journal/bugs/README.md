@@ -155,6 +155,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L420](L420.md): a recovery node was retired with the last wraps
 - [L430](L430.md): a retry's second reply erased its key at the recovery node
 - [L520](L520.md): a backup left out the masks
+- [L560](L560.md): an evacuation made a recovery node give up a lost site's wraps
 
 ## A revocation does not hold, or one caller stops a node
 
