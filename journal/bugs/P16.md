@@ -51,3 +51,5 @@ Smaller lots made no gain. A `low_stock_s` of 0.7 halved the refusals in one run
 
 So up to three quarters of the grid's rise goes when less is shipped ahead of need. Its stocks hold half again as much as in that release, and a top-up may take what must last until the next burst. Having top-ups leave that is the rule to try.
 A `burst_doubt` of 0.05, 0.2 or 0.4 was worse: 992, 946 and 1,581.
+
+Nor is [P550](P550.md) the cause: the grid refuses 338 in 45 s with either window.

@@ -121,4 +121,4 @@ Check values cost no more than they did, and pacing came after the figures above
 | Release 0.2.0 | 5,725 | 42 | 9 | 488 |
 | `1ce9f21d` | 5,789 | 41 | 11 | 424 |
 
-Why was not found. In the first 200 s, served keys burn 587.3 Mbit in that release and 592.3 now. Young prices and lots explain little of it: `first_softness_s` at 2 gives 592.1, `horizon_s` at 0 gives 591.5, and `usual_lot_bytes` at 512 gives 591.7. That figure suits a bisection.
+The cause is bulk's narrower window: see [P550](../bugs/P550.md). In the first 200 s, served keys burn 587.3 Mbit in that release and 592.3 now. Young prices and lots explain little of it: `first_softness_s` at 2 gives 592.1, `horizon_s` at 0 gives 591.5, and `usual_lot_bytes` at 512 gives 591.7.

@@ -1,0 +1,28 @@
+# P550: a narrower band for bulk lengthens everyone's paths
+
+**Found by** a model measuring supply.
+
+**How it showed.** `simulate saturation --seed 12 --load 1.2654`, which is 97.5% of the bound and has no bulk, missed 10,980 rekeys. Release 0.2.0 missed none. Each key served burnt 1.3% more link key.
+
+**Cause.** A link counts as poor as it drains through bulk's window, so that other traffic leaves it to bulk. That window includes bulk's band. When a ration [replaced](../decisions/lots-and-bulk.md#bulk) the least band of 15 s,
+the least window fell from 40 s to 22 s. Prices then rose at much smaller dips, and traffic went around them.
+
+| Mbit of link key in that run's first 200 s | In keys served | In stocks | Check values | Left in pools |
+|---|---|---|---|---|
+| Release 0.2.0 | 587.3 | 11.5 | 4.8 | 185.2 |
+| That, with `bulk_band_s` at 0.4 | 591.8 | 12.0 | 4.9 | 180.2 |
+| This release | 592.3 | 14.0 | 4.3 | 178.2 |
+| That, with `bulk_band_s` at 15 | 587.9 | 14.1 | 4.2 | 182.5 |
+| With a window that never empties: `bulk_slack_s` at 3,600 | 588.3 | 14.2 | 4.2 | 182.0 |
+
+Under 0.1 Mbit is discarded in each. No pair is critical, so nothing is held for that class.
+
+**A fix that is not applied.** With [this patch](../unfinished/P550.patch), the window is narrow only on a link that has lately carried bulk. Elsewhere it is as in release 0.2.0. A wide one everywhere would let bulk take up to 17 s more of a link's stored key.
+
+That run then refuses none. Keys served burn 5,740 Mbit, against 5,789 before and 5,725 in release 0.2.0. This is `c8438a9b` with `--tune bulk_band_s=15`, which is the same as the patch where there is no bulk.
+The other four seeds were not run again.
+
+With the patch, seed 1391 of the fault search fails: a bulk pair within one node gets no keys for 30 s after the last fault. The cause was not traced.
+Links that do carry bulk would keep the narrow window, and so its detours. Their cost there was not measured.
+
+**Test.** The patch has `what_holds_bulk_back_burns_no_key_where_there_is_no_bulk`. Without the fix, its network burns 1.2% more.
