@@ -137,3 +137,4 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [beside-0.2.0](measurements/beside-0.2.0.md): cost and peak rates beside 0.2.0, a cheaper build, and a lost site at full load.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.
+`unfinished/` has patches for open bugs, each described on its bug's page.
