@@ -1,5 +1,7 @@
 # P550: a narrower band for bulk lengthens everyone's paths
 
+**Known issue.** Near the bound, each key burns about 1% more link key than in release 0.2.0. At 97.5% of it, Tidewater misses up to 0.17% of rekeys in half an hour.
+
 **Found by** a model measuring supply.
 
 **How it showed.** `simulate saturation --seed 12 --load 1.2654`, which is 97.5% of the bound and has no bulk, missed 10,980 rekeys. Release 0.2.0 missed none. Each key served burnt 1.3% more link key.
@@ -22,7 +24,7 @@ Under 0.1 Mbit is discarded in each. No pair is critical, so nothing is held for
 That run then refuses none. Keys served burn 5,740 Mbit, against 5,789 before and 5,725 in release 0.2.0. This is `c8438a9b` with `--tune bulk_band_s=15`, which is the same as the patch where there is no bulk.
 The other four seeds were not run again.
 
-With the patch, seed 1391 of the fault search fails: a bulk pair within one node gets no keys for 30 s after the last fault. The cause was not traced.
+With the patch, seed 1391 of the fault search fails: a bulk pair within one node is refused for shortage for 30 s after the last fault. The cause was not traced.
 Links that do carry bulk would keep the narrow window, and so its detours. Their cost there was not measured.
 
 **Test.** The patch has `what_holds_bulk_back_burns_no_key_where_there_is_no_bulk`. Without the fix, its network burns 1.2% more.

@@ -536,7 +536,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P420](P420.md): a restarted node's first refusals were late
 - [P460](P460.md) (**open**): past a machine's rate of handshakes, new callers hang
 - [P530](P530.md) (**open**): a gateway needs far quicker disks than a node
-- [P550](P550.md): a narrower band for bulk lengthens everyone's paths
+- [P550](P550.md) (**open**): a narrower band for bulk lengthens everyone's paths
 
 ## Checks that judge wrongly
 
