@@ -28,7 +28,8 @@ With the patch, seed 1391 of the fault search fails: a bulk pair within one node
 Links that do carry bulk would keep the narrow window, and so its detours. Their cost there was not measured.
 
 **A second fix, also not applied.** [This one](../unfinished/P550-price.patch) widens the window only for the price, so bulk is admitted as now. Keys served in the first 200 s burn 588.0 Mbit.
-All the search's tests and the scripted ones pass, and 55 of 56 scenarios. `tidewater_on_slow_lines_refuses_nobody_once_it_has_started` fails on one rekey, refused at 4.4 s, which was not traced.
+All the search's tests and the scripted ones pass, and 55 of 56 scenarios. `tidewater_on_slow_lines_refuses_nobody_once_it_has_started` fails on one rekey, from s39 to s18, refused as `shortage` at 4.4 s.
+Every link at both sites then holds 60 kB or more, and the next call is served 46 ms later. Why no route was found is not known.
 Another constant might pass by chance, but that would mend nothing. Trace that refusal, and then apply this patch.
 
 **Test.** The patch has `what_holds_bulk_back_burns_no_key_where_there_is_no_bulk`. Without the fix, its network burns 1.2% more.
