@@ -48,6 +48,7 @@ describe("supply", { concurrency: 3 }, () => {
       for (let second = 0; second < 10; second++, await sleep(1000))
         assert.doesNotMatch(await page.locator("#troubles").innerText(), /No pool is|Shortage at a-far/);
       await sees(page, "#draining li", /centre – north\s*(short|dry)/);
+      await sees(page, "#forecasts li", /centre\s*run out/);
       await page.locator("#unserved button", { hasText: "and 5 more" }).click();
       await sees(page, "#unserved", "m6 → bob");
       assert.match(await keybraid("status", "--dir", cluster.dir).catch(({ stdout }) => stdout), /m6 → bob/);

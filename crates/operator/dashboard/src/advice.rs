@@ -51,7 +51,7 @@ pub(crate) fn troubles(nodes: &[NodeView], alarms: &[AlarmView], directory: &Pat
             }
             _ => return None,
         };
-        let strands = [UNREACHABLE, BOTH_UNREACHABLE].contains(&text) && node.applications != Some(0);
+        let strands = [UNREACHABLE, BOTH_UNREACHABLE].contains(&text) && node.dependants() != Some(0);
         let text = [text, if strands { EVACUATE } else { "" }].concat();
         Some(trouble(kind, std::slice::from_ref(&node.name), &[], &text, &[&node.name]))
     });

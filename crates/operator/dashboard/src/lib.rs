@@ -9,6 +9,7 @@ mod far;
 mod forecast;
 mod overview;
 mod readings;
+mod recovered;
 mod routes;
 mod server;
 mod supply;

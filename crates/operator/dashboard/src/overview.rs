@@ -13,7 +13,7 @@ use crate::cities::Cities;
 use crate::far::FarPairs;
 use crate::readings::{Readings, Span, kbps};
 use crate::routes::{self, Route};
-use crate::{Forecast, GoingWithout, LinkView, Source, supply};
+use crate::{Forecast, GoingWithout, LinkView, Source, recovered, supply};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
@@ -99,6 +99,9 @@ pub struct NodeView {
     pub state: NodeState,
     /// How many are enrolled there, if that is known.
     pub applications: Option<usize>,
+    /// Once it has been recovered, how many of them are known to be served at their recovery nodes.
+    #[serde(skip)]
+    pub(crate) recovered: Option<usize>,
     /// A neighbour can relay to it, so it runs even if it is unreachable from here.
     pub is_heard: bool,
     /// It serves applications, and has links, but none is usable.
@@ -198,7 +201,7 @@ impl Overview {
         let ending_here = far.refused().filter(|group| group.nodes.iter().any(|end| cities.is_watched(*end)));
         let mut refused = routes::refused(readings, ending_here);
         let earlier_routes = earlier.map_or(&[][..], |earlier| &earlier.routes);
-        let routes = routes::routes(
+        let mut routes = routes::routes(
             readings.iter().filter_map(Readings::latest),
             far,
             earlier_routes,
@@ -206,6 +209,10 @@ impl Overview {
             &mut refused,
         );
         let forecasts = supply::weigh(&mut nodes, &mut links, &routes);
+        let recoveries = readings.iter().filter_map(Readings::latest).flat_map(|it| &it.status.recoveries);
+        recovered::count(&mut nodes, applications.unwrap_or_default(), recoveries);
+        let is_vacated = |id: NodeId| nodes.get(id.index()).is_some_and(NodeView::is_vacated);
+        routes.retain(|route| !is_vacated(route.from) && !is_vacated(route.to));
         let mut warnings = Vec::from_iter(forecasts.iter().filter_map(Forecast::warning));
         warnings.extend(supply::discards(&links));
         warnings.extend(far.warning());
@@ -300,6 +307,7 @@ impl NodeView {
                 Some(_) => NodeState::Ready,
             },
             applications: None,
+            recovered: None,
             is_heard: false,
             is_cut_off: false,
             error: readings.error.clone(),

@@ -46,8 +46,11 @@ impl GoingWithout {
         let sites = stranded.iter().map(|node| Want {
             who: format!(
                 "{} at {}",
-                node.applications
-                    .map_or("Any applications".into(), |enrolled| count(enrolled, "application")),
+                match node.dependants() {
+                    Some(number) => count(number, "application"),
+                    None if node.recovered.is_some() => "Any unrecovered applications".into(),
+                    None => "Any applications".into(),
+                },
                 node.name
             ),
             why: match node.state {
@@ -107,9 +110,9 @@ impl GoingWithout {
 }
 
 impl NodeView {
-    /// None of its machines serves or none of its links is usable, and it is not known to be a mere relay.
+    /// None of its machines serves or none of its links is usable, and some application may depend on it.
     fn strands_applications(&self) -> bool {
-        self.is_cut_off || self.state.is_down() && !self.is_out_of_sight() && self.applications != Some(0)
+        (self.is_cut_off || self.state.is_down() && !self.is_out_of_sight()) && self.dependants() != Some(0)
     }
 }
 
@@ -121,14 +124,13 @@ fn of_sites(stranded: &[&NodeView]) -> Option<String> {
     let (first, others) = stranded.split_first()?;
     let are_silent = stranded.iter().all(|node| node.state == NodeState::Unreachable);
     let state = if are_silent { "down" } else { "not serving" };
+    let is_partial =
+        |node: &&NodeView| node.recovered.is_some_and(|it| it > 0 || node.applications.is_none());
+    let who = if stranded.iter().any(is_partial) { "unrecovered applications" } else { "applications" };
     Some(match others.len() {
-        0 => format!("{} is {state}: its applications get no keys", first.name),
+        0 => format!("{} is {state}: its {who} get no keys", first.name),
         more => {
-            format!(
-                "{} and {} are {state}: their applications get no keys",
-                first.name,
-                count(more, "more site")
-            )
+            format!("{} and {} are {state}: their {who} get no keys", first.name, count(more, "more site"))
         }
     })
 }

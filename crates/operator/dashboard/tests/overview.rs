@@ -4,7 +4,8 @@ mod support;
 
 use std::time::Duration;
 
-use keybraid_core::{AlarmKind, LinkEnds, NodeId, Refusal, Side};
+use keybraid_config::Application;
+use keybraid_core::{AlarmKind, LinkEnds, NodeId, Recovery, Refusal, Side};
 use keybraid_dashboard::{NodeState, Overview, Trend, Watcher, status_table};
 use keybraid_model::LinkFault;
 use support::Ring;
@@ -185,4 +186,65 @@ async fn sites_that_are_cut_off_together_get_a_forecast_although_each_has_a_soun
     assert!(short.iter().all(|(_, seconds)| (105.0..120.0).contains(seconds)), "{short:?}");
     assert_eq!(Vec::from_iter(short.iter().map(|it| it.0)), ["n1", "n2", "n3", "n4"]);
     assert_eq!(overview.warnings[0], "n1 needs more key than its links supply, and has about 2 min left");
+}
+
+/// W570.
+#[tokio::test(start_paused = true)]
+async fn only_a_lost_sites_applications_that_no_recovery_node_serves_are_going_without() {
+    let ring = Ring::new(8);
+    let state = || ring.state.lock().unwrap();
+    let app = |recovery: Option<&str>, recovery_since| Application {
+        node: "n0".into(),
+        recovery: recovery.map(String::from),
+        recovery_since,
+        ..Application::default()
+    };
+    let said = async || {
+        let wanting = measure(&ring).await.going_without;
+        [wanting.headline, Vec::from_iter(wanting.wants.into_iter().map(|want| want.who))].concat()
+    };
+    state().dead = Some(NodeId(0));
+    state().applications = Some([app(Some("n2"), 5), app(Some("n4"), 5)].into());
+    assert_eq!(said().await, ["n0 is down: its applications get no keys", "2 applications at n0"]);
+
+    let (recorders, witnesses, view) = Default::default();
+    state().recoveries = vec![Recovery { node: NodeId(0), up_to: 5, ceiling: 0, recorders, witnesses, view }];
+    assert_eq!(said().await, [""; 0]);
+    let overview = measure(&ring).await;
+    assert!(!overview.is_healthy() && overview.routes.iter().all(|route| route.hurt.is_none()));
+    assert!(!overview.troubles[0].advice.concat().contains("evacuate"));
+
+    let some = "n0 is down: its unrecovered applications get no keys";
+    state().paused = Some(NodeId(4));
+    assert_eq!(said().await, [some, "1 application at n0"]);
+    // The last was given its recovery node after the loss.
+    state().applications = Some([app(Some("n2"), 5), app(None, 0), app(Some("n2"), 6)].into());
+    assert_eq!(said().await, [some, "2 applications at n0"]);
+    state().paused = None;
+    state().applications = None;
+    assert_eq!(said().await, [some, "Any unrecovered applications at n0"]);
+}
+
+/// W571.
+#[tokio::test(start_paused = true)]
+async fn a_site_that_refuses_for_want_of_supply_has_run_out_and_the_far_end_has_not() {
+    let ring = Ring::new(12);
+    ring.state.lock().unwrap().fault = Some(LinkFault::Cut);
+    ring.state.lock().unwrap().also_cut = Some(LinkEnds::new(NodeId(4), NodeId(5)));
+    let run_out = async || {
+        let all = measure(&ring).await.forecasts.into_iter();
+        let spent = all.filter(|it| [it.lasts_s, it.after_loss_s, it.on_reserves_s] == [Some(0.0); 3]);
+        Vec::from_iter(spent.map(|it| it.site))
+    };
+    // Their pairs end at n2 and n6. With minutes of key in hand, the shortage is somewhere else.
+    ring.state.lock().unwrap().short = vec![NodeId(0), NodeId(4)];
+    assert_eq!(run_out().await, [""; 0]);
+
+    ring.state.lock().unwrap().reserve_bytes = 3000;
+    assert_eq!(run_out().await, ["n2", "n4"]);
+    assert_eq!(measure(&ring).await.warnings[0], "n2 needs more key than its links supply, and has run out");
+
+    ring.state.lock().unwrap().short.clear();
+    assert_eq!(run_out().await, [""; 0]);
+    assert!(measure(&ring).await.warnings[0].ends_with("has under a minute left"));
 }

@@ -69,7 +69,7 @@ export function dryIn({ dry_in_s, trend }) {
 }
 
 /** @param {number | null} seconds */
-export const lasts = (seconds) => (seconds === null ? "holds" : duration(seconds));
+export const lasts = (seconds) => (seconds === null ? "holds" : seconds ? duration(seconds) : "run out");
 
 const PERIOD = new Intl.DateTimeFormat("en-GB", {
   day: "numeric",

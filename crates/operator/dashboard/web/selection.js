@@ -64,6 +64,7 @@ export function showSelection(overview, { subject, application }, routes, action
 
 /** @param {Forecast} forecast */
 function outlook({ lasts_s, worst_link, after_loss_s }) {
+  if (lasts_s === 0) return html("p", "advice", "Its key has run out.");
   const now = lasts_s === null ? "Its supply keeps up." : `Its key lasts about ${format.duration(lasts_s)}.`;
   const then =
     after_loss_s === null ? "it still would" : `its key would last about ${format.duration(after_loss_s)}`;

@@ -36,8 +36,14 @@ pub struct State {
     pub has_cities: bool,
     /// By each link.
     pub discarded_bytes: u64,
+    /// On each link.
+    pub reserve_bytes: u64,
     /// They refuse their pairs.
     pub short: Vec<NodeId>,
+    /// `None` as for an auditor.
+    pub applications: Option<Arc<[Application]>>,
+    /// Every node has heard of them.
+    pub recoveries: Vec<Recovery>,
 }
 
 impl Ring {
@@ -54,7 +60,10 @@ impl Ring {
             also_cut: None,
             has_cities: false,
             discarded_bytes: 0,
+            reserve_bytes: 29_000,
             short: Vec::new(),
+            applications: None,
+            recoveries: Vec::new(),
         };
         Self { names: (0..nodes).map(|id| format!("n{id}")).collect(), state: Arc::new(state.into()) }
     }
@@ -77,7 +86,7 @@ impl Ring {
             discarded_bytes: state.discarded_bytes,
             peer,
             usable: ![state.dead, state.paused].contains(&Some(peer)),
-            reserve_bytes: 29_000,
+            reserve_bytes: state.reserve_bytes,
             working_bytes: 1000,
             intake_bytes: if cut == Some(LinkEnds::new(id, peer)) { 0 } else { total(1000.0) },
             made_bytes: None,
@@ -122,6 +131,7 @@ impl Ring {
                 ready: state.waiting != Some(id),
                 links: vec![link(self.after(id, 1)), link(self.after(id, self.names.len() - 1))],
                 stocks: vec![stock],
+                recoveries: state.recoveries.clone(),
                 alarms: alarm.into_iter().chain(unheard).collect(),
                 silent_witnesses: unheard.map_or(Vec::new(), |_| vec![self.after(id, 1), self.after(id, 2)]),
                 counters: Counters { keys_issued: total(100.0), refusals, ..Counters::default() },
@@ -169,7 +179,7 @@ impl Source for Ring {
     }
 
     fn applications(&self) -> Option<Arc<[Application]>> {
-        None
+        self.state.lock().unwrap().applications.clone()
     }
 
     async fn status(&self, MachineId { node, side }: MachineId) -> Result<StatusReport> {
