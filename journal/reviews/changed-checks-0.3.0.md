@@ -1,7 +1,7 @@
 # Checks that changed between 0.2.0 and 0.3.0
 
 A model that wrote none of the changes read the diff, since `ece3a7b`, of each test, judge, model, audit, bug script and CI file that lost a line. It also compared all Rust tests by name and body, to find those that had gone or moved.
-Verdicts come from reading, unless a row says that something was run. Nobody else has checked what it [restored](#restored).
+Verdicts come from reading, unless a row says that something was run. A [second model](#checked-by-a-second-model) read what it [restored](#restored).
 
 ## Really looser
 
@@ -42,6 +42,21 @@ The gateways' test of 1,000 rekeys a second runs only on request. A draft of ano
 | The seeds of P8, S76 and [S460](../bugs/S460.md) | Any violation passed beside the known one, even a wrong key | Only that one. P8's seed 450191820 must pass again. |
 | The 21 seeds with slow disks | Each could leave any pair without keys, with no mark | None may. All pass. |
 | The seeds of K420, S300 and P420; S420's test | Deleted once fixed; it could pass or fail | Five seeds must pass; it must show its bug |
+
+## Checked by a second model
+
+It wrote none of these changes. Its verdicts come from reading them.
+
+| Commit | Check | Verdict |
+|---|---|---|
+| `14ed3a18` | The wire checker's wraps | Stricter. It only adds a violation, for keys of 8 bytes or more. Its test has two sound wraps beside the five wrong ones. |
+| | The stored reply; `ids_increase_whatever_restarts_…` | Stricter: 30 s for 700, and fewer refusals count toward the same 200 |
+| `cc764c6a` | The seeds of P8, S76, K420, S300 and P420; S420's test | Stricter. Seed 450191820 is still run, and must pass. The seeds of P8 and S76 still pass whether or not their bug shows (13). |
+| `51ced2b6` | The seeds with slow disks | Stricter, on the same seeds. S460's also passes if its bug does not show. |
+| `c71821c0` | The audit's wait for a killed process | Stricter: it is gone only once all its threads are. No judge changed. |
+| | The probe `quota_in_all` ([T530](../bugs/T530.md)) | As strict on the quota: its counts, three checks and sabotage stand. **Its workload is kinder.** The node has no link, so the probe does not show that wrapped keys count toward that limit. |
+| `3dd7463d` | L560's test | Only added. It demands all 160 keys after the site is retired. |
+| `86527f17`, `39831219` | W530's two tests | Only added; `lose_books` removes the same files. The second takes any 503 as the refusal, but then demands the key. |
 
 ## By file
 
