@@ -340,6 +340,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W470](W470.md): a healthy start turned the headline amber for ten minutes
 - [W520](W520.md): advice gave a file's name as a command
 - [W530](W530.md): `voided` for a key that a second copy of a machine gave out
+- [W570](W570.md): recovered applications were listed as going without
+- [W571](W571.md): a site that had run out of key was forecast to last 10 s
 
 ## Limits of the design
 
