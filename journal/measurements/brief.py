@@ -1,0 +1,37 @@
+"""Prints each JSON report of `drill`, `bench --reports` or `simulate` as one line."""
+
+import json
+import sys
+from pathlib import Path
+from typing import Any
+
+
+def line(report: dict[str, Any]) -> str:
+    rekeys, wait = report["rekeys"], report["wait_ms"]
+    parts = [
+        f"{rekeys['served'] / report['duration_s']:.0f}/s",
+        f"miss {rekeys['missed']}/{rekeys['asked']}",
+        f"ms {wait['p50']:.1f},{wait['p999']:.1f},{wait['max']:.0f}",
+    ]
+    if warm := report.get("kinds", {}).get("near_warm"):
+        parts.append(f"warm {warm['wait_ms']['p999']:.1f}")
+    parts += [f"{name} {rekeys[name]}" for name in ("refused", "failed", "shed", "excused") if rekeys[name]]
+    if used := report.get("resources"):
+        parts.append(f"cores {used['nodes']['cores']:.2f} sync {used['sync_ms']['median']:.1f}")
+        parts.append(f"MB {used['node_memory_mb']['median']:.0f}")
+    if report["takeovers"]:
+        parts.append(f"takeovers {len(report['takeovers'])}")
+    if over := report.get("overload"):
+        calls = report["generator"]["calls"]
+        critical = [unmet.split()[0] for unmet in over["unmet"] if "critical" in unmet]
+        parts.append(f"{over['served_share']:.0%} of {over['capacity']:.0f} slow {calls['slow']}/{calls['made']}")
+        parts.append(f"critical refused {critical[0] if critical else 0}")
+    if report["violations"]:
+        parts.append(f"VIOLATIONS {report['violation_counts']} {str(report['violations'][0])[:120]}")
+    return " ".join(parts)
+
+
+if __name__ == "__main__":
+    for path in map(Path, sys.argv[1:]):
+        text = path.read_text()
+        print(path.stem, line(json.loads(text)) if text else "NO REPORT")
