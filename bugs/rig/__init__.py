@@ -9,6 +9,7 @@ load          calls in the background, or on a schedule
 lines         slow, long or cut lines between machines
 devices       mock link devices
 certificates  outside CAs
+gateways      two networks, joined
 haproxy       the HAProxy recipe
 tools         programs, waiting and scratch folders
 
