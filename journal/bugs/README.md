@@ -340,6 +340,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W470](W470.md): a healthy start turned the headline amber for ten minutes
 - [W520](W520.md): advice gave a file's name as a command
 - [W530](W530.md): `voided` for a key that a second copy of a machine gave out
+- [W531](W531.md) (**open**): an ID falls across a gateway, beside a second copy
 - [W570](W570.md): recovered applications were listed as going without
 - [W571](W571.md): a site that had run out of key was forecast to last 10 s
 
@@ -538,6 +539,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P420](P420.md): a restarted node's first refusals were late
 - [P460](P460.md) (**open**): past a machine's rate of handshakes, new callers hang
 - [P530](P530.md) (**open**): a gateway needs far quicker disks than a node
+- [P531](P531.md) (**open**): slow disks and long lines together use up a call's time
 - [P550](P550.md) (**open**): a narrower band for bulk lengthens everyone's paths
 
 ## Checks that judge wrongly
