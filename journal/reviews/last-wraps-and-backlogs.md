@@ -16,5 +16,5 @@ It ran their scripted tests and the seven seeds that were pinned for K420, S421,
 
 ## Beside them
 
-- L420's check counts the wraps that a recovery node has fetched. Nothing in it shows that the fetch is complete, so a node that is retired sooner could still take the last pads. That was read, and not tried.
+- L420's check counts the wraps that a recovery node has fetched. Nothing in it shows that the fetch is complete, so a node that is retired sooner could still take the last pads. Trying that later found [L560](../bugs/L560.md).
 - A retry at a recovery node got new keys with no bad machine at all, once the site was back and its recorder had erased the facts. That is older than these commits, and is fixed with [W430](../bugs/W430.md).

@@ -114,6 +114,14 @@ fn the_seeds_of_l230_to_l234_and_t230_pass() {
 }
 
 #[test]
+fn a_call_that_queues_behind_a_long_turn_would_be_refused_in_time() {
+    const SEED: u64 = 8_796_154_032_450;
+    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
+    open_bug_seed("T560", "left a call unanswered", SEED, &mut summary.failures);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn the_seeds_of_w430_pass() {
     for seed in [21_990_233_755_561, 21_990_742_555_544, 21_990_742_555_778, 21_990_742_555_982] {
         assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");

@@ -1,6 +1,8 @@
 //! A call has one deadline from its arrival, and what it waits for gives its refusal and its metrics.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{CollectRequest, MILLISECOND, Refusal, Revocations, SECOND, WaitTotals, WaitingFor};
+use keybraid_model::{Conditions, Place};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request};
 
 use crate::net::*;
@@ -135,5 +137,30 @@ fn a_backlog_that_ends_at_a_restart_holds_up_no_call() {
         Revocations { counts: [("master-0".into(), 1)].into_iter().collect(), ..Default::default() };
     every_call_is_answered_in_time_after_a_restart(with_backlog(), DiskFate::Kept, |net| {
         net.world().reconfigure(A, |config| config.revocations = revoked.clone().into());
+    });
+}
+
+#[test]
+fn a_backlog_would_come_back_from_a_far_recorder_within_half_a_minute() {
+    let is_served = |round_trip_ms: f64| {
+        let (mut net, pair) = (with_backlog(), Pair::new(1, A, B));
+        net.begin(Fault::Line(Conditions { round_trip_ms, ..Conditions::default() }.at(Place::Sites(vec![A]))));
+        net.restart(&[A], DiskFate::Empty);
+        let limit = net.now() + 30 * SECOND;
+        while net.now() < limit && net.ask(&pair).is_err() {
+            net.wait(DEADLINE);
+        }
+        net.now() < limit
+    };
+    assert!(is_served(2.0));
+    open_bug("S560", "it still refuses", || assert!(is_served(150.0), "it still refuses every call"));
+}
+
+#[test]
+fn a_backlog_that_comes_back_to_a_slow_disk_would_hold_up_no_call() {
+    let mut net = with_backlog();
+    net.begin(Fault::SlowDisk { node: A, sync_time: 60 * MILLISECOND });
+    open_bug("P560", "a call is overdue", || {
+        every_call_is_answered_in_time_after_a_restart(net, DiskFate::Empty, |_| {})
     });
 }

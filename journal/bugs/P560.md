@@ -1,0 +1,13 @@
+# P560: a backlog that comes back makes one long commit
+
+**Known issue.** While a node gets tens of thousands of keys back after a lost disk, its refusals can be up to about 40 ms late, above all if its syncs are slow. It was seen only in virtual time.
+
+**Found by** the fault search: `keybraid search --seed 10995116280929`.
+
+**Cause.** The ledger [commits a backlog in parts](P420.md), but parts that come in one turn, or while the disk is busy, are joined again.
+In that seed a peer lists 47,000 keys within 2 ms, and one commit has them all. The simulator counts 27 ms for that turn, and a waiting call is refused after 208 ms.
+In the test, a commit of 74,000 records takes 44 ms.
+
+**Fix to try.** Take the next part of a backlog only once the last has gone to the disk.
+
+**Test.** `a_backlog_that_comes_back_to_a_slow_disk_…` in `crates/lab/sim/tests/scripted/waits.rs`.
