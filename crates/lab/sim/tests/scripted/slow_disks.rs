@@ -2,7 +2,7 @@
 
 use keybraid_core::{AuditEvent, MILLISECOND, MachineId, Micros, NodeId, SECOND, Served, Side};
 use keybraid_sim::search::{SLOW_DISK_SEEDS, Trial};
-use keybraid_sim::world::{Crash, Cut, Delivery, Fault, Request, Which};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Request, Which};
 
 use crate::net::*;
 
@@ -121,4 +121,42 @@ fn every_pair_would_be_served_in_the_end() {
     let violations = Trial::draw(SLOW_DISK_SEEDS + 355).run(None).violations;
     assert!(violations.iter().all(|it| it.detail.contains("gets no keys")), "{violations:?}");
     keybraid_bugs::timing_bug("S460", "gets no keys", || assert_eq!(violations, []));
+}
+
+#[test]
+fn no_reply_has_keys_whose_bind_was_undone_during_its_sync() {
+    let undoings: [fn(&mut Net); 2] = [
+        |net| net.restart(&[B], DiskFate::Kept),
+        |net| {
+            (0..THREE_PATHS.len()).for_each(|link| net.world().replace_devices(link));
+            EVERY_NODE.into_iter().for_each(|node| net.world().tell_generations(node.into()));
+        },
+    ];
+    let mut lost = Vec::new();
+    for (number, undo) in undoings.into_iter().enumerate() {
+        for (has_standby, after_ms) in [false, true].into_iter().flat_map(|it| [(it, 10), (it, 40), (it, 90)]) {
+            let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+            if has_standby {
+                net.world().add_standby(A);
+            }
+            net.rekey_for(3 * SECOND, &pair);
+            net.begin(Fault::SlowDisk { node: A, sync_time: SYNC });
+            for _ in 0..3 {
+                _ = net.try_rekey(&pair);
+                net.wait(300 * MILLISECOND);
+            }
+            // No key of this size is ready.
+            let call = net.begin_asking(&pair.clone().with(|it| it.key_bytes = 24));
+            net.wait(after_ms * MILLISECOND);
+            undo(&mut net);
+            net.wait(5 * SECOND);
+            if let Some(Ok(keys)) = net.finish_asking(&pair.clone().with(|it| it.key_bytes = 24), call)
+                && !net.collect(&pair, &keys).is_ok_and(|it| it.keys == keys.keys)
+            {
+                lost.push((number, has_standby, after_ms));
+            }
+            net.within(20 * SECOND, |net| net.try_rekey(&pair).is_ok());
+        }
+    }
+    assert_eq!(lost, []);
 }

@@ -28,7 +28,7 @@ pub(super) struct Reply {
     pub ids: Vec<KeyId>,
     pub served: Pending<Served>,
     pub to: Caller,
-    /// The order, for as long as its keys' bind is under way. It starts again if that fails.
+    /// The order, if its keys were taken from a bind that was under way. It starts again if that fails.
     pub unbound: Option<Box<Order>>,
 }
 

@@ -70,18 +70,14 @@ impl Reply {
         if !is_backed && !planted::has(Bug::ReplyUnconfirmed) {
             return self.wait_for_second(env, stocks);
         }
-        if let Some(order) = self.unbound.take() {
+        // A bind can be undone until it is durable here too, so the look that sends the keys must check it.
+        if let Some(order) = &self.unbound {
             match stocks.are_bound(order.request.stock_at(env.me()), &self.ids) {
                 Some(true) => {}
-                Some(false) => {
-                    return Step::Wait(
-                        WaitingFor::Answer,
-                        Stage::Reply(Self { unbound: Some(order), ..self }),
-                    );
-                }
+                Some(false) => return Step::Wait(WaitingFor::Answer, Stage::Reply(self)),
                 None => {
                     stocks.on_replied(env, &self.ids, Progress::Unsent);
-                    return Step::GoOn(Stage::Issue(*order, None));
+                    return Step::GoOn(Stage::Issue(Order::clone(order), None));
                 }
             }
         }
