@@ -134,7 +134,8 @@ fn no_reply_has_keys_whose_bind_was_undone_during_its_sync() {
     ];
     let mut lost = Vec::new();
     for (number, undo) in undoings.into_iter().enumerate() {
-        for (has_standby, after_ms) in [false, true].into_iter().flat_map(|it| [(it, 10), (it, 40), (it, 90)]) {
+        for (has_standby, after_ms) in [false, true].into_iter().flat_map(|it| [(it, 10), (it, 40), (it, 90)])
+        {
             let (mut net, pair) = (Net::warm(), Pair::a_to_b());
             if has_standby {
                 net.world().add_standby(A);

@@ -144,7 +144,9 @@ fn a_backlog_that_ends_at_a_restart_holds_up_no_call() {
 fn a_backlog_would_come_back_from_a_far_recorder_within_half_a_minute() {
     let is_served = |round_trip_ms: f64| {
         let (mut net, pair) = (with_backlog(), Pair::new(1, A, B));
-        net.begin(Fault::Line(Conditions { round_trip_ms, ..Conditions::default() }.at(Place::Sites(vec![A]))));
+        net.begin(Fault::Line(
+            Conditions { round_trip_ms, ..Conditions::default() }.at(Place::Sites(vec![A])),
+        ));
         net.restart(&[A], DiskFate::Empty);
         let limit = net.now() + 30 * SECOND;
         while net.now() < limit && net.ask(&pair).is_err() {
