@@ -156,6 +156,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L430](L430.md): a retry's second reply erased its key at the recovery node
 - [L520](L520.md): a backup left out the masks
 - [L560](L560.md): an evacuation made a recovery node give up a lost site's wraps
+- [L561](L561.md): a master got keys that a change of devices had just erased
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -459,6 +460,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S421](S421.md): a recovered pair stopped when its recovery node lost its disk
 - [S460](S460.md) (**open**): on slow disks, a pair can go without keys
 - [S480](S480.md): a machine that missed a change of `approvals` took no later change
+- [S560](S560.md) (**open**): a restarted node is slow to fetch a backlog from a far recorder
 
 ## Not served in 200 ms, or not refused at once
 
@@ -541,6 +543,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P530](P530.md) (**open**): a gateway needs far quicker disks than a node
 - [P531](P531.md) (**open**): slow disks and long lines together use up a call's time
 - [P550](P550.md) (**open**): a narrower band for bulk lengthens everyone's paths
+- [P560](P560.md) (**open**): a backlog that comes back makes one long commit
 
 ## Checks that judge wrongly
 
@@ -561,3 +564,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T240](T240.md): an earlier shortage excuses a bystander's needless refusals
 - [T470](T470.md): the example scripts stopped strangers' processes as they ended
 - [T530](T530.md): two of the audit's probes failed on a sound network
+- [T560](T560.md) (**open**): the simulator does not tell a node how long a call has queued
