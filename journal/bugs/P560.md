@@ -6,7 +6,7 @@
 
 **Cause.** The ledger [commits a backlog in parts](P420.md), but parts that come in one turn, or while the disk is busy, are joined again.
 In that seed a peer lists 47,000 keys within 2 ms, and one commit has them all. The simulator counts 27 ms for that turn, and a waiting call is refused after 208 ms.
-In the test, a commit of 74,000 records takes 44 ms.
+Seed 9895677650229 has a commit of 33,000 records, with syncs of 10 ms. In the test, a commit of 74,000 records takes 44 ms.
 
 **Fix to try.** Take the next part of a backlog only once the last has gone to the disk.
 

@@ -114,10 +114,19 @@ fn the_seeds_of_l230_to_l234_and_t230_pass() {
 }
 
 #[test]
-fn a_call_that_queues_behind_a_long_turn_would_be_refused_in_time() {
-    const SEED: u64 = 8_796_154_032_450;
+fn a_call_that_each_machine_refuses_in_time_would_not_count_as_unanswered() {
+    for seed in [8_796_154_032_450, 10_995_189_278_042] {
+        let mut summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
+        open_bug_seed("T560", "left a call unanswered", seed, &mut summary.failures);
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
+}
+
+#[test]
+fn a_moved_slaves_backlog_would_follow_it_within_half_a_minute() {
+    const SEED: u64 = 3_298_607_883_463;
     let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
-    open_bug_seed("T560", "left a call unanswered", SEED, &mut summary.failures);
+    open_bug_seed("S561", "cannot collect", SEED, &mut summary.failures);
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
