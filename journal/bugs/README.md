@@ -461,6 +461,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S460](S460.md) (**open**): on slow disks, a pair can go without keys
 - [S480](S480.md): a machine that missed a change of `approvals` took no later change
 - [S560](S560.md) (**open**): a restarted node is slow to fetch a backlog from a far recorder
+- [S561](S561.md) (**open**): a normal slave's backlog is slow to follow it
 
 ## Not served in 200 ms, or not refused at once
 
@@ -564,4 +565,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T240](T240.md): an earlier shortage excuses a bystander's needless refusals
 - [T470](T470.md): the example scripts stopped strangers' processes as they ended
 - [T530](T530.md): two of the audit's probes failed on a sound network
-- [T560](T560.md) (**open**): the simulator does not tell a node how long a call has queued
+- [T560](T560.md) (**open**): the search takes two kinds of timely refusal for a hang
