@@ -342,6 +342,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W520](W520.md): advice gave a file's name as a command
 - [W530](W530.md): `voided` for a key that a second copy of a machine gave out
 - [W531](W531.md) (**open**): an ID falls across a gateway, beside a second copy
+- [W532](W532.md) (**open**): a final 401 for a name that has been enrolled again
 - [W570](W570.md): recovered applications were listed as going without
 - [W571](W571.md): a site that had run out of key was forecast to last 10 s
 
