@@ -27,7 +27,7 @@ The other four seeds were not run again.
 With the patch, seed 1391 of the fault search fails: a bulk pair within one node is refused for shortage for 30 s after the last fault. The cause was not traced.
 Links that do carry bulk would keep the narrow window, and so its detours. Their cost there was not measured.
 
-**A second fix, also not applied.** [This one](../unfinished/P550-price.patch) widens the window only for the price, so bulk is admitted as now. Keys served in the first 200 s burn 588.0 Mbit.
+**A second fix, also not applied.** [This one](../unfinished/P550-price.patch) widens the window only for the price, so bulk is admitted as now. Keys served in the first 200 s burn 588.0 Mbit, and whole runs of seeds 12 and 13 miss none of 6.8 million.
 All the search's tests and the scripted ones pass, and 55 of 56 scenarios. `tidewater_on_slow_lines_refuses_nobody_once_it_has_started` fails on one rekey, from s39 to s18, refused as `shortage` at 4.4 s.
 Every link at both sites then holds 60 kB or more, and the next call is served 46 ms later. Why no route was found is not known.
 Another constant might pass by chance, but that would mend nothing. Trace that refusal, and then apply this patch.
