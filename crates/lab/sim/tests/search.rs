@@ -131,6 +131,14 @@ fn a_moved_slaves_backlog_would_follow_it_within_half_a_minute() {
 }
 
 #[test]
+fn a_rekey_would_outlast_takeovers_at_both_ends() {
+    const SEED: u64 = 3_298_619_884_320;
+    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
+    open_bug_seed("P561", "missed a rekey", SEED, &mut summary.failures);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn the_seeds_of_w430_pass() {
     for seed in [21_990_233_755_561, 21_990_742_555_544, 21_990_742_555_778, 21_990_742_555_982] {
         assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
