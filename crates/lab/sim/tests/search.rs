@@ -139,6 +139,14 @@ fn a_rekey_would_outlast_takeovers_at_both_ends() {
 }
 
 #[test]
+fn ids_would_rise_at_a_machine_that_wakes_after_its_copy_has_served() {
+    const SEED: u64 = 5_497_643_140_049;
+    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
+    open_bug_seed("W560", "IdOrder", SEED, &mut summary.failures);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn the_seeds_of_w430_pass() {
     for seed in [21_990_233_755_561, 21_990_742_555_544, 21_990_742_555_778, 21_990_742_555_982] {
         assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
