@@ -343,6 +343,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W530](W530.md): `voided` for a key that a second copy of a machine gave out
 - [W531](W531.md) (**open**): an ID falls across a gateway, beside a second copy
 - [W532](W532.md) (**open**): a final 401 for a name that has been enrolled again
+- [W560](W560.md) (**open**): a deposed run's unconfirmed keys are replayed, and IDs fall
 - [W570](W570.md): recovered applications were listed as going without
 - [W571](W571.md): a site that had run out of key was forecast to last 10 s
 
@@ -546,6 +547,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P531](P531.md) (**open**): slow disks and long lines together use up a call's time
 - [P550](P550.md) (**open**): a narrower band for bulk lengthens everyone's paths
 - [P560](P560.md) (**open**): a backlog that comes back makes one long commit
+- [P561](P561.md) (**open**): a call is refused early when both of its sites change machine
 
 ## Checks that judge wrongly
 
