@@ -70,7 +70,10 @@ Larger lots also hoard. With the last, a bursty grid refuses 183 of 36,000, wher
 Tidewater with one burst in hand refuses 15,481 of 216,000, against 12,108 with lots of 160, and a limit of 10,800.
 In a local shortage the worst-off pair of sites gets 77% of a fair share, where its test asks for 80%.
 
-The nodes' CPU has not been measured. The simulator, whose checker also unmixes every key, took 14% and 20% longer on two seeds with lots of 160, on a machine whose load had risen meanwhile.
+In one `perf` profile of `drill steady --head-start 10 --duration 15`, on a test build of `9b8a5f30`, all hashing, key derivation, packing and AES outside TLS's records took 1.7% of the samples.
+That includes the handshakes' and the trail's hashes, but not allocation, and the limit is 3%. No build without the mixing was timed.
+
+The simulator, whose checker also unmixes every key, took 14% and 20% longer on two seeds with lots of 160, on a machine whose load had risen meanwhile.
 
 ## The rules in detail
 
