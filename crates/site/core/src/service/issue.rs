@@ -24,6 +24,10 @@ pub(super) fn look(
 ) -> Step {
     order.request.refuse_single_path |= env.blind.must_spare_slave(&order.request);
     let request = &order.request;
+    // The master has moved on while its call waited, and its new home may have answered the same token.
+    if env.config.moves.home(&request.master).is_some_and(|home| home != env.me()) {
+        return Step::refuse(Refusal::CatchingUp);
+    }
     // The machine that admitted the caller has yet to hear of it.
     if env.config.revocations.since(&request.master, &request.slave, request.revoked) {
         return Step::refuse(Refusal::CatchingUp);
