@@ -147,6 +147,13 @@ fn ids_would_rise_at_a_machine_that_wakes_after_its_copy_has_served() {
 }
 
 #[test]
+fn the_seeds_of_w580_pass() {
+    for seed in [21_990_317_557_188, 21_990_317_557_492] {
+        assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
+    }
+}
+
+#[test]
 fn the_seeds_of_w430_pass() {
     for seed in [21_990_233_755_561, 21_990_742_555_544, 21_990_742_555_778, 21_990_742_555_982] {
         assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
