@@ -1,6 +1,6 @@
 # The last check: upgrades and installs
 
-A model that had not written the upgrade ran this on release builds of the code at `d788bd21`, on four cores of a busy 32-core host.
+A model that had not written the upgrade ran this on release builds, on four cores of a busy 32-core host. The upgrades had the code of `e1f16033`, and passed on two earlier builds too. The installs had that of `d788bd21`, which lacks only the fix of W580.
 It found [L520](../bugs/L520.md) and [W520](../bugs/W520.md) on earlier builds, and fixed both itself. In the runs below, no key was lost, wrong or repeated, and no ID fell.
 
 ## Upgrades
@@ -10,22 +10,22 @@ The old program enrolled, revoked and moved applications as far as it could, exp
 
 | From | How | Outcome |
 |---|---|---|
-| Each of `57f07a3`, `7c3bf81`, `9f647e8` and 0.2.0 | The runbook | Passed. All nodes were ready 3.5 to 3.9 s after the stop. |
-| Each of those | Stop all, start all, `finalise` | Passed, in 3.5 to 5.3 s |
+| Each of `57f07a3`, `7c3bf81`, `9f647e8` and 0.2.0 | The runbook | Passed. All nodes were ready 5.4 to 8.3 s after the stop. |
+| Each of those | Stop all, start all, `finalise` | Passed, in 5.3 to 7.0 s |
 | `57f07a3` | Through every release in turn | Passed |
 | 0.2.0 | Standbys first, back to 0.2.0, and then the runbook | Passed |
 | 0.2.0 | SIGKILL for every machine | Passed |
 | 0.2.0 | A dead partner: `finalise --force`, `take-over --all` and `replace` | Passed |
 
-These twelve runs issued 19,546 keys. An `up` directory from each release also resumed, with its waiting key.
+These twelve runs shared the cores, and issued 20,445 keys. An `up` directory from each release also resumed, with its waiting key.
 
 | What held | How it was checked |
 |---|---|
 | 1,450 waiting keys | They were between nodes, within one, or for a moved slave. Each came back with the same bytes, most after further restarts and lost disks. Finished keys got 400. |
 | Tokens | Each run's 13 to 28 `Idempotency-Key` values gave their first keys. A key read under one, from `9f647e8` on, was given again. |
 | Revocations | A revoked name, a name's earlier holder, a revoked certificate and a forbidden pair were refused, also after a change from a stale backup. |
-| Reserves | None stayed frozen, and each link kept at least 80%, net of use and inflow. Nodes reported up to 18 kB discarded of 3.5 MB, and 54 kB of 4.7 MB on an earlier build. |
-| 16,267 trail entries | Each was found unchanged. Old exports verified alone, with new ones and with the running trails. An altered one failed. |
+| Reserves | None stayed frozen, and each link kept at least 80%, net of use and inflow. Nodes reported up to 30 kB discarded of 5.5 MB, and 54 kB of 4.7 MB on an earlier build. |
+| 14,455 trail entries | Each was found unchanged. Old exports verified alone, with new ones and with the running trails. An altered one failed. |
 | Backups | Each restored, was refused until `pull`, and then made a change. |
 | Old bundles | A first day's bundle started with an empty disk. Wrapped keys got 503 until `sync` brought the mask. |
 | Commands | `status`, `report`, `apply`, `pull`, `enrol`, `move`, `evacuate`, `guarantee`, `drain`, `add-link`, `retire-link`, `add-standby`, `hand-over`, `replace` and `renew` |
