@@ -5,6 +5,7 @@ import json
 import re
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 from subprocess import PIPE, STDOUT
 from typing import Any
@@ -15,6 +16,7 @@ from audit.recorder import Job, sleep_until
 
 KINDS = {"admin", "move"}
 TAKEN = (0, 1)  # With 1, a change is saved but some machine has yet to get it.
+CANNOT_START = 2
 
 
 def log(folder: Path, fault: Fault, name: str = "faults") -> None:
@@ -60,7 +62,7 @@ def copy_live(bundle: Path, copy: Path) -> None:
 
 
 async def second_copy(
-    keybraid: Path, bundle: Path, port: int, seconds: float, folder: Path
+    keybraid: Path, bundle: Path, port: int, seconds: float, folder: Path, tries: int = 5
 ) -> None:
     """Runs a copy of a machine's bundle and disk beside it, with its API on `port`."""
     name = bundle.name + plan.COPY
@@ -75,12 +77,16 @@ async def second_copy(
             keybraid, "node", "--config", config, stdout=output, stderr=output
         )
     try:
-        await asyncio.sleep(seconds)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(process.wait(), seconds)
     finally:
         if not (failed := process.returncode is not None):
             process.kill()
         await process.wait()
         shutil.rmtree(copy)
+    # A copy of files that are being written can be torn, and the node then refuses it.
+    if process.returncode == CANNOT_START and tries > 1:
+        return await second_copy(keybraid, bundle, port, seconds, folder, tries - 1)
     fault = Fault(
         "second-copy", [bundle.name], start, time.time(), "old", failed=failed
     )
