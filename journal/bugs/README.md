@@ -569,4 +569,5 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T240](T240.md): an earlier shortage excuses a bystander's needless refusals
 - [T470](T470.md): the example scripts stopped strangers' processes as they ended
 - [T530](T530.md): two of the audit's probes failed on a sound network
+- [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md) (**open**): the search takes two kinds of timely refusal for a hang
