@@ -123,6 +123,16 @@ Files that changed only in imports, names, types or added tests are left out. "M
 | `bugs/` | A53, A54, P4, P6, P7, P11 and P44 must pass; lists are generated | [Stricter][last] |
 | `.ci/run` | Steps run side by side, in their own namespaces, and more of them in memory | Every step is kept. Its functions were run on a nested step that fails, and reported it. |
 
+## After that review
+
+A model that did not write the first two read them. Nobody else has read the third.
+
+| Change | Verdict |
+|---|---|
+| [T531](../bugs/T531.md): the audit makes up to five copies of a running machine, until one starts | Every promise is judged as before, and five refusals still fail. It no longer notices a node that wrongly refuses a sound copy now and then. |
+| [T530](../bugs/T530.md): `quota_in_all` uses a node with no link | The same counts and checks, but wrapped keys are not tested against that limit |
+| The browser tests run before the others, on every core | No check changed. They meet less load. |
+
 [cities]: cities.md#changed-checks
 [deltas]: deltas-and-guarantees.md#changed-checks
 [distance]: distance-and-supply.md#changed-checks
