@@ -2,7 +2,7 @@
 
 **Known issue.** Thousands of slow pairs between cities are refused well below the trunks' bound, above all when they start together on links that hold only 30 s of key.
 
-**Found by** simulating the continent. [Performance](../../docs/performance.md#a-continent) has the figures.
+**Found by** simulating the continent. [The journal](../measurements/figures-before-0.3.0.md#a-continent) has the figures.
 
 **Cause.** A stock with few pairs ships one key at a time, which costs 4 bytes of check value for 32, and a byte on a longer second lane. A new stock also costs 20 bytes for its secret, and its first lot usually holds a second key.
 At 500 nodes, the hub's trunks carried 111 kB in 40 s for 56 kB of calls: 18 of idle key, 17 of secrets, 12 of other cities' traffic, and 8 of check values and second lanes.
