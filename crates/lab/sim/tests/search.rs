@@ -147,6 +147,22 @@ fn ids_would_rise_at_a_machine_that_wakes_after_its_copy_has_served() {
 }
 
 #[test]
+fn keys_that_expire_without_a_quorum_would_fill_no_quota() {
+    const SEED: u64 = 10_995_213_278_445;
+    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
+    open_bug_seed("W561", "FalseQuota", SEED, &mut summary.failures);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn deeds_would_come_back_from_keepers_over_a_lossy_line() {
+    const SEED: u64 = 8_796_190_022_311;
+    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
+    open_bug_seed("S560", "gets no keys", SEED, &mut summary.failures);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn the_seeds_of_w580_pass() {
     for seed in [21_990_317_557_188, 21_990_317_557_492] {
         assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
