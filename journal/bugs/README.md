@@ -344,6 +344,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W531](W531.md) (**open**): an ID falls across a gateway, beside a second copy
 - [W532](W532.md) (**open**): a final 401 for a name that has been enrolled again
 - [W560](W560.md) (**open**): a deposed run's unconfirmed keys are replayed, and IDs fall
+- [W561](W561.md) (**open**): expired keys fill a quota while the witnesses are away
 - [W570](W570.md): recovered applications were listed as going without
 - [W571](W571.md): a site that had run out of key was forecast to last 10 s
 - [W580](W580.md): a site that came back from a recovery gave a retry a second key
