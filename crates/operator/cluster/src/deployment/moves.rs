@@ -90,9 +90,10 @@ impl Deployment {
         Ok(name.into())
     }
 
-    /// Whether the name's present holder is at this node, or has been.
+    /// Whether the name's present holder is at this node, or has been. A node that lost a race is not in the map.
     pub(crate) fn has_lived_at(&self, name: &str, node: NodeId) -> bool {
-        let (node, application) = (self.name(node), self.place(name).map(|place| &self.applications[place]));
+        let Some(node) = self.map.nodes.get(node.index()).map(|it| it.name.as_str()) else { return false };
+        let application = self.place(name).map(|place| &self.applications[place]);
         application.is_ok_and(|app| {
             !app.revoked
                 && (app.node == node || app.moved_from.iter().any(|stay| stay.node == node && !stay.revoked))
