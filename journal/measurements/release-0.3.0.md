@@ -1,9 +1,9 @@
 # The runs behind the figures of 0.3.0
 
 Each section ran on a fresh 32-core AMD EPYC virtual machine with 128 GiB, with `cargo build --release`. Release 0.2.0 is `ece3a7b`. [`brief.py`](brief.py) prints a JSON report as one line.
-[Performance](../../docs/performance.md) has the options that are left out here. These are all the runs, in order. The only violations were the hangs in bold.
+[Performance](../../docs/performance.md) has the options that are left out here. These are all the runs, in order. The only violations were those in bold.
 
-No run has the fixes `6796255a` and `e1f16033`, which came later.
+Only the runs of `dbf79991` have the fixes `6796255a` and `e1f16033`.
 
 ## At `5da50bac`, taking turns with 0.2.0
 
@@ -69,7 +69,7 @@ Real processes ran alone, and their CPUs waited for the host's for at most 5 s i
 | `flat-out-2-hops`, `skip`, `shielded`, `large-keys`, `within-node`, `batches` | 22,886; 24,405; 35,583; 17,225; 12,225 and 561 rekeys/s |
 | `handshakes` | 10,985 of 15,000 missed, on 10.1 cores. **7 hangs.** |
 
-**The takeovers' misses were not traced.** The generator shares those 16 cores and runs the recording proxy, and it fell behind on 20,489 rekeys. Neither `--no-proxy` nor 0.2.0 was tried.
+**The takeovers' misses were not traced.** The generator shares those 16 cores and runs the recording proxy, and it fell behind on 20,489 rekeys. The next section tries `--no-proxy` and 0.2.0.
 
 | Taking turns | 0.2.0 | 0.3.0 |
 |---|---|---|
@@ -87,3 +87,30 @@ Thirteen simulations then ran at once, with a limit of 683 s, in which the CPUs 
 | 500 nodes for 60 s | 206 missed and 134 were excused. The median node sent 35 kB a second. |
 | `saturation`: five seeds at `--load 1.268`, and two at 1.25 | None ended in time |
 | 5,000 nodes, for 20 s and for 60 s | Stopped after 2,569 and 3,180 s of CPU, at 15 and 13 GB |
+
+## At `dbf79991`: takeovers, taking turns with 0.2.0
+
+`keybraid drill takeovers --standbys --seed 7201 --head-start 15 --duration 45` ran on cores 0 to 15. The same with `--no-proxy` ran at the same time on cores 16 to 31, on the same disk.
+Each asks for 135,000 rekeys and kills 12 active machines, from 10 to 43 s. The CPUs waited for the host's for **56**, 9 and 19 s with 0.2.0, and 20, 17 and 1 s with 0.3.0.
+
+| Proxy | Release | Round | Missed | Refused, failed | Median, p99.9, longest (ms) | Takeovers | Cores: nodes, generator | Begun over 20 ms late | Sync (ms) | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Yes | 0.2.0 | 1 | 4,018 | 60; 68 | 53; 889; 1,335 | 15 | 8.61, 1.71 | 4,225 | 11.2 | 0 |
+| | | 2 | 10 | 0; 0 | 43; 115; 217 | 12 | 8.46, 1.67 | 50 | 9.0 | 0 |
+| | | 3 | 1,117 | 29; 5 | 47; 300; 1,000 | 16 | 8.50, 1.73 | 2,004 | 9.7 | 0 |
+| | 0.3.0 | 1 | 10,078 | 862; 4,373 | 52; 2,002; 2,567 | 15 | 8.91, 1.56 | 6,126 | 11.1 | **152** |
+| | | 2 | 9,276 | 668; 660 | 48; 1,119; 1,505 | 19 | 8.81, 1.58 | 8,333 | 10.3 | 0 |
+| | | 3 | 20 | 2; 0 | 27; 112; 254 | 12 | 7.80, 1.51 | 0 | 5.8 | 0 |
+| No | 0.2.0 | 1 | 417 | 30; 0 | 54; 235; 403 | 12 | 8.82, 0.52 | 4,489 | 11.3 | 0 |
+| | | 2 | 11 | 0; 0 | 44; 132; 231 | 12 | 8.76, 0.52 | 2,233 | 9.3 | 0 |
+| | | 3 | 22 | 0; 0 | 47; 130; 282 | 12 | 8.75, 0.52 | 953 | 9.7 | 0 |
+| | 0.3.0 | 1 | 846 | 47; 0 | 51; 319; 457 | 14 | 8.94, 0.48 | 1,412 | 11.0 | 0 |
+| | | 2 | 973 | 108; 9 | 48; 318; 1,000 | 17 | 8.87, 0.49 | 1,418 | 10.7 | 0 |
+| | | 3 | 5 | 0; 0 | 27; 98; 238 | 12 | 8.03, 0.45 | 405 | 5.8 | 0 |
+
+Of the 152 violations, only the first was kept: a hang of 1.0 s that began at 1.8 s, before any kill. The kinds of the others are not known.
+
+**Both releases miss in every run. A regression is possible, and these runs do not settle it.** 0.3.0 missed more in two rounds of three, and had 17 needless takeovers against 7.
+But the ranges overlap, and the misses rise with the time of a sync, which drifted between runs. In round 1, where syncs were alike, 0.3.0 missed 2 to 2.5 times as many. Its one good round had the quickest syncs.
+
+The drills with the proxy missed about eleven times as many in all, in either release. The two kinds never swapped cores.
