@@ -40,7 +40,7 @@ def burst(net: Net, master: str, core: int, connected: Event) -> None:
     print("the burst:", dict(Counter(link.recv(12)[9:] for link in connections)))
 
 
-@bug("P4", "fixed", seconds=20, cores=4)
+@bug("P4", "by-timing", "the critical pair got", seconds=20, cores=4)
 def normal_calls_beside_a_critical_pair() -> Faults:
     """A normal master asks for 600 of the largest batches at once. A critical pair rekeys 100 times a second."""
     allow_many_files()

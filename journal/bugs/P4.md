@@ -1,5 +1,7 @@
 # P4: large bulk calls made critical ones miss
 
+**Known issue.** On a busy host, a burst of the largest calls can make critical rekeys miss.
+
 **Found by** a model testing the node under stress.
 
 **How it showed.** 600 bulk calls for 128 keys of 8,192 bits were all let in, and a critical pair beside them was late.
@@ -20,6 +22,8 @@ The links must be that fast, since keys within one node now cost link key ([L33]
 
 **Two more causes.** Large normal calls had no such bound, and a burst of them made 15 of 300 critical rekeys late. And two bulk masters whose slaves' node had just hung held all of the bound,
 so that a third's large call was refused. Normal calls now have a bound of their own, and a call holds its room for 80 ms at most, which is less than another will wait for it.
+
+**Still open.** With those fixes, the burst's script failed in one of five runs of CI: 11 of 300 critical rekeys were late or `overloaded`. The host's other cores were all busy. It was not traced.
 
 **Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `only_a_few_large_calls_are_unanswered_…` and `calls_that_wait_for_a_hung_node_…` in `crates/site/node/src/key_service/large.rs`.
 Of the [two scripts](../../bugs/cases/p4_large_calls.py), the hung node's fails without the fix. The burst's did so only by timing, and not in the one run beside the fix.

@@ -125,13 +125,14 @@ Files that changed only in imports, names, types or added tests are left out. "M
 
 ## After that review
 
-A model that did not write the first two read them. Nobody else has read the third.
+A model that did not write the first two read them. Nobody else has read the rest.
 
 | Change | Verdict |
 |---|---|
 | [T531](../bugs/T531.md): the audit makes up to five copies of a running machine, until one starts | Every promise is judged as before, and five refusals still fail. It no longer notices a node that wrongly refuses a sound copy now and then. |
 | [T530](../bugs/T530.md): `quota_in_all` uses a node with no link | The same counts and checks, but wrapped keys are not tested against that limit |
 | The browser tests run before the others, on every core | No check changed. They meet less load. |
+| [P4](../bugs/P4.md)'s burst failed, so the bug is open again | **Looser:** its limits and workload are the same, but it may now fail by timing |
 
 [cities]: cities.md#changed-checks
 [deltas]: deltas-and-guarantees.md#changed-checks
