@@ -472,7 +472,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1](P1.md): new connections are closed with no answer
 - [P2](P2.md): a call is held for a second as a node starts
 - [P3](P3.md) (**open**): `dec_keys` was refused as `overloaded`
-- [P4](P4.md): large bulk calls made critical ones miss
+- [P4](P4.md) (**open**): large bulk calls made critical ones miss
 - [P5](P5.md): a refused critical batch starved other pairs for 14 s
 - [P6](P6.md): `shortage` with ample supply, just after a fault
 - [P7](P7.md) (**open**): second lanes starved other pairs, and bulk is refused with ample supply
