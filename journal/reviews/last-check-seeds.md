@@ -2,7 +2,9 @@
 
 A model that wrote none of the mechanisms did this. It wrote the fixes of [L560](../bugs/L560.md) and [L561](../bugs/L561.md), which nobody else has reviewed.
 
-**The check is not passed.** The last build ran 85,500 of the 100,000 seeds, and 67 failed. No known issue covers one of those, and 15 more were not traced.
+**The check is not passed.** The last build ran 100,000 seeds, and 73 failed. No known issue covers one of those, and 21 more were not traced.
+
+The rest of this page is about the first 85,500. The other 14,500 added six of the untraced failures: five hangs, and a false `quota` in seed 8796190027047.
 
 ## The runs
 
@@ -86,7 +88,7 @@ Seed 8796190025315 is still without cover then, and 9895701650483 has a pair wit
 
 | It asks for | Outcome |
 |---|---|
-| 100,000 fresh seeds on each protocol | Missed: 85,500 on the last build. The old protocol was not run on them. |
+| 100,000 fresh seeds on each protocol | Missed: the old protocol was not run on them. |
 | No lost or reused key | None is reused. One ends early, as above. The first build lost one, which is fixed. |
 | No new kind of failure | Missed. That page's table has no false `quota`. W560 is open too, though the old protocol also let IDs fall. |
 | At most 1.5 times the failures | Probably met, but on other seeds. In ranges 0 to 5 and 8, 37 of 67,750 fail, against 691 of 78,000 for the old protocol. Off poor lines it is 11 of 59,250. |
