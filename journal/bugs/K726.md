@@ -1,0 +1,25 @@
+# K726: if the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired
+
+**Known issue.** If the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired.
+
+**Found by** a model testing storage.
+
+**What happens.** Bob collects ten keys, and shows that he has read them. His node gets SIGTERM 0.1 s later, and stops in good order. Eight seconds on, all ten keys can still be read from the `store.db` of Alice's node, which has run throughout.
+They stay until his node is back or their lifetime is over, by default an hour. If the lifetime ends first, Alice's node records each as `expired`, although the other trail has it as `delivered`.
+These are the newest keys, so they are the ones that protect traffic while Bob's site cannot rekey.
+
+**Trigger.** Plain use: an orderly stop of a slave's node that has no standby. It takes every key that was read in its last 1.4 s, so under the brief's load, about one for each pair.
+
+**Promises broken.** `docs/api.md#lost-replies`: a finished key leaves both nodes' files within 5 s (KEY20). `docs/threat-model.md`: "keys collected over 5 s ago are gone" (SEC11). The exception is only for the node that is down.
+The threat model excuses a false `expired` if the master's node cannot hear the slave's, but here it could, when the key was read.
+
+**Cause.** The destination holds back `Collected` and `Finished` for up to `REPORT_DELAY`, 1.4 s (`crates/site/core/src/stock/ledger_sync.rs:20,270-272`). Nothing sends them when the machine is told that it is stopping, and it stops 100 ms later (`node/src/engine/mod.rs`, `STOP_GRACE`).
+
+**The same elsewhere.**
+- By reading, a kill, a power cut, a cut or a lost site does the same for 1.4 s of keys, and only a shorter delay narrows that.
+- A reading that comes after the engine has ended is dropped, although the connection is still answered (`engine/mod.rs`, `finish`; `receipt.rs`). With standbys, the key then stays on all four disks. That was seen at 2 or more of 10 stops under load.
+- A source waits only 100 ms for the destination before it records `expired` (`ledger_sync.rs:28,231`). On a starved machine, a revocation had 26 entries call collected keys expired, with no fault at either node.
+
+**Fix to try.** On `Stopping`, report at once, and go on doing so until the end; flush the connections before exit. Shorten the delay where that is cheap, and state what is left for a crash. Write `unknown`, not `expired`, if the destination has not answered.
+
+**Runs.** 2 of 2. The control, which waits 3 s before the stop, held.

@@ -1,0 +1,25 @@
+# K733: two nodes get the same `mask.key`
+
+**Known issue.** Two nodes get the same `mask.key`.
+
+**Found by** a model testing storage.
+
+**What happens.** Two operators each add a node, and one loses the race. `pull` tells her to make the change again, and she does. Her node now has the next number, but its bundle keeps the `mask.key` of the old number, which is the winner's node's.
+Every command exits with 0. Each of the two nodes can then remove the other's mask. In the script the winner is the new node's only neighbour, so it has the pad, the deposit and the mask of every key within that node, which the trail calls hybrid.
+(The script compares the files. It does not unwrap a key.)
+
+Likewise, two networks that are made with the same `--ca-cert` and `--ca-key`, such as a trial and production, get the same mask for each node number. So a trial's bundle holds a production node's mask, in its first epoch, which gives all later ones.
+
+**Trigger.** Plain use: `add-node` in a copy that is behind (the script uses `--offline`), then `pull`, then `add-node` again. Or one CA for two networks.
+
+**Promises broken.** `docs/keepers.md#the-mask`: the mask comes from a secret "which no other node has". `docs/threat-model.md`: a keeper sees "a pad and the key's deed, which say nothing of the key" (SEC1, SEC2).
+
+**Cause.** `derived_mask` (`crates/operator/cluster/src/deployment/save.rs:324-327`) depends only on the CA's key and the node's **number**. `give_mask_key` (line 280) keeps any file that is in the bundle's folder, and `pull` leaves the loser's folder there.
+
+**The same elsewhere (by reading).** The loser's first bundle has the winner's mask whatever is done next, so a machine that was given it keeps that mask after its revocation. And the winner's directory derives another mask for the re-added node than the one installed,
+so a replacement or standby from there cannot open its wraps. A proposal under approvals that lapses may leave a folder in the same way.
+
+**Fix to try.** Draw each mask at random; or derive it from a random value that `add-node` and `bundle` put in the signed records for that node. Have `add-node` replace any `mask.key` that it finds, as it does `storage.key`.
+Have nodes report their mask's name, so that `status` can show two alike, or two machines that differ.
+
+**Runs.** Each function showed in 2 of 2, and the first once more by hand. Both controls held.

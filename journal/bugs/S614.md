@@ -1,0 +1,19 @@
+# S614: a node waits for ever for a recorder that `remove-standby` has taken away
+
+**Known issue.** A node waits for ever for a recorder that `remove-standby` has taken away.
+
+**Found by** a model testing the core.
+
+**What happens.** `west` has one machine, and is stopped cleanly. Meanwhile an operator removes another node's standby. `west` starts on its current disk, and `sync` exits with 0. Alice gets `catching_up` for as long as she tries, with every machine of the network running.
+
+**Trigger.** No fault, only clean stops and commands. `west`'s recorder must have been that second machine, which happens if the witness's first machine was away when `west` stopped. So it needs a witness with a standby, as in a network with few relays.
+
+**Promise broken.** A node waits only "while that recorder is down", and the remedy is to start that node (`docs/recorders.md#when-the-machine-restarts`). Here the node runs. Service returns within 30 s of the last fault.
+
+**Cause.** `crates/site/core/src/machine/recorder/recall.rs:69` stops waiting for a recorder whose *node* is gone or retired, but not for a machine that has left the map. `remove-standby` does not ask whether the machine is any node's recorder.
+
+**The same mistake elsewhere** (read, not run). `machine/recovery/bequests.rs` has the same test, so a recovery node would wait for that machine too. The removal also destroys the second copy of `west`'s deeds, with no warning, and so does `retire-node` of a recorder whose node is down.
+
+**Fix to try.** Refuse to remove a machine, short of `--force`, while it holds the recording of a node that is silent. And take a second machine that is no longer paired as gone, in both places.
+
+**Runs.** `s614_recorder_was_a_removed_standby.py`: shown in 2 runs of 2. The control held.

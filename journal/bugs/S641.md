@@ -1,0 +1,19 @@
+# S641: our client stays with a cut-off home, although its recovery site serves it
+
+**Known issue.** Our client stays with a cut-off home, although its recovery site serves it.
+
+**Found by** a model testing the clients.
+
+**What happens.** Anna's home is cut off from the other nodes, and she is recovered. A plain call at her recovery site gets keys. Our client, given both sites, gets only `peer_unreachable` for as long as the cut lasts, and never asks there. Its `status` also comes from the lost home, with 0 keys.
+
+**Trigger.** One cut, with the home still in the application's reach. For `enc_keys`, the pair must be at its quota as the home last knew it, as after a slave has fallen behind. The slave may have collected everything since. `status` needs no backlog.
+
+**Promise broken.** crates/client/src/lib.rs, "Given a recovery site's too, it follows its application there and back" (CLI14). docs/recovery.md, that she is served there about 5 s after the loss.
+
+**Cause.** The client takes every answer but 401 and `catching_up` as proof that a site serves the application (crates/client/src/sites.rs:90), and then does not ask the other. But a guarded node that has lost its recorder checks the quota (crates/site/core/src/service/issue.rs:81-86) before it checks that it may serve at all (line 90). It cannot recount, so it says `peer_unreachable`. `status` makes no such check.
+
+**The same mistake elsewhere.** docs/recovery.md gives other clients the same rule. From reading: a lost home's `quota` for a pair within the site, and its `overloaded`, hold the client too. Each `status` also turns a shared client back to the lost home.
+
+**Fix to try.** At the node, answer `catching_up` first, also to `status`, while a guarded view lacks its recorder. In the client, ask the other site after any 503, and rank a success above it.
+
+**Runs.** 2 of 2, and once by hand with `quota_keys = 100`. The control, where the home dies instead, holds.

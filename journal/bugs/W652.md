@@ -1,0 +1,19 @@
+# W652: after one slow call, `close` leaves collected keys for another caller
+
+**Known issue.** After one slow call, `close` leaves collected keys for another caller.
+
+**Found by** a model testing the clients.
+
+**What happens.** Tasks that share a client collect 16 keys. One later call is given up after 0.6 s. The client then works again, and is closed. Another caller with Bob's certificate still gets 15 of the 16 keys. They are marked as possible repeats, and stay on both disks for their lifetime.
+
+**Trigger.** A node that pauses for over 0.5 s, and a call that is cancelled meanwhile. From reading, a pause of 2 s needs no cancellation, and any failed connection will do too.
+
+**Promise broken.** docs/applications.md and crates/client/src/lib.rs, that `close` shows "every reply so far has been read, so that other callers get no collected key again" (CLI7). It is the rest of W58.
+
+**Cause.** Only a later request on the same connection shows that a reply was read. One slow or failed call drops every idle connection with a reset (crates/client/src/sites.rs:105 and 108), although they are sound, and each still owes that evidence.
+
+**The same mistake elsewhere.** From reading: the pool reuses its newest connection, so after a burst the others owe their evidence until `close`, and lose it at any restart of the node.
+
+**Fix to try.** Keep each connection's last collection and its token until a later reply has come there. Have `close` repeat those that are left, on a sound connection, and follow them with a request. Or send each suspect connection a last request in the background, instead of dropping it.
+
+**Runs.** 2 of 2, and once by hand with a standby. The control, with no pause, holds. The script needs the Python package.

@@ -1,0 +1,23 @@
+# W720: an old or empty disk goes unnoticed by `audit` if its machine has a partner
+
+**Known issue.** An old or empty disk goes unnoticed by `audit` if its machine has a partner.
+
+**Found by** a model testing storage.
+
+**What happens.** One machine of a site with a standby comes back on a restored disk. The entries that only it had, such as `refused`, operators' orders, `role`, `started` and changes of its settings, are gone.
+`audit query` names no gap, and `audit verify --dir` calls the trail `Unbroken` and exits with 0. No `rolled-back` alarm is raised.
+With an empty disk, `verify` also says `Unbroken` and exits with 0, and the query has only the note that every query has. At a node with no standby, both give exit 1.
+
+**Trigger.** One old or empty disk, while the partner serves. That is within the fault budget.
+
+**Promises broken.** `docs/storage.md`: "`created`, `restarted`, `rolled-back`: A new disk, a crash, or an old disk. Queries report these as gaps" (TRL6), and `verify` exits with 1 for "a trail that is ... rolled back or restarted on a new disk" (TRL11).
+
+**Cause.** The `rolled-back` entry is written only when the node's alarm is raised (`crates/site/node/src/engine/mod.rs:381-382`), and only a run that begins to lead has its disk judged (`core/src/node/standing.rs:62-68`).
+A machine that returns as the standby just takes a copy (`core/src/machine/following.rs:137`), and refills only the entries about keys. `Verifier` makes nothing of `Created` (`store/src/audit/verify.rs:148`), and finds `NewTrail` only if it is given an earlier export too.
+
+**The same elsewhere.** No `rolled-back` alarm shows for that machine, so nothing tells the operator at all. (By reading: a lone machine that is restored by under 4 s is the documented case.)
+
+**Fix to try.** Have each machine store, as a record of its own, its partner's trail ID and the durable end and hash that it last heard; `refill.rs` asks for the end every 10 s already. When they compare trails, a machine whose trail is another,
+or is shorter or forked, writes `rolled-back` before it counts as covered. After `replace`, the new machine must start clean.
+
+**Runs.** `restored` and `emptied` each showed in 2 of 2, and once more by hand at the standby. Both controls held.

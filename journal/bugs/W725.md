@@ -1,0 +1,20 @@
+# W725: a hand-over takes keys out of the report
+
+**Known issue.** A hand-over takes keys out of the report.
+
+**Found by** a model testing storage.
+
+**What happens.** With 16 hand-overs under load, and no process killed or stopped, the report has 8,020 `keys` where the trail has 8,024 `issued`; in another run 7,908 and 7,916. `collected` fell short in a run that also had orderly stops. The report exits with 0.
+
+**Trigger.** Plain use: `admin hand-over` while calls come. The script gives syncs 3 ms, as on a real disk.
+
+**Promise broken.** `docs/history.md`: "`keys` and `collected` count the trail's entries" (TRL18). A hand-over is not under "What can be missing".
+
+**Cause.** `crates/site/node/src/engine/mod.rs:374` counts a commit's entries only if `machine.node().is_some()` when the commit is handed to the disk. `Active::stop` (`core/src/machine/active.rs:419-432`) takes the node away first, and its last batch,
+with any that were queued behind a sync, is committed afterwards. Both machines then take those entries for the partner's.
+
+**The same elsewhere (by reading).** Any step down, as for SIGTERM or a slow disk. The other way round, entries that a standby has queued, and commits once it runs the node, would count twice. `run` also returns on a disk's failure without saving the history (`daemon.rs`, `ended = &mut engine`).
+
+**Fix to try.** Count entries where the node makes them (`Active::write`), or mark in the batch which entries are this machine's own.
+
+**Runs.** 2 of 2, and once in a run with mixed faults. The control held.

@@ -1,0 +1,19 @@
+# W763: a guarantee ends when its slave is recovered, and `status` says that it holds
+
+**Known issue.** A guarantee ends when its slave is recovered, and `status` says that it holds.
+
+**Found by** a model doing a bank's daily work.
+
+**What happens.** Alice has a guarantee to Bob, who has a recovery node, as `docs/production.md` advises. Bob's site restarts cleanly, which takes long enough to recover him. It is then back, and every link is sound. In the next shortage **nearly every one of Alice's calls is refused**, at half of her guaranteed rate. `status` gives the guarantee as `in_force`, with no `risk`: "survives the loss of any link". `guarantee-at-risk` is not raised.
+
+**Trigger.** Any silence of 3.5 s at the slave's site, and a shortage before `evacuate --back`.
+
+**Promise broken.** `docs/planning.md`: "A guaranteed rate outranks every class", and "`guarantee-at-risk` is raised while a guarantee is not fully booked" (RTE20, RTE26). `docs/recovery.md` excepts only the master: "A guarantee does not follow its master there".
+
+**Cause.** `crates/site/core/src/guarantees.rs:143` covers a call only if both nodes are those of the booking, and a recovery changes the slave's node without an edition. The alarm (`core/src/node/mod.rs:411`) and the report (`crates/operator/model/src/guarantees.rs`, `GuaranteeReport::new`) look only at the map.
+
+**The same elsewhere.** For a recovered *master* the lapse is documented, but the reports are as wrong. While its site was down, `status` called the guarantee merely "at risk", and `plan --dir` said that it "survives the loss of any link". By reading, `status` says that too once the site is back.
+
+**Fix to try.** Raise `guarantee-at-risk` while either end of a guarantee is recovered, list it as "not in force", and name the slave in the manual. Better, book the recovery nodes' paths as a further backup.
+
+**Runs.** 2 of 2, and once by hand. The control, with no restart, held.

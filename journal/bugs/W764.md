@@ -1,0 +1,19 @@
+# W764: `plan` takes keys within a site for free, and reports ample supply in a shortage
+
+**Known issue.** `plan` takes keys within a site for free, and reports ample supply in a shortage.
+
+**Found by** a model doing a bank's daily work.
+
+**What happens.** A site with no standby has 8 kbit/s of links. One pair within it asks for 5.1 kbit/s, and another asks for 0.5 to a far site. About a third of the first pair's calls get `shortage`. Both `plan scenario.toml` and `plan --dir --peak` give a **supply of over 15**, and `--peak` adds "No single lost link or node would cause a shortage". Plain `plan --dir`, which measures the stocks, gives the true 0.59.
+
+**Trigger.** Plain use: a pair within a site that has no standby, or that has a recovery node. Step 2 of `docs/production.md` relies on `plan`.
+
+**Promise broken.** `docs/planning.md`: the bound is "the most that any routing could carry", and `plan` overlooks no loss that takes supply below 1 (RTE27, RTE28, TRL20).
+
+**Cause.** `crates/operator/plan/src/flow/mod.rs:158` drops each demand whose ends are one node, although it still counts in the totals. Such a key costs at least 2.5 times its size on the site's own links (`docs/keepers.md`).
+
+**The same elsewhere (by reading).** `generate --supply` and the checker's excuses for a shortage, if they rest on this bound. Guarantees under-book such keys: see P760. An episode of shortage within a site has no `links` in `report`, which was seen.
+
+**Fix to try.** In `phase.rs`, turn a pair whose keys are wrapped into two demands, one to each of the site's best keepers, of its key's size plus 64 bits and with its shielding. For a covered site with no recovery node, count that among the single losses, since it begins when a machine fails.
+
+**Runs.** 2 of 2, and `--peak` once by hand. The control, a shortage between two sites, held.
