@@ -96,6 +96,9 @@ pub enum Input {
     /// Follows each reply with keys to a slave, to say how far it has got. Of one to a master, only
     /// [`Progress::Unsent`] matters. It erases the keys, so it must be certain.
     Replied { ids: Vec<KeyId>, progress: Progress },
+    /// A gateway's peer has voided the keys that these hide. Those that this node issued to the pair under no token are
+    /// erased, unless the slave may have had them.
+    GiveUp { pair: [AppName; 2], ids: Vec<KeyId> },
     /// An application asked for `status` toward this node, so a request is likely to follow.
     Expect { node: NodeId, grade: Grade, pair: [AppName; 2] },
     /// A master's enrolment names its slave, so it may ask at any time. Repeat this every ten minutes.
@@ -300,6 +303,23 @@ pub struct Served {
     pub single_path: bool,
     /// A crash, or a reply that was not seen to be read, leaves it in doubt whether the slave has had these before.
     pub possible_repeat: bool,
+}
+
+/// What one node knows of some of a pair's keys. Another may hold those that it lacks.
+#[derive(Debug)]
+pub struct Glance {
+    pub keys: Vec<UnfinishedKey>,
+    /// It has called by an interface whose replies cannot say that a key took one path.
+    pub is_slave_blind: bool,
+}
+
+#[derive(Debug)]
+pub struct UnfinishedKey {
+    pub id: KeyId,
+    /// `None` for one that has followed its slave here.
+    pub time_left: Option<Micros>,
+    /// Only where it is whole, and known to be the pair's.
+    pub bytes: Option<Secret>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

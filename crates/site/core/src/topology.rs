@@ -82,7 +82,7 @@ impl Topology {
     }
 
     /// Its neighbours and its former ones, without those that are retired.
-    pub(crate) fn ever_linked_to(&self, node: NodeId) -> BTreeSet<NodeId> {
+    pub fn ever_linked_to(&self, node: NodeId) -> BTreeSet<NodeId> {
         let former = self.former_links.iter().filter(|ends| ends.leader == node || ends.follower == node);
         let former = former.flat_map(|ends| [ends.leader, ends.follower]);
         let all = self.neighbours(node).iter().map(|(peer, _)| *peer).chain(former);

@@ -135,6 +135,10 @@ impl Node {
                 self.service.news.of_replies = true;
                 stocks.on_replied(env, &ids, progress)
             }
+            Input::GiveUp { pair, ids } => {
+                self.service.news.of_replies = true;
+                stocks.give_up(env, &pair, &ids)
+            }
             Input::Expect { node, grade, pair } if node != env.me() => {
                 let stock = StockId { source: env.me(), destination: node, grade };
                 stocks.foresee(env, stock, pair);
@@ -266,6 +270,10 @@ impl Node {
     /// For an operator who is about to remove this node's last machine.
     pub fn holdings(&self) -> Vec<crate::Holding> {
         self.stocks.holdings(&self.env)
+    }
+
+    pub fn glance(&self, pair: &[crate::AppName; 2], ids: &[crate::KeyId]) -> crate::Glance {
+        self.stocks.glance(&self.env, pair, ids)
     }
 
     /// For an operator who has moved `application` away from `home`.

@@ -13,6 +13,7 @@ mod destination;
 mod end;
 mod estates;
 mod fetches;
+mod for_gateways;
 mod for_masters;
 mod for_slaves;
 mod forwarding;

@@ -7,8 +7,8 @@ use keybraid_config::Loaded;
 use keybraid_config::admin_api::{Holdings, StatusReport};
 use keybraid_core::wire::EditionsMessage;
 use keybraid_core::{
-    AppName, CollectRequest, Denied, Grade, Input, IssueRequest, MachineId, Micros, NodeId, Refusal, Served,
-    Testimony,
+    AppName, CollectRequest, Denied, Glance, Grade, Input, IssueRequest, KeyId, MachineId, Micros, NodeId,
+    Refusal, Served, Testimony,
 };
 use keybraid_https::Backlog;
 use keybraid_store::StoreError;
@@ -62,6 +62,7 @@ pub(super) enum Event {
     Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
     Leave(bool),
     Holdings(oneshot::Sender<Holdings>),
+    Glance([AppName; 2], Vec<KeyId>, oneshot::Sender<Option<Glance>>),
     Reconfigure(Arc<Loaded>, oneshot::Sender<()>),
     Send(Vec<MachineId>, EditionsMessage),
     DiskFailed(DiskFailure),
@@ -163,6 +164,11 @@ impl EngineHandle {
 
     pub async fn holdings(&self) -> Option<Holdings> {
         self.ask(Event::Holdings).await
+    }
+
+    /// `None` unless this machine is its node's active one.
+    pub async fn glance(&self, pair: [AppName; 2], ids: Vec<KeyId>) -> Option<Glance> {
+        self.ask(|sender| Event::Glance(pair, ids, sender)).await.flatten()
     }
 
     /// The engine hands over to any standby, finishes the calls that it has, and returns.

@@ -278,6 +278,10 @@ impl Engine {
                 let (is_leaving, has_calls) = (now.micros < self.leaves_until, !self.calls.is_idle());
                 let _ = caller.send(Holdings { stocks: node.map(Node::holdings), is_leaving, has_calls });
             }
+            Event::Glance(pair, ids, caller) => {
+                let node = self.machine.node().filter(|_| self.machine.role() == Role::Active);
+                let _ = caller.send(node.map(|node| node.glance(&pair, &ids)));
+            }
             Event::Send(machines, message) => {
                 let bytes = Packet::Editions(message).encode();
                 machines.into_iter().for_each(|to| self.peers.send(to, None, &bytes));
