@@ -4,7 +4,7 @@ import asyncio
 import builtins
 import json
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Self, TypedDict, TypeVar, cast
 from uuid import UUID
@@ -12,6 +12,7 @@ from uuid import UUID
 from . import _native
 
 T = TypeVar("T")
+R = TypeVar("R")
 Path = str | os.PathLike[str]
 
 
@@ -66,7 +67,7 @@ class Client(_Base):
 
     def new_keys(self, slave: str, count: int = 1, *, bits: int = 256, shielded: bool = False) -> list[Key]:
         """All the keys asked for, or none."""
-        return _keys(_wait(self._native.new_keys(slave, count, bits, shielded)))
+        return _wait(self._native.new_keys(slave, count, bits, shielded), _keys)
 
     def collect_key(self, master: str, key_id: UUID | str) -> Key:
         """Each key can be collected once. After a failure or a cancellation, ask this client again for the same ID."""
@@ -74,21 +75,21 @@ class Client(_Base):
 
     def collect_keys(self, master: str, key_ids: Iterable[UUID | str]) -> list[Key]:
         """The keys in the order of `key_ids`, or none."""
-        return _keys(_wait(self._native.collect_keys(master, _numbers(key_ids))))
+        return _wait(self._native.collect_keys(master, _numbers(key_ids)), _keys)
 
     def status(self, slave: str) -> Status:
-        return cast(Status, json.loads(_wait(self._native.status(slave))))
+        return cast(Status, _wait(self._native.status(slave), json.loads))
 
     def close(self) -> None:
         """Shows the node that every reply has been read. Use it once the keys are safe."""
-        _wait(self._native.close(True))
+        _wait(self._native.close(True), bool)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         """After an exception, the last key can be collected again."""
-        _wait(self._native.close(kind is None))
+        _wait(self._native.close(kind is None), bool)
 
 
 class AsyncClient(_Base):
@@ -98,25 +99,25 @@ class AsyncClient(_Base):
         return (await self.new_keys(slave))[0]
 
     async def new_keys(self, slave: str, count: int = 1, *, bits: int = 256, shielded: bool = False) -> list[Key]:
-        return _keys(await _await(self._native.new_keys(slave, count, bits, shielded)))
+        return await _await(self._native.new_keys(slave, count, bits, shielded), _keys)
 
     async def collect_key(self, master: str, key_id: UUID | str) -> Key:
         return (await self.collect_keys(master, [key_id]))[0]
 
     async def collect_keys(self, master: str, key_ids: Iterable[UUID | str]) -> list[Key]:
-        return _keys(await _await(self._native.collect_keys(master, _numbers(key_ids))))
+        return await _await(self._native.collect_keys(master, _numbers(key_ids)), _keys)
 
     async def status(self, slave: str) -> Status:
-        return cast(Status, json.loads(await _await(self._native.status(slave))))
+        return cast(Status, await _await(self._native.status(slave), json.loads))
 
     async def close(self) -> None:
-        await _await(self._native.close(True))
+        await _await(self._native.close(True), bool)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        await _await(self._native.close(kind is None))
+        await _await(self._native.close(kind is None), bool)
 
 
 def _keys(keys: list[tuple[int, bytes, bool, bool, bool, bool]]) -> list[Key]:
@@ -127,16 +128,17 @@ def _numbers(key_ids: Iterable[UUID | str]) -> list[int]:
     return [UUID(str(key_id)).int for key_id in key_ids]
 
 
-def _wait(call: "_native.Call[T]") -> T:
+def _wait(call: "_native.Call[T]", convert: Callable[[T], R]) -> R:
+    """A signal's handler can raise at any step, so the conversion is covered too."""
     try:
         os.read(call.fileno(), 1)
+        return convert(call.result())
     except BaseException:
         call.cancel()
         raise
-    return call.result()
 
 
-async def _await(call: "_native.Call[T]") -> T:
+async def _await(call: "_native.Call[T]", convert: Callable[[T], R]) -> R:
     loop, has_ended = asyncio.get_running_loop(), asyncio.Event()
     loop.add_reader(call.fileno(), has_ended.set)
     try:
@@ -146,4 +148,4 @@ async def _await(call: "_native.Call[T]") -> T:
         raise
     finally:
         loop.remove_reader(call.fileno())
-    return call.result()
+    return _wait(call, convert)

@@ -3,27 +3,26 @@
 //! A call runs on the client's own thread, which never touches Python, and ends by making a pipe readable. So Python
 //! waits in its own way, with signals and cancellation, and the interpreter can end at any time.
 
-use std::collections::VecDeque;
+mod unreturned;
+
 use std::io::{PipeReader, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use keybraid_client::{Error, Key, KeyContainer, Uuid, Want};
+use keybraid_client::{Error, Key, Uuid, Want};
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::{IntoPyObjectExt, import_exception};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::AbortHandle;
+use unreturned::{Collected, Unreturned, unpack};
 
 import_exception!(keybraid._errors, BadCredentials);
 import_exception!(keybraid._errors, NoAnswer);
 import_exception!(keybraid._errors, Refused);
 import_exception!(keybraid._errors, Rejected);
-
-/// Past this, the oldest is forgotten.
-const MAX_ABANDONED: usize = 4096;
 
 fn raise(error: &Error) -> PyErr {
     let message = error.to_string();
@@ -38,48 +37,25 @@ fn raise(error: &Error) -> PyErr {
 }
 
 enum Answer {
-    Keys(KeyContainer),
+    Keys(Vec<Collected>),
     Json(String),
     Nothing,
-}
-
-type Slot = Arc<OnceLock<Result<Answer, Error>>>;
-/// The master, and the IDs.
-type Collection = (String, Vec<Uuid>);
-
-/// Collections that Python stopped waiting for. One may have ended first, and then it has the only copy of its keys.
-#[derive(Default)]
-struct Abandoned(Mutex<VecDeque<(Collection, Slot)>>);
-
-impl Abandoned {
-    fn add(&self, collection: Collection, slot: Slot) {
-        let mut all = self.0.lock().expect("nothing panics under it");
-        if all.len() == MAX_ABANDONED {
-            all.pop_front();
-        }
-        all.push_back((collection, slot));
-    }
-
-    /// On the client's one thread, where no cancelled call can still be running.
-    fn take(&self, collection: &Collection) -> Option<KeyContainer> {
-        let mut found = None;
-        self.0.lock().expect("nothing panics under it").retain(|(other, slot)| {
-            if let Some(Ok(Answer::Keys(keys))) = slot.get().filter(|_| other == collection) {
-                found = Some(keys.clone());
-            }
-            other != collection
-        });
-        found
-    }
 }
 
 /// A call in progress.
 #[pyclass(frozen)]
 struct Call {
     has_ended: Arc<PipeReader>,
-    answer: Slot,
+    answer: Arc<OnceLock<Result<Answer, Error>>>,
     task: AbortHandle,
-    collection: Option<(Collection, Arc<Abandoned>)>,
+    collection: Option<Collection>,
+}
+
+struct Collection {
+    master: String,
+    unreturned: Arc<Unreturned>,
+    /// What `result` took from there.
+    taken: OnceLock<Vec<Collected>>,
 }
 
 #[pymethods]
@@ -88,28 +64,33 @@ impl Call {
         self.has_ended.as_raw_fd()
     }
 
-    /// In place of `result`.
+    /// The application will not get the result, even if `result` has been called.
     fn cancel(&self) {
         self.task.abort();
-        if let Some((collection, abandoned)) = &self.collection {
-            abandoned.add(collection.clone(), self.answer.clone());
+        if let Some(Collection { master, unreturned, taken }) = &self.collection {
+            unreturned.add(master, taken.get().cloned().unwrap_or_default());
         }
     }
 
     fn result(&self, py: Python) -> PyResult<Py<PyAny>> {
         let answer = self.answer.get().ok_or_else(|| PyRuntimeError::new_err("the call has not ended"))?;
         match answer.as_ref().map_err(raise)? {
-            Answer::Keys(KeyContainer { keys, extension }) => {
-                let fields = keys.iter().map(|Key { id, bytes, single_path, possible_repeat }| {
-                    (
-                        id.as_u128(),
-                        bytes.expose(),
-                        *single_path,
-                        *possible_repeat,
-                        extension.shielded,
-                        extension.gateway,
-                    )
-                });
+            Answer::Keys(keys) => {
+                let keys = match &self.collection {
+                    Some(it) => it.taken.get_or_init(|| it.unreturned.take(&it.master, keys)),
+                    None => keys,
+                };
+                let fields =
+                    keys.iter().map(|(Key { id, bytes, single_path, possible_repeat }, extension)| {
+                        (
+                            id.as_u128(),
+                            bytes.expose(),
+                            *single_path,
+                            *possible_repeat,
+                            extension.shielded,
+                            extension.gateway,
+                        )
+                    });
                 fields.collect::<Vec<_>>().into_py_any(py)
             }
             Answer::Json(text) => text.into_py_any(py),
@@ -124,7 +105,7 @@ type Shared = Arc<keybraid_client::Client>;
 struct Client {
     /// Until it is closed.
     client: Mutex<Option<Shared>>,
-    abandoned: Arc<Abandoned>,
+    unreturned: Arc<Unreturned>,
     runtime: Option<Runtime>,
     process: u32,
 }
@@ -145,7 +126,7 @@ impl Client {
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("keybraid").enable_all().build()?;
         let client = Mutex::new(Some(Arc::new(client.with_deadline(deadline))));
-        Ok(Self { client, abandoned: Arc::default(), runtime: Some(runtime), process: std::process::id() })
+        Ok(Self { client, unreturned: Arc::default(), runtime: Some(runtime), process: std::process::id() })
     }
 
     fn status(&self, slave: String) -> PyResult<Call> {
@@ -157,22 +138,19 @@ impl Client {
 
     fn new_keys(&self, slave: String, count: u32, bits: u32, shielded: bool) -> PyResult<Call> {
         let client = self.client()?;
-        self.start(
-            async move { client.new_keys(&slave, Want { count, bits, shielded }).await.map(Answer::Keys) },
-        )
+        self.start(async move {
+            client.new_keys(&slave, Want { count, bits, shielded }).await.map(unpack).map(Answer::Keys)
+        })
     }
 
     fn collect_keys(&self, master: String, ids: Vec<u128>) -> PyResult<Call> {
         let (client, ids) = (self.client()?, Vec::from_iter(ids.into_iter().map(Uuid::from_u128)));
-        let (collection, abandoned) = ((master, ids), self.abandoned.clone());
-        let on_cancel = Some((collection.clone(), abandoned.clone()));
-        let call = self.start(async move {
-            match abandoned.take(&collection) {
-                Some(keys) => Ok(Answer::Keys(keys)),
-                None => client.collect_keys(&collection.0, &collection.1).await.map(Answer::Keys),
-            }
-        })?;
-        Ok(Call { collection: on_cancel, ..call })
+        let unreturned = self.unreturned.clone();
+        let collection =
+            Collection { master: master.clone(), unreturned: unreturned.clone(), taken: OnceLock::new() };
+        let call =
+            self.start(async move { unreturned.collect(&client, &master, &ids).await.map(Answer::Keys) })?;
+        Ok(Call { collection: Some(collection), ..call })
     }
 
     /// While another call is in progress, it cannot say that every reply has been read.

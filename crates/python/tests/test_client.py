@@ -16,6 +16,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
+from unittest import mock
 
 import requests
 from keybraid import (
@@ -166,6 +167,21 @@ class OnANetwork(unittest.TestCase):
                     await bob.collect_key("alice", key.id)
 
         asyncio.run(run())
+
+    def test_a_key_is_kept_until_a_call_returns_it(self) -> None:
+        """L747"""
+        with self.open(Client, "alice") as alice, self.open(Client, "bob") as bob:
+            first, second = alice.new_keys("bob", 2)
+            for _ in range(2):
+                # As when a signal comes after the reply.
+                with mock.patch("keybraid._client.Key", side_effect=KeyboardInterrupt), self.assertRaises(KeyboardInterrupt):
+                    bob.collect_keys("alice", [first.id, second.id])
+                bob.status("alice")
+            third = alice.new_key("bob")
+            self.assertEqual(bob.collect_keys("alice", [third.id, second.id]), [third, second])
+            self.assertEqual(bob.collect_key("alice", first.id), first)
+            with self.assertRaises(Rejected):
+                bob.collect_key("alice", first.id)
 
     def test_batches_errors_and_the_life_of_a_client(self) -> None:
         with self.open(Client, "alice") as alice, self.open(Client, "bob") as bob:

@@ -1,0 +1,74 @@
+//! Keys that have been collected, and that no call has yet returned to the application. A call can be cancelled at any
+//! moment, and the node gives a key only once, so these are the only copies.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, MutexGuard};
+
+use keybraid_client::{Client, ContainerExtension, Error, Key, KeyContainer, Uuid};
+
+/// Past this many collections, the oldest is forgotten.
+const MAX_COLLECTIONS: usize = 4096;
+
+pub type Collected = (Key, ContainerExtension);
+/// Each with its master.
+type Collections = VecDeque<(String, Vec<Collected>)>;
+
+pub fn unpack(KeyContainer { keys, extension }: KeyContainer) -> Vec<Collected> {
+    keys.into_iter().zip(std::iter::repeat(extension)).collect()
+}
+
+#[derive(Default)]
+pub struct Unreturned(Mutex<Collections>);
+
+impl Unreturned {
+    /// Asks the node only for those that are not here. All stay here until they are taken.
+    pub async fn collect(
+        &self,
+        client: &Client,
+        master: &str,
+        ids: &[Uuid],
+    ) -> Result<Vec<Collected>, Error> {
+        let mut keys = self.find(master, ids);
+        let missing =
+            Vec::from_iter(ids.iter().copied().filter(|id| keys.iter().all(|(key, _)| key.id != *id)));
+        if keys.is_empty() || !missing.is_empty() {
+            let collected = unpack(client.collect_keys(master, &missing).await?);
+            self.add(master, collected.clone());
+            keys.extend(collected);
+        }
+        keys.sort_by_cached_key(|(key, _)| ids.iter().position(|id| *id == key.id));
+        Ok(keys)
+    }
+
+    pub fn add(&self, master: &str, keys: Vec<Collected>) {
+        let mut all = self.all();
+        all.extend((!keys.is_empty()).then(|| (master.into(), keys)));
+        if all.len() > MAX_COLLECTIONS {
+            all.pop_front();
+        }
+    }
+
+    /// One that another call has taken meanwhile is marked as a repeat.
+    pub fn take(&self, master: &str, keys: &[Collected]) -> Vec<Collected> {
+        let mut here = Vec::new();
+        self.all().retain_mut(|(of, kept)| {
+            let is_wanted =
+                |(it, _): &mut Collected| of == master && keys.iter().any(|(key, _)| key.id == it.id);
+            here.extend(kept.extract_if(.., is_wanted).map(|(key, _)| key.id));
+            !kept.is_empty()
+        });
+        let mut keys = keys.to_vec();
+        keys.iter_mut().for_each(|(key, _)| key.possible_repeat |= !here.contains(&key.id));
+        keys
+    }
+
+    fn find(&self, master: &str, ids: &[Uuid]) -> Vec<Collected> {
+        let all = self.all();
+        let kept = all.iter().filter(|(of, _)| of == master).flat_map(|(_, keys)| keys);
+        ids.iter().filter_map(|id| kept.clone().find(|(key, _)| key.id == *id)).cloned().collect()
+    }
+
+    fn all(&self) -> MutexGuard<'_, Collections> {
+        self.0.lock().expect("nothing panics under it")
+    }
+}
