@@ -44,12 +44,12 @@ session() {
     grep -qF "using PPK for PPK_ID '$name'" "$1-charon.log" && echo "$name $id"
 }
 
-is_guarded() { at west nft list table inet keybraid_alice; }
+is_guarded() { table west list; }
 has_no_session() { ! swan west --list-sas | grep ^office && ! swan east --list-sas | grep ^office; }
 
 without_strongswan_or_agents() {
     say "reloading west's firewall, and then stopping its strongSwan"
-    at west nft delete table inet keybraid_alice
+    table west delete
     await is_guarded
     kill "$(</run/west/charon.pid)"
     await test ! -e /run/west/charon.pid
@@ -73,7 +73,7 @@ without_strongswan_or_agents() {
     SWANCTL_DIR=$PWD/west swan west --load-conns >/dev/null
     ! passes || fail "traffic passes under a stale key"
     say "strongSwan has ended the session by itself"
-    at west nft delete table inet keybraid_alice
+    table west delete
     guard west
     ! passes || fail "traffic passes before the agent has started"
     start_agent west

@@ -29,19 +29,19 @@ session() {
     ((handshake > 0)) && echo "$(sha256sum <<<"$key" | cut -c -16) $handshake"
 }
 
-has_rules() { at west nft list table inet keybraid_alice | grep drop >/dev/null; }
+has_rules() { table west list | grep drop >/dev/null; }
 
 without_the_interface() {
     say "taking west's interface down, with its agent and then as at boot"
     ip -n west link set wg-west down
     ! passes || fail "traffic passes without the interface"
-    at west nft flush table inet keybraid_alice
+    table west flush
     await has_rules
     crash_agent west
-    at west nft flush table inet keybraid_alice
+    table west flush
     guard west
     has_rules || fail "the guard left an empty table"
-    at west nft delete table inet keybraid_alice
+    table west delete
     # The guard must work where the agent could not start.
     mv net/apps/alice.key .
     guard west

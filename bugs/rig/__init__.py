@@ -10,6 +10,7 @@ lines         slow, long or cut lines between machines
 devices       mock link devices
 certificates  outside CAs
 gateways      two networks, joined
+tunnels       two sites, with their agents and devices
 haproxy       the HAProxy recipe
 tools         programs, waiting and scratch folders
 

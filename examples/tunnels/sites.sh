@@ -73,6 +73,8 @@ start_agent() {
     PATH=$PWD/$1-bin:$PATH keybraid tunnel --config "$1.toml" 2>>"$1-agent.log" &
     agents[$1]=$!
 }
+# Lists, flushes or deletes the table of a site's agent: SITE VERB
+table() { at "$1" nft "$2" "$(at "$1" nft list tables inet | grep keybraid_)"; }
 # As at boot.
 guard() { at "$1" keybraid tunnel --guard --config "$1.toml"; }
 crash_agent() {

@@ -67,7 +67,7 @@ without_agents() {
     say "killing both agents, and leaving only west its firewall"
     crash_agent west
     crash_agent east
-    at east nft delete table inet keybraid_bob
+    table east delete
     # A key lasts 10 s here.
     sleep 10
     nothing_arrives || fail "traffic passes under a stale key"

@@ -1,19 +1,17 @@
-# K642: an IPsec gateway's own traffic leaves in clear while strongSwan is down
+# K642: an IPsec gateway's own traffic left in clear while strongSwan was down
 
-**Known issue.** An IPsec gateway's own traffic leaves in clear while strongSwan is down.
+**Found by** a model testing the clients. A program on the gateway sent to the far subnet from a socket that was not bound. With strongSwan stopped, or under `--guard` alone, 5 of 5 packets crossed the wire in clear.
 
-**Found by** a model testing the clients.
+**Cause.** The rule matched the source too. Such packets get a source in `local_ts` only from strongSwan's own route, which goes with it. It was the rest of [K180](K180.md).
 
-**What happens.** A program on the gateway sends to the far subnet from a socket that is not bound, as a logger, a resolver or `ping` does. While the tunnel is up, its packets go through the tunnel. Once strongSwan stops, the same program's packets cross the wire in clear, and the far host takes them. The agent is running and its table is in place. The same happens at boot, under `--guard` alone.
+**Fix.** After address translation, the firewall drops whatever the machine itself begins towards `remote_ts`, from any address. It spares the agent's node and peers by address and port, and `ipsec.except`.
 
-**Trigger.** Stop or restart strongSwan, or boot. The tunnel is the manual's, with `firewall = true`.
+**Rejected.**
 
-**Promise broken.** docs/tunnels.md, "It drops a tunnel's traffic that is about to leave in clear", and the guard "blocks the tunnels at boot" (TUN8, TUN10). It is the rest of K180.
+- `fib saddr type local` would also take forwarded packets that were masqueraded.
+- The `output` hook would drop packets that are translated into the tunnel.
+- Connection tracking would tell every answer from a call, but would turn tracking on for all that a gateway forwards.
 
-**Cause.** The rule matches the source as well: `saddr LOCAL_TS daddr REMOTE_TS drop` (crates/tunnel/src/devices/rules.rs:78). Such packets get a source inside `local_ts` only from strongSwan's own route in table 220. That route goes with strongSwan. The kernel then picks the wire's address, and no rule matches. The rule for WireGuard avoids just this: "Its source says nothing, since that follows the route" (rules.rs:85). The tour for IPsec always pings with `-I`.
+**Cost.** A gateway that reaches a part of `remote_ts` outside the tunnel, or answers it by UDP, must list that in `except`. Under a default route, DNS still leaves in clear if the file names a host, since no key could come otherwise.
 
-**The same mistake elsewhere.** `NAME@guard` has the same selectors. With ESP in user space, nothing left in clear once a key had passed `max_age_s`. With the kernel's ESP, which was not run, a drop policy probably has no route, so a tunnel that is merely stopped may leak too.
-
-**Fix to try.** Also drop `fib saddr type local` to each `remote_ts`, after the lines that spare IKE and ESP. A wide `remote_ts` may hold the node and the other agent, so give IPsec tunnels an `except` list, as WireGuard's have.
-
-**Runs.** 3 of 3 with strongSwan down, and 2 of 2 under the guard alone. The control, with strongSwan up, holds.
+**Tests.** `bugs/cases/k642_gateways_own_traffic_in_clear.py`.

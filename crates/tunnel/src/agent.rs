@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keybraid_client::{Client, Uuid, Want};
 use keybraid_https::listen;
-use keybraid_tls::{Credentials, Identity, Role, Trust, application_client, peer_server, read_pem};
+use keybraid_tls::{Credentials, Role, Trust, application_client, peer_server};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::Semaphore;
@@ -17,8 +17,9 @@ use tracing::{info, warn};
 
 use crate::clock;
 use crate::config::Config;
+use crate::devices::charon::Charon;
 use crate::devices::firewall::Firewall;
-use crate::devices::ipsec::{Charon, Handshakes, Ipsec};
+use crate::devices::ipsec::{Handshakes, Ipsec};
 use crate::devices::wireguard::{Interface, WireGuard};
 use crate::devices::{Absent, Device};
 use crate::lines::{self, Delivery, Inboxes, PROTOCOL, QUEUE};
@@ -46,14 +47,6 @@ struct Shared {
     metrics: Metrics,
 }
 
-fn firewall_of(own: &Identity, config: &Config) -> Result<Firewall> {
-    let mut guarded = Vec::new();
-    for tunnel in &config.tunnels {
-        guarded.extend(tunnel.firewall_rules()?.map(|rules| (tunnel.name.clone(), rules)));
-    }
-    Ok(Firewall::new(&own.name, guarded))
-}
-
 impl Agent {
     /// Reads the certificates, and changes nothing.
     pub fn new(config: Config) -> Result<Self> {
@@ -71,15 +64,14 @@ impl Agent {
                 ipsec.with_files().with_context(|| format!("tunnel {:?}", tunnel.name))?;
             }
         }
-        let firewall = firewall_of(&own.identity, &config)?.into();
+        let firewall = Firewall::new(&config, Some(&own.identity.name))?.into();
         Ok(Self { config, own, peers_trust, client, firewall })
     }
 
     /// Has the kernel drop the tunnels' traffic until an agent runs. That matters most when none can start, so it
-    /// reads only the certificate that names the table.
+    /// reads no other file.
     pub async fn guard(config: &Config) -> Result<()> {
-        let own = Identity::from_pem(&read_pem(&config.cert)?).context("`cert`")?;
-        firewall_of(&own, config)?.shut().await
+        Firewall::new(config, None)?.raise(|_| None).await
     }
 
     /// Returns only if it cannot start. Dropping it leaves the tunnels as they are, for the next run.
@@ -103,6 +95,9 @@ impl Agent {
         };
         shared.firewall.raise(expiry_of).await?;
         tasks.spawn(shared.firewall.clone().keep_up());
+        for host in config.called().into_iter().filter(|_| shared.firewall.guards_ipsec()) {
+            tasks.spawn(shared.firewall.clone().spare(host));
+        }
         for tunnel in &config.tunnels {
             let (name, peer, is_master) =
                 (tunnel.name.clone(), tunnel.peer.clone(), tunnel.connect.is_some());

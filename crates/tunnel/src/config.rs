@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use hyper::http::uri::Authority;
+use hyper::http::uri::{Authority, Uri};
 use serde::Deserialize;
 
 use crate::devices::rules::Rules;
@@ -22,6 +22,9 @@ const MAX_NAME_BYTES: usize = 64;
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// Where it was read from.
+    #[serde(skip)]
+    pub file: PathBuf,
     pub url: String,
     pub ca: PathBuf,
     pub cert: PathBuf,
@@ -81,7 +84,11 @@ fn default_vici() -> PathBuf {
 
 impl Config {
     pub fn read(path: &Path) -> Result<Self> {
-        let read = || Self::parse(&std::fs::read_to_string(path)?, path.parent().unwrap_or(path));
+        let read = || {
+            let (text, path) = (std::fs::read_to_string(path)?, std::path::absolute(path)?);
+            let config = Self::parse(&text, path.parent().unwrap_or(&path))?;
+            anyhow::Ok(Self { file: path, ..config })
+        };
         read().with_context(|| path.display().to_string())
     }
 
@@ -102,6 +109,23 @@ impl Config {
             check().with_context(|| format!("tunnel {:?}", tunnel.name))?;
         }
         Ok(config)
+    }
+
+    /// The `HOST:PORT` of each node and agent that this one calls.
+    pub(crate) fn called(&self) -> BTreeSet<String> {
+        let node = |url: &str| {
+            let url: Uri = url.trim().parse().ok()?;
+            Some(format!("{}:{}", url.host()?, url.port_u16().unwrap_or(443)))
+        };
+        let agents = self.tunnels.iter().filter_map(|tunnel| tunnel.connect.clone());
+        self.url.split([',', ';']).filter_map(node).chain(agents).collect()
+    }
+
+    pub(crate) fn has_host_names(&self) -> bool {
+        let ipsec = self.tunnels.iter().filter_map(|tunnel| tunnel.ipsec.as_ref());
+        let is_name = |host: &str| !host.contains([':', '%']) && host.contains(char::is_alphabetic);
+        self.called().iter().any(|host| host.parse::<SocketAddr>().is_err())
+            || ipsec.flat_map(ipsec::Settings::remote_addresses).any(is_name)
     }
 
     /// A tunnel's interval and greatest age.

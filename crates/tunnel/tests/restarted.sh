@@ -14,7 +14,7 @@ rekeyed
 for site in west east; do crash_agent "$site"; done
 
 is_gone() { [[ ! -e /run/wireguard/wg-$1.sock ]]; }
-is_unwatched() { ! at "$1" nft list set inet "$2" watched | grep expires; }
+is_unwatched() { table "$1" list | sed -n '/set watched/,/^\t}/p' >watched.txt && [[ -s watched.txt ]] && ! grep expires watched.txt; }
 if [[ $2 == device ]]; then
     for site in west east; do
         ip -n "$site" link delete "wg-$site"
@@ -24,8 +24,8 @@ if [[ $2 == device ]]; then
     done
     port=51821
 else
-    await is_unwatched west keybraid_alice
-    await is_unwatched east keybraid_bob
+    await is_unwatched west
+    await is_unwatched east
     port=51820
 fi
 for site in west east; do

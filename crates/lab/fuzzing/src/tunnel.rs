@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use keybraid_tunnel::config::Config;
+use keybraid_tunnel::devices::selectors::Selectors;
 use keybraid_tunnel::devices::{vici, wireguard};
 use keybraid_tunnel::protocol::{End, Job, Message, Outcome, Record, SECOND, Step, Terms};
 use rand::SeedableRng;
@@ -43,10 +44,14 @@ pub const VICI: Target = Target {
         let mut again = Vec::new();
         section.encode(&mut again).unwrap();
         assert_eq!(again, input);
+        Selectors::of_settings(&section, &section).loses_to(&Selectors::of_live(&section), &[]);
         true
     },
     examples: || {
-        texts(&["\x01\x06office\x03\x03ppk\0\x03yes\x01\x01c\x04\x02ts\x05\0\x01a\x05\0\0\x06\x02\x02"])
+        texts(&[
+            "\x01\x06office\x03\x03ppk\0\x03yes\x01\x01c\x04\x02ts\x05\0\x01a\x05\0\0\x06\x02\x02",
+            "\x04\x08local-ts\x05\0\x0a10.0.0.0/8\x05\0\x0d::1..::9[tcp]\x06\x03\x08mark_out\0\x040x1a",
+        ])
     },
     test_inputs: 20_000,
 };

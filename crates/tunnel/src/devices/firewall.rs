@@ -7,19 +7,28 @@
 //! The kernel cannot see WireGuard's keys, so it goes by the agent's word. A lease covers only an interface that the
 //! agent has put in its group, which one that is made anew is not in. And since another key can enter only by a
 //! handshake, those pass only while an agent is there to watch the keys.
+//!
+//! The table's present contents prove nothing, since saved rules can bring back an old one. So it is always written whole.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::sync::Mutex;
+use sha2::{Digest, Sha256};
+use tokio::net::lookup_host;
+use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 use tracing::warn;
 
 use super::rules::{Gate, Rules};
 use super::run;
+use super::table::{self, Moment};
 use crate::clock;
+use crate::config::Config;
 use crate::protocol::{Millis, SECOND};
 
 /// That also restores the table, since a reload of the machine's own rules removes every one.
@@ -31,30 +40,8 @@ const LONGEST_STOP: Millis = 10 * SECOND;
 const LONGEST_LEASE: Millis = 20 * 86_400 * SECOND;
 /// Handshakes pass for this long after each renewal.
 const WATCHED_FOR: Millis = 10 * SECOND;
-/// The group of the WireGuard interfaces that an agent has keyed.
-pub(super) const KEYED_GROUP: &str = "27490";
-
-/// Address translation can move a packet into a tunnel's subnets or out of them, so it is judged on both sides.
-const HOOKS: &str = "
-    chain before_nat { type filter hook postrouting priority 0; jump outward; }
-    chain after_nat { type filter hook postrouting priority 200; jump outward; }
-    chain arriving { type filter hook prerouting priority -300; jump inward; }
-";
-const SPARED_OUTWARD: &str = r#"
-    oifname "lo" return
-    fib saddr type local meta l4proto esp return
-    fib saddr type local udp sport { 500, 4500 } return
-    icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert } return
-"#;
-const SPARED_INWARD: &str = r#"
-    iifname "lo" return
-    fib daddr type local meta l4proto esp return
-    fib daddr type local udp dport { 500, 4500 } return
-    icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert } return
-"#;
-/// WireGuard's initiations and responses.
-const UNWATCHED_HANDSHAKES: &str = "udp dport @wireguard_ports @th,64,32 { 0x01000000, 0x02000000 } \
-    meta nfproto != @watched fib daddr type local counter drop";
+const LOOK_UP_EVERY: Duration = Duration::from_secs(5);
+const PREFIX: &str = "keybraid_";
 
 #[derive(Default)]
 struct Lease {
@@ -83,55 +70,49 @@ impl Lease {
 type Leases = BTreeMap<Gate, Lease>;
 
 pub(crate) struct Firewall {
-    table: String,
-    /// Its sets and chains.
-    contents: String,
-    gates: HashMap<String, Gate>,
+    /// Digests of where the agent's file and its `state` are, which name the table. No two running agents share
+    /// either, so a table with one of them is an earlier run's.
+    marks: [String; 2],
+    /// Release 0.3.0 named the table after the certificate.
+    former_name: Option<String>,
+    tunnels: BTreeMap<String, Rules>,
     leases: Mutex<Leases>,
+    /// Where each host that the agent calls was last found.
+    called: watch::Sender<HashMap<String, Vec<SocketAddr>>>,
+    needs_dns: bool,
 }
 
 impl Firewall {
-    /// With the tunnels that it guards, by name.
-    pub fn new(agent: &str, tunnels: Vec<(String, Rules)>) -> Self {
-        let agent = agent.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
-        let leases =
-            Leases::from_iter(tunnels.iter().map(|(_, rules)| (rules.gate.clone(), Lease::default())));
-        Self {
-            table: format!("keybraid_{agent}"),
-            contents: contents(&leases, &tunnels),
-            gates: tunnels.into_iter().map(|(name, rules)| (name, rules.gate)).collect(),
-            leases: Mutex::new(leases),
+    pub fn new(config: &Config, agent: Option<&str>) -> Result<Self> {
+        let mut tunnels = BTreeMap::new();
+        for tunnel in &config.tunnels {
+            tunnels.extend(tunnel.firewall_rules()?.map(|rules| (tunnel.name.clone(), rules)));
         }
-    }
-
-    /// Keeps every tunnel shut until its agent runs. A table that has its rules already stays.
-    pub async fn shut(&self) -> Result<()> {
-        if self.has_rules().await { Ok(()) } else { self.raise(|_| None).await }
-    }
-
-    /// A table that has been flushed keeps its chains and sets.
-    async fn has_rules(&self) -> bool {
-        let chain = run("nft", &["list", "chain", "inet", &self.table, "before_nat"], "").await;
-        chain.is_ok_and(|text| text.contains("jump outward"))
+        let leases = tunnels.values().map(|rules| (rules.gate.clone(), Lease::default())).collect();
+        Ok(Self {
+            marks: [mark_of(&config.file), mark_of(&config.state)],
+            former_name: agent.map(|name| name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_")),
+            tunnels,
+            leases: Mutex::new(leases),
+            called: watch::Sender::default(),
+            needs_dns: agent.is_some() && config.has_host_names(),
+        })
     }
 
     /// Replaces what the last run of this agent left. With nothing to guard, that is only removed.
     pub async fn raise(&self, expiry_of: impl Fn(&str) -> Option<Millis>) -> Result<()> {
-        if self.gates.is_empty() {
-            // There may be no such table, or no `nft` at all.
-            let _ = run("nft", &["delete", "table", "inet", &self.table], "").await;
-            return Ok(());
-        }
         let mut leases = self.leases.lock().await;
-        for (tunnel, gate) in &self.gates {
+        for (tunnel, Rules { gate, .. }) in &self.tunnels {
             leases.get_mut(gate).expect("each has one").set(tunnel, expiry_of(tunnel));
         }
-        self.write(&mut leases, self.whole()).await
+        let written = self.renew(&mut leases).await;
+        // There may be no `nft` at all.
+        if self.tunnels.is_empty() { Ok(()) } else { written }
     }
 
     /// From now on the tunnel uses no key that passes its age before then, or none at all.
     pub async fn allow(&self, tunnel: &str, expiry: Option<Millis>) -> Result<()> {
-        let Some(gate) = self.gates.get(tunnel) else { return Ok(()) };
+        let Some(Rules { gate, .. }) = self.tunnels.get(tunnel) else { return Ok(()) };
         self.leases.lock().await.get_mut(gate).expect("each has one").set(tunnel, expiry);
         // The lock is fair, so the tunnels that are waiting for it now share one renewal.
         let mut leases = self.leases.lock().await;
@@ -151,13 +132,13 @@ impl Firewall {
     }
 
     pub fn guards(&self, interface: &str) -> bool {
-        self.gates.values().any(|gate| matches!(gate, Gate::WireGuard(name) if name == interface))
+        self.tunnels.values().any(|rules| matches!(&rules.gate, Gate::WireGuard(name) if name == interface))
     }
 
     pub async fn keep_up(self: Arc<Self>) {
         loop {
             sleep(Duration::from_millis(RENEW_EVERY)).await;
-            if !self.gates.is_empty()
+            if !self.tunnels.is_empty()
                 && let Err(cause) = self.renew(&mut *self.leases.lock().await).await
             {
                 warn!("{cause:#}");
@@ -165,88 +146,62 @@ impl Firewall {
         }
     }
 
-    async fn renew(&self, leases: &mut Leases) -> Result<()> {
-        if self.write(leases, String::new()).await.is_ok() && self.has_rules().await {
-            return Ok(());
-        }
-        self.write(leases, self.whole()).await
-    }
-
-    fn whole(&self) -> String {
-        let table = format!("table inet {}", self.table);
-        format!("add {table}\ndelete {table}\n{table} {{{}}}\n", self.contents)
-    }
-
-    /// The leases follow `script` in one transaction, so that no packet finds anything missing.
-    async fn write(&self, leases: &mut Leases, mut script: String) -> Result<()> {
-        let now = clock::now();
-        let left = leases.values().map(|lease| lease.due(now).saturating_sub(now));
-        let timed = left.enumerate().map(|(nth, left)| (format!("lease_{nth}"), left));
-        for (name, left) in timed.chain([("watched".into(), WATCHED_FOR)]) {
-            let set = format!("inet {} {name}", self.table);
-            script += &format!("flush set {set}\n");
-            if left > 0 {
-                let timeout = format!("timeout {}s{}ms", left / SECOND, left % SECOND);
-                script += &format!("add element {set} {{ ipv4 {timeout}, ipv6 {timeout} }}\n");
+    /// Keeps a way open to a `HOST:PORT` that the agent calls, which may lie in an IPsec tunnel's far subnets.
+    pub async fn spare(self: Arc<Self>, host: String) {
+        loop {
+            if let Ok(found) = lookup_host(&host).await {
+                self.called.send_modify(|called| drop(called.insert(host.clone(), found.collect())));
             }
+            sleep(LOOK_UP_EVERY).await;
         }
-        let ports = format!("inet {} wireguard_ports", self.table);
-        script += &format!("flush set {ports}\n");
-        for port in leases.values().filter_map(|lease| lease.port) {
-            script += &format!("add element {ports} {{ {port} }}\n");
-        }
-        run("nft", &["-f", "-"], &script).await.context("cannot write the tunnels' firewall")?;
+    }
+
+    pub fn guards_ipsec(&self) -> bool {
+        self.tunnels.values().any(|rules| rules.gate == Gate::Ipsec)
+    }
+
+    /// In one transaction, so that no packet finds anything missing.
+    async fn renew(&self, leases: &mut Leases) -> Result<()> {
+        let write = async {
+            // `list tables` would first read every set's elements.
+            let chains = run("nft", &["list", "chains", "inet"], "").await?;
+            let earlier =
+                chains.lines().filter_map(|line| line.strip_suffix(" {")).filter(|it| self.is_left_over(it));
+            let mut script = String::from_iter(earlier.map(|table| format!("delete {table}\n")));
+            let now = clock::now();
+            if !self.tunnels.is_empty() {
+                let (name, tunnels) = (format!("{PREFIX}{}", self.marks.join("_")), self.tunnels.values());
+                script += &table::script(&name, &Vec::from_iter(tunnels), &self.moment(leases, now));
+            }
+            run("nft", &["-f", "-"], &script).await.map(|_| now)
+        };
+        let now = write.await.context("cannot write the tunnels' firewall")?;
         leases.values_mut().for_each(|lease| lease.until = lease.due(now));
         Ok(())
     }
-}
 
-fn contents(leases: &Leases, tunnels: &[(String, Rules)]) -> String {
-    let [mut parts, mut leaving, mut arriving, mut ipsec, mut interfaces, mut wireguard] =
-        [const { String::new() }; 6];
-    for (nth, gate) in leases.keys().enumerate() {
-        let own = || tunnels.iter().map(|(_, rules)| rules).filter(|rules| rules.gate == *gate);
-        let outward = String::from_iter(own().map(|rules| &*rules.outward));
-        let has_lapsed = format!("meta nfproto != @lease_{nth}");
-        parts += &format!("set lease_{nth} {{ type nf_proto; flags timeout; }}\n");
-        match gate {
-            Gate::Ipsec => {
-                let inward = String::from_iter(own().map(|rules| &*rules.inward));
-                parts += &format!("chain ipsec_outward {{{SPARED_OUTWARD}{outward}}}\n");
-                parts += &format!("chain ipsec_inward {{{SPARED_INWARD}{inward}}}\n");
-                leaving += &format!("{has_lapsed} jump ipsec_outward\n");
-                arriving += &format!("{has_lapsed} jump ipsec_inward\n");
-                ipsec += "jump ipsec_outward\n";
-            }
-            Gate::WireGuard(name) => {
-                for (rules, side) in [(&mut leaving, "oif"), (&mut arriving, "iif")] {
-                    *rules += &format!("{side}name {name:?} {has_lapsed} counter drop\n");
-                    *rules += &format!("{side}name {name:?} {side}group != {KEYED_GROUP} counter drop\n");
-                }
-                interfaces += &format!(", {name:?}");
-                wireguard += &outward;
-            }
+    fn is_left_over(&self, table: &str) -> bool {
+        let Some(name) = table.strip_prefix(&format!("table inet {PREFIX}")) else { return false };
+        let [has_file, has_state] = [name.starts_with(&self.marks[0]), name.ends_with(&self.marks[1])];
+        let is_in_use = has_file && has_state && !self.tunnels.is_empty();
+        !is_in_use && (has_file || has_state || self.former_name.as_deref() == Some(name))
+    }
+
+    fn moment<'a>(&self, leases: &'a Leases, now: Millis) -> Moment<'a> {
+        let left = |lease: &Lease| Duration::from_millis(lease.due(now).saturating_sub(now));
+        Moment {
+            today: clock::unix(now),
+            leases: leases.iter().map(|(gate, lease)| (gate, left(lease))).collect(),
+            watched: Duration::from_millis(WATCHED_FOR),
+            wireguard_ports: leases.values().filter_map(|lease| lease.port).collect(),
+            called: BTreeSet::from_iter(self.called.borrow().values().flatten().copied()),
+            needs_dns: self.needs_dns,
         }
     }
-    format!(
-        r#"{HOOKS}{parts}
-        set watched {{ type nf_proto; flags timeout; }}
-        set wireguard_ports {{ type inet_service; }}
-        chain inward {{
-            {UNWATCHED_HANDSHAKES}
-            {arriving}
-        }}
-        chain outward {{
-            {leaving}
-            rt ipsec exists accept
-            oifname "ipsec0" accept
-            {ipsec}
-            oifname {{ "lo"{interfaces} }} accept
-            icmpv6 type {{ nd-neighbor-solicit, nd-neighbor-advert }} accept
-            {wireguard}
-        }}
-        "#
-    )
+}
+
+fn mark_of(path: &Path) -> String {
+    hex::encode(&Sha256::digest(PathBuf::from_iter(path.components()).as_os_str().as_bytes())[..4])
 }
 
 #[cfg(test)]

@@ -5,18 +5,22 @@
 //! traffic that no session takes. strongSwan itself ends a session soon after its key's greatest age, since it then
 //! has to authenticate again, and no longer can.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use ipnet::IpNet;
 use serde::Deserialize;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
+use tracing::warn;
 
-use super::rules::{Gate, Rules};
-use super::vici::{self, Section, Value};
-use super::{Device, MAX_CALLS, SharedLook, TIMEOUT};
+use super::Device;
+use super::charon::{Charon, Child, Loaded, Session};
+use super::rules::{Flow, Gate, Rules, subnets};
+use super::selectors::Selectors;
+use super::vici::{Section, Value};
 use crate::clock;
 use crate::protocol::{Key, Millis, Trial};
 
@@ -24,8 +28,6 @@ use crate::protocol::{Key, Millis, Trial};
 const LINGER: Duration = Duration::from_millis(300);
 /// How long a handshake keeps its turn.
 const HANDSHAKE_MS: &str = "2000";
-/// Each takes one of strongSwan's 16 threads.
-const MAX_HANDSHAKES: usize = 6;
 /// strongSwan ends a session this long after `reauth_time`. The master may try this much before the slave's.
 const OVER_TIME_S: u64 = 5;
 /// So that an agent that is running acts first.
@@ -35,13 +37,10 @@ const LONGEST_LIFE_S: u64 = 1 << 30;
 /// New sessions take the place of IKE's rekeys, which both ends would begin at once.
 const FIXED: [(&str, &str); 5] =
     [("version", "2"), ("ppk_required", "yes"), ("unique", "never"), ("rekey_time", "0"), ("rand_time", "0")];
-/// With these, a child takes only what the operator steers to it, whatever its subnets.
-const STEERING: [&str; 3] = ["mark_out", "if_id_out", "interface"];
 /// These would open sessions behind the agent's back.
 const ACTIONS: [&str; 3] = ["start_action", "close_action", "dpd_action"];
 /// What says which packets a child is for.
-const SELECTORS: [&str; 7] =
-    ["local_ts", "remote_ts", "mark_in", "mark_out", "if_id_in", "if_id_out", "interface"];
+const SELECTORS: [&str; 5] = ["local_ts", "remote_ts", "mark_in", "mark_out", "interface"];
 /// strongSwan wants the contents of these files. Each list has the folder in which `swanctl` looks.
 const FILES: [(&str, &str); 3] =
     [("certs", "/etc/swanctl/x509"), ("cacerts", "/etc/swanctl/x509ca"), ("pubkeys", "/etc/swanctl/pubkey")];
@@ -49,13 +48,20 @@ const FILES: [(&str, &str); 3] =
 /// A connection, as in `swanctl.conf`.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "toml::Table")]
-pub struct Settings(Section);
+pub struct Settings {
+    connection: Section,
+    /// Parts of `remote_ts` that the machine itself, or another session, reaches outside the tunnel.
+    except: Vec<IpNet>,
+}
 
 impl TryFrom<toml::Table> for Settings {
     type Error = anyhow::Error;
 
-    fn try_from(table: toml::Table) -> Result<Self> {
-        section_of(table).map(Self)
+    fn try_from(mut table: toml::Table) -> Result<Self> {
+        let except = table.remove("except").map_or(Ok(Vec::<String>::new()), toml::Value::try_into);
+        let except =
+            subnets(except.context("`except` must be a list of subnets")?.iter().map(String::as_str))?;
+        Ok(Self { connection: section_of(table)?, except })
     }
 }
 
@@ -96,13 +102,13 @@ fn read_files(section: &mut Section) -> Result<()> {
 impl Settings {
     /// The files are read each time, so that a renewed certificate is used from the next key.
     pub(crate) fn with_files(&self) -> Result<Section> {
-        let mut connection = self.0.clone();
+        let mut connection = self.connection.clone();
         read_files(&mut connection).map(|()| connection)
     }
 
     pub(crate) fn check(&self) -> Result<()> {
         for name in FIXED.map(|(name, _)| name).into_iter().chain(["ppk_id", "reauth_time", "over_time"]) {
-            ensure!(self.0.get(name).is_none(), "the agent sets `{name}` itself");
+            ensure!(self.connection.get(name).is_none(), "the agent sets `{name}` itself");
         }
         ensure!(self.children().next().is_some(), "`ipsec` needs `children`");
         for (child, settings) in self.children() {
@@ -120,93 +126,48 @@ impl Settings {
                 );
             }
         }
-        self.0.encode(&mut Vec::new())
+        self.connection.encode(&mut Vec::new())
     }
 
     pub(crate) fn firewall_rules(&self) -> Result<Rules> {
-        let is_steered = |section: &Section| STEERING.iter().any(|name| section.get(name).is_some());
-        self.children()
-            .filter(|(_, child)| !is_steered(&self.0) && !is_steered(child))
-            .try_fold(Rules::new(Gate::Ipsec), |rules, (_, child)| {
-                rules.between(child.list("local_ts"), child.list("remote_ts"))
-            })
+        let mut flows = Vec::new();
+        for (name, child) in self.children().filter(|(_, child)| !self.selectors(child).is_steered()) {
+            let (near, far) = (subnets(child.list("local_ts"))?, subnets(child.list("remote_ts"))?);
+            if let Some(all) = far.iter().find(|far| far.prefix_len() == 0 && near.contains(far)) {
+                bail!(
+                    "child {name:?} has {all} at both ends, which would cut this machine off. Give it an `if_id_out`"
+                );
+            }
+            flows.push(Flow { near, far });
+        }
+        Ok(Rules { gate: Gate::Ipsec, flows, except: self.except.clone() })
+    }
+
+    pub(crate) fn remote_addresses(&self) -> impl Iterator<Item = &str> {
+        self.connection.list("remote_addrs")
+    }
+
+    fn selectors(&self, child: &Section) -> Selectors {
+        Selectors::of_settings(&self.connection, child)
+    }
+
+    /// Children that drop what these would carry. strongSwan leaves the interface ID out of such a policy, which would
+    /// then take every interface's traffic. An XFRM interface needs none, since it drops what no session takes.
+    fn guards(&self) -> Section {
+        let guarded = self.children().filter(|(_, child)| !self.selectors(child).has_interface_id());
+        guarded.fold(Section::default(), |guards, (name, child)| {
+            let mut guard =
+                Section(child.0.iter().filter(|(name, _)| SELECTORS.contains(&&**name)).cloned().collect());
+            // An unmarked policy would drop all that arrives.
+            if let (None, Some(mark)) = (child.get("mark_in"), child.text("mark_out")) {
+                guard = guard.with("mark_in", mark);
+            }
+            guards.with_section(name, guard.with("mode", "drop").with("start_action", "trap"))
+        })
     }
 
     fn children(&self) -> impl Iterator<Item = (&str, &Section)> {
-        self.0.section("children").into_iter().flat_map(Section::sections)
-    }
-}
-
-struct Session {
-    connection: String,
-    id: String,
-    /// Before 6.1, strongSwan as initiator goes on without a PPK that it was told to require.
-    is_under_ppk: bool,
-    children: Vec<String>,
-}
-
-struct Loaded {
-    connections: Vec<String>,
-    keys: Vec<String>,
-    sessions: Vec<Session>,
-}
-
-pub(crate) struct Charon {
-    socket: PathBuf,
-    loaded: SharedLook<Loaded>,
-    calls: Semaphore,
-    handshakes: Semaphore,
-}
-
-impl Charon {
-    pub fn new(socket: PathBuf) -> Self {
-        Self {
-            socket,
-            loaded: SharedLook::new(),
-            calls: Semaphore::new(MAX_CALLS),
-            handshakes: Semaphore::new(MAX_HANDSHAKES),
-        }
-    }
-
-    async fn ask(
-        &self,
-        command: &str,
-        message: Section,
-        event: Option<&str>,
-    ) -> Result<(Vec<Section>, Section)> {
-        let call = async { timeout(TIMEOUT, vici::call(&self.socket, command, &message, event)).await? };
-        call.await.with_context(|| format!("strongSwan, {command}"))
-    }
-
-    async fn change(&self, command: &str, message: Section) -> Result<()> {
-        let _turn = self.calls.acquire().await?;
-        self.ask(command, message, None).await.map(drop)
-    }
-
-    async fn look(&self) -> Result<Arc<Loaded>> {
-        self.loaded.get(self.list()).await
-    }
-
-    async fn list(&self) -> Result<Loaded> {
-        let (_, connections) = self.ask("get-conns", Section::default(), None).await?;
-        let (_, keys) = self.ask("get-shared", Section::default(), None).await?;
-        let (events, _) = self.ask("list-sas", Section::default(), Some("list-sa")).await?;
-        let session = |(connection, session): (&str, &Section)| {
-            let children = session.section("child-sas").into_iter().flat_map(Section::sections);
-            let working =
-                children.filter(|(_, child)| matches!(child.text("state"), Some("INSTALLED" | "REKEYING")));
-            Session {
-                connection: connection.into(),
-                id: session.text("uniqueid").unwrap_or_default().into(),
-                is_under_ppk: session.text("ppk") == Some("yes"),
-                children: working.filter_map(|(_, child)| child.text("name")).map(Into::into).collect(),
-            }
-        };
-        Ok(Loaded {
-            connections: connections.list("conns").map(Into::into).collect(),
-            keys: keys.list("keys").map(Into::into).collect(),
-            sessions: events.iter().flat_map(Section::sections).map(session).collect(),
-        })
+        self.connection.section("children").into_iter().flat_map(Section::sections)
     }
 }
 
@@ -243,25 +204,52 @@ impl Ipsec {
         let name = self.name_of(key);
         let sessions =
             || loaded.sessions.iter().filter(|session| session.connection == name && session.is_under_ppk);
-        self.settings
-            .children()
-            .all(|(child, _)| sessions().any(|session| session.children.iter().any(|up| up == child)))
+        self.settings.children().all(|(child, _)| {
+            sessions().any(|session| session.children.iter().any(|up| up.is_working && up.name == child))
+        })
     }
 
     /// A restart of strongSwan removes the guard, and so does `swanctl --load-all`.
     async fn guard(&self) -> Result<()> {
-        let dropping = |guards: Section, (name, child): (&str, &Section)| {
-            let selectors =
-                child.0.iter().filter(|(name, _)| SELECTORS.contains(&&**name)).cloned().collect();
-            guards.with_section(name, Section(selectors).with("mode", "drop").with("start_action", "trap"))
-        };
         let connection = Section::default()
             // So that no caller matches it.
             .and("remote_addrs", Value::List(vec![b"127.0.0.1".into()]))
-            .with_section("children", self.settings.children().fold(Section::default(), dropping));
+            .with_section("children", self.settings.guards());
         self.charon
             .change("load-conn", Section::default().with_section(&self.guards_name(), connection))
             .await
+    }
+
+    /// Ends each child that can take this tunnel's traffic under no key of an agent's. strongSwan sends by the newest
+    /// child, and a session outlives its connection's settings.
+    async fn end_rivals(&self, loaded: &Loaded) {
+        let ours = Vec::from_iter(self.settings.children().map(|(_, child)| self.settings.selectors(child)));
+        let is_rival =
+            |child: &&Child| ours.iter().any(|it| it.loses_to(&child.selectors, &self.settings.except));
+        for session in &loaded.sessions {
+            let Session { connection, children, .. } = session;
+            if session.is_under_ppk && connection.split_once('@').is_some_and(|(_, mark)| Key::is_mark(mark))
+            {
+                continue;
+            }
+            let rivals = Vec::from_iter(children.iter().filter(is_rival));
+            if rivals.is_empty() {
+                continue;
+            }
+            warn!(
+                tunnel = self.name,
+                "ending {connection:?}, which takes this tunnel's traffic without its key"
+            );
+            // Each may be gone already. One that is not is found again at the next look.
+            if rivals.len() == children.len() {
+                let _ = self.charon.change("unload-conn", Section::default().with("name", connection)).await;
+                let _ = self.charon.terminate("ike-id", &session.id).await;
+            } else {
+                for child in rivals {
+                    let _ = self.charon.terminate("child-id", &child.id).await;
+                }
+            }
+        }
     }
 
     fn guards_name(&self) -> String {
@@ -309,6 +297,7 @@ impl Device for Ipsec {
     async fn settle(&self, keep: Option<&Key>, _withdrawn: Option<&Key>) -> Result<()> {
         self.guard().await?;
         let loaded = self.charon.look().await?;
+        self.end_rivals(&loaded).await;
         for name in loaded.connections.iter().filter(|name| self.is_a_keys(name)) {
             self.charon.change("unload-conn", Section::default().with("name", name)).await?;
         }
@@ -326,9 +315,7 @@ impl Device for Ipsec {
         let stale: Vec<&Session> = loaded.sessions.iter().filter(|session| is_stale(session)).collect();
         let mut failure = Ok(());
         for session in stale {
-            let end =
-                Section::default().with("ike-id", &session.id).with("force", "yes").with("timeout", "-1");
-            failure = failure.and(self.charon.change("terminate", end).await);
+            failure = failure.and(self.charon.terminate("ike-id", &session.id).await);
         }
         // The other end may have been quicker.
         if failure.is_err() && self.charon.look().await?.sessions.iter().any(is_stale) {
@@ -348,6 +335,7 @@ impl Device for Ipsec {
         if !loaded.connections.contains(&self.guards_name()) {
             self.guard().await?;
         }
+        self.end_rivals(&loaded).await;
         Ok(match keep {
             Some(key) => self.is_up(&loaded, key),
             None => !loaded.sessions.iter().any(|session| self.is_a_keys(&session.connection)),

@@ -1,8 +1,11 @@
 //! The programs that encrypt.
 
+pub(crate) mod charon;
 pub(crate) mod firewall;
 pub mod ipsec;
 pub(crate) mod rules;
+pub mod selectors;
+mod table;
 pub mod vici;
 pub mod wireguard;
 

@@ -14,8 +14,9 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use zeroize::Zeroizing;
 
-use super::firewall::{Firewall, KEYED_GROUP};
-use super::rules::{Gate, Rules};
+use super::firewall::Firewall;
+use super::rules::{Flow, Gate, Rules, subnets};
+use super::table::KEYED_GROUP;
 use super::{Absent, Device, MAX_CALLS, SharedLook, run};
 use crate::clock;
 use crate::protocol::{Key, Trial};
@@ -45,8 +46,18 @@ impl Settings {
             !self.subnets.is_empty(),
             "`wireguard` needs `subnets`, a list of those at the far end, so that their traffic never leaves in clear"
         );
-        let [subnets, except] = [&self.subnets, &self.except].map(|list| list.iter().map(String::as_str));
-        Rules::new(Gate::WireGuard(self.interface.clone())).to(subnets, except)
+        let far = subnets(self.subnets.iter().map(String::as_str))?;
+        let except = subnets(self.except.iter().map(String::as_str))?;
+        if let Some(all) = far.iter().find(|far| far.prefix_len() == 0 && except.is_empty()) {
+            bail!(
+                "{all} would cut this machine off. List its own subnets, its node and the other end in `except`"
+            );
+        }
+        Ok(Rules {
+            gate: Gate::WireGuard(self.interface.clone()),
+            flows: vec![Flow { near: Vec::new(), far }],
+            except,
+        })
     }
 
     pub(crate) fn check(&self) -> Result<()> {

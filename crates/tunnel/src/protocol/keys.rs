@@ -52,6 +52,10 @@ impl Key {
         &self.0
     }
 
+    pub(crate) fn is_mark(text: &str) -> bool {
+        hex::decode(text).is_ok_and(|bytes| bytes.len() == size_of::<Mark>())
+    }
+
     pub fn mark(&self) -> Mark {
         Mark(*derive(&self.0, &[b"mark"]).first_chunk().expect("a digest is longer"))
     }
