@@ -34,7 +34,7 @@ def select(words: list[str]) -> list[Case]:
 def check_lists(write: bool) -> int:
     pages, marked = known_issues.journal_pages(), known_issues.marks(all_cases())
     problems = known_issues.differences(pages, marked)
-    for file, text in known_issues.lists(pages, marked).items():
+    for file, text in known_issues.lists(pages).items():
         if write:
             file.write_text(text)
         elif file.read_text() != text:

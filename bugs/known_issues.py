@@ -1,5 +1,6 @@
 """Makes the lists of bugs from the journal's pages, and from the tests that are expected to fail."""
 
+import os
 import re
 import subprocess
 from collections.abc import Iterable
@@ -56,33 +57,25 @@ def differences(pages: dict[str, str], marked: set[Mark]) -> list[str]:
     return sorted(unlisted + untested)
 
 
-def by_kind(head: str, lines: dict[str, str]) -> str:
+def by_kind(level: str, lines: dict[str, str]) -> str:
     ids = sorted(lines, key=lambda id: (list(KINDS).index(id[0]), int(id[1:])))
     sections = [
-        f"## {KINDS[kind]}\n\n" + "\n".join(f"- {lines[id]}" for id in group)
+        f"{level} {KINDS[kind]}\n\n" + "\n".join(f"- {lines[id]}" for id in group)
         for kind, group in groupby(ids, key=lambda id: id[0])
     ]
-    return "\n\n".join([GENERATED, head, *sections]) + "\n"
+    return "\n\n".join([GENERATED, *sections]) + "\n"
 
 
-def lists(pages: dict[str, str], marked: set[Mark]) -> dict[Path, str]:
-    """The text of each page that is made from the others."""
-
-    def tests(id: str) -> str:
-        return ", ".join(f"[test](../{file.relative_to(ROOT)})" for other, file in sorted(marked) if other == id)
+def lists(pages: dict[str, str]) -> dict[Path, str]:
+    """The text of each page whose end is made from the bugs' pages."""
 
     def title(page: str) -> str:
         return re.sub(r"^# \w+[:.,] ", "", page.partition("\n")[0])
 
-    known = {id: f"[{id}](../journal/bugs/{id}.md): {text} ({tests(id)})" for id, text in summaries(pages).items()}
+    def from_the_top(text: str) -> str:
+        return re.sub(r"\]\((.*?)\)", lambda link: f"]({os.path.normpath(f'journal/bugs/{link[1]}')})", text)
+
+    known = {id: from_the_top(f"[{id}]({id}.md): {text}") for id, text in summaries(pages).items()}
     every = {id: f"[{id}]({id}.md){' (**open**)' if id in known else ''}: {title(page)}" for id, page in pages.items()}
-    return {
-        ROOT / "docs/known-issues.md": by_kind(
-            "# Known issues\n\nThese break a promise, or a check of one. "
-            "Each links to its cause, and to a test that is [expected to fail](../bugs/README.md).",
-            known,
-        ),
-        JOURNAL / "README.md": by_kind(
-            "# Bugs\n\nEach page says who found the bug, how it showed, its cause, the fix and its test.", every
-        ),
-    }
+    ends = {ROOT / "README.md": by_kind("###", known), JOURNAL / "README.md": by_kind("##", every)}
+    return {file: file.read_text().partition(GENERATED)[0] + end for file, end in ends.items()}
