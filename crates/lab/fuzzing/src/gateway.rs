@@ -12,7 +12,7 @@ const ID: &str = r#""19cb7e04-ca00-4000-8000-17cbe0469637""#;
 const VALUE: &str = r#""AAECAwQFBgcICQoLDA0ODw==""#;
 const SAES: &str = r#""initiator_sae_id":"zoe","target_sae_ids":["alice"]"#;
 const PAIR: &str = r#""pair":{"master":"zoe","slave":"alice"}"#;
-const ENTRY: &str = r#"{"id":$ID,"pad":$ID,"hidden":$VALUE,"expires_unix_s":9,"has_twin":false}"#;
+const ENTRY: &str = r#"{"id":$ID,"pad":$ID,"hidden":$VALUE,"expires_unix_s":9,"has_twin":false,"revoked":[0,1]}"#;
 
 fn filled(examples: &[&str]) -> Vec<Vec<u8>> {
     let parts = [("$ENTRY", ENTRY), ("$ID", ID), ("$VALUE", VALUE), ("$SAES", SAES), ("$PAIR", PAIR)];
@@ -80,6 +80,8 @@ pub const ERRAND: Target = Target {
             r#"{$PAIR,"task":{"Export":{"ids":[$ID],"may_repeat":true}}}"#,
             r#"{$PAIR,"task":{"Book":{"Put":{"entries":[$ENTRY],"keep_s":7200}}}}"#,
             r#"{$PAIR,"task":{"Book":{"Claim":{"ids":[$ID],"is_checked":true}}}}"#,
+            r#"{$PAIR,"task":{"Book":{"Unvoided":{"up_to":$ID}}}}"#,
+            r#"{$PAIR,"task":{"GiveUp":[$ID]}}"#,
             r#"{$PAIR,"task":"Mark"}"#,
         ])
     },
@@ -92,6 +94,7 @@ pub const REPORT: Target = Target {
     examples: || {
         filled(&[
             r#"{"Ok":{"rows":[{"id":$ID,"fate":"Held","entry":$ENTRY,"place":1,"keep_s":2}],"relayed":[$ID],"mark":{"highest":$ID,"covers":{"secs":1,"nanos":2}}}}"#,
+            r#"{"Ok":{"rows":[],"relayed":[],"mark":{"highest":$ID,"covers":{"secs":1,"nanos":2}},"pads":{"unfinished":[{"id":$ID,"time_left":null,"bytes":$VALUE}],"is_slave_blind":false}}}"#,
             r#"{"Err":{"Refused":"shortage"}}"#,
         ])
     },

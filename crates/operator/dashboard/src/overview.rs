@@ -260,7 +260,14 @@ fn gateway_warnings(report: &keybraid_config::admin_api::StatusReport) -> impl I
     let lacks = (gateway.pairs_catching_up > 0).then(|| {
         format!("{name} has yet to copy other operators' keys from every machine that has had them")
     });
-    failing.map(move |(peer, _)| format!("{name}'s last call to the gateway {peer:?} failed")).chain(lacks)
+    let owing = gateway
+        .peers_owing
+        .iter()
+        .map(move |peer| format!("the gateway {peer:?} has yet to tell {name} that it has voided some keys"));
+    failing
+        .map(move |(peer, _)| format!("{name}'s last call to the gateway {peer:?} failed"))
+        .chain(lacks)
+        .chain(owing)
 }
 
 /// The readings that speak for a node: its active machine's, or else those of one that answers.

@@ -1,7 +1,7 @@
 //! The paths and JSON of the operator's API. It shares `api_listen` with ETSI 014, and answers only
 //! an operator's certificate. An error's body is `{ "message": "…" }`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keybraid_core::{AppName, Holding, NodeId, NodeStatus, Priority, Refusal};
@@ -196,6 +196,12 @@ pub struct GatewayReport {
     pub is_failing: BTreeMap<String, bool>,
     /// Pairs whose foreign keys it has yet to copy from every other machine that may hold some.
     pub pairs_catching_up: usize,
+    /// The machines that it has yet to copy those from.
+    #[serde(default)]
+    pub awaited_books: BTreeSet<String>,
+    /// The peers that have yet to acknowledge a void, such as that of a revoked application's keys.
+    #[serde(default)]
+    pub peers_owing: BTreeSet<String>,
 }
 
 /// The pairs that are going without. One counts from a 503 until it has been served and 15 s have

@@ -1,16 +1,14 @@
 //! A book knows a pair's past only once it has copied every other book of that pair, those of former homes too.
 //!
-//! It does so in each run, since its disk may be old or empty, and whenever the pair's terms change. Until then it
-//! denies no key, voids none, and marks those that it gives out.
+//! It does so in each run, since its disk may be old or empty, whenever the pair's terms change, and when it has dropped
+//! a damaged row. Until then it denies no key, vouches for no void, and marks the keys that it gives out. It waits for a
+//! silent machine for as long as that is in the map.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
-use futures_util::future::join_all;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
 
 use crate::book::{Change, ROWS_IN_A_PAGE};
 use crate::errand::Task;
@@ -22,58 +20,97 @@ const PAGES_AT_ONCE: usize = 4;
 #[derive(Default)]
 pub struct Copies {
     pairs: Mutex<HashMap<Pair, Copying>>,
+    /// Those that the directory names. Of any other, only the books that have its rows know.
+    listed: Mutex<HashSet<Pair>>,
     /// By the machine that is asked.
-    room: Mutex<HashMap<String, Arc<Semaphore>>>,
+    room: Mutex<HashMap<Machine, Arc<Semaphore>>>,
 }
 
 struct Copying {
-    terms: u64,
-    task: JoinHandle<()>,
+    /// The pair's terms, and the book's losses.
+    cause: (u64, u64),
+    is_inward: bool,
+    /// By the machine that is copied.
+    tasks: Vec<(String, JoinHandle<()>)>,
+}
+
+impl Copying {
+    fn awaited(&self) -> impl Iterator<Item = &String> {
+        self.tasks.iter().filter(|(_, task)| !task.is_finished()).map(|(machine, _)| machine)
+    }
 }
 
 impl Drop for Copying {
     fn drop(&mut self) {
-        self.task.abort();
+        self.tasks.iter().for_each(|(_, task)| task.abort());
     }
 }
 
+/// Only the rows of a peer's keys count, since no other hides a key.
 impl Copies {
     pub fn unfinished(&self) -> usize {
-        lock(&self.pairs).values().filter(|copying| !copying.task.is_finished()).count()
+        lock(&self.pairs).values().filter(|it| it.is_inward && it.awaited().next().is_some()).count()
+    }
+
+    pub fn awaited(&self) -> BTreeSet<String> {
+        lock(&self.pairs).values().filter(|it| it.is_inward).flat_map(Copying::awaited).cloned().collect()
     }
 }
 
 impl Gateway {
-    /// `pairs` are all that have a foreign master.
-    pub fn catch_up(&self, pairs: impl Iterator<Item = Pair>) {
-        let mut all = lock(&self.state.copies.pairs);
-        let mut before = std::mem::take(&mut *all);
-        for route in pairs.filter_map(|pair| self.host.route(pair).ok()).filter(Route::is_held_here) {
-            let kept = before.remove(&route.pair).filter(|copying| copying.terms == route.terms);
-            all.insert(route.pair.clone(), kept.unwrap_or_else(|| self.begin_copying(route)));
+    /// After each change. `pairs` are all that the directory names with a foreign application.
+    pub fn catch_up(&self, pairs: HashSet<Pair>) {
+        lock(&self.state.copies.listed).clone_from(&pairs);
+        let mut all = pairs;
+        all.extend(lock(&self.state.copies.pairs).keys().cloned());
+        for pair in all {
+            match self.host.whereabouts(pair.clone()).filter(Route::is_held_here) {
+                Some(route) => _ = self.has_caught_up(&route),
+                None => drop(lock(&self.state.copies.pairs).remove(&pair)),
+            }
+        }
+        self.state.news.notify_one();
+    }
+
+    /// Begins again after a loss. `stored` are the pairs that this book has rows of. A machine with an empty disk learns
+    /// of one that is no longer listed only by being asked about it.
+    pub(crate) fn keep_up(&self, stored: HashSet<Pair>) {
+        let (copies, losses) = (&self.state.copies, self.state.book.losses());
+        if lock(&copies.pairs).values().any(|copying| copying.cause.1 != losses) {
+            let listed = lock(&copies.listed).clone();
+            self.catch_up(listed);
+        }
+        let unlisted = &stored - &lock(&copies.listed);
+        for route in unlisted.into_iter().filter_map(|pair| self.host.whereabouts(pair)) {
+            drop(self.ask_holders(&route, Change::Page { before: 0 }));
         }
     }
 
+    /// If it has yet to begin, it does.
     pub(crate) fn has_caught_up(&self, route: &Route) -> bool {
-        let all = lock(&self.state.copies.pairs);
-        all.get(&route.pair).is_some_and(|copying| copying.terms == route.terms && copying.task.is_finished())
-    }
-
-    fn begin_copying(&self, route: Route) -> Copying {
-        let (gateway, terms) = (self.clone(), route.terms);
-        let task = tokio::spawn(async move {
+        let (mut all, losses) = (lock(&self.state.copies.pairs), self.state.book.losses());
+        if let Some(copying) = all.get(&route.pair).filter(|copying| copying.cause == (route.terms, losses)) {
+            return copying.awaited().next().is_none();
+        }
+        // The caller's route may be the earlier one.
+        let latest = self.host.whereabouts(route.pair.clone());
+        if latest.is_some_and(|latest| latest.terms == route.terms) && route.is_held_here() {
             let others = route.holders().chain(&route.former).filter(|machine| !machine.is_this_one);
-            let copies = Vec::from_iter(others.map(|machine| gateway.copy_book(&route, machine)));
-            // By then, every key that a silent machine had has expired.
-            _ = timeout(Duration::from_secs(route.keep_s().into()), join_all(copies)).await;
-        });
-        Copying { terms, task }
+            let copy = |machine: &Machine| {
+                (machine.name.clone(), tokio::spawn(self.clone().copy_book(route.clone(), machine.clone())))
+            };
+            let (cause, tasks) = ((route.terms, losses), others.map(copy).collect());
+            all.insert(route.pair.clone(), Copying { cause, is_inward: route.is_inward, tasks });
+            // Terms can return to what they were, after another machine has given out later keys.
+            self.state.shelves.clear(&route.pair);
+        }
+        false
     }
 
-    async fn copy_book(&self, route: &Route, machine: &Machine) {
+    async fn copy_book(self, route: Route, machine: Machine) {
         let (mut next, mut backoff) = (Some(i64::MAX), Backoff::FIRST);
         while let Some(before) = next {
-            match self.copy_page(route, machine, before).await {
+            match self.copy_page(&route, &machine, before).await {
                 Ok(more) => next = more,
                 Err(_) => backoff.pause().await,
             }
@@ -83,11 +120,11 @@ impl Gateway {
     /// Returns where the next one begins.
     async fn copy_page(&self, route: &Route, machine: &Machine, before: i64) -> Result<Option<i64>, Failure> {
         let new = || Arc::new(Semaphore::new(PAGES_AT_ONCE));
-        let room = lock(&self.state.copies.room).entry(machine.name.clone()).or_insert_with(new).clone();
+        let room = lock(&self.state.copies.room).entry(machine.clone()).or_insert_with(new).clone();
         let _turn = room.acquire().await;
         let rows = self.ask(machine, route, Task::Book(Change::Page { before })).await?.rows;
         let next = rows.get(ROWS_IN_A_PAGE - 1).map(|last| last.place);
-        self.state.book.apply(&route.pair, Change::Merge(rows)).await?;
+        self.state.book.apply(route, Change::Merge(rows), false).await?;
         Ok(next)
     }
 }

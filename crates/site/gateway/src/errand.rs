@@ -1,16 +1,24 @@
 //! What one of our machines asks of another about a pair that crosses a gateway.
 
-use keybraid_etsi::Request;
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use keybraid_etsi::{ClientError, Request};
 use keybraid_types::MAX_KEYS_PER_REQUEST;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::book::{Change, Row};
+use crate::lines::Lines;
+use crate::messages::{self, MAX_IDS};
 use crate::ready::Mark;
-use crate::{Failure, Gateway, Machine, Pair, Route, lock, messages};
+use crate::{Failure, Gateway, Machine, Pads, Pair, Route, lock};
 
 /// On a machine's `api_listen`, for other machines' certificates.
 pub const PATH: &str = "/gateway/v1/errand";
+
+pub(crate) type Answers = FuturesUnordered<BoxFuture<'static, (Machine, Result<Report, Failure>)>>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Errand {
@@ -27,8 +35,14 @@ pub(crate) enum Task {
         may_repeat: bool,
     },
     Mark,
-    /// The peer has voided keys of the pair, and some may be ready.
+    /// The peer has voided all of the pair's keys, and some may be ready.
     ClearShelf,
+    /// Likewise, only these.
+    Unshelve(Vec<Uuid>),
+    /// Which of these the node holds.
+    Pads(Vec<Uuid>),
+    /// The peer has voided the keys that these hide. A report with no `pads` is from a machine that could do nothing.
+    GiveUp(Vec<Uuid>),
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -37,6 +51,17 @@ pub struct Report {
     /// The keys' IDs as the peer has them.
     pub(crate) relayed: Vec<Uuid>,
     pub(crate) mark: Mark,
+    /// Its book has yet to catch up, so a row that it lacks may exist.
+    #[serde(default)]
+    pub(crate) is_behind: bool,
+    /// The peer has voided the keys that were to be exported.
+    #[serde(default)]
+    pub(crate) are_void: bool,
+    /// How long the peer keeps those that it has relayed, if it says.
+    #[serde(default)]
+    pub(crate) lifetime_s: Option<u64>,
+    #[serde(default)]
+    pub(crate) pads: Option<Pads>,
 }
 
 impl Errand {
@@ -50,7 +75,12 @@ impl Errand {
                 )));
             }
         }
-        Ok(errand)
+        match &errand.task {
+            Task::Pads(ids) | Task::GiveUp(ids) | Task::Unshelve(ids) if ids.len() > MAX_IDS => {
+                Err(Failure::Invalid(format!("an errand may name {MAX_IDS} keys")))
+            }
+            _ => Ok(errand),
+        }
     }
 }
 
@@ -61,33 +91,63 @@ impl Gateway {
         caller: &str,
         Errand { pair, task }: Errand,
     ) -> Result<Report, Failure> {
-        let route = self.host.route(pair)?;
-        let is_caller = |machine: &Machine| machine.name == caller;
-        let may_ask = match task {
-            Task::Export { .. } | Task::Mark => route.home.iter().any(is_caller),
-            Task::ClearShelf => route.gateway.iter().any(is_caller),
-            Task::Book(Change::Page { .. }) => route.holders().any(is_caller),
-            // So a former home's book gains nothing once it has been copied.
-            Task::Book(_) if !route.is_held_here() => false,
-            Task::Book(Change::Claim { .. }) => route.home.iter().any(is_caller),
-            Task::Book(_) => route.gateway.iter().any(is_caller),
+        let route = match task {
+            Task::Export { .. } => self.host.route(pair)?,
+            _ => self.host.whereabouts(pair).ok_or(Failure::UNSURE)?,
         };
-        if !may_ask || route.is_inward != matches!(task, Task::Book(_)) {
+        let is_caller = |machine: &Machine| machine.name == caller;
+        let (is_home, is_gateway) = (route.home.iter().any(is_caller), route.gateway.iter().any(is_caller));
+        let has_book = route.holders().chain(&route.former).any(is_caller);
+        let may_ask = match task {
+            Task::Export { .. } | Task::Mark => is_home && !route.is_inward,
+            Task::ClearShelf | Task::Unshelve(_) => is_gateway && !route.is_inward,
+            Task::Pads(_) => has_book && route.is_inward,
+            Task::GiveUp(_) => is_gateway && route.is_inward,
+            Task::Book(Change::Page { .. }) => has_book,
+            Task::Book(Change::Claim { .. }) => is_home && route.is_inward,
+            // So a former home's book gains nothing once it has been copied.
+            Task::Book(_) => is_gateway && route.is_held_here(),
+        };
+        if !may_ask {
             return Err(Failure::Forbidden(format!("{caller:?} may not ask that about this pair")));
         }
         let mut report = Report::default();
         match task {
-            Task::Book(Change::Look(_) | Change::Void { .. } | Change::VoidAll)
-                if !self.has_caught_up(&route) =>
-            {
-                return Err(Failure::UNSURE);
-            }
-            Task::Book(change) => report.rows = self.state.book.apply(&route.pair, change).await?,
-            Task::Export { ids, may_repeat } => report.relayed = self.pass_on(route, ids, may_repeat).await?,
+            Task::Book(change) => return self.serve_book(&route, change).await,
+            Task::Export { ids, may_repeat } => return self.pass_on(route, ids, may_repeat).await,
             Task::Mark => report.mark = self.state.shelves.mark(&route.pair),
             Task::ClearShelf => self.state.shelves.clear(&route.pair),
+            Task::Unshelve(ids) => self.state.shelves.void(&route.pair, ids),
+            Task::Pads(ids) => {
+                report.pads = self.host.clone().pads(route.pair.clone(), ids).await;
+                if !(is_gateway && route.gateway.iter().any(|machine| machine.is_this_one)) {
+                    let pads = report.pads.iter_mut().flat_map(|pads| &mut pads.unfinished);
+                    pads.for_each(|pad| pad.bytes = Default::default());
+                }
+            }
+            Task::GiveUp(ids) => {
+                self.host.give_up(route.pair.clone(), ids);
+                report.pads = self.host.clone().pads(route.pair, Vec::new()).await;
+            }
         }
         Ok(report)
+    }
+
+    async fn serve_book(&self, route: &Route, change: Change) -> Result<Report, Failure> {
+        let change = match change {
+            Change::Claim { ids, .. } if !route.is_held_here() => Change::Look(ids),
+            change => change,
+        };
+        // A void takes effect all the same. Only the verdict needs the pair's past.
+        let needs_past = matches!(change, Change::Look(_) | Change::Void { .. } | Change::VoidAll);
+        let has_caught_up = self.has_caught_up(route);
+        let rows = self.state.book.apply(route, change, has_caught_up).await?;
+        // It may have dropped a damaged row meanwhile.
+        let has_caught_up = has_caught_up && self.has_caught_up(route);
+        match needs_past && !has_caught_up && route.is_held_here() {
+            true => Err(Failure::UNSURE),
+            false => Ok(Report { rows, is_behind: !has_caught_up, ..Report::default() }),
+        }
     }
 
     /// It goes on if it is dropped, so that a caller's deadline costs no connection. Only refusals come back: any other
@@ -98,23 +158,33 @@ impl Gateway {
         route: &Route,
         task: Task,
     ) -> impl Future<Output = Result<Report, Failure>> + use<> {
-        let (gateway, machine, errand) =
-            (self.clone(), machine.clone(), Errand { pair: route.pair.clone(), task });
-        let names = [machine.name.clone(), route.peer.clone()];
+        self.ask_first_running(vec![machine.clone()], route, task)
+    }
+
+    /// Only one of them is sent the errand and still runs.
+    pub(crate) fn ask_first_running(
+        &self,
+        machines: Vec<Machine>,
+        route: &Route,
+        task: Task,
+    ) -> impl Future<Output = Result<Report, Failure>> + use<> {
+        let (gateway, peer, errand) =
+            (self.clone(), route.peer.clone(), Errand { pair: route.pair.clone(), task });
         let asking = tokio::spawn(async move {
-            if machine.is_this_one {
-                return gateway.serve_machine(&machine.name, errand).await;
+            for machine in machines {
+                if machine.is_this_one {
+                    return gateway.serve_self(machine, errand).await;
+                }
+                match gateway.send_errand(&machine, &peer, &errand).await {
+                    Ok(outcome) => return outcome,
+                    Err(ClientError::Io(cause)) if cause.kind() == std::io::ErrorKind::ConnectionRefused => {}
+                    Err(cause) => {
+                        tracing::debug!("cannot ask {:?} about a gateway's keys: {cause}", machine.name);
+                        break;
+                    }
+                }
             }
-            let request = Request::post(PATH, serde_json::to_vec(&errand).expect("an errand is plain data"));
-            let lines = lock(&gateway.state.lines).entry(names).or_default().clone();
-            let is_expected = |server: &keybraid_tls::Identity| {
-                server.role == keybraid_tls::Role::Node && *server.name == machine.name
-            };
-            let reply = lines.send(|| gateway.host.endpoint(&machine), is_expected, &request).await;
-            reply.and_then(|reply| reply.json()).unwrap_or_else(|cause| {
-                tracing::debug!("cannot ask {:?} about a gateway's keys: {cause}", machine.name);
-                Err(Failure::UNREACHABLE)
-            })
+            Err(Failure::UNREACHABLE)
         });
         async move {
             match asking.await {
@@ -122,5 +192,34 @@ impl Gateway {
                 _ => Err(Failure::UNSURE),
             }
         }
+    }
+
+    /// Boxed, since one errand can lead to another.
+    fn serve_self(self, machine: Machine, errand: Errand) -> BoxFuture<'static, Result<Report, Failure>> {
+        Box::pin(async move { self.serve_machine(&machine.name, errand).await })
+    }
+
+    async fn send_errand(
+        &self,
+        machine: &Machine,
+        peer: &str,
+        errand: &Errand,
+    ) -> Result<Result<Report, Failure>, ClientError> {
+        let request = Request::post(PATH, serde_json::to_vec(errand).expect("an errand is plain data"));
+        let (lines, endpoint) = (self.lines_to(machine, peer), || self.host.endpoint(machine));
+        lines.send(endpoint, |server| self.host.is_machine(server, machine), &request).await?.json()
+    }
+
+    pub(crate) fn lines_to(&self, machine: &Machine, peer: &str) -> Arc<Lines> {
+        lock(&self.state.lines).entry((machine.clone(), peer.into())).or_default().clone()
+    }
+
+    /// Each answer as it comes.
+    pub(crate) fn ask_each(&self, machines: &[Machine], route: &Route, task: &Task) -> Answers {
+        let ask = |machine: &Machine| -> BoxFuture<'static, _> {
+            let (machine, report) = (machine.clone(), self.ask(machine, route, task.clone()));
+            Box::pin(async move { (machine, report.await) })
+        };
+        machines.iter().map(ask).collect()
     }
 }

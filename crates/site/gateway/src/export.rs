@@ -1,17 +1,20 @@
-//! Keys that a master of ours has made for a peer's slave. Nothing about them is stored: the master gets a key only
-//! after `relayed`, and its retry sends the same key again.
+//! Keys that a master of ours has made for a peer's slave. The master gets a key only after `relayed`, and its
+//! retry sends the same key again. Only their IDs are stored, so that either side can void them.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use keybraid_etsi::{Request, StatusCode};
+use keybraid_etsi::{Reply, Request, StatusCode};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use uuid::{Builder, Uuid, Version};
 
+use crate::book::{Change, Duty, Entry};
+use crate::errand::{Report, Task};
+use crate::lines::PATIENCE;
 use crate::messages::{Ack, KEYS_PATH, Keys, Status, VOID_PATH, Void};
-use crate::peer::{Backoff, PERSISTENCE, Peer};
+use crate::peer::{Backoff, PERSISTENCE, Peer, is_final};
 use crate::{Crossing, Failure, Gateway, Pair, Route, lock};
 
 /// A key that the peer has accepted is sent again if no acknowledgement has come in this time.
@@ -21,6 +24,8 @@ const RESEND_AFTER: Duration = Duration::from_secs(1);
 pub struct Exports {
     /// By the ID that the peer knows.
     batches: Mutex<HashMap<Uuid, Arc<Batch>>>,
+    /// The pairs whose last batch failed.
+    failing: Mutex<HashSet<Pair>>,
 }
 
 /// The keys of one call of the master's.
@@ -30,6 +35,8 @@ struct Batch {
     may_repeat: bool,
     /// The IDs that are not yet relayed. It never changes once it is empty or has failed.
     awaited: watch::Sender<Result<HashSet<Uuid>, Failure>>,
+    /// As the peer has stated it.
+    lifetime_s: OnceLock<u64>,
 }
 
 impl Batch {
@@ -57,10 +64,11 @@ impl Exports {
 
     /// One about a key that nobody waits for is late or repeated, and is ignored.
     pub fn acknowledge(&self, pair: &Pair, ack: &Ack) {
-        for id in ack.key_id_container.iter().map(|key| key.0.key_id) {
+        for id in ack.ids() {
             match (self.batch(pair, id), ack.ack_status) {
                 (None, _) | (_, Status::FailedToVoid) => {}
                 (Some(batch), Status::Relayed) => {
+                    ack.lifetime_s().into_iter().for_each(|stated| _ = batch.lifetime_s.set(stated));
                     batch.awaited.send_modify(|awaited| _ = awaited.as_mut().map(|ids| ids.remove(&id)))
                 }
                 (Some(batch), _) => _ = batch.fail(Failure::UNREACHABLE),
@@ -91,66 +99,114 @@ impl Gateway {
         route: Route,
         own_ids: Vec<Uuid>,
         may_repeat: bool,
-    ) -> Result<Vec<Uuid>, Failure> {
-        let peer = self.state.peers.get(&route.peer).ok_or(Failure::UNREACHABLE)?.clone();
+    ) -> Result<Report, Failure> {
+        let (batch, is_new) = self.batch_of(&route, own_ids, may_repeat)?;
+        let mut outcome = batch.outcome().await;
+        // The peer may have voided them since it said `relayed`.
+        if !is_new && outcome.is_ok() {
+            let rows = self.state.book.apply(&route, Change::Look(batch.ids.clone()), false).await?;
+            outcome = rows.iter().all(|row| row.entry.is_some()).then_some(()).ok_or(Failure::NotFound);
+        }
+        match outcome {
+            Ok(()) => Ok(Report {
+                relayed: batch.ids.clone(),
+                lifetime_s: batch.lifetime_s.get().copied(),
+                ..Report::default()
+            }),
+            Err(Failure::NotFound) => Ok(Report { are_void: true, ..Report::default() }),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// The one that is under way, or else a new one, and whether it is.
+    fn batch_of(
+        &self,
+        route: &Route,
+        own_ids: Vec<Uuid>,
+        may_repeat: bool,
+    ) -> Result<(Arc<Batch>, bool), Failure> {
+        let (exports, peer) =
+            (&self.state.exports, self.state.peers.get(&route.peer).ok_or(Failure::UNREACHABLE)?.clone());
         let ids = Vec::from_iter(own_ids.iter().map(|id| label(&peer, *id)));
-        let batch = {
-            let mut batches = lock(&self.state.exports.batches);
-            match ids.iter().find_map(|id| batches.get(id)) {
-                Some(batch) if batch.pair == route.pair && batch.ids == ids => batch.clone(),
-                Some(_) => return Err(Failure::UNSURE),
-                None => {
-                    let room = peer
-                        .outward
-                        .clone()
-                        .try_acquire_many_owned(ids.len() as u32)
-                        .or(Err(Failure::OVERLOADED))?;
-                    let awaited = watch::Sender::new(Ok(ids.iter().copied().collect()));
-                    let batch =
-                        Arc::new(Batch { pair: route.pair.clone(), ids: ids.clone(), may_repeat, awaited });
-                    batches.extend(ids.iter().map(|id| (*id, batch.clone())));
-                    let (gateway, own) = (self.clone(), batch.clone());
-                    tokio::spawn(async move {
-                        gateway.see_through(&route, &peer, &own, own_ids).await;
-                        drop(room);
-                    });
-                    batch
-                }
-            }
-        };
-        batch.outcome().await.map(|()| ids)
+        let mut batches = lock(&exports.batches);
+        if let Some(batch) = ids.iter().find_map(|id| batches.get(id)) {
+            let is_same = batch.pair == route.pair && batch.ids == ids;
+            return is_same.then(|| (batch.clone(), false)).ok_or(Failure::UNSURE);
+        }
+        let room = peer.room_for_ours(ids.len(), lock(&exports.failing).contains(&route.pair))?;
+        let awaited = watch::Sender::new(Ok(ids.iter().copied().collect()));
+        let batch = Arc::new(Batch {
+            pair: route.pair.clone(),
+            ids,
+            may_repeat,
+            awaited,
+            lifetime_s: OnceLock::new(),
+        });
+        batches.extend(batch.ids.iter().map(|id| (*id, batch.clone())));
+        let (gateway, route, own) = (self.clone(), route.clone(), batch.clone());
+        tokio::spawn(async move {
+            gateway.see_through(&route, &peer, &own, own_ids).await;
+            drop(room);
+        });
+        Ok((batch, true))
     }
 
     async fn see_through(&self, route: &Route, peer: &Peer, batch: &Batch, own_ids: Vec<Uuid>) {
-        let (began, mut may_be_kept) = (Instant::now(), false);
+        let (exports, began, mut may_be_kept) = (&self.state.exports, Instant::now(), false);
         let sending = async {
-            let keys = self.host.clone().collect(route.pair.clone(), own_ids, batch.may_repeat).await?;
-            let crossing = |id: Uuid| Crossing { kind: "exported", id: label(peer, id), own_id: Some(id) };
-            self.host.record(route, keys.iter().map(|(id, _)| crossing(*id)).collect()).await?;
+            let keys =
+                self.host.clone().collect(route.pair.clone(), own_ids.clone(), batch.may_repeat).await?;
+            let crossing = |id: &Uuid| Crossing { kind: "exported", id: label(peer, *id), own_id: Some(*id) };
+            let recording = self.host.record(route, own_ids.iter().map(crossing).collect());
+            tokio::try_join!(self.enter(route, &batch.ids, &own_ids), recording)?;
             let keys = keys.into_iter().map(|(id, key)| (label(peer, id), key)).collect();
             let request = Request::post(KEYS_PATH, Keys::encode(&route.pair, keys, peer.own_callback()));
             self.send(peer, batch, &request, &mut may_be_kept).await
         };
         let outcome = timeout(PERSISTENCE, sending).await.unwrap_or(Err(Failure::UNREACHABLE));
         let has_failed = outcome.is_err_and(|failure| batch.fail(failure));
+        match has_failed {
+            true => lock(&exports.failing).insert(route.pair.clone()),
+            false => lock(&exports.failing).remove(&route.pair),
+        };
         // The master has probably been refused, and its retry should not have to wait for the peer again.
         if batch.may_repeat && !has_failed && began.elapsed() > Duration::from_millis(100) {
             sleep(2 * RESEND_AFTER).await;
         }
         // A key that may repeat may have reached its master by an earlier try, so it is left to expire.
-        if has_failed && may_be_kept && !batch.may_repeat {
-            let request =
-                Request::post(VOID_PATH, Void::encode(&route.pair, batch.ids.clone(), peer.own_callback()));
-            let voiding = async {
-                while peer.call(&request).await.is_none_or(|reply| reply.status.is_server_error()) {
-                    sleep(RESEND_AFTER).await;
-                }
-            };
-            _ = timeout(PERSISTENCE, voiding).await;
+        if has_failed
+            && may_be_kept
+            && !batch.may_repeat
+            && self.ask_to_void(peer, &route.pair, batch.ids.clone()).await.is_err()
+        {
+            _ = self.state.book.owe(route, Duty::Void(batch.ids.clone())).await;
         }
-        batch.ids.iter().for_each(|id| drop(lock(&self.state.exports.batches).remove(id)));
+        batch.ids.iter().for_each(|id| drop(lock(&exports.batches).remove(id)));
     }
 
+    /// No key leaves before its ID is stored here, and on its way to a second machine. Fails with
+    /// [`Failure::NotFound`] if the peer has voided any.
+    async fn enter(&self, route: &Route, ids: &[Uuid], own_ids: &[Uuid]) -> Result<(), Failure> {
+        let entry = |(id, own): (&Uuid, &Uuid)| Entry {
+            id: *id,
+            pad: *own,
+            revoked: Some(route.revoked),
+            ..Entry::default()
+        };
+        let put =
+            Change::Put { entries: ids.iter().zip(own_ids).map(entry).collect(), keep_s: route.keep_s() };
+        let mut others =
+            Vec::from_iter(route.gateway.iter().chain(route.holders()).filter(|it| !it.is_this_one).cloned());
+        others.sort_by_key(|machine| self.lines_to(machine, &route.peer).is_silent());
+        drop(self.ask_first_running(others, route, Task::Book(put.clone())));
+        let rows = self.state.book.apply(route, put, false).await?;
+        if self.host.is_revoked(&route.pair, route.revoked) {
+            return Err(Failure::UNSURE);
+        }
+        rows.iter().all(|row| row.entry.is_some()).then_some(()).ok_or(Failure::NotFound)
+    }
+
+    /// A peer that refuses is tried only for as long as the master's node listens.
     async fn send(
         &self,
         peer: &Peer,
@@ -158,19 +214,16 @@ impl Gateway {
         request: &Request,
         may_be_kept: &mut bool,
     ) -> Result<(), Failure> {
-        let mut backoff = Backoff::FIRST;
+        let (began, mut backoff, mut machine) = (Instant::now(), Backoff::FIRST, peer.preferred());
         loop {
             let was_in_doubt = std::mem::replace(may_be_kept, true);
-            let reply = peer.call(request).await;
+            let reply = peer.call(&mut machine, request, |status| status.is_success()).await;
             let status = reply.as_ref().map(|reply| reply.status);
-            if let Some(StatusCode::BAD_REQUEST | StatusCode::UNAUTHORIZED) = status {
+            if status.is_some_and(is_final) {
                 *may_be_kept = was_in_doubt;
                 return Err(Failure::UNREACHABLE);
             }
-            let acks = reply
-                .filter(|reply| reply.status == StatusCode::OK)
-                .and_then(|reply| Ack::parse_all(reply.body()).ok());
-            acks.iter().flatten().for_each(|ack| self.state.exports.acknowledge(&batch.pair, ack));
+            acks_in(reply).iter().for_each(|ack| self.state.exports.acknowledge(&batch.pair, ack));
             let pause = async {
                 match status {
                     Some(StatusCode::ACCEPTED) => sleep(RESEND_AFTER).await,
@@ -181,8 +234,48 @@ impl Gateway {
                 outcome = batch.outcome() => return outcome,
                 () = pause => {}
             }
+            if status != Some(StatusCode::ACCEPTED) && began.elapsed() >= PATIENCE {
+                return Err(Failure::UNREACHABLE);
+            }
         }
     }
+
+    /// Tries each of the peer's machines once. Returns whether it took the call, or refused it for good.
+    pub(crate) async fn ask_to_void(
+        &self,
+        peer: &Peer,
+        pair: &Pair,
+        ids: Vec<Uuid>,
+    ) -> Result<bool, Failure> {
+        let (request, mut machine) =
+            (Request::post(VOID_PATH, Void::encode(pair, ids, peer.own_callback())), peer.preferred());
+        let is_answer = |status: StatusCode| status.is_success() || is_final(status);
+        for _ in &peer.settings.urls {
+            let reply = peer.call(&mut machine, &request, is_answer).await;
+            if let Some(status) = reply.as_ref().map(|reply| reply.status).filter(|status| is_answer(*status))
+            {
+                for ack in acks_in(reply) {
+                    self.settle_voids(peer, pair.clone(), &ack).await?;
+                }
+                return Ok(status.is_success());
+            }
+        }
+        Err(Failure::UNREACHABLE)
+    }
+
+    /// Returns whether it was the answer to a void that was owed.
+    pub(crate) async fn settle_voids(&self, peer: &Peer, pair: Pair, ack: &Ack) -> Result<bool, Failure> {
+        if matches!(ack.ack_status, Status::Relayed | Status::Failed) {
+            return Ok(false);
+        }
+        let (peer, ids) = (peer.settings.name.clone(), Vec::from_iter(ack.ids()));
+        self.state.book.run(move |table| table.settle_voids(&pair, &peer, &ids)).await
+    }
+}
+
+fn acks_in(reply: Option<Reply>) -> Vec<Ack> {
+    let reply = reply.filter(|reply| reply.status == StatusCode::OK);
+    reply.and_then(|reply| Ack::parse_all(reply.body()).ok()).unwrap_or_default()
 }
 
 fn label(peer: &Peer, id: Uuid) -> Uuid {

@@ -1,16 +1,17 @@
 //! The machines of the gateway and of the slave's node each have a book. They need no vote, since a fate never changes
 //! back: the run that was sent a key can give it out, and a key is void or unknown only on the word of all.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use uuid::Uuid;
 
 use crate::book::{Change, Entry, Fate, Row};
-use crate::errand::Task;
-use crate::messages::{MAX_IDS, Status};
+use crate::errand::{Answers, Task};
 use crate::{Failure, Gateway, Machine, Route};
+
+/// A peer may repeat a key for as long as its own lifetime, however short ours is.
+pub const LEAST_KEEP_S: u32 = 7200;
 
 impl Route {
     pub(crate) fn holders(&self) -> impl Iterator<Item = &Machine> {
@@ -24,24 +25,16 @@ impl Route {
         self.holders().any(|machine| machine.is_this_one)
     }
 
-    /// How long an ID is remembered.
+    /// How long an ID is remembered, at the least.
     pub(crate) fn keep_s(&self) -> u32 {
-        self.key_lifetime_s.saturating_mul(2).try_into().unwrap_or(u32::MAX)
+        self.key_lifetime_s.saturating_mul(2).try_into().unwrap_or(u32::MAX).max(LEAST_KEEP_S)
     }
 }
 
 impl Gateway {
     /// Each holder's answer as it comes.
-    pub(crate) fn ask_holders(
-        &self,
-        route: &Route,
-        change: &Change,
-    ) -> FuturesUnordered<impl Future<Output = (Machine, Result<Vec<Row>, Failure>)> + use<>> {
-        let ask = |machine: &Machine| {
-            let (machine, report) = (machine.clone(), self.ask(machine, route, Task::Book(change.clone())));
-            async move { (machine, report.await.map(|report| report.rows)) }
-        };
-        route.holders().map(ask).collect()
+    pub(crate) fn ask_holders(&self, route: &Route, change: Change) -> Answers {
+        self.ask_each(&Vec::from_iter(route.holders().cloned()), route, &Task::Book(change))
     }
 
     /// At the slave's node: the entries for these IDs, in their order. From now on no void of them succeeds.
@@ -57,10 +50,10 @@ impl Gateway {
 
     /// A gateway fills its own book, so a row there does not show that a void would reach this run.
     async fn claim_elsewhere(&self, route: &Route, ids: &[Uuid]) -> Result<(), Failure> {
-        let mut answers = self.ask_holders(route, &Change::Claim { ids: ids.to_vec(), is_checked: false });
+        let mut answers = self.ask_holders(route, Change::Claim { ids: ids.to_vec(), is_checked: false });
         let (mut unconfirmed, mut voided, mut silence) = (ids.to_vec(), Vec::new(), None);
         while let Some((machine, answer)) = answers.next().await {
-            let rows = answer.map_err(|failure| silence = Some(failure)).unwrap_or_default();
+            let rows = answer.map_err(|failure| silence = Some(failure)).unwrap_or_default().rows;
             for row in rows.iter().filter(|_| !machine.is_this_one) {
                 match row.entry {
                     Some(_) => unconfirmed.retain(|id| *id != row.id),
@@ -84,72 +77,94 @@ impl Gateway {
         let change = |is_checked: bool| Change::Claim { ids: ids.to_vec(), is_checked };
         // Even a book that has caught up may be a second copy, which no void reaches. So it claims alone only what
         // this run was sent.
-        let own = self.state.book.apply(&route.pair, change(false)).await?;
+        let own = self.state.book.apply(route, change(false), has_caught_up).await?;
         if own.iter().any(|row| row.entry.is_none()) {
             return Err(Failure::NotFound);
         }
         if let Some(entries) = claimed(ids, &own) {
             return Ok(entries);
         }
-        // A void that succeeded is in every book, so it takes two old disks to hide one from two books.
-        let is_alive = |id: &Uuid, rows: &[Row], are_all: bool| {
-            let fates = Vec::from_iter(rows.iter().filter(|row| row.id == *id).map(|row| row.fate));
-            let is_held = fates.iter().all(|fate| matches!(fate, Fate::Stale | Fate::Copied));
-            let is_sure = are_all && has_caught_up && !fates.is_empty()
-                || fates.iter().filter(|fate| **fate == Fate::Stale).count() >= 2;
-            fates.contains(&Fate::Claimed) || is_held && is_sure
-        };
-        let if_alive = |rows: &[Row], are_all: bool| {
-            ids.iter().all(|id| is_alive(id, rows, are_all)).then(|| claimed(ids, rows))
+        let if_alive = |heard: &Heard, are_all: bool| {
+            ids.iter()
+                .all(|id| heard.is_alive(*id, are_all && has_caught_up))
+                .then(|| claimed(ids, &heard.rows))
         };
         match self.gather(route, change(false), if_alive).await {
             Ok(Some(entries)) => Ok(entries),
-            Ok(None) => self.gather(route, change(true), |rows, _| claimed(ids, rows)).await,
-            Err(Failure::NotFound) if !has_caught_up => Err(Failure::UNSURE),
+            Ok(None) => self.gather(route, change(true), |heard, _| claimed(ids, &heard.rows)).await,
+            Err(Failure::NotFound) if !has_caught_up || !self.has_caught_up(route) => Err(Failure::UNSURE),
             Err(failure) => Err(failure),
         }
     }
 
-    /// Until the rows so far, and whether they are all, let `conclude` give something.
+    /// Until the answers so far, and whether they are those of all holders, let `conclude` give something.
     async fn gather<T>(
         &self,
         route: &Route,
         change: Change,
-        conclude: impl Fn(&[Row], bool) -> Option<T>,
+        conclude: impl Fn(&Heard, bool) -> Option<T>,
     ) -> Result<T, Failure> {
-        let (mut answers, mut rows, mut silence) = (self.ask_holders(route, &change), Vec::new(), None);
-        while let Some((_, answer)) = answers.next().await {
-            rows.extend(answer.map_err(|failure| silence = Some(failure)).unwrap_or_default());
-            if let Some(conclusion) = conclude(&rows, answers.is_empty() && silence.is_none()) {
+        let mut answers = self.ask_each(&route.former, route, &Task::Book(change.clone()));
+        answers.extend(self.ask_holders(route, change));
+        let (mut heard, mut unheard, mut silence) = (Heard::default(), route.holders().count(), None);
+        while unheard > 0
+            && let Some((machine, answer)) = answers.next().await
+        {
+            let is_holder = !route.former.contains(&machine);
+            unheard -= usize::from(is_holder && answer.is_ok());
+            let rows = answer.map_err(|failure| silence = Some(failure)).unwrap_or_default().rows;
+            heard.elsewhere.extend(rows.iter().filter(|_| !machine.is_this_one).cloned());
+            heard.rows.extend(rows.into_iter().filter(|_| is_holder));
+            if let Some(id) = heard.disputed() {
+                tracing::error!("two machines' crossings.db differ about key {id}, so one is damaged");
+                return Err(Failure::UNSURE);
+            }
+            if let Some(conclusion) = conclude(&heard, unheard == 0) {
                 return Ok(conclusion);
             }
         }
-        Err(silence.unwrap_or(Failure::NotFound))
+        Err(silence.filter(|_| unheard > 0).unwrap_or(Failure::NotFound))
+    }
+}
+
+/// What the books that have answered say of some IDs.
+#[derive(Default)]
+struct Heard {
+    /// Those of the holders.
+    rows: Vec<Row>,
+    /// Those of other machines, former holders too.
+    elsewhere: Vec<Row>,
+}
+
+impl Heard {
+    /// A void that succeeded is in every book, and has ended the pad. So any other machine's row will do, and the core
+    /// has the last word. A row with no counts is from a time when voids left their pads, so it needs two disks that were
+    /// sent it, or all.
+    fn is_alive(&self, id: Uuid, are_all: bool) -> bool {
+        let fates = Vec::from_iter(self.rows.iter().filter(|row| row.id == id).map(|row| row.fate));
+        let entries = |rows: &'_ [Row]| {
+            Vec::from_iter(
+                rows.iter()
+                    .filter(|row| row.id == id)
+                    .map(|row| row.entry.as_ref().map(|entry| entry.revoked)),
+            )
+        };
+        let (holders, others) = (entries(&self.rows), entries(&self.elsewhere));
+        let is_sure = are_all
+            || others.iter().flatten().any(Option::is_some)
+            || fates.contains(&Fate::Claimed)
+            || fates.iter().filter(|fate| **fate == Fate::Stale).count() >= 2;
+        is_sure && !holders.is_empty() && holders.iter().chain(&others).all(Option::is_some)
     }
 
-    /// With no IDs it voids all of the pair's keys, and reports on up to [`MAX_IDS`] of them.
-    pub(crate) async fn void_inward(
-        &self,
-        route: &Route,
-        mut ids: Vec<Uuid>,
-    ) -> Result<Vec<(Uuid, Status)>, Failure> {
-        if ids.is_empty() {
-            ids = self.fates(route, Change::VoidAll).await?.into_keys().rev().take(MAX_IDS).collect();
-        }
-        let fates = self.fates(route, Change::Void { ids, keep_s: route.keep_s() }).await?;
-        Ok(fates.into_iter().map(|(id, fates)| (id, verdict(&fates))).collect())
-    }
-
-    pub(crate) async fn fates(
-        &self,
-        route: &Route,
-        change: Change,
-    ) -> Result<BTreeMap<Uuid, Vec<Fate>>, Failure> {
-        let (mut answers, mut fates) = (self.ask_holders(route, &change), BTreeMap::<Uuid, Vec<Fate>>::new());
-        while let Some((_, rows)) = answers.next().await {
-            rows?.into_iter().for_each(|row| fates.entry(row.id).or_default().push(row.fate));
-        }
-        Ok(fates)
+    /// A key that two books have under one pad, with different bytes. No checksum covers a row of release 0.3.0.
+    fn disputed(&self) -> Option<Uuid> {
+        let (mut entries, mut first) =
+            (self.rows.iter().chain(&self.elsewhere).flat_map(|row| &row.entry), HashMap::new());
+        let differs = |entry: &&'_ Entry| {
+            *first.entry(entry.pad).or_insert_with(|| entry.hidden.clone()) != entry.hidden
+        };
+        entries.find(differs).map(|entry| entry.id)
     }
 }
 
@@ -157,14 +172,4 @@ fn claimed(ids: &[Uuid], rows: &[Row]) -> Option<Vec<Entry>> {
     ids.iter()
         .map(|id| rows.iter().find(|row| row.id == *id && row.fate == Fate::Claimed)?.entry.clone())
         .collect()
-}
-
-/// A book that lacks what another has may have been lost, with a claim in it.
-fn verdict(fates: &[Fate]) -> Status {
-    let all = |wanted: Fate| fates.iter().all(|fate| *fate == wanted);
-    match (all(Fate::Voided), all(Fate::Barred)) {
-        (true, _) => Status::Voided,
-        (_, true) => Status::NotPresent,
-        _ => Status::FailedToVoid,
-    }
 }

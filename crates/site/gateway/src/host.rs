@@ -4,9 +4,15 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use keybraid_etsi::{ApiError, ClientError, Endpoint};
+use keybraid_tls::Identity;
 use keybraid_types::{Refusal, Secret};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
+
+use crate::Pads;
+
+/// How often the master's name has been revoked, and the slave's.
+pub type Revoked = [u32; 2];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pair {
@@ -39,6 +45,7 @@ pub struct Route {
     pub former: Vec<Machine>,
     /// Changes if either application is revoked or served elsewhere, or the machines change.
     pub terms: u64,
+    pub revoked: Revoked,
     pub key_lifetime_s: u64,
 }
 
@@ -76,7 +83,16 @@ pub trait Host: Send + Sync {
     /// Fails unless exactly one of the two is foreign, and they may share keys through a gateway.
     fn route(&self, pair: Pair) -> Result<Route, Failure>;
 
+    /// The same, whether or not they may. Their earlier keys must be kept and voided all the same.
+    fn whereabouts(&self, pair: Pair) -> Option<Route>;
+
+    /// Whether either of the pair has been revoked since it had these counts.
+    fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool;
+
     fn endpoint(&self, machine: &Machine) -> Result<Endpoint, ClientError>;
+
+    /// Whether a certificate that once passed a handshake is that machine's now.
+    fn is_machine(&self, server: &Identity, machine: &Machine) -> bool;
 
     /// New keys, as the foreign master.
     fn issue(
@@ -93,6 +109,15 @@ pub trait Host: Send + Sync {
         ids: Vec<Uuid>,
         may_repeat: bool,
     ) -> BoxFuture<'static, Result<Vec<(Uuid, Secret)>, Failure>>;
+
+    /// `None` unless this machine is its node's active one.
+    fn pads(self: Arc<Self>, pair: Pair, ids: Vec<Uuid>) -> BoxFuture<'static, Option<Pads>>;
+
+    /// Erases those that this node issued and no slave may have had, if this machine is the active one.
+    fn give_up(&self, pair: Pair, pads: Vec<Uuid>);
+
+    /// They can still be collected, but leave their pair's quota.
+    fn pass(&self, pads: Vec<Uuid>);
 
     /// Ends once they are durable.
     fn record(&self, route: &Route, crossings: Vec<Crossing>) -> BoxFuture<'static, Result<(), Failure>>;

@@ -1,25 +1,31 @@
 //! Keys that a peer's master has made for a slave of ours.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use keybraid_tls::now_unix_s;
-use keybraid_types::{MAX_KEYS_PER_REQUEST, Secret};
+use keybraid_types::{MAX_KEYS_PER_REQUEST, Refusal, Secret};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
 use crate::book::{Change, Entry, Fate, Row};
+use crate::errand::Task;
 use crate::messages::Status;
-use crate::{Crossing, Failure, Gateway, Machine, Route};
+use crate::{Crossing, Failure, Gateway, Machine, Pair, Route, lock};
 
 /// As many of the longest keys as fit in a request to a node.
 const ENTRIES_IN_AN_ERRAND: usize = 32;
 /// Once a key is safe, the other holders have this long.
 const GRACE: Duration = Duration::from_millis(20);
+/// A key is not called `relayed` with less of its life left, or than a quarter of it.
+const TIME_TO_COLLECT: Duration = Duration::from_secs(2);
+/// A pair whose quota is full gets room for one batch this often.
+const RELIEF_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Imports {
@@ -27,6 +33,7 @@ pub struct Imports {
     busy: watch::Sender<HashSet<Uuid>>,
     /// Its key is never stored, so a print says nothing once the run has ended.
     printer: RandomState,
+    relieved: Mutex<HashMap<Pair, Instant>>,
 }
 
 struct Turn<'a>(&'a Imports, &'a [Uuid]);
@@ -59,75 +66,119 @@ impl Imports {
 }
 
 impl Gateway {
-    /// Stores each new key here, under a pad. A repeat takes no pad.
+    /// Stores each new key here, under a pad. A repeat takes no pad, so the retry of a call that was refused half way
+    /// goes on from there.
     pub(crate) async fn take_in(
         &self,
         route: &Route,
         keys: Vec<(Uuid, Secret)>,
     ) -> Result<Vec<Row>, Failure> {
-        let (imports, ids) = (&self.state.imports, Vec::from_iter(keys.iter().map(|(id, _)| *id)));
-        let _turn = imports.turn(&ids).await;
-        let mut rows = self.state.book.apply(&route.pair, Change::Look(ids.clone())).await?;
+        let ids = Vec::from_iter(keys.iter().map(|(id, _)| *id));
+        let _turn = self.state.imports.turn(&ids).await;
+        let look = self.state.book.apply(route, Change::Look(ids.clone()), false);
+        let (mut rows, ()) = tokio::try_join!(look, self.check_slave_can_collect(route))?;
         let known = HashMap::<Uuid, &Row>::from_iter(rows.iter().map(|row| (row.id, row)));
-        let (repeats, new): (Vec<_>, Vec<_>) = keys.into_iter().partition(|(id, _)| known.contains_key(id));
-        for (id, key) in repeats {
-            let print = imports.print(&key);
-            if known[&id]
-                .entry
-                .as_ref()
-                .is_some_and(|first| first.print[..8] == print[..8] && first.print != print)
-            {
-                return Err(Failure::Invalid(format!("key {id} came before with another value")));
-            }
-        }
-        if !new.is_empty() {
-            let twins = self.possible_twins(route, new.iter().map(|(id, _)| *id).collect());
-            let (twins, entries) = tokio::join!(twins, self.hide(route, new));
-            let mut entries = entries?;
-            entries.iter_mut().for_each(|entry| entry.has_twin = twins.contains(&entry.id));
-            let crossing =
-                |entry: &Entry| Crossing { kind: "imported", id: entry.id, own_id: Some(entry.pad) };
-            self.host.record(route, entries.iter().map(crossing).collect()).await?;
-            rows.extend(
-                self.state.book.apply(&route.pair, Change::Put { entries, keep_s: route.keep_s() }).await?,
-            );
+        let (repeats, mut new): (Vec<_>, Vec<_>) =
+            keys.into_iter().partition(|(id, _)| known.contains_key(id));
+        let repeats =
+            repeats.into_iter().filter_map(|(id, key)| Some((known[&id].entry.clone()?, key))).collect();
+        self.check_same_bytes(route, repeats).await?;
+        new.sort_by_key(|(_, key)| key.len());
+        let sizes = new.chunk_by(|a, b| a.1.len() == b.1.len());
+        for alike in Vec::from_iter(sizes.flat_map(|alike| alike.chunks(MAX_KEYS_PER_REQUEST as usize))) {
+            rows.extend(self.hide(route, alike).await?);
         }
         Ok(rows)
     }
 
-    async fn hide(&self, route: &Route, mut keys: Vec<(Uuid, Secret)>) -> Result<Vec<Entry>, Failure> {
-        let (mut entries, expires_unix_s) =
-            (Vec::new(), now_unix_s().saturating_add_unsigned(route.key_lifetime_s));
-        keys.sort_by_key(|(_, key)| key.len());
-        let sizes = keys.chunk_by(|a, b| a.1.len() == b.1.len());
-        for alike in Vec::from_iter(sizes.flat_map(|alike| alike.chunks(MAX_KEYS_PER_REQUEST as usize))) {
-            let pads = self
-                .host
-                .clone()
-                .issue(route.pair.clone(), alike.len() as u32, alike[0].1.len() as u32)
-                .await?;
-            for ((id, key), (pad, mut hidden)) in alike.iter().zip(pads) {
-                hidden.xor(key.expose());
-                let print = self.state.imports.print(key);
-                entries.push(Entry { id: *id, pad, hidden, expires_unix_s, has_twin: false, print });
+    /// Every key that crosses is marked as single-path, whatever paths its pad took.
+    async fn check_slave_can_collect(&self, route: &Route) -> Result<(), Failure> {
+        let partners =
+            async || timeout(GRACE, self.ask_node(route, &route.gateway, Task::Pads(Vec::new()))).await;
+        let pads = match self.host.clone().pads(route.pair.clone(), Vec::new()).await {
+            None => partners().await.ok().and_then(Result::ok),
+            own => own,
+        };
+        match pads {
+            Some(pads) if pads.is_slave_blind => Err(Failure::Forbidden(format!(
+                "{:?} takes no key that has crossed a gateway",
+                route.pair.slave
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// By the print if this run made it, and otherwise by the pad. Once that has ended, the bytes reach nobody.
+    async fn check_same_bytes(&self, route: &Route, repeats: Vec<(Entry, Secret)>) -> Result<(), Failure> {
+        let imports = &self.state.imports;
+        let is_printed = |(first, key): &(Entry, Secret)| first.print[..8] == imports.print(key)[..8];
+        let unprinted = repeats.iter().filter(|it| !is_printed(it)).map(|(first, _)| first.pad).collect();
+        let pads = self.find_pads(route, unprinted).await?;
+        for repeat @ (first, key) in &repeats {
+            let is_same = match pads.get(&first.pad) {
+                _ if key.len() != first.hidden.len() => false,
+                None => !is_printed(repeat) || first.print == imports.print(key),
+                Some(pad) if pad.bytes.len() != key.len() => return Err(Failure::UNSURE),
+                Some(pad) => under(key, pad.bytes.clone()) == first.hidden,
+            };
+            if !is_same {
+                return Err(Failure::Invalid(format!("key {} came before with another value", first.id)));
             }
         }
-        Ok(entries)
+        Ok(())
+    }
+
+    /// For one call to the core.
+    async fn hide(&self, route: &Route, keys: &[(Uuid, Secret)]) -> Result<Vec<Row>, Failure> {
+        let expires_unix_s = now_unix_s().saturating_add_unsigned(route.key_lifetime_s);
+        let twins = self.possible_twins(route, keys.iter().map(|(id, _)| *id).collect());
+        let pads = self.host.clone().issue(route.pair.clone(), keys.len() as u32, keys[0].1.len() as u32);
+        let (twins, pads) = tokio::join!(twins, pads);
+        if let Err(Failure::Refused(Refusal::Quota)) = pads {
+            self.relieve(route).await?;
+        }
+        let entries = Vec::from_iter(keys.iter().zip(pads?).map(|((id, key), (pad, bytes))| Entry {
+            id: *id,
+            pad,
+            hidden: under(key, bytes),
+            expires_unix_s,
+            has_twin: twins.contains(id),
+            revoked: Some(route.revoked),
+            print: self.state.imports.print(key),
+        }));
+        let pads = Vec::from_iter(entries.iter().map(|entry| entry.pad));
+        let storing = async {
+            let crossing =
+                |entry: &Entry| Crossing { kind: "imported", id: entry.id, own_id: Some(entry.pad) };
+            self.host.record(route, entries.iter().map(crossing).collect()).await?;
+            self.state.book.apply(route, Change::Put { entries, keep_s: route.keep_s() }, false).await
+        };
+        storing.await.inspect_err(|_| self.host.pass(pads))
+    }
+
+    /// No master may have had the keys that fill the quota, and only a later key can show that, by being collected.
+    /// The core's bound on all of a master's keys still holds.
+    async fn relieve(&self, route: &Route) -> Result<(), Failure> {
+        let relieved = &self.state.imports.relieved;
+        if lock(relieved).entry(route.pair.clone()).or_insert_with(Instant::now).elapsed() >= RELIEF_EVERY {
+            lock(relieved).insert(route.pair.clone(), Instant::now());
+            let (rows, _) = self.ask_enough(route, Change::Unvoided { up_to: Uuid::max() }).await?;
+            let pads = BTreeSet::from_iter(rows.iter().filter_map(|row| row.pad));
+            self.host.pass(pads.into_iter().rev().take(MAX_KEYS_PER_REQUEST as usize).collect());
+        }
+        Ok(())
     }
 
     /// Brings keys that are stored here to the slave's node. A key has `failed` only once no book can give it out.
     pub(crate) async fn relay(&self, route: &Route, rows: &[Row]) -> Result<Vec<(Uuid, Status)>, Failure> {
-        let now = now_unix_s();
-        let live = Vec::from_iter(
-            rows.iter().filter_map(|row| row.entry.clone()).filter(|entry| now < entry.expires_unix_s),
-        );
+        let entries = Vec::from_iter(rows.iter().filter_map(|row| row.entry.clone()));
         let spreading = Vec::from_iter(
-            live.chunks(ENTRIES_IN_AN_ERRAND).map(|entries| self.spread(route, entries.to_vec())),
+            entries.chunks(ENTRIES_IN_AN_ERRAND).map(|entries| self.spread(route, entries.to_vec())),
         );
         let mut relayed = HashSet::<Uuid>::from_iter(try_join_all(spreading).await?.concat());
         let ids = Vec::from_iter(rows.iter().map(|row| row.id).filter(|id| !relayed.contains(id)));
         if !ids.is_empty() {
-            let fates = self.fates(route, Change::Void { ids, keep_s: route.keep_s() }).await?;
+            let fates = self.end(route, ids).await?;
             relayed.extend(
                 fates.into_iter().filter(|(_, fates)| fates.contains(&Fate::Claimed)).map(|(id, _)| id),
             );
@@ -136,12 +187,13 @@ impl Gateway {
         Ok(rows.iter().map(|row| (row.id, status(&row.id))).collect())
     }
 
-    /// Returns the IDs that a machine of the slave's and one more have, and that no holder has called void.
+    /// Returns the IDs that a machine of the slave's and one more have, and that are alive in every book.
     async fn spread(&self, route: &Route, mut entries: Vec<Entry>) -> Result<Vec<Uuid>, Failure> {
         loop {
             let put = Change::Put { entries: entries.clone(), keep_s: route.keep_s() };
             let (rows, is_whole) = self.ask_enough(route, put).await?;
-            entries.retain(|entry| rows.iter().all(|row| row.id != entry.id || row.entry.is_some()));
+            let dead = self.dead_among(route, &rows).await?;
+            entries.retain(|entry| !dead.contains(&entry.id));
             let twins = Vec::from_iter(
                 rows.iter()
                     .filter_map(|row| row.entry.as_ref())
@@ -155,22 +207,54 @@ impl Gateway {
         }
     }
 
-    /// Hears a machine of the slave's, one more, and any that are nearly as quick. Returns their rows, and whether a
-    /// whole node has answered. Every intake reaches a machine of each node, so that shows any earlier one.
-    async fn ask_enough(&self, route: &Route, change: Change) -> Result<(Vec<Row>, bool), Failure> {
-        let (mut answers, mut rows, mut heard) = (self.ask_holders(route, &change), Vec::new(), Vec::new());
+    /// The IDs that are void, or whose pads have ended unclaimed. The core is asked about each pad that is not sure to be
+    /// within its first lifetime and its pair's present counts.
+    async fn dead_among(&self, route: &Route, rows: &[Row]) -> Result<Vec<Uuid>, Failure> {
+        let margin = TIME_TO_COLLECT.min(Duration::from_secs(route.key_lifetime_s) / 4);
+        let is_sure = |entry: &Entry| {
+            let is_young = now_unix_s().saturating_add_unsigned(margin.as_secs() + 1) < entry.expires_unix_s;
+            is_young && entry.revoked.is_some_and(|then| !self.host.is_revoked(&route.pair, then))
+                || rows.iter().any(|row| row.id == entry.id && row.fate == Fate::Claimed)
+        };
+        let doubted = Vec::from_iter(rows.iter().flat_map(|row| &row.entry).filter(|entry| !is_sure(entry)));
+        let pads = self.find_pads(route, doubted.iter().map(|entry| entry.pad).collect()).await?;
+        if pads.values().any(|pad| pad.time_left.is_some_and(|left| left < margin)) {
+            return Err(Failure::UNSURE);
+        }
+        let is_dead = |entry: &&Entry| {
+            !pads.contains_key(&entry.pad)
+                || entry.revoked.is_some_and(|then| self.host.is_revoked(&route.pair, then))
+        };
+        let void = rows.iter().filter(|row| row.entry.is_none()).map(|row| row.id);
+        Ok(doubted.into_iter().filter(is_dead).map(|entry| entry.id).chain(void).collect())
+    }
+
+    /// Hears a machine of our application's, one more, and any that are nearly as quick. Returns their rows, and whether a
+    /// whole node has answered that has caught up. Every intake reaches a machine of each node, so that shows any earlier one.
+    pub(crate) async fn ask_enough(
+        &self,
+        route: &Route,
+        change: Change,
+    ) -> Result<(Vec<Row>, bool), Failure> {
+        let only_reads = !matches!(change, Change::Put { .. });
+        let (mut answers, mut rows) = (self.ask_holders(route, change), Vec::new());
+        let (mut heard, mut caught_up) = (Vec::new(), Vec::new());
         loop {
-            let is_heard = |machine: &Machine| heard.contains(machine);
-            let is_whole = route.home.iter().all(is_heard) || route.gateway.iter().all(is_heard);
-            let is_safe = route.home.iter().any(is_heard) && heard.len() >= route.holders().count().min(2);
-            let answer = match change {
-                Change::Look(_) if is_whole => None,
-                _ if is_safe => timeout(GRACE, answers.next()).await.ok().flatten(),
-                _ => Some(answers.next().await.ok_or(Failure::UNREACHABLE)?),
+            let knows = |machine: &Machine| caught_up.contains(machine);
+            let is_whole = route.home.iter().all(knows) || route.gateway.iter().all(knows);
+            let is_safe = route.home.iter().any(|machine| heard.contains(machine))
+                && heard.len() >= route.holders().count().min(2);
+            let answer = match is_safe {
+                _ if only_reads && is_whole => None,
+                true => timeout(GRACE, answers.next()).await.ok().flatten(),
+                false => Some(answers.next().await.ok_or(Failure::UNREACHABLE)?),
             };
             let Some((machine, answer)) = answer else { return Ok((rows, is_whole)) };
-            heard.extend(answer.is_ok().then_some(machine));
-            rows.extend(answer.unwrap_or_default());
+            if let Ok(report) = answer {
+                caught_up.extend((!report.is_behind).then(|| machine.clone()));
+                heard.push(machine);
+                rows.extend(report.rows);
+            }
         }
     }
 
@@ -184,4 +268,9 @@ impl Gateway {
             _ => HashSet::from_iter(ids),
         }
     }
+}
+
+fn under(key: &Secret, mut pad: Secret) -> Secret {
+    pad.xor(key.expose());
+    pad
 }

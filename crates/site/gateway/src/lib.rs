@@ -6,9 +6,12 @@
 //!   says `relayed`. For a slow peer, keys are kept `ready`.
 //! - Inward (`import`): the gateway takes a key of the pair as a pad, and hides the peer's key under it. The result is
 //!   no secret. It goes in the `book` of each of the `holders`, and the slave's node collects the pad to open it.
+//! - Ending: a key lives as long as its pad (`pads`). A peer's `voids` end both. What is owed to the peer or to a
+//!   silent machine is stored, and retried by the `chores`.
 
 mod book;
 mod catch_up;
+mod chores;
 pub mod errand;
 mod export;
 mod holders;
@@ -16,12 +19,16 @@ mod host;
 mod import;
 mod lines;
 pub mod messages;
+mod pads;
 mod peer;
 mod ready;
 mod serve;
 pub mod settings;
+#[cfg(test)]
+mod tests;
+mod voids;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -30,7 +37,8 @@ use anyhow::Context;
 use keybraid_tls::Credentials;
 
 pub use book::Entry;
-pub use host::{Crossing, Failure, Host, Machine, Pair, Route};
+pub use host::{Crossing, Failure, Host, Machine, Pair, Revoked, Route};
+pub use pads::{Pad, Pads};
 pub use ready::Order;
 pub use settings::Settings;
 
@@ -42,8 +50,12 @@ pub struct State {
     imports: import::Imports,
     exports: export::Exports,
     shelves: ready::Shelves,
-    /// To our own network's machines, by name and by peer, so that a slow peer holds up no other.
-    lines: Mutex<HashMap<[String; 2], Arc<lines::Lines>>>,
+    /// To our own network's machines, and by peer, so that a slow peer holds up no other.
+    lines: Mutex<HashMap<(Machine, String), Arc<lines::Lines>>>,
+    /// The queues with a void that its peer has yet to acknowledge.
+    owing: Mutex<HashSet<book::Queue>>,
+    /// There may be chores to do.
+    news: tokio::sync::Notify,
 }
 
 impl State {
@@ -56,13 +68,27 @@ impl State {
                 peer::Peer::new(settings, node).with_context(|| format!("the gateway's peer {name:?}"))?;
             peers.insert(name, Arc::new(peer));
         }
-        let (copies, imports, exports, shelves, lines) = Default::default();
-        Ok(Self { peers, book: book::Book::new(data), copies, imports, exports, shelves, lines })
+        Ok(Self::with(peers, data))
+    }
+
+    fn with(peers: BTreeMap<String, Arc<peer::Peer>>, data: &Path) -> Self {
+        let (copies, imports, exports, shelves, lines, owing, news) = Default::default();
+        Self { peers, book: book::Book::new(data), copies, imports, exports, shelves, lines, owing, news }
     }
 
     /// Each peer, with whether the last call to it failed.
     pub fn failing_peers(&self) -> BTreeMap<String, bool> {
         self.peers.iter().map(|(name, peer)| (name.clone(), peer.is_failing.load(Relaxed))).collect()
+    }
+
+    /// The peers that have yet to acknowledge a void.
+    pub fn peers_owing(&self) -> BTreeSet<String> {
+        lock(&self.owing).iter().map(|queue| queue.peer.clone()).collect()
+    }
+
+    /// The machines from which this one has yet to copy some of a peer's keys.
+    pub fn awaited_books(&self) -> BTreeSet<String> {
+        self.copies.awaited()
     }
 
     /// How many pairs' books this machine has yet to copy.
@@ -72,6 +98,7 @@ impl State {
 
     /// After a change of the map or the node's own files. A peer whose certificates or CAs are now bad keeps the old ones.
     pub fn renew(&self, node: &Credentials) {
+        lock(&self.lines).clear();
         for (name, peer) in &self.peers {
             if let Err(cause) = peer.renew(node) {
                 tracing::warn!("the gateway keeps its old certificates for {name:?}: {cause:#}");

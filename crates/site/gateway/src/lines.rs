@@ -13,67 +13,87 @@ use crate::lock;
 
 const MAX_CONNECTIONS: usize = 256;
 const MAX_REPLY_BYTES: usize = 512 << 10;
-/// After this the server's certificate is checked again.
-const MAX_AGE: Duration = Duration::from_secs(60);
+/// A spare connection is closed once it has had no call for this long.
+const MAX_IDLE: Duration = Duration::from_secs(60);
 /// A longer silence means a dead connection.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub const PATIENCE: Duration = Duration::from_secs(2);
+/// A server that has failed to answer is passed over for this long, where there is a choice.
+const SHUNNED_FOR: Duration = Duration::from_secs(30);
 
 pub struct Lines {
-    idle: Mutex<Vec<(Instant, Connection)>>,
+    idle: Mutex<Vec<Line>>,
     room: Semaphore,
+    failed_at: Mutex<Option<Instant>>,
+}
+
+struct Line {
+    connection: Connection,
+    server: Identity,
+    used: Instant,
 }
 
 impl Default for Lines {
     fn default() -> Self {
-        Self { idle: Mutex::default(), room: Semaphore::new(MAX_CONNECTIONS) }
+        Self { idle: Mutex::default(), room: Semaphore::new(MAX_CONNECTIONS), failed_at: Mutex::default() }
     }
 }
 
 impl Lines {
-    /// Nothing is sent to a server that `is_expected` refuses. If a kept connection has died, the server may get the
-    /// request twice.
+    /// Nothing is sent to a server, or believed from it, unless it `is_expected` at that moment. If a kept connection
+    /// has died, the server may get the request twice.
     pub async fn send(
         &self,
         endpoint: impl FnOnce() -> Result<Endpoint, ClientError>,
-        is_expected: impl FnOnce(&Identity) -> bool,
+        is_expected: impl Fn(&Identity) -> bool,
         request: &Request,
     ) -> Result<Reply, ClientError> {
         let call = async {
             let _room = self.room.acquire().await;
             if let Some(kept) = self.take() {
-                match self.send_on(kept, request).await {
+                match self.send_on(kept, &is_expected, request).await {
                     Err(ClientError::Io(_)) => {}
                     outcome => return outcome,
                 }
             }
             let connection = endpoint()?.with_reply_limit(MAX_REPLY_BYTES).connect().await?;
             let server = connection.peer().map_err(io::Error::other)?;
-            if !is_expected(&server) {
-                return Err(io::Error::other(format!("{server} is not who should be at that address")).into());
-            }
-            self.send_on((Instant::now(), connection), request).await
+            self.send_on(Line { connection, server, used: Instant::now() }, &is_expected, request).await
         };
-        timeout(PATIENCE, call).await.inspect_err(|_| self.close())?
+        let outcome = timeout(PATIENCE, call).await.inspect_err(|_| self.close());
+        *lock(&self.failed_at) = (!matches!(outcome, Ok(Ok(_)))).then(Instant::now);
+        outcome?
+    }
+
+    pub fn is_silent(&self) -> bool {
+        lock(&self.failed_at).is_some_and(|failed| failed.elapsed() < SHUNNED_FOR)
     }
 
     pub fn close(&self) {
         lock(&self.idle).clear();
     }
 
-    fn take(&self) -> Option<(Instant, Connection)> {
+    fn take(&self) -> Option<Line> {
         let mut idle = lock(&self.idle);
-        idle.retain(|(opened, _)| opened.elapsed() < MAX_AGE);
-        idle.pop()
+        let latest = idle.pop();
+        idle.retain(|line| line.used.elapsed() < MAX_IDLE);
+        latest
     }
 
     async fn send_on(
         &self,
-        mut line: (Instant, Connection),
+        mut line: Line,
+        is_expected: &impl Fn(&Identity) -> bool,
         request: &Request,
     ) -> Result<Reply, ClientError> {
-        let reply = line.1.send(request).await?;
-        if line.1.is_reusable() {
-            lock(&self.idle).push(line);
+        let check = || match is_expected(&line.server) {
+            true => Ok(()),
+            false => Err(io::Error::other(format!("{} is not who should be at that address", line.server))),
+        };
+        check()?;
+        let reply = line.connection.send(request).await?;
+        check()?;
+        if line.connection.is_reusable() {
+            lock(&self.idle).push(Line { used: Instant::now(), ..line });
         }
         Ok(reply)
     }

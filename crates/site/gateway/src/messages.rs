@@ -17,6 +17,10 @@ pub const VOID_PATH: &str = "/kmapi/v1/ext_keys/void";
 /// In one call, or one acknowledgement.
 pub const MAX_IDS: usize = 1024;
 pub const MIN_KEY_BYTES: u32 = 16;
+/// The standard says nothing of how long a peer keeps a key. A Keybraid that keeps it for less than this says so.
+pub(crate) const USUAL_LIFETIME_S: u64 = 3600;
+const LIFETIME: &str = "keybraid_key_lifetime_s=";
+pub(crate) const UNCONFIRMED: &str = "key_ids is empty, and all_confirmation is not true";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Keys {
@@ -60,7 +64,7 @@ pub struct Ack {
     pub ack_status: Status,
     pub initiator_sae_id: String,
     pub target_sae_ids: Vec<String>,
-    #[serde(default, skip_serializing)]
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub message: String,
     #[serde(default, skip_serializing)]
     pub extension: Extension,
@@ -193,10 +197,7 @@ impl Void {
         let Object::<Self>(call) = parse(body)?;
         check_names(&call.initiator_sae_id, &call.target_sae_ids)?;
         require(call.key_ids.len() <= MAX_IDS, format_args!("a call may name {MAX_IDS} keys"))?;
-        require(
-            !call.key_ids.is_empty() || call.all_confirmation,
-            "key_ids is empty, and all_confirmation is not true",
-        )?;
+        require(!call.key_ids.is_empty() || call.all_confirmation, UNCONFIRMED)?;
         Ok(call)
     }
 
@@ -228,12 +229,28 @@ impl Ack {
         outcomes.sort_by_key(|(_, status)| *status);
         let ack = |alike: &[(Uuid, Status)]| Self {
             key_id_container: alike.iter().map(|&(key_id, _)| Object(AckedKey { key_id })).collect(),
-            ack_status: alike[0].1,
+            ack_status: alike.first().map_or(Status::Voided, |(_, status)| *status),
             initiator_sae_id: pair.master.clone(),
             target_sae_ids: vec![pair.slave.clone()],
             message: String::new(),
             extension: Extension::default(),
         };
-        outcomes.chunk_by(|a, b| a.1 == b.1).map(ack).collect()
+        // The standard wants at least one.
+        outcomes.chunk_by(|a, b| a.1 == b.1).chain(outcomes.is_empty().then_some(&[][..])).map(ack).collect()
+    }
+
+    pub(crate) fn stating(self, lifetime_s: u64) -> Self {
+        match self.ack_status == Status::Relayed && lifetime_s < USUAL_LIFETIME_S {
+            true => Self { message: format!("{LIFETIME}{lifetime_s}"), ..self },
+            false => self,
+        }
+    }
+
+    pub(crate) fn lifetime_s(&self) -> Option<u64> {
+        self.message.strip_prefix(LIFETIME)?.parse().ok()
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = Uuid> {
+        self.key_id_container.iter().map(|key| key.0.key_id)
     }
 }

@@ -4,17 +4,19 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use keybraid_etsi::{Endpoint, Reply, Request};
+use http::Uri;
+use keybraid_etsi::{Endpoint, Reply, Request, StatusCode};
 use keybraid_https::{ServeLimits, Server};
 use keybraid_tls::{
     ClientConfig, Credentials, Identity, Role, ServerConfig, Trust, gateway_client, gateway_server,
+    now_unix_s,
 };
 use keybraid_types::Refusal;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::lines::Lines;
-use crate::messages::ACK_PATH;
+use crate::messages::{ACK_PATH, Ack};
 use crate::serve::Problem;
 use crate::settings::PeerSettings;
 use crate::{Failure, lock};
@@ -22,38 +24,42 @@ use crate::{Failure, lock};
 /// In each direction.
 const MAX_KEYS_IN_FLIGHT: usize = 8192;
 const MAX_CONNECTIONS: usize = 512;
+const MAX_CALLBACK_BYTES: usize = 2048;
 const MAX_BODY_BYTES: usize = 256 << 10;
 /// How long a key, a void or an acknowledgement is tried for.
 pub const PERSISTENCE: Duration = Duration::from_secs(10);
+/// Stored voids leave at a quarter of a Keybraid's usual `max_keys_per_s`, so that they starve no pair.
+const PAUSE_PER_VOIDED_ID: Duration = Duration::from_millis(2);
 
 pub struct Peer {
     pub settings: PeerSettings,
     pub server: Server,
-    tls: Mutex<Arc<ClientConfig>>,
+    tls: Mutex<(Arc<ClientConfig>, Trust)>,
     /// One for each of its URLs.
     lines: Vec<Lines>,
     preferred: AtomicUsize,
     /// Whether the last call to it did.
     pub is_failing: AtomicBool,
     inward: Arc<Semaphore>,
-    pub outward: Arc<Semaphore>,
+    outward: Arc<Semaphore>,
     /// When all that it has asked for would have been within its rate.
     paid_until: Mutex<Instant>,
+    next_void: tokio::sync::Mutex<Instant>,
 }
 
 fn tls(
     settings: &PeerSettings,
     node: &Credentials,
-) -> anyhow::Result<(Arc<ServerConfig>, Arc<ClientConfig>)> {
+) -> anyhow::Result<(Arc<ServerConfig>, Arc<ClientConfig>, Trust)> {
     let files = settings.cert.as_ref().zip(settings.key.as_ref());
     let special = files.map(|(cert, key)| Credentials::load(cert, key)).transpose()?;
     let (own, trust) = (special.as_ref().unwrap_or(node), Trust::load([&settings.ca])?);
-    Ok((gateway_server(own, &trust)?, gateway_client(own, &trust)?))
+    Ok((gateway_server(own, &trust)?, gateway_client(own, &trust)?, trust))
 }
 
 impl Peer {
     pub fn new(settings: PeerSettings, node: &Credentials) -> anyhow::Result<Self> {
-        let (server, client) = tls(&settings, node)?;
+        let (server, client, trust) = tls(&settings, node)?;
         for url in settings.urls.iter().chain([&settings.own_url]) {
             Endpoint::new(url, client.clone())?;
         }
@@ -68,76 +74,137 @@ impl Peer {
         };
         Ok(Self {
             server: Server::new(server, limits),
-            tls: Mutex::new(client),
+            tls: Mutex::new((client, trust)),
             lines: settings.urls.iter().map(|_| Lines::default()).collect(),
             preferred: 0.into(),
             is_failing: false.into(),
             inward: Arc::new(Semaphore::new(MAX_KEYS_IN_FLIGHT)),
             outward: Arc::new(Semaphore::new(MAX_KEYS_IN_FLIGHT)),
             paid_until: Mutex::new(Instant::now()),
+            next_void: Instant::now().into(),
             settings,
         })
     }
 
     pub fn renew(&self, node: &Credentials) -> anyhow::Result<()> {
-        let (server, client) = tls(&self.settings, node)?;
-        let trust = Trust::load([&self.settings.ca])?;
+        let (server, client, trust) = tls(&self.settings, node)?;
         self.server.set_tls(server);
         self.server.close_where(|caller| !trust.accepts(caller));
-        *lock(&self.tls) = client;
+        *lock(&self.tls) = (client, trust);
         self.lines.iter().for_each(Lines::close);
         Ok(())
     }
 
-    /// For a certificate that its CA vouches for.
+    /// Whether a certificate has expired since its handshake, or one above it has.
+    pub fn has_lapsed(&self, holder: &Identity) -> bool {
+        let trust = lock(&self.tls).1.clone();
+        trust.has_lapsed(holder, holder.certificate().not_before_unix_s, now_unix_s())
+    }
+
+    /// For a certificate that its CA has vouched for.
     pub fn is(&self, holder: &Identity) -> bool {
         let is_among = |names: &[String], name: &str| names.iter().any(|listed| listed == name);
         let mut names = [&holder.name].into_iter().chain(&holder.alternative_names);
-        holder.role == Role::Node && is_among(&self.settings.machines, &holder.name)
-            || names.any(|name| is_among(&self.settings.identities, name))
+        let is_named = holder.role == Role::Node && is_among(&self.settings.machines, &holder.name)
+            || names.any(|name| is_among(&self.settings.identities, name));
+        is_named && !self.has_lapsed(holder)
     }
 
     /// Room for a call of its own about this many keys. It may be a second ahead of its rate.
     pub fn admit(&self, keys: usize) -> Result<OwnedSemaphorePermit, Failure> {
-        let (now, mut paid_until) = (Instant::now(), lock(&self.paid_until));
-        if *paid_until > now + Duration::from_secs(1) {
+        if *lock(&self.paid_until) > Instant::now() + Duration::from_secs(1) {
             return Err(Failure::Refused(Refusal::RateLimit));
         }
-        let room = self.inward.clone().try_acquire_many_owned(keys as u32).or(Err(Failure::OVERLOADED))?;
-        *paid_until =
-            now.max(*paid_until) + Duration::from_secs(keys as u64) / self.settings.max_keys_per_s.get();
-        Ok(room)
+        self.inward.clone().try_acquire_many_owned(keys as u32).or(Err(Failure::OVERLOADED))
     }
 
-    /// Which of its machines has this callback address.
-    pub fn machine_at(&self, callback: &str) -> Result<usize, Failure> {
-        let place = self.settings.urls.iter().position(|url| callback.strip_suffix(ACK_PATH) == Some(url));
-        place.ok_or_else(|| {
-            Failure::Forbidden(format!("ack_callback_url must be a configured address, then {ACK_PATH}"))
-        })
+    /// Only for a call that was taken, or one pair's refusals would spend the rate of all.
+    pub fn charge(&self, keys: usize) {
+        let mut paid_until = lock(&self.paid_until);
+        let cost = Duration::from_secs(keys as u64) / self.settings.max_keys_per_s.get();
+        *paid_until = Instant::now().max(*paid_until) + cost;
+    }
+
+    /// Places for keys of ours. Half of them are kept for the pairs that are not failing.
+    pub fn room_for_ours(&self, keys: usize, is_failing: bool) -> Result<OwnedSemaphorePermit, Failure> {
+        if is_failing && self.outward.available_permits() < MAX_KEYS_IN_FLIGHT / 2 {
+            return Err(Failure::UNREACHABLE);
+        }
+        self.outward.clone().try_acquire_many_owned(keys as u32).or(Err(Failure::OVERLOADED))
+    }
+
+    /// A stored void's turn.
+    pub async fn pace(&self, ids: usize) -> impl Sized {
+        let mut next = self.next_void.lock().await;
+        sleep_until(*next).await;
+        *next = Instant::now() + PAUSE_PER_VOIDED_ID * ids as u32;
+        next
+    }
+
+    /// Which of its machines has this callback address, and what follows that machine's URL in it.
+    pub fn machine_at(&self, callback: &str) -> Result<(usize, String), Failure> {
+        let mut machines = self.settings.urls.iter().enumerate();
+        machines.find_map(|(machine, url)| Some((machine, rest_of_callback(url, callback)?))).ok_or_else(
+            || {
+                Failure::Forbidden(format!(
+                    "ack_callback_url must begin with a configured address, then {ACK_PATH}"
+                ))
+            },
+        )
     }
 
     pub fn own_callback(&self) -> Option<String> {
         (!self.settings.synchronous).then(|| format!("{}{ACK_PATH}", self.settings.own_url))
     }
 
-    /// At the machine that last took a call. A failure makes that the next one.
-    pub async fn call(&self, request: &Request) -> Option<Reply> {
-        let machine = self.preferred.load(Relaxed);
-        let reply = self.call_machine(machine, request).await;
-        if !reply.as_ref().is_some_and(|reply| reply.status.is_success()) {
-            self.preferred.store((machine + 1) % self.lines.len(), Relaxed);
+    /// Fails if another try could do better.
+    pub async fn acknowledge(&self, callback: &str, acks: &[Ack]) -> Result<(), Failure> {
+        let Ok((machine, path)) = self.machine_at(callback) else { return Ok(()) };
+        let request = Request::post(&path, serde_json::to_vec(acks).expect("they are plain data"));
+        let reply = self.call_machine(machine, &request, |status| status.is_success()).await;
+        reply
+            .filter(|reply| reply.status.is_success() || is_final(reply.status))
+            .map(drop)
+            .ok_or(Failure::UNREACHABLE)
+    }
+
+    /// The machine that last took a call, unless it has been silent since.
+    pub fn preferred(&self) -> usize {
+        self.preferred.load(Relaxed)
+    }
+
+    /// A failure moves `machine` on to the next. Only silence does so for other calls too, since a refusal may be this
+    /// pair's alone. A status that `is_usual` raises no warning.
+    pub async fn call(
+        &self,
+        machine: &mut usize,
+        request: &Request,
+        is_usual: fn(StatusCode) -> bool,
+    ) -> Option<Reply> {
+        let (reply, next) =
+            (self.call_machine(*machine, request, is_usual).await, (*machine + 1) % self.lines.len());
+        match &reply {
+            Some(reply) if reply.status.is_success() => self.preferred.store(*machine, Relaxed),
+            Some(_) => *machine = next,
+            None => {
+                _ = self.preferred.compare_exchange(std::mem::replace(machine, next), next, Relaxed, Relaxed)
+            }
         }
         reply
     }
 
-    pub async fn call_machine(&self, machine: usize, request: &Request) -> Option<Reply> {
+    async fn call_machine(
+        &self,
+        machine: usize,
+        request: &Request,
+        is_usual: fn(StatusCode) -> bool,
+    ) -> Option<Reply> {
         let url = &self.settings.urls[machine];
-        let endpoint = || Endpoint::new(url, lock(&self.tls).clone());
+        let endpoint = || Endpoint::new(url, lock(&self.tls).0.clone());
         let outcome = self.lines[machine].send(endpoint, |server| self.is(server), request).await;
         // Its own words are left out, since they could quote a key.
         let trouble = match &outcome {
-            Ok(reply) => (!reply.status.is_success()).then(|| format!("status {}", reply.status)),
+            Ok(reply) => (!is_usual(reply.status)).then(|| format!("status {}", reply.status)),
             Err(cause) => Some(cause.to_string()),
         };
         if let (false, Some(trouble)) = (self.is_failing.swap(trouble.is_some(), Relaxed), trouble) {
@@ -145,6 +212,22 @@ impl Peer {
         }
         outcome.ok()
     }
+}
+
+/// Only these say that the peer has kept nothing of a call.
+pub fn is_final(status: StatusCode) -> bool {
+    matches!(status, StatusCode::BAD_REQUEST | StatusCode::UNAUTHORIZED)
+}
+
+/// Another path at the same host may be another's, so only a query or plain further segments may follow [`ACK_PATH`].
+fn rest_of_callback(url: &str, callback: &str) -> Option<String> {
+    let (url, callback): (Uri, Uri) = (url.parse().ok()?, callback.parse().ok()?);
+    let origin =
+        |it: &Uri| (it.scheme().cloned(), it.host().map(str::to_lowercase), it.port_u16().unwrap_or(443));
+    let rest = callback.path_and_query()?.as_str().strip_prefix(url.path().trim_end_matches('/'))?;
+    let further = rest.strip_prefix(ACK_PATH)?.split('?').next()?;
+    let is_plain = further.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"/-_".contains(&byte));
+    (origin(&url) == origin(&callback) && is_plain && rest.len() <= MAX_CALLBACK_BYTES).then(|| rest.into())
 }
 
 /// The pauses between tries.

@@ -3,6 +3,7 @@
 //! Every call takes new keys from the core, which so checks its quota, its cap and that this node still serves the
 //! master. If the peer is too slow for the call, those keys wait here in memory, and a later call trades its own for
 //! them. So a pair has as many keys ready as it has had calls refused, and with a quick peer has none.
+//! Keys that were taken under a token wait only for its retry.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
@@ -14,7 +15,9 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 use uuid::Uuid;
 
-use crate::errand::Task;
+use crate::errand::{Report, Task};
+use crate::lines::PATIENCE;
+use crate::messages::USUAL_LIFETIME_S;
 use crate::{Failure, Gateway, Pair, Route, lock};
 
 /// How long a call waits for its own keys before it looks for others.
@@ -60,6 +63,8 @@ struct Shelf {
     left: BTreeMap<Uuid, Left>,
     /// Keys that were on their way then are not given out either.
     cleared: Option<Instant>,
+    /// Lately, so that they may still be on their way.
+    voided: HashMap<Uuid, Instant>,
     in_flight: usize,
     failures: u32,
     probe_at: Option<Instant>,
@@ -72,6 +77,7 @@ struct Left {
     keys: Keys,
     last: Uuid,
     kind: Kind,
+    may_repeat: bool,
     came: Instant,
     _on_shelf: oneshot::Sender<()>,
 }
@@ -100,18 +106,61 @@ impl Shelves {
         shelf.left.clear();
         shelf.cleared = Some(Instant::now());
     }
+
+    pub fn void(&self, pair: &Pair, ids: Vec<Uuid>) {
+        let shelf = self.of(pair);
+        let Shelf { left, voided, .. } = &mut *lock(&shelf.0);
+        voided.retain(|_, when| when.elapsed() < 2 * PATIENCE);
+        voided.extend(ids.into_iter().map(|id| (id, Instant::now())));
+        left.retain(|_, left| !left.keys.iter().any(|(id, _)| voided.contains_key(id)));
+    }
 }
 
 impl Shelf {
     /// The lowest that no earlier reply of either machine has overtaken.
     fn take(&mut self, kind: Kind, Mark { highest, covers }: Mark) -> Option<Keys> {
-        self.left = self.left.split_off(&highest);
+        self.left.retain(|first, left| *first >= highest || left.may_repeat);
         let (&first, _) = self.left.iter().find(|(_, left)| {
-            left.kind == kind && left.came.elapsed() < covers && Some(left.came) > self.cleared
+            !left.may_repeat
+                && left.kind == kind
+                && left.came.elapsed() < covers
+                && Some(left.came) > self.cleared
         })?;
         let Left { keys, last, .. } = self.left.remove(&first)?;
         self.highest = self.highest.max(last);
         Some(keys)
+    }
+
+    /// What an earlier try under the same token has left.
+    fn take_again(&mut self, kind: Kind, first: Uuid) -> Option<Keys> {
+        let left =
+            self.left.remove(&first).filter(|left| left.kind == kind && Some(left.came) > self.cleared)?;
+        self.highest = self.highest.max(left.last);
+        Some(left.keys)
+    }
+
+    /// The report on an export of `count` keys. Fails with [`Failure::NotFound`] if they are void.
+    fn on_report(
+        &mut self,
+        report: Result<Report, Failure>,
+        count: usize,
+        machine: usize,
+    ) -> Result<Report, Failure> {
+        let report = report.and_then(|it| match it.are_void {
+            true => Err(Failure::NotFound),
+            false
+                if it.relayed.len() != count || it.relayed.iter().any(|id| self.voided.contains_key(id)) =>
+            {
+                Err(Failure::UNSURE)
+            }
+            false => Ok(it),
+        });
+        self.in_flight -= 1;
+        (self.failures, self.machine) = match report {
+            Ok(_) | Err(Failure::NotFound) => (0, machine),
+            Err(_) => (self.failures.saturating_add(1), machine + 1),
+        };
+        report
     }
 }
 
@@ -128,7 +177,8 @@ impl Gateway {
         Ok(())
     }
 
-    /// Keys that the peer has relayed, under the IDs that the slave will know.
+    /// Keys that the peer has relayed, under the IDs that the slave will know. Fails with
+    /// [`Failure::NotFound`] if it has voided those of the order.
     pub async fn export(&self, route: &Route, order: Order) -> Result<Keys, Failure> {
         let (shelf, deadline, may_repeat) =
             (self.state.shelves.of(&route.pair), order.deadline, order.may_repeat);
@@ -138,13 +188,17 @@ impl Gateway {
             let shelf = lock(&shelf.0);
             (shelf.machine % route.gateway.len(), shelf.highest)
         };
-        let mut own = self.send_out(route, machine, order, (last, kind));
+        let first = order.keys.iter().fold(last, |least, (id, _)| least.min(*id));
+        let mut own = self.send_out(route, machine, order, ([first, last], kind));
         let others = async {
             tokio::time::sleep(OWN_KEYS_WAIT.min(deadline.duration_since(Instant::now()) / 2)).await;
             let mut mark = None;
             loop {
                 let arrival = shelf.1.notified();
-                if mark.is_none() && !lock(&shelf.0).left.is_empty() {
+                if may_repeat && let Some(keys) = lock(&shelf.0).take_again(kind, first) {
+                    return Some(keys);
+                }
+                if !may_repeat && mark.is_none() && !lock(&shelf.0).left.is_empty() {
                     mark = Some(self.joint_mark(route, highest).await?);
                 }
                 if let Some(keys) = mark.and_then(|mark| lock(&shelf.0).take(kind, mark)) {
@@ -159,7 +213,7 @@ impl Gateway {
                     let mut shelf = lock(&shelf.0);
                     shelf.highest = shelf.highest.max(last);
                 }),
-                Some(keys) = others, if !may_repeat => Ok(keys),
+                Some(keys) = others => Ok(keys),
             }
         };
         timeout_at(deadline, either).await.unwrap_or_else(|_| {
@@ -183,42 +237,36 @@ impl Gateway {
         route: &Route,
         machine: usize,
         order: Order,
-        (last, kind): (Uuid, Kind),
+        ([first, last], kind): ([Uuid; 2], Kind),
     ) -> oneshot::Receiver<Result<Keys, Failure>> {
         let Order { keys, may_repeat, came, on_relayed, .. } = order;
         let (ids, keys): (Vec<Uuid>, Vec<Secret>) = keys.into_iter().unzip();
-        let (first, shelf) =
-            (ids.iter().fold(last, |least, id| least.min(*id)), self.state.shelves.of(&route.pair));
-        let asking = self.ask(&route.gateway[machine], route, Task::Export { ids, may_repeat });
-        let ((caller, own), shelf_life) =
-            (oneshot::channel(), Duration::from_secs(route.key_lifetime_s) / SHELF_LIVES_IN_A_LIFETIME);
+        let (shelf, mut machines) = (self.state.shelves.of(&route.pair), route.gateway.clone());
+        machines.rotate_left(machine);
+        machines.sort_by_key(|machine| self.lines_to(machine, &route.peer).is_silent());
+        let machine = route.gateway.iter().position(|it| *it == machines[0]).unwrap_or(machine);
+        let asking = self.ask_first_running(machines, route, Task::Export { ids, may_repeat });
+        let ((caller, own), own_lifetime_s) = (oneshot::channel(), route.key_lifetime_s);
         lock(&shelf.0).in_flight += 1;
         tokio::spawn(async move {
-            let relayed = asking
-                .await
-                .and_then(|it| Some(it.relayed).filter(|ids| ids.len() == keys.len()).ok_or(Failure::UNSURE));
-            {
+            let report = asking.await;
+            let (_on_shelf, taken) = oneshot::channel();
+            // Under one lock, so that no void comes between the check and the shelf.
+            let lifetime_s = {
                 let mut shelf = lock(&shelf.0);
-                shelf.in_flight -= 1;
-                (shelf.failures, shelf.machine) = match relayed {
-                    Ok(_) => (0, machine),
-                    Err(_) => (shelf.failures.saturating_add(1), machine + 1),
-                };
-            }
-            let outcome = relayed.inspect(|_| on_relayed()).map(|ids| ids.into_iter().zip(keys).collect());
-            if let (Err(Ok(keys)), false) = (caller.send(outcome), may_repeat) {
-                let (_on_shelf, taken) = oneshot::channel();
-                {
-                    let left = &mut lock(&shelf.0).left;
-                    left.insert(first, Left { keys, last, kind, came, _on_shelf });
-                    if left.len() > MAX_WAITING_CALLS {
-                        left.pop_first();
-                    }
+                let report = shelf.on_report(report, keys.len(), machine).inspect(|_| on_relayed());
+                let stated_s = report.as_ref().ok().and_then(|it| it.lifetime_s);
+                let outcome = report.map(|it| it.relayed.into_iter().zip(keys).collect());
+                let Err(Ok(keys)) = caller.send(outcome) else { return };
+                shelf.left.insert(first, Left { keys, last, kind, may_repeat, came, _on_shelf });
+                if shelf.left.len() > MAX_WAITING_CALLS {
+                    shelf.left.pop_first();
                 }
-                shelf.1.notify_waiters();
-                if timeout(shelf_life, taken).await.is_err() {
-                    lock(&shelf.0).left.remove(&first);
-                }
+                own_lifetime_s.min(stated_s.unwrap_or(USUAL_LIFETIME_S))
+            };
+            shelf.1.notify_waiters();
+            if timeout(Duration::from_secs(lifetime_s) / SHELF_LIVES_IN_A_LIFETIME, taken).await.is_err() {
+                lock(&shelf.0).left.remove(&first);
             }
         });
         own

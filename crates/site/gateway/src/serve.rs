@@ -1,31 +1,37 @@
 //! Answers a peer's four calls.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
-use futures_util::future::try_join_all;
-use keybraid_etsi::Request;
-use keybraid_https::response::{allowing, bytes, json};
+use keybraid_https::response::{allowing, json};
 use keybraid_https::{HttpRequest, Response, StatusCode, listen};
 use keybraid_tls::Identity;
 use keybraid_types::Refusal;
 use serde_json::json;
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
-use uuid::Uuid;
+use tokio::time::{sleep, timeout};
 
-use crate::book::Row;
-use crate::errand::Task;
-use crate::messages::{ACK_PATH, Ack, KEYS_PATH, Keys, MAX_IDS, VERSIONS_PATH, VOID_PATH, Void};
+use crate::book::{Duty, Row};
+use crate::messages::{
+    ACK_PATH, Ack, KEYS_PATH, Keys, MAX_IDS, Status, UNCONFIRMED, VERSIONS_PATH, VOID_PATH, Void,
+};
 use crate::peer::{Backoff, PERSISTENCE, Peer};
-use crate::{Crossing, Failure, Gateway, Pair, Route};
+use crate::{Failure, Gateway, Pair, Route};
+
+/// A call that takes longer gets 503, and goes on. Another Keybraid waits a little longer than this.
+const DEADLINE: Duration = Duration::from_millis(1800);
+/// An asynchronous void that has not reached every holder by then is acknowledged as `failed to void`.
+const VOID_DEADLINE: Duration = Duration::from_secs(1);
+const NO_CONFIRMATION: &str = "no-key-ids-or-confirmation";
+const UNSUPPORTED_EXTENSION: &str = "unsupported-mandatory-extension";
 
 /// An RFC 9457 object: its status, the end of its `type`, and its cause.
 pub struct Problem(StatusCode, &'static str, String);
 
 impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
-        let (status, kind) = match failure {
+        let (status, kind) = match &failure {
+            Failure::Invalid(why) if why == UNCONFIRMED => (StatusCode::BAD_REQUEST, NO_CONFIRMATION),
             Failure::Invalid(_) => (StatusCode::BAD_REQUEST, "invalid-parameter"),
             Failure::Forbidden(_) => (StatusCode::UNAUTHORIZED, "unauthorized"),
             Failure::Refused(Refusal::Shortage) => {
@@ -42,34 +48,36 @@ impl From<Failure> for Problem {
 impl From<Problem> for Response {
     fn from(Problem(status, kind, mut cause): Problem) -> Self {
         cause.truncate(cause.floor_char_boundary(1024));
+        let mut details = json!({ "cause": cause });
+        // The standard names these two.
+        match kind {
+            NO_CONFIRMATION => details["no_all_confirmation"] = cause.into(),
+            UNSUPPORTED_EXTENSION => details["unsupported_mandatory_extension"] = cause.into(),
+            _ => {}
+        }
         let (kind, title) =
             (format!("https://qkd.etsi.org/gs020-interop-kms/{kind}"), kind.replace('-', " "));
-        json(
-            status,
-            &json!({ "type": kind, "status": status.as_u16(), "title": title, "details": { "cause": cause } }),
-        )
+        json(status, &json!({ "type": kind, "status": status.as_u16(), "title": title, "details": details }))
     }
-}
-
-/// What is left to do once a call has been accepted.
-enum Work {
-    Relay(Vec<Row>),
-    Void(Vec<Uuid>),
 }
 
 impl Gateway {
     /// Listens for each peer.
     pub fn start(&self) -> anyhow::Result<()> {
-        self.state.book.resume();
+        tokio::spawn(self.clone().do_chores());
         for (name, peer) in &self.state.peers {
             let address = peer.settings.listen;
             let listener =
                 listen(address).with_context(|| format!("cannot listen for peer {name:?} on {address}"))?;
+            tokio::spawn(close_lapsed(peer.clone()));
             let (gateway, server, peer) = (self.clone(), peer.server.clone(), peer.clone());
             // A task of its own, so that a caller that hangs up cannot leave a key half stored.
             tokio::spawn(server.serve(listener, move |caller, request| {
                 let serving = tokio::spawn(gateway.clone().serve_peer(peer.clone(), caller, request));
-                async { serving.await.unwrap_or_else(|_| Problem::from(Failure::OVERLOADED).into()) }
+                async {
+                    let response = timeout(DEADLINE, serving).await.ok().and_then(Result::ok);
+                    response.unwrap_or_else(|| Problem::from(Failure::OVERLOADED).into())
+                }
             }));
             tracing::info!("this machine is a gateway to {name:?}, on https://{address}");
         }
@@ -89,7 +97,7 @@ impl Gateway {
             }
             ("POST", KEYS_PATH) => self.on_keys(&peer, request.body()).await,
             ("POST", VOID_PATH) => self.on_void(&peer, request.body()).await,
-            ("POST", ACK_PATH) => self.on_acks(&peer, request.body()),
+            ("POST", ACK_PATH) => self.on_acks(&peer, request.body()).await,
             (_, VERSIONS_PATH) => Ok(allowing("GET", misplaced(StatusCode::METHOD_NOT_ALLOWED, "use GET"))),
             (_, KEYS_PATH | VOID_PATH | ACK_PATH) => {
                 Ok(allowing("POST", misplaced(StatusCode::METHOD_NOT_ALLOWED, "use POST")))
@@ -131,87 +139,85 @@ impl Gateway {
         if !route.is_inward {
             return Err(Failure::Forbidden(format!("{:?} is not this peer's", route.pair.master)).into());
         }
-        let callback = call.ack_callback_url.map(|url| peer.machine_at(&url)).transpose()?;
+        call.ack_callback_url.iter().try_for_each(|url| peer.machine_at(url).map(drop))?;
         if let Some(name) = call.extension_mandatory.0.first() {
             let cause = format!("{name:?} is not supported");
-            return Err(Problem(StatusCode::SERVICE_UNAVAILABLE, "unsupported-mandatory-extension", cause));
+            return Err(Problem(StatusCode::SERVICE_UNAVAILABLE, UNSUPPORTED_EXTENSION, cause));
         }
         let room = peer.admit(call.keys.len())?;
         let rows = self
             .take_in(&route, call.keys.into_iter().map(|key| (key.0.key_id, key.0.value)).collect())
             .await?;
-        self.conclude(peer, route, Work::Relay(rows), callback, room).await
-    }
-
-    async fn on_void(&self, peer: &Arc<Peer>, body: &[u8]) -> Result<Response, Problem> {
-        let call = Void::parse(body)?;
-        let route = self.route_for(peer, &call.initiator_sae_id, &call.target_sae_ids)?;
-        let callback = call.ack_callback_url.map(|url| peer.machine_at(&url)).transpose()?;
-        let room = peer.admit(if call.key_ids.is_empty() { MAX_IDS } else { call.key_ids.len() })?;
-        self.conclude(peer, route, Work::Void(call.key_ids), callback, room).await
-    }
-
-    fn on_acks(&self, peer: &Peer, body: &[u8]) -> Result<Response, Problem> {
-        let acks = Ack::parse_all(body)?;
-        let routes = acks.iter().map(|ack| self.route_for(peer, &ack.initiator_sae_id, &ack.target_sae_ids));
-        for (route, ack) in routes.collect::<Result<Vec<Route>, Problem>>()?.iter().zip(&acks) {
-            self.state.exports.acknowledge(&route.pair, ack);
-        }
-        Ok(empty(StatusCode::OK))
-    }
-
-    /// A synchronous call gets one try. If all of an asynchronous one's fail, nothing is acknowledged, and the
-    /// standard has the peer try again or void.
-    async fn conclude(
-        &self,
-        peer: &Arc<Peer>,
-        route: Route,
-        work: Work,
-        callback: Option<usize>,
-        room: OwnedSemaphorePermit,
-    ) -> Result<Response, Problem> {
-        let Some(machine) = callback else {
-            return Ok(json(StatusCode::OK, &self.attempt(&route, &work).await?));
+        peer.charge(rows.len());
+        let Some(callback) = call.ack_callback_url else {
+            return Ok(json(StatusCode::OK, &self.try_relay(&route, &rows).await?));
         };
+        // If every try fails, nothing is acknowledged, and the standard has the peer try again or void.
         let (gateway, peer) = (self.clone(), peer.clone());
         tokio::spawn(timeout(PERSISTENCE, async move {
             let (_room, mut backoff) = (room, Backoff::FIRST);
-            let acks = loop {
-                match gateway.attempt(&route, &work).await {
-                    Ok(acks) => break acks,
-                    Err(_) => backoff.pause().await,
-                }
-            };
-            let request = Request::post(ACK_PATH, serde_json::to_vec(&acks).expect("they are plain data"));
-            while peer.call_machine(machine, &request).await.is_none_or(|reply| !reply.status.is_success()) {
+            // Each try finds the outcome afresh, so that no `relayed` is sent after a void or a revocation.
+            let attempt =
+                async || peer.acknowledge(&callback, &gateway.try_relay(&route, &rows).await?).await;
+            while attempt().await.is_err() {
                 backoff.pause().await;
             }
         }));
         Ok(empty(StatusCode::ACCEPTED))
     }
 
-    async fn attempt(&self, route: &Route, work: &Work) -> Result<Vec<Ack>, Failure> {
-        let outcomes = match work {
-            Work::Relay(rows) => self.relay(route, rows).await?,
-            Work::Void(ids) if route.is_inward => self.void_inward(route, ids.clone()).await?,
-            Work::Void(ids) => {
-                let outcomes = self.state.exports.void(&route.pair, ids.clone());
-                try_join_all(Vec::from_iter(
-                    route.home.iter().map(|machine| self.ask(machine, route, Task::ClearShelf)),
-                ))
-                .await?;
-                outcomes
-            }
+    async fn try_relay(&self, route: &Route, rows: &[Row]) -> Result<Vec<Ack>, Failure> {
+        let acks = Ack::group(&route.pair, self.relay(route, rows).await?);
+        Ok(acks.into_iter().map(|ack| ack.stating(route.key_lifetime_s)).collect())
+    }
+
+    async fn on_void(&self, peer: &Arc<Peer>, body: &[u8]) -> Result<Response, Problem> {
+        let call = Void::parse(body)?;
+        let route = self.route_for(peer, &call.initiator_sae_id, &call.target_sae_ids)?;
+        call.ack_callback_url.iter().try_for_each(|url| peer.machine_at(url).map(drop))?;
+        let count = if call.key_ids.is_empty() { MAX_IDS } else { call.key_ids.len() };
+        let _room = peer.admit(count)?;
+        peer.charge(count);
+        let void = self.accept_void(&route, call.key_ids).await?;
+        let Some(callback) = call.ack_callback_url else {
+            return Ok(json(StatusCode::OK, &Ack::group(&route.pair, self.void(&route, &void).await?)));
         };
-        let voided = outcomes.iter().filter(|(_, status)| *status == crate::messages::Status::Voided);
-        let crossings = Vec::from_iter(voided.map(|&(id, _)| Crossing { kind: "voided", id, own_id: None }));
-        if !crossings.is_empty() {
-            self.host.record(route, crossings).await?;
+        let outcomes = timeout(VOID_DEADLINE, self.void(&route, &void)).await.ok().and_then(Result::ok);
+        let outcomes =
+            outcomes.unwrap_or_else(|| void.ids.iter().map(|id| (*id, Status::FailedToVoid)).collect());
+        let (gateway, peer, acks) = (self.clone(), peer.clone(), Ack::group(&route.pair, outcomes.clone()));
+        let place =
+            self.state.book.owe(&route, Duty::Acknowledge { callback: callback.clone(), outcomes }).await?;
+        tokio::spawn(async move {
+            peer.acknowledge(&callback, &acks).await?;
+            gateway.state.book.run(move |table| table.settle(place)).await
+        });
+        Ok(empty(StatusCode::ACCEPTED))
+    }
+
+    /// One that is refused spoils no other. The answer to a void is welcome although its pair has been revoked.
+    async fn on_acks(&self, peer: &Peer, body: &[u8]) -> Result<Response, Problem> {
+        let mut outcome = Ok(empty(StatusCode::OK));
+        for ack in Ack::parse_all(body)? {
+            let pair = Pair { master: ack.initiator_sae_id.clone(), slave: ack.target_sae_ids[0].clone() };
+            let was_owed = self.settle_voids(peer, pair, &ack).await?;
+            match self.route_for(peer, &ack.initiator_sae_id, &ack.target_sae_ids) {
+                Ok(route) => self.state.exports.acknowledge(&route.pair, &ack),
+                Err(_) if was_owed => {}
+                Err(problem) => outcome = Err(problem),
+            }
         }
-        Ok(Ack::group(&route.pair, outcomes))
+        outcome
+    }
+}
+
+async fn close_lapsed(peer: Arc<Peer>) {
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        peer.server.close_where(|caller| peer.has_lapsed(caller));
     }
 }
 
 fn empty(status: StatusCode) -> Response {
-    bytes(status, "application/json", Vec::new())
+    json(status, &json!({}))
 }

@@ -15,15 +15,15 @@ use tokio::time::{interval_at, sleep, timeout};
 use super::{at_each_machine, machine, operator, replace_disk, start_gateway};
 use crate::harness::{App, Net, PATIENCE, claim_ports, until};
 
-struct Joined {
-    nets: [Net; 2],
+pub struct Joined {
+    pub nets: [Net; 2],
     /// Of the lines between the gateways.
-    is_cut: watch::Sender<bool>,
+    pub is_cut: watch::Sender<bool>,
     _ports: UdpSocket,
 }
 
 impl Joined {
-    async fn start(standby: bool) -> Self {
+    pub async fn start(standby: bool) -> Self {
         let (ports, is_cut) = (claim_ports(), watch::Sender::new(false));
         let base = ports.local_addr().unwrap().port();
         let [mut ours, mut theirs] = [operator("alice", "zoe", standby), operator("zoe", "alice", standby)];

@@ -3,9 +3,11 @@
 mod awkward;
 mod catching_up;
 mod drill;
+mod ending;
 mod enrolling;
 mod inward;
 mod outward;
+mod repeats;
 
 use std::fmt::Write;
 

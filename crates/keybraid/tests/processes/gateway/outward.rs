@@ -11,7 +11,7 @@ use super::awkward::{Awkward, Habit, KEYS, VOID, random_key, sending};
 use super::inward::assert_gone;
 use crate::harness::{Pair, eventually, final_status, once_recovered, until};
 
-const SLOW: Habit = Habit::Acknowledges("relayed", 400);
+pub const SLOW: Habit = Habit::Acknowledges("relayed", 400);
 
 /// Only the master can call.
 fn alice_and_zoe(peer: &Awkward) -> Pair {

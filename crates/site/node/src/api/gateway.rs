@@ -1,5 +1,6 @@
 //! Joins the gateway to the node's API.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use keybraid_config::Loaded;
@@ -20,11 +21,11 @@ impl Api {
             (self.keys.gateway(), self.config.clone(), self.config().api_tls.clone());
         let mut moves = self.engine.moves.subscribe();
         gateway.start()?;
-        gateway.catch_up(inward_pairs(&self.config()));
+        gateway.catch_up(crossing_pairs(&self.config()));
         tokio::spawn(async move {
             while tokio::select! { it = current.changed() => it, it = moves.changed() => it }.is_ok() {
                 let config = current.borrow().clone();
-                gateway.catch_up(inward_pairs(&config));
+                gateway.catch_up(crossing_pairs(&config));
                 if !Arc::ptr_eq(&std::mem::replace(&mut tls, config.api_tls.clone()), &config.api_tls) {
                     gateway.state.renew(&config.credentials);
                 }
@@ -35,7 +36,12 @@ impl Api {
 
     pub(super) fn gateway_report(&self) -> GatewayReport {
         let state = self.keys.gateway().state;
-        GatewayReport { is_failing: state.failing_peers(), pairs_catching_up: state.pairs_catching_up() }
+        GatewayReport {
+            is_failing: state.failing_peers(),
+            pairs_catching_up: state.pairs_catching_up(),
+            awaited_books: state.awaited_books(),
+            peers_owing: state.peers_owing(),
+        }
     }
 
     pub(super) async fn serve_errand(
@@ -53,6 +59,12 @@ impl Api {
     }
 }
 
-fn inward_pairs(config: &Loaded) -> impl Iterator<Item = Pair> {
-    config.directory.foreign_pairs().map(|[master, slave]| Pair { master, slave })
+fn crossing_pairs(config: &Loaded) -> HashSet<Pair> {
+    let both_ways = |[foreign, own]: [String; 2]| [[foreign.clone(), own.clone()], [own, foreign]];
+    config
+        .directory
+        .foreign_pairs()
+        .flat_map(both_ways)
+        .map(|[master, slave]| Pair { master, slave })
+        .collect()
 }

@@ -22,11 +22,33 @@ impl KeyService {
         Gateway { state: self.crossings.clone(), host: self.clone() }
     }
 
+    /// A token whose keys the peer has voided gets others, as it does after a revocation here. Each retry finds those by
+    /// the same steps.
     pub(super) async fn decide_across(
         self: &Arc<Self>,
         config: &Loaded,
         mut call: Call,
     ) -> Result<(Answer, Option<Receipt>), Rejection> {
+        let came = Instant::now() - call.turn.waited;
+        loop {
+            if let Some(answer) = self.cross(config, call.clone()).await? {
+                return Ok(answer);
+            }
+            call.turn.waited = came.elapsed();
+            match &mut call.retry {
+                // No header can hold this byte.
+                Some(token) if call.turn.waited < EXPORT_DEADLINE => token.push(0),
+                _ => return Err(Rejection::Refused(Refusal::PeerUnreachable)),
+            }
+        }
+    }
+
+    /// `None` if the keys that the core has for a master's call are void.
+    async fn cross(
+        self: &Arc<Self>,
+        config: &Loaded,
+        mut call: Call,
+    ) -> Result<Option<(Answer, Option<Receipt>)>, Rejection> {
         let (came, may_repeat) = (Instant::now() - call.turn.waited, call.retry.is_some());
         let (own, other) = (call.caller.to_string(), call.peer.to_string());
         let pair = match call.ask {
@@ -65,7 +87,7 @@ impl KeyService {
         }
         let (mut served, mut receipt) = match self.decide(config, call).await? {
             (Answer::Keys(served), receipt) => (served, receipt),
-            supply => return Ok(supply),
+            supply => return Ok(Some(supply)),
         };
         if route.is_inward {
             for (id, key) in &mut served.keys {
@@ -90,12 +112,14 @@ impl KeyService {
                 deadline: came + EXPORT_DEADLINE,
                 on_relayed: Box::new(move || receipt.iter_mut().for_each(Receipt::written)),
             };
-            served.keys =
-                gateway.export(&route, order).await?.into_iter().map(|(id, key)| (KeyId(id), key)).collect();
+            served.keys = match gateway.export(&route, order).await {
+                Err(Failure::NotFound) => return Ok(None),
+                keys => keys?.into_iter().map(|(id, key)| (KeyId(id), key)).collect(),
+            };
         }
         // Both gateways have seen all of it.
         served.single_path = true;
-        Ok((Answer::Crossed(served), receipt))
+        Ok(Some((Answer::Crossed(served), receipt)))
     }
 }
 

@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use keybraid_config::Loaded;
-use keybraid_core::{KeyId, MachineId, NodeId, Refusal, Secret, Side};
+use keybraid_core::{Input, KeyId, MachineId, NodeId, Progress, Refusal, Secret, Side};
 use keybraid_etsi::{ClientError, Endpoint};
 use keybraid_gateway::messages::is_sae_id;
-use keybraid_gateway::{Crossing, Failure, Host, Machine, Pair, Route};
+use keybraid_gateway::{Crossing, Failure, Host, Machine, Pad, Pads, Pair, Revoked, Route};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::{Caller, Event};
-use keybraid_tls::{Role, api_client};
+use keybraid_tls::{Identity, Role, api_client, now_unix_s};
 use tokio::sync::{mpsc, oneshot};
 use uuid::Uuid;
 
@@ -36,15 +37,16 @@ impl KeyService {
             ))),
             Some(end) => Ok(end),
         };
-        let (master, slave) = (find(&pair.master)?, find(&pair.slave)?);
-        let (foreign, own) = if master.is_foreign { (master, slave) } else { (slave, master) };
-        let peer = config
-            .directory
-            .behind(foreign)
-            .filter(|_| !own.is_foreign && config.directory.may_pair(own, foreign));
-        let peer = peer.ok_or_else(|| {
+        let may_pair = config.directory.may_pair(find(&pair.master)?, find(&pair.slave)?);
+        self.whereabouts_under(config, pair.clone()).filter(|_| may_pair).ok_or_else(|| {
             Failure::Forbidden(format!("application {:?} may not pair with {:?}", pair.master, pair.slave))
-        })?;
+        })
+    }
+
+    fn whereabouts_under(&self, config: &Loaded, pair: Pair) -> Option<Route> {
+        let (master, slave) = (self.find(config, &pair.master)?, self.find(config, &pair.slave)?);
+        let (foreign, own) = if master.is_foreign { (master, slave) } else { (slave, master) };
+        let peer = config.directory.behind(foreign).filter(|_| !own.is_foreign)?;
         let machines = |node: NodeId| {
             let machine = |side: Side| {
                 let id = MachineId { node, side };
@@ -56,15 +58,17 @@ impl KeyService {
             };
             [Side::First, Side::Second].into_iter().filter_map(machine).collect::<Vec<Machine>>()
         };
-        let keepers_of = |node: NodeId| config.core.topology.neighbours(node).iter().take(2).map(|it| it.0);
-        let keepers = Vec::from_iter(keepers_of(own.node).filter(|_| own.node == foreign.node));
+        let first_neighbours = config.core.topology.neighbours(own.node).iter().take(2).map(|it| it.0);
+        let keepers = Vec::from_iter(first_neighbours.filter(|_| own.node == foreign.node));
         let (moves, names) = (&config.core.moves, [&pair.master, &pair.slave]);
         let [masters, slaves] = names.map(|name| {
             let earlier = moves.of(name).into_iter().flat_map(|history| history.former_homes());
             BTreeSet::from_iter(earlier.chain(config.directory.find(name).map(|end| end.node)))
         });
         let mut former = &masters | &slaves;
-        former.extend(masters.intersection(&slaves).copied().flat_map(keepers_of));
+        former.extend(
+            masters.intersection(&slaves).flat_map(|node| config.core.topology.ever_linked_to(*node)),
+        );
         former.retain(|node| {
             let is_retired = config.dial_address((*node).into()).is_none();
             !is_retired && ![own.node, foreign.node].contains(node) && !keepers.contains(node)
@@ -72,13 +76,14 @@ impl KeyService {
         let (gateway, home) = (machines(foreign.node), machines(own.node));
         let keepers = Vec::from_iter(keepers.into_iter().flat_map(machines));
         let former = Vec::from_iter(former.into_iter().flat_map(machines));
+        let revoked = config.core.revocations.of(&pair.master, &pair.slave);
         let terms = (
-            config.core.revocations.of(&pair.master, &pair.slave),
+            revoked,
             names.map(|name| moves.of(name).map(|history| history.earlier.len())),
             names.map(|name| moves.refuges.of(name).map(|refuge| refuge.stamp)),
             [&gateway, &home, &keepers, &former],
         );
-        Ok(Route {
+        Some(Route {
             terms: BuildHasherDefault::<DefaultHasher>::default().hash_one(terms),
             pair,
             peer: peer.into(),
@@ -87,6 +92,7 @@ impl KeyService {
             home,
             keepers,
             former,
+            revoked,
             key_lifetime_s: config.core.limits.key_lifetime_s,
         })
     }
@@ -120,6 +126,22 @@ impl Host for KeyService {
         self.route_under(&config, pair)
     }
 
+    fn whereabouts(&self, pair: Pair) -> Option<Route> {
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        self.whereabouts_under(&config, pair)
+    }
+
+    fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool {
+        self.config.borrow().core.revocations.since(&pair.master, &pair.slave, then)
+    }
+
+    fn is_machine(&self, server: &Identity, machine: &Machine) -> bool {
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        *server.name == machine.name
+            && config.admit_node(server).is_ok()
+            && !config.trust.has_lapsed(server, server.certificate().not_before_unix_s, now_unix_s())
+    }
+
     fn endpoint(&self, machine: &Machine) -> Result<Endpoint, ClientError> {
         let config: Arc<Loaded> = self.config.borrow().clone();
         Endpoint::new(
@@ -137,11 +159,30 @@ impl Host for KeyService {
     }
 
     fn collect(self: Arc<Self>, pair: Pair, ids: Vec<Uuid>, may_repeat: bool) -> BoxFuture<'static, Keys> {
-        Box::pin(self.stand_in(
-            [pair.slave, pair.master],
-            Ask::Collect(ids.into_iter().map(KeyId).collect()),
-            may_repeat,
-        ))
+        Box::pin(self.stand_in([pair.slave, pair.master], Ask::Collect(key_ids(ids)), may_repeat))
+    }
+
+    fn pads(self: Arc<Self>, pair: Pair, ids: Vec<Uuid>) -> BoxFuture<'static, Option<Pads>> {
+        let accepts =
+            self.config.borrow().directory.find(&pair.slave).is_some_and(|it| it.accept_single_path);
+        Box::pin(async move {
+            let glance = self.engine.glance([pair.master.into(), pair.slave.into()], key_ids(ids)).await?;
+            let unfinished = glance.keys.into_iter().map(|key| Pad {
+                id: key.id.0,
+                time_left: key.time_left.map(Duration::from_micros),
+                bytes: key.bytes.unwrap_or_default(),
+            });
+            Some(Pads { unfinished: unfinished.collect(), is_slave_blind: glance.is_slave_blind && !accepts })
+        })
+    }
+
+    fn give_up(&self, pair: Pair, pads: Vec<Uuid>) {
+        self.engine
+            .input(Input::GiveUp { pair: [pair.master.into(), pair.slave.into()], ids: key_ids(pads) });
+    }
+
+    fn pass(&self, pads: Vec<Uuid>) {
+        self.engine.input(Input::Replied { ids: key_ids(pads), progress: Progress::Unknown });
     }
 
     fn record(&self, route: &Route, crossings: Vec<Crossing>) -> BoxFuture<'static, Result<(), Failure>> {
@@ -159,6 +200,10 @@ impl Host for KeyService {
     fn note_refused(&self, caller: String, why: &str) {
         self.audit.refused(Caller::Known(caller), why);
     }
+}
+
+fn key_ids(ids: Vec<Uuid>) -> Vec<KeyId> {
+    ids.into_iter().map(KeyId).collect()
 }
 
 /// One commit serves all that are waiting.

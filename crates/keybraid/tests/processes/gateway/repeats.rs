@@ -1,0 +1,88 @@
+//! A key that a peer sends again: for another pair, with other bytes, or after its pad's terms have changed.
+
+use std::time::Duration;
+
+use keybraid_etsi::{Key, Request};
+use serde_json::json;
+
+use super::awkward::{Awkward, KEYS, random_key, sending, with};
+use super::inward::assert_gone;
+use crate::harness::{amend_settings, final_status, once_recovered, until};
+
+/// K664.
+#[tokio::test]
+async fn an_id_that_one_pair_has_had_fails_for_any_other() {
+    let (peer, key) = (Awkward::start(false, "").await, random_key(32));
+    peer.net.run("admin enrol bob --node north").succeeds();
+    peer.net.run("admin restrict zoe alice bob").succeeds();
+    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "relayed");
+    let again = with(sending([&key]), json!({ "target_sae_ids": ["bob"] }));
+    assert_eq!(peer.outcome(KEYS, &again).await, "failed");
+    assert_eq!(final_status(&peer.net.app("bob"), &Request::dec_keys("zoe", &[key.id])).await, 400);
+    let alice = peer.net.app("alice");
+    alice.collect("zoe", &key).await;
+
+    let exported = once_recovered(async || alice.enc_keys("zoe").await).await.unwrap().keys;
+    assert_eq!(peer.outcome(KEYS, &sending(&exported)).await, "failed");
+}
+
+/// W663.
+#[tokio::test]
+async fn a_key_from_before_a_revocation_is_not_called_relayed() {
+    let (peer, key) = (Awkward::start(false, "").await, random_key(32));
+    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "relayed");
+    peer.net.run("admin revoke alice").succeeds();
+    peer.net.run("admin enrol alice --node city").succeeds();
+    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "failed");
+    assert_gone(&peer, &key).await;
+}
+
+/// L784.
+#[tokio::test]
+async fn a_raised_lifetime_holds_for_a_peers_key() {
+    const LIFETIME_S: u64 = 6;
+    let (peer, key) = (Awkward::start(false, "").await, random_key(32));
+    amend_settings(&peer.net, "border", |border| border.limits.key_lifetime_s = LIFETIME_S).await;
+    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "relayed");
+    amend_settings(&peer.net, "border", |border| border.limits.key_lifetime_s = 3600).await;
+    tokio::time::sleep(Duration::from_secs(LIFETIME_S + 1)).await;
+    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "relayed");
+    peer.net.app("alice").collect("zoe", &key).await;
+}
+
+/// K677.
+#[tokio::test]
+async fn an_id_is_remembered_long_after_a_short_lifetime() {
+    let (peer, key) = (Awkward::start(false, "").await, random_key(32));
+    amend_settings(&peer.net, "border", |border| border.limits.key_lifetime_s = 1).await;
+    peer.outcome(KEYS, &sending([&key])).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "failed");
+}
+
+/// W790.
+#[tokio::test]
+async fn other_bytes_are_refused_by_either_machine_and_after_a_restart() {
+    let (mut peer, key) = (Awkward::start(true, "").await, random_key(32));
+    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "relayed");
+    peer.net.restart("border");
+    peer.settle().await;
+    for machine in [0, 1] {
+        let other = Key { id: key.id, ..random_key(32) };
+        assert_eq!(peer.insist_at(machine, KEYS, &sending([&other])).await.status, 400);
+        assert_eq!(peer.insist_at(machine, KEYS, &sending([&key])).await.status, 200);
+    }
+    peer.net.app("alice").collect("zoe", &key).await;
+}
+
+/// L673.
+#[tokio::test]
+async fn no_key_is_taken_for_a_slave_that_could_not_be_given_it() {
+    let peer = Awkward::start(true, "").await;
+    assert_eq!(final_status(&peer.net.app("alice"), &Request::get("/capabilities")).await, 200);
+    for machine in [0, 1] {
+        let is_refused =
+            async || peer.insist_at(machine, KEYS, &sending([&random_key(32)])).await.status == 401;
+        until("the peer is refused", is_refused).await;
+    }
+}

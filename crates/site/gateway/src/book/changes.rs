@@ -1,0 +1,154 @@
+//! What each [`Change`] does to a pair's rows.
+
+use rusqlite::Result;
+use uuid::Uuid;
+
+use super::rows::{Change, Entry, Fate, ROWS_IN_A_PAGE, Row};
+use super::table::{Stored, Table};
+use crate::host::Pair;
+use crate::messages::MAX_IDS;
+
+/// One pair's part of the book.
+pub(super) struct Chapter<'a> {
+    pub table: &'a Table<'a>,
+    pub pair: &'a Pair,
+    pub peer: &'a str,
+    pub has_caught_up: bool,
+}
+
+impl Chapter<'_> {
+    pub fn apply(&self, change: Change) -> Result<Vec<Row>> {
+        let rows: Vec<Stored> = match change {
+            Change::Look(ids) => ids.into_iter().filter_map(|id| self.find(id).transpose()).collect(),
+            Change::Put { entries, keep_s } => entries.into_iter().map(|entry| self.put(entry, keep_s)).collect(),
+            Change::Claim { ids, is_checked } => {
+                ids.into_iter().filter_map(|id| self.claim(id, is_checked).transpose()).collect()
+            }
+            Change::Void { ids, keep_s } => {
+                let void = |id| self.void(self.find(id)?.unwrap_or_else(|| self.barred(id)), keep_s);
+                ids.into_iter().map(void).collect()
+            }
+            Change::VoidAll => {
+                let all = self.unvoided(Uuid::max(), i64::MAX)?.into_iter().map(|row| self.void(row, 0));
+                all.collect::<Result<Vec<_>>>().map(|rows| rows.into_iter().take(MAX_IDS).collect())
+            }
+            Change::Unvoided { up_to } => {
+                let rows = self.unvoided(up_to, MAX_IDS as i64)?;
+                Ok(rows.into_iter().map(|row| Stored { entry: None, ..row }).collect())
+            }
+            Change::Page { before } => self.table.select(
+                "INDEXED BY keys_by_pair WHERE master = ? AND slave = ? AND rowid < ? ORDER BY rowid DESC LIMIT ?",
+                (&self.pair.master, &self.pair.slave, before, ROWS_IN_A_PAGE as i64),
+                |row| row.pair == *self.pair,
+            ),
+            Change::Merge(rows) => rows.into_iter().try_for_each(|row| self.merge(row)).map(|()| Vec::new()),
+        }?;
+        Ok(rows.into_iter().map(|row| self.table.row(row)).collect())
+    }
+
+    /// An ID that another pair's key has is barred to this one.
+    fn find(&self, id: Uuid) -> Result<Option<Stored>> {
+        let rows = self.table.select("WHERE id = ?", [id.as_bytes()], |row| row.id == id)?;
+        let is_taken = rows.iter().any(|row| row.fate != Fate::Barred);
+        Ok(rows.into_iter().find(|row| row.pair == *self.pair).or_else(|| is_taken.then(|| self.barred(id))))
+    }
+
+    fn barred(&self, id: Uuid) -> Stored {
+        let (place, pad, entry, run, was_copied) = Default::default();
+        Stored {
+            pair: self.pair.clone(),
+            id,
+            fate: Fate::Barred,
+            until: self.table.now,
+            place,
+            pad,
+            entry,
+            run,
+            was_copied,
+        }
+    }
+
+    fn unvoided(&self, up_to: Uuid, limit: i64) -> Result<Vec<Stored>> {
+        self.table.select(
+            "WHERE master = ? AND slave = ? AND hidden NOT NULL AND pad <= ? ORDER BY pad DESC LIMIT ?",
+            (&self.pair.master, &self.pair.slave, up_to.as_bytes(), limit),
+            |row| row.pair == *self.pair && row.entry.as_ref().is_some_and(|entry| entry.pad <= up_to),
+        )
+    }
+
+    fn keep(&self, mut row: Stored, keep_s: u32) -> Result<Stored> {
+        if let (None, Some(revoked)) = (row.place, row.entry.as_ref().and_then(|entry| entry.revoked)) {
+            self.table.add_tenant(self.pair, self.peer, revoked)?;
+        }
+        row.until = row.until.max(self.table.now.saturating_add(keep_s.into()));
+        self.table.write(&mut row).map(|()| row)
+    }
+
+    fn put(&self, entry: Entry, keep_s: u32) -> Result<Stored> {
+        let Some(mut row) = self.find(entry.id)? else {
+            let (blank, run) = (self.barred(entry.id), Some(self.table.run));
+            return self.keep(
+                Stored { fate: Fate::Held, pad: Some(entry.pad), entry: Some(entry), run, ..blank },
+                keep_s,
+            );
+        };
+        if row.notes_twin(&entry) { self.keep(row, 0) } else { Ok(row) }
+    }
+
+    fn claim(&self, id: Uuid, is_checked: bool) -> Result<Option<Stored>> {
+        match self.find(id)? {
+            Some(row) if row.fate == Fate::Held && (is_checked || row.run == Some(self.table.run)) => {
+                self.keep(Stored { fate: Fate::Claimed, ..row }, 0).map(Some)
+            }
+            row => Ok(row),
+        }
+    }
+
+    /// A book vouches that it never gave a key out only if it has seen that key's whole life.
+    pub fn void(&self, mut row: Stored, keep_s: u32) -> Result<Stored> {
+        let Some(entry) = row.entry.take() else {
+            return if row.place.is_some() { Ok(row) } else { self.keep(row, keep_s) };
+        };
+        if row.fate == Fate::Held {
+            let has_seen_all = self.has_caught_up && row.run == Some(self.table.run) && !row.was_copied;
+            row.fate = if has_seen_all && !entry.has_twin { Fate::Voided } else { Fate::Dropped };
+        }
+        self.keep(row, keep_s)
+    }
+
+    fn merge(&self, theirs: Row) -> Result<()> {
+        let fate = match theirs.fate {
+            Fate::Stale | Fate::Copied => Fate::Held,
+            Fate::Voided => Fate::Dropped,
+            fate => fate,
+        };
+        let Some(mut row) = self.find(theirs.id)?.filter(|row| row.place.is_some()) else {
+            let Row { id, pad, entry, keep_s, .. } = theirs;
+            let pad = entry.as_ref().map(|entry| entry.pad).or(pad);
+            return self
+                .keep(Stored { fate, pad, entry, was_copied: true, ..self.barred(id) }, keep_s)
+                .map(drop);
+        };
+        let is_news = match &theirs.entry {
+            Some(entry) => row.notes_twin(entry),
+            None => row.entry.take().is_some(),
+        };
+        let fate = match (row.fate, fate) {
+            (Fate::Held, Fate::Held | Fate::Claimed) | (Fate::Barred, Fate::Barred) => fate,
+            (Fate::Held | Fate::Barred, _) => Fate::Dropped,
+            (own, _) => own,
+        };
+        if is_news || fate != row.fate || !row.was_copied {
+            self.keep(Stored { fate, pad: row.pad.or(theirs.pad), was_copied: true, ..row }, 0)?;
+        }
+        Ok(())
+    }
+}
+
+impl Stored {
+    /// Returns whether `other` is the first sign of a twin.
+    fn notes_twin(&mut self, other: &Entry) -> bool {
+        let own = self.entry.as_mut().filter(|own| other.has_twin || other.pad != own.pad);
+        own.is_some_and(|own| !std::mem::replace(&mut own.has_twin, true))
+    }
+}

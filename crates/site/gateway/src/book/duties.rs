@@ -1,0 +1,90 @@
+//! What this machine has yet to do, stored so that no restart forgets it.
+
+use rusqlite::Result;
+use rusqlite::types::Value;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use super::table::{Table, checksum, values_of};
+use crate::host::Pair;
+use crate::messages::Status;
+
+const DUTIES_IN_A_PAGE: i64 = 16;
+
+/// Trouble in one holds up no other.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Queue {
+    pub pair: Pair,
+    pub peer: String,
+    /// Otherwise its duties need only our own machines.
+    pub calls_peer: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty {
+    /// The peer has voided these keys, which every holder must hear.
+    End(Vec<Uuid>),
+    /// Likewise, all those with pads up to this one.
+    EndUpTo(Uuid),
+    /// The peer must void these keys. It is settled by an acknowledgement of the first.
+    Void(Vec<Uuid>),
+    /// The peer must hear how its void has ended.
+    Acknowledge { callback: String, outcomes: Vec<(Uuid, Status)> },
+}
+
+fn text(value: &impl Serialize) -> Value {
+    serde_json::to_string(value).expect("it is plain data").into()
+}
+
+fn queue(pair: &Pair, peer: &str, calls_peer: bool) -> Value {
+    text(&Queue { pair: pair.clone(), peer: peer.into(), calls_peer })
+}
+
+impl Table<'_> {
+    /// It lapses after `keep_s`, by when its keys have expired. Returns its place.
+    pub fn owe(&self, pair: &Pair, peer: &str, duty: &Duty, keep_s: u32) -> Result<i64> {
+        let calls_peer = matches!(duty, Duty::Void(_) | Duty::Acknowledge { .. });
+        let id = if let Duty::Void(ids) = duty { ids.first().map(Uuid::as_bytes) } else { None };
+        let (values, until) =
+            ([queue(pair, peer, calls_peer), text(duty)], self.now.saturating_add(keep_s.into()));
+        self.execute(
+            "INSERT INTO duties VALUES (NULL, ?, ?, ?, ?, ?)",
+            (&values[0], id, until, &values[1], checksum(&values)),
+        )?;
+        Ok(self.database.last_insert_rowid())
+    }
+
+    pub fn queues(&self) -> Result<Vec<Queue>> {
+        let mut select = self.database.prepare_cached("SELECT DISTINCT queue FROM duties")?;
+        let names: Vec<Option<String>> =
+            select.query_map([], |row| Ok(row.get(0).ok()))?.collect::<Result<_>>()?;
+        Ok(names.iter().flatten().filter_map(|name| serde_json::from_str(name).ok()).collect())
+    }
+
+    /// The next few after this place. One that is damaged is `None`.
+    pub fn duties(&self, queue: &Queue, after: i64) -> Result<Vec<(i64, Option<Duty>)>> {
+        let mut select = self.database.prepare_cached(
+            "SELECT queue, duty, sum, place FROM duties WHERE queue = ? AND place > ? ORDER BY place LIMIT ?",
+        )?;
+        let read = |row: &rusqlite::Row| {
+            let values = values_of(row, 3);
+            let duty = match &values[1] {
+                Value::Text(duty) if checksum(&values[..2]) == values[2] => serde_json::from_str(duty).ok(),
+                _ => None,
+            };
+            Ok((row.get(3)?, duty))
+        };
+        select.query_map((text(queue), after, DUTIES_IN_A_PAGE), read)?.collect()
+    }
+
+    pub fn settle(&self, place: i64) -> Result<()> {
+        self.execute("DELETE FROM duties WHERE place = ?", [place])
+    }
+
+    /// The peer has acknowledged a void of these. Returns whether any was owed.
+    pub fn settle_voids(&self, pair: &Pair, peer: &str, ids: &[Uuid]) -> Result<bool> {
+        const DELETE: &str = "DELETE FROM duties INDEXED BY duties_by_id WHERE id = ? AND queue = ?";
+        let (queue, mut delete) = (queue(pair, peer, true), self.database.prepare_cached(DELETE)?);
+        ids.iter().try_fold(false, |any, id| Ok(delete.execute((id.as_bytes(), &queue))? > 0 || any))
+    }
+}

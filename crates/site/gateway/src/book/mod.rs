@@ -1,0 +1,141 @@
+//! `crossings.db`: what this machine knows of each key that has crossed, and what it owes. Nothing in it is secret.
+
+mod changes;
+mod duties;
+mod endings;
+mod rows;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use rusqlite::{Connection, ErrorCode};
+use tokio::sync::{Notify, oneshot};
+
+use crate::host::{Failure, Route};
+use changes::Chapter;
+pub use duties::{Duty, Queue};
+pub use rows::{Change, Entry, Fate, ROWS_IN_A_PAGE, Row};
+use table::Table;
+
+const MAX_WAITING_JOBS: usize = 4096;
+const TICK: Duration = Duration::from_secs(1);
+
+/// Returns what to do once it is durable.
+type Job = Box<dyn FnOnce(&Table) -> rusqlite::Result<Box<dyn FnOnce()>> + Send>;
+
+/// It has no file or thread until it is needed.
+pub struct Book {
+    path: PathBuf,
+    jobs: OnceLock<SyncSender<Job>>,
+    opened: Notify,
+    losses: Arc<AtomicU64>,
+}
+
+impl Book {
+    pub fn new(data: &Path) -> Self {
+        let (jobs, opened, losses) = Default::default();
+        Self { path: data.join("crossings.db"), jobs, opened, losses }
+    }
+
+    /// Ends once it has a file. Only one task may wait.
+    pub async fn exists(&self) {
+        if !self.path.exists() {
+            self.opened.notified().await;
+        }
+    }
+
+    /// How often this run has dropped damaged rows.
+    pub fn losses(&self) -> u64 {
+        self.losses.load(SeqCst)
+    }
+
+    /// A void vouches for nothing unless the book `has_caught_up`.
+    pub async fn apply(
+        &self,
+        route: &Route,
+        change: Change,
+        has_caught_up: bool,
+    ) -> Result<Vec<Row>, Failure> {
+        let (pair, peer) = (route.pair.clone(), route.peer.clone());
+        self.run(move |table| Chapter { table, pair: &pair, peer: &peer, has_caught_up }.apply(change)).await
+    }
+
+    /// Returns its place.
+    pub async fn owe(&self, route: &Route, duty: Duty) -> Result<i64, Failure> {
+        let (pair, peer, keep_s) = (route.pair.clone(), route.peer.clone(), route.keep_s());
+        self.run(move |table| table.owe(&pair, &peer, &duty, keep_s)).await
+    }
+
+    /// Ends once the work is durable. After a failure, it may have been done all the same.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Table) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let (answer, outcome) = oneshot::channel();
+        let job: Job = Box::new(|table| {
+            let done = work(table)?;
+            Ok(Box::new(|| drop(answer.send(done))))
+        });
+        self.jobs().try_send(job).or(Err(Failure::OVERLOADED))?;
+        outcome.await.or(Err(Failure::OVERLOADED))
+    }
+
+    fn jobs(&self) -> &SyncSender<Job> {
+        self.jobs.get_or_init(|| {
+            let (sender, jobs) = sync_channel(MAX_WAITING_JOBS);
+            let (path, losses, mut is_damaged) = (self.path.clone(), self.losses.clone(), false);
+            std::thread::spawn(move || {
+                while let Err(cause) = keep(&path, is_damaged, &jobs, &losses) {
+                    tracing::error!("{}: {cause}", path.display());
+                    // A row is written twice only if an index has lost it.
+                    is_damaged = matches!(
+                        cause.sqlite_error_code(),
+                        Some(ErrorCode::DatabaseCorrupt | ErrorCode::ConstraintViolation)
+                    );
+                    std::thread::sleep(TICK);
+                    jobs.try_iter().for_each(drop);
+                }
+            });
+            self.opened.notify_one();
+            sender
+        })
+    }
+}
+
+/// One commit serves all the jobs that are waiting. A job that meets a damaged row gets no answer.
+fn keep(path: &Path, is_damaged: bool, jobs: &Receiver<Job>, losses: &AtomicU64) -> rusqlite::Result<()> {
+    let (mut database, mut ticked) = (Connection::open(path)?, Instant::now());
+    if is_damaged {
+        losses.fetch_add(1, SeqCst);
+        database.execute_batch("REINDEX")?;
+    }
+    Table::prepare(&database)?;
+    loop {
+        let first = match jobs.recv_timeout(TICK.saturating_sub(ticked.elapsed())) {
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            first => first.ok(),
+        };
+        let (transaction, mut answers) = (database.transaction()?, Vec::new());
+        let table = Table::of(&transaction)?;
+        for job in first.into_iter().chain(jobs.try_iter().take(256)) {
+            let answer = job(&table)?;
+            match table.has_lost_a_row.take() {
+                true => _ = losses.fetch_add(1, SeqCst),
+                false => answers.push(answer),
+            }
+        }
+        // Time that a pause has cost is never made up, since that would age the rows which came after it.
+        if ticked.elapsed() >= TICK {
+            ticked = Instant::now();
+            table.tick()?;
+        }
+        transaction.commit()?;
+        answers.into_iter().for_each(|answer| answer());
+    }
+}

@@ -1,0 +1,97 @@
+//! What books tell each other. A member with a default may be missing, as in the errands of release 0.3.0.
+
+use keybraid_types::Secret;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::host::Revoked;
+use crate::messages::encode_key;
+
+/// As many of the longest keys as fit in a reply.
+pub const ROWS_IN_A_PAGE: usize = 256;
+
+/// A key that has crossed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: Uuid,
+    /// The ID of our own key of the pair: the one that hides a peer's key, or the one that was exported.
+    pub pad: Uuid,
+    /// A peer's key under its pad. An exported key has none.
+    #[serde(default, skip_serializing_if = "Secret::is_empty")]
+    #[serde(serialize_with = "encode_key", deserialize_with = "keybraid_etsi::decode_key")]
+    pub hidden: Secret,
+    /// Its pad waits for at least this long.
+    pub expires_unix_s: i64,
+    /// Another book may have the key under another pad, so the slave could get it twice.
+    pub has_twin: bool,
+    /// When its pad was issued.
+    #[serde(default)]
+    pub revoked: Option<Revoked>,
+    /// Tells the run that took the key whether a repeat has the same bytes. It never leaves the machine.
+    #[serde(skip)]
+    pub print: [u8; 16],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Held,
+    /// The slave may have had it.
+    Claimed,
+    Voided,
+    /// Voided before this book had it, or another pair's.
+    Barred,
+    /// Voided, but it may have been claimed first.
+    Dropped,
+    /// Held since an earlier run. The disk may be an old copy, which lacks a claim or a void.
+    Stale,
+    /// Known only from another book, so it is no second opinion.
+    Copied,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    pub id: Uuid,
+    pub fate: Fate,
+    /// Unless it has been voided.
+    pub entry: Option<Entry>,
+    /// Even if it has.
+    #[serde(default)]
+    pub pad: Option<Uuid>,
+    /// In its book. Later rows have higher ones.
+    pub place: i64,
+    /// How much longer it is remembered, at the least.
+    pub keep_s: u32,
+}
+
+/// Each is answered, once it is durable, with the rows that then exist for its IDs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Look(Vec<Uuid>),
+    /// The first entry for an ID stands, whichever pair's it is.
+    Put {
+        entries: Vec<Entry>,
+        keep_s: u32,
+    },
+    /// A stale row is claimed only once it `is_checked` against other books.
+    Claim {
+        ids: Vec<Uuid>,
+        is_checked: bool,
+    },
+    Void {
+        ids: Vec<Uuid>,
+        keep_s: u32,
+    },
+    /// Voids what one book has now. Only release 0.3.0 sends it, since a repeat would void later keys too.
+    VoidAll,
+    /// The unvoided keys with the highest pads up to this one, as many as a void may name. They come without entries.
+    Unvoided {
+        up_to: Uuid,
+    },
+    /// The pair's last [`ROWS_IN_A_PAGE`] before this place, the latest first.
+    Page {
+        before: i64,
+    },
+    /// Takes in another book's page, and is answered with no rows.
+    #[serde(skip)]
+    Merge(Vec<Row>),
+}

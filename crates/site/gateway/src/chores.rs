@@ -1,0 +1,144 @@
+//! What a machine with a book does unasked: it voids revoked keys, sees its duties through, and forgets dead rows.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+use uuid::Uuid;
+
+use crate::book::{Duty, Queue, Row};
+use crate::holders::LEAST_KEEP_S;
+use crate::messages::{Ack, MAX_IDS};
+use crate::{Failure, Gateway, Pair, lock};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Between two tries of a queue that keeps failing.
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+
+impl Gateway {
+    pub(crate) async fn do_chores(self) {
+        self.state.book.exists().await;
+        tokio::spawn(self.clone().keep_sweeping());
+        let mut workers = HashMap::<Queue, JoinHandle<()>>::new();
+        loop {
+            _ = self.review_tenants().await;
+            workers.retain(|_, worker| !worker.is_finished());
+            for queue in self.state.book.run(|table| table.queues()).await.unwrap_or_default() {
+                workers.entry(queue.clone()).or_insert_with(|| tokio::spawn(self.clone().work_off(queue)));
+            }
+            tokio::select! {
+                () = sleep(LOOK_EVERY) => {}
+                () = self.state.news.notified() => {}
+            }
+        }
+    }
+
+    /// Only a machine that can tell the peer drops a revoked key. Otherwise the gateway might copy that, and tell nobody.
+    async fn review_tenants(&self) -> Result<(), Failure> {
+        let tenants = self.state.book.run(|table| table.tenants()).await?;
+        self.keep_up(HashSet::from_iter(tenants.iter().map(|tenant| tenant.pair.clone())));
+        for tenant in tenants {
+            if self.state.peers.contains_key(&tenant.peer)
+                && self.host.is_revoked(&tenant.pair, tenant.revoked)
+            {
+                let has_more = self.state.book.run(move |table| table.evict(&tenant, LEAST_KEEP_S));
+                if has_more.await? {
+                    self.state.news.notify_one();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn work_off(self, queue: Queue) {
+        let mut pause = LOOK_EVERY;
+        while self.go_through(&queue).await != Ok(0) {
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+        lock(&self.state.owing).remove(&queue);
+    }
+
+    /// Tries each duty once, and returns how many there were.
+    async fn go_through(&self, queue: &Queue) -> Result<usize, Failure> {
+        let (mut after, mut count) = (0, 0);
+        loop {
+            let own = queue.clone();
+            let duties = self.state.book.run(move |table| table.duties(&own, after)).await?;
+            let Some((last, _)) = duties.last() else { return Ok(count) };
+            (after, count) = (*last, count + duties.len());
+            let attempt = async |(place, duty): (i64, Option<Duty>)| {
+                match duty {
+                    Some(duty) if !self.perform(queue, &duty).await? => return Ok(()),
+                    Some(_) => {}
+                    None => tracing::error!("crossings.db has lost a duty to {:?} by damage", queue.peer),
+                }
+                self.state.book.run(move |table| table.settle(place)).await
+            };
+            let outcomes = join_all(Vec::from_iter(duties.into_iter().map(attempt))).await;
+            // Later voids still help at the holders that answer, but a silent peer would fail them all.
+            if let Some(failure) = outcomes.into_iter().find_map(Result::err) {
+                match queue.calls_peer {
+                    true => return Err(failure),
+                    false => sleep(LOOK_EVERY).await,
+                }
+            }
+        }
+    }
+
+    /// Returns whether that has settled it.
+    async fn perform(&self, queue: &Queue, duty: &Duty) -> Result<bool, Failure> {
+        let peer = || self.state.peers.get(&queue.peer).ok_or(Failure::UNREACHABLE);
+        // A pair with no route has been revoked, which has ended its pads.
+        match (duty, self.host.whereabouts(queue.pair.clone())) {
+            (Duty::End(ids), Some(route)) if route.is_inward => drop(self.end(&route, ids.clone()).await?),
+            (Duty::End(ids), Some(route)) => {
+                let (ended, cleared) =
+                    tokio::join!(self.end(&route, ids.clone()), self.unshelve(&route, ids));
+                ended.and(cleared)?
+            }
+            (Duty::EndUpTo(pad), Some(route)) => self.end_up_to(&route, *pad).await?,
+            (Duty::End(_) | Duty::EndUpTo(_), None) => {}
+            (Duty::Acknowledge { callback, outcomes }, _) => {
+                peer()?.acknowledge(callback, &Ack::group(&queue.pair, outcomes.clone())).await?
+            }
+            (Duty::Void(ids), _) => {
+                let _turn = peer()?.pace(ids.len()).await;
+                let is_accepted = self.ask_to_void(peer()?, &queue.pair, ids.clone()).await;
+                // A peer that disowns the pair has most likely revoked it too, so that is no cause for a warning.
+                match is_accepted {
+                    Ok(false) => lock(&self.state.owing).remove(queue),
+                    _ => lock(&self.state.owing).insert(queue.clone()),
+                };
+                return if is_accepted? { Ok(false) } else { Err(Failure::UNREACHABLE) };
+            }
+        }
+        Ok(true)
+    }
+
+    async fn keep_sweeping(self) {
+        loop {
+            let due = self.state.book.run(|table| table.due()).await.unwrap_or_default();
+            let (has_more, mut by_pair) = (due.len() == MAX_IDS, HashMap::<Pair, Vec<Row>>::new());
+            due.into_iter().for_each(|(pair, row)| by_pair.entry(pair).or_default().push(row));
+            let sweeps = Vec::from_iter(by_pair.into_iter().map(|(pair, rows)| self.sweep(pair, rows)));
+            if !(join_all(sweeps).await.iter().all(Result::is_ok) && has_more) {
+                sleep(LOOK_EVERY).await;
+            }
+        }
+    }
+
+    /// A row that hides a key stays until its pad is known to have ended, since a lifetime can be raised.
+    async fn sweep(&self, pair: Pair, mut rows: Vec<Row>) -> Result<(), Failure> {
+        if let Some(route) = self.host.whereabouts(pair.clone()).filter(|route| route.is_inward) {
+            let pad = |row: &Row| row.entry.as_ref().map(|entry| entry.pad);
+            let found = self.find_pads(&route, rows.iter().filter_map(pad).collect()).await;
+            let may_live = |pad: Uuid| found.as_ref().map_or(true, |found| found.contains_key(&pad));
+            let kept = Vec::from_iter(rows.extract_if(.., |row| pad(row).is_some_and(may_live)));
+            self.state.book.run(move |table| table.prolong(&kept, route.keep_s())).await?;
+        }
+        self.state.book.run(move |table| table.forget(&pair, &rows)).await
+    }
+}
