@@ -243,7 +243,7 @@ impl Loaded {
         self.drop_retired_links();
         self.recall_former_links();
         // Further revocations are no mere amendment, and `only_amends` goes by whether the map is shared.
-        Arc::make_mut(&mut self.core.topology);
+        Arc::make_mut(&mut self.core.topology).protocol = Some(self.formats.protocol);
         let (certs, ca_roles) = (&self.revoked.certs, &self.revoked.withdrawn.ca_roles);
         if (certs.len(), ca_roles) != (before.0, &before.1) {
             let trust = self.trust.without(certs)?;

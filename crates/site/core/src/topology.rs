@@ -32,6 +32,8 @@ pub struct Topology {
     pub former_links: BTreeSet<LinkEnds>,
     pub guarantees: Guarantees,
     pub areas: Areas,
+    /// The last that every machine is known to speak. `None` for this release's.
+    pub protocol: Option<u32>,
 }
 
 impl Topology {
@@ -57,6 +59,11 @@ impl Topology {
         let nodes = || (0..self.node_slots() as u16).map(NodeId);
         let lowest = |node| nodes().find(|other| label(*other) == label(node)).unwrap_or(node);
         self.areas = Areas::new(nodes().map(lowest).map(Area).collect(), &self.adjacent);
+    }
+
+    /// Whether messages that came with this protocol may be sent. After an upgrade they wait for `admin finalise`.
+    pub(crate) fn allows(&self, protocol: u32) -> bool {
+        self.protocol.is_none_or(|in_force| in_force >= protocol)
     }
 
     /// The median rate of all links.

@@ -199,7 +199,12 @@ impl Deployment {
             auditors: Default::default(),
             keys: Default::default(),
         };
-        let map = NetworkMap { format: MAP_FORMAT, name: network.name.clone(), ..NetworkMap::default() };
+        let map = NetworkMap {
+            format: MAP_FORMAT,
+            formats: keybraid_config::Formats::OF_THIS_RELEASE,
+            name: network.name.clone(),
+            ..NetworkMap::default()
+        };
         let mut new = Self::assemble(layout, inventory, map, Vec::new(), None, lock)?;
         new.stage_issuer(authority, &trust);
         new.stage_trust(&trust);

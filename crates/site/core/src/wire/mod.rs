@@ -53,6 +53,8 @@ pub use crate::StockId;
 pub use crate::encoding::Unreadable;
 pub use hello::*;
 
-/// Nodes connect only if this is the same at both. Raise it when safety rests on a new field or kind,
-/// which an older node would skip in silence.
-pub const PROTOCOL_VERSION: u32 = 4;
+/// The last that this release speaks. Raise it for a new kind or field, which an older node would skip in silence.
+pub const PROTOCOL_VERSION: u32 = WITH_FATES;
+
+/// The first after release 0.3.0's. It has [`Fates`].
+pub const WITH_FATES: u32 = 5;
