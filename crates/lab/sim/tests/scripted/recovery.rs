@@ -1,7 +1,9 @@
 //! `A` is lost, and its applications go to `R4`.
 
-use keybraid_core::wire::{MachineMessage, Packet, RecoveryMessage};
-use keybraid_core::{Denied, Event, Line, MILLISECOND, MachineId, NodeId, Recovery, Refusal, SECOND, Side};
+mod estates;
+
+use keybraid_core::wire::{MachineMessage, Packet};
+use keybraid_core::{Denied, Event, Line, MILLISECOND, NodeId, Refusal, SECOND, Side};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
@@ -152,28 +154,6 @@ fn nobody_is_moved_while_the_recorder_or_most_witnesses_hear_the_site() {
         net.wait(10 * SECOND);
         assert!(EVERY_NODE.iter().all(|node| !is_recovered(&net, *node)));
     }
-}
-
-#[test]
-fn one_nodes_word_moves_nobody() {
-    let (mut net, _) = guarded(false);
-    let claim = |net: &mut Net, machine: MachineId| {
-        let recovery = Recovery {
-            node: A,
-            up_to: 9,
-            ceiling: 0,
-            recorders: vec![],
-            witnesses: vec![R1.into()],
-            view: Default::default(),
-        };
-        let bytes =
-            Packet::Machine(MachineMessage::Recovery(RecoveryMessage::Recovered(recovery).into())).encode();
-        net.world().command(HEIR.into(), Event::Message { from: Line { machine, serial: 0 }, bytes });
-        net.wait(SECOND);
-        is_recovered(net, HEIR)
-    };
-    assert!(!claim(&mut net, R1.into()) && !claim(&mut net, MachineId::first(R1).partner()));
-    assert!(claim(&mut net, R2.into()));
 }
 
 #[test]

@@ -1,25 +1,40 @@
 //! What a recovery node keeps of a lost one, its **estate**: the deeds that have a token or a wrap, and the wraps' mask.
 //!
 //! No deed is believed until its seal has been checked, as its key is [salvaged](super::salvage).
+//!
+//! A deed has no lifetime of its own. It **ends** on the word of a node that would hold its key, and keeps only its token.
+//! A call's deeds are erased together, once all have ended.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use super::fetches::ANSWER_LASTS;
+use super::keepers::PADS;
 use crate::env::Env;
 use crate::hybrid::Mixer;
 use crate::journal::{self, Pending, Record};
 use crate::masks::MaskName;
 use crate::names::Incarnation;
-use crate::wire::{Deed, KeyClaim, Place};
+use crate::wire::{Deed, Facts, KeyClaim, Place};
 use crate::{Holding, KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, Secret, StockId};
 
-const ENDED_PER_STEP: usize = 4096;
+const DEEDS_PER_STEP: usize = 4096;
+/// How long after one pass the holders are again asked for the fate of every key.
+const REVIEW_AFTER: Micros = 30 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Estates {
     /// By untagged ID.
     deeds: BTreeMap<KeyId, (StockId, Deed)>,
     by_call: BTreeSet<((RetryToken, Revoked), KeyId)>,
-    ends: BTreeSet<(Micros, KeyId)>,
+    /// The key that is wrapped under each.
+    by_pad: BTreeMap<KeyId, KeyId>,
+    /// Those that have lately ended, each with when it may be erased.
+    ended: VecDeque<(Micros, KeyId)>,
+    lately_ended: BTreeSet<KeyId>,
+    /// When the review goes on, and from where.
+    review: (Micros, KeyId),
+    /// Those that a call waits for, which do not wait their turn.
+    doubted: BTreeSet<KeyId>,
     /// The last recovery of each node whose deeds are all here.
     whole_up_to: BTreeMap<NodeId, u64>,
     /// Those of each home's latest view, each with the name of the mask that it is drawn from.
@@ -78,7 +93,8 @@ impl Estates {
             && issued.id.untagged() == id
             && StockId::holding(id, stock.destination) == Some(stock)
             && !stock.is_for_guests();
-        (is_of_use && is_possible).then(|| {
+        let has_ended = self.deeds.get(&id).is_some_and(|(_, known)| has_ended(known));
+        (is_of_use && is_possible && !has_ended).then(|| {
             env.journal.put(Record::Heirloom(stock, id), &deed);
             self.insert(env, (stock, id), deed);
         })
@@ -134,34 +150,126 @@ impl Estates {
     }
 
     pub fn of_call(&self, call: (RetryToken, Revoked)) -> impl Iterator<Item = &(StockId, Deed)> {
+        self.ids_of(call).map(|id| &self.deeds[&id])
+    }
+
+    fn ids_of(&self, call: (RetryToken, Revoked)) -> impl Iterator<Item = KeyId> {
         let from_call = self.by_call.range((call, KeyId::default())..);
-        from_call.take_while(move |(it, _)| *it == call).map(|(_, id)| &self.deeds[id])
+        from_call.take_while(move |(it, _)| *it == call).map(|(_, id)| *id)
     }
 
-    pub fn end_by(&mut self, at: Micros, untagged: KeyId) {
-        self.ends
-            .extend(self.deeds.contains_key(&untagged).then_some((at.next_multiple_of(SECOND), untagged)));
+    pub fn has_wrap(&self, untagged: KeyId) -> bool {
+        self.deeds.get(&untagged).is_some_and(|(_, deed)| deed.heir().is_some())
     }
 
-    pub fn expire(&mut self, env: &mut Env) {
-        let due = self.ends.iter().take_while(|(at, _)| env.now >= *at).take(ENDED_PER_STEP);
-        for (at, id) in Vec::from_iter(due.copied()) {
-            self.ends.remove(&(at, id));
-            self.remove(id).into_iter().for_each(|stock| env.journal.delete(Record::Heirloom(stock, id)));
+    /// `from` says that this key or pad is finished.
+    pub fn on_gone(&mut self, env: &mut Env, from: NodeId, id: KeyId) {
+        let untagged = self.by_pad.get(&id).copied().unwrap_or(id);
+        if self.authorities(env, untagged).contains(&(from, id)) {
+            self.end(env, untagged);
+        }
+    }
+
+    /// The nodes whose word ends this deed, each with the key or pad that it would hold. With none, nobody has the key.
+    ///
+    /// A wrap for a recovery node needs only its keepers, so the lost node has no say while those are in service.
+    pub fn authorities(&self, env: &Env, untagged: KeyId) -> Vec<(NodeId, KeyId)> {
+        let Some((stock, deed)) = self.deeds.get(&untagged) else { return Vec::new() };
+        let is_kept = |(stock, _): Place| !stock.is_for_guests() && !env.is_retired(stock.destination);
+        match heirs_pads(deed).next().is_some() && heirs_pads(deed).all(is_kept) {
+            true => heirs_pads(deed).map(|(stock, id)| (stock.destination, id)).collect(),
+            false => Vec::from_iter(holder_in(env, *stock).map(|node| (node, untagged))),
+        }
+    }
+
+    pub fn end(&mut self, env: &mut Env, untagged: KeyId) {
+        if let Some((stock, deed)) = self.deeds.get(&untagged).filter(|(_, deed)| !has_ended(deed)) {
+            let (stock, deed) = (*stock, Deed { facts: Facts::call_only(&deed.facts), ..Deed::default() });
+            env.journal.put(Record::Heirloom(stock, untagged), &deed);
+            self.insert(env, (stock, untagged), deed);
+        }
+    }
+
+    pub fn review_soon(&mut self, untagged: KeyId) {
+        self.doubted.insert(untagged);
+    }
+
+    /// The next keys whose fates are to be asked.
+    pub fn due_for_review(&mut self, now: Micros) -> BTreeSet<KeyId> {
+        let ((at, from), mut due) = (self.review, std::mem::take(&mut self.doubted));
+        if now < at {
+            return due;
+        }
+        let mut rest = self.deeds.range(from..);
+        let step = rest.by_ref().take(DEEDS_PER_STEP).filter(|(_, (_, deed))| !has_ended(deed));
+        due.extend(step.map(|(id, _)| *id));
+        self.review = rest.next().map_or((now + REVIEW_AFTER, KeyId::default()), |(id, _)| (now, *id));
+        due
+    }
+
+    pub fn erase_ended(&mut self, env: &mut Env) {
+        let due = self.ended.iter().take(DEEDS_PER_STEP).take_while(|(at, _)| env.now >= *at).count();
+        for (_, untagged) in Vec::from_iter(self.ended.drain(..due)) {
+            self.lately_ended.remove(&untagged);
+            let Some((stock, deed)) = self.deeds.get(&untagged) else { continue };
+            // The rest of its call may be yet to come.
+            if self.may_grow(env, stock.source) {
+                self.note_ended(env, untagged);
+                continue;
+            }
+            let together = deed.call().map_or(vec![untagged], |call| self.ids_of(call).collect());
+            if together.iter().all(|id| has_ended(&self.deeds[id].1) && !self.lately_ended.contains(id)) {
+                for id in together {
+                    self.remove(id)
+                        .into_iter()
+                        .for_each(|stock| env.journal.delete(Record::Heirloom(stock, id)));
+                }
+            }
+        }
+    }
+
+    fn may_grow(&self, env: &Env, lost: NodeId) -> bool {
+        env.config.moves.refuges.recoveries().any(|it| it.node == lost && !self.is_whole(it))
+    }
+
+    fn note_ended(&mut self, env: &Env, untagged: KeyId) {
+        if self.lately_ended.insert(untagged) {
+            self.ended.push_back((env.now + ANSWER_LASTS, untagged));
         }
     }
 
     fn insert(&mut self, env: &Env, (stock, id): Place, deed: Deed) {
+        if self.deeds.is_empty() {
+            self.review = (env.now + REVIEW_AFTER, KeyId::default());
+        }
         self.remove(id);
         self.by_call.extend(deed.call().map(|call| (call, id)));
+        self.by_pad.extend(heirs_pads(&deed).map(|(_, pad)| (pad, id)));
+        if has_ended(&deed) {
+            self.note_ended(env, id);
+        }
         self.deeds.insert(id, (stock, deed));
-        let lifetime = env.config.limits.key_lifetime_s.min(u32::MAX.into()) * SECOND;
-        self.end_by(env.now + lifetime, id);
     }
 
     fn remove(&mut self, untagged: KeyId) -> Option<StockId> {
         let (stock, deed) = self.deeds.remove(&untagged)?;
         deed.call().into_iter().for_each(|call| _ = self.by_call.remove(&(call, untagged)));
+        heirs_pads(&deed).for_each(|(_, pad)| _ = self.by_pad.remove(&pad));
         Some(stock)
     }
+}
+
+/// Such a deed has no seal, whether its source has ended it or this node.
+pub(super) fn has_ended(deed: &Deed) -> bool {
+    deed.seal == Deed::default().seal
+}
+
+/// The node to ask for a key of this stock. That one end is retired says nothing of the other.
+pub(super) fn holder_in(env: &Env, stock: StockId) -> Option<NodeId> {
+    [stock.destination, stock.source].into_iter().find(|node| !env.is_retired(*node))
+}
+
+fn heirs_pads(deed: &Deed) -> impl Iterator<Item = Place> {
+    let wrap = deed.facts.wrap.iter().filter(|wrap| wrap.heir.is_some());
+    wrap.flat_map(|wrap| &wrap.pads).take(PADS).copied()
 }

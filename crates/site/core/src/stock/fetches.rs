@@ -1,41 +1,51 @@
 //! The two sides of one key's [salvage](super::salvage): what a recovery node has asked for, and what a holder answers.
+//!
+//! A key crosses once. After that only the holder's word that it is unfinished is renewed, which needs no pad.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use subtle::ConstantTimeEq;
 
-use super::ledger::{Ledger, StoredKey, TagKey};
+use super::context::Common;
+use super::ledger::{Presence, StoredKey, TagKey};
+use super::shared::Shared;
 use crate::env::Env;
-use crate::wire::{Deed, StockId};
-use crate::{KeyId, Micros, NodeId, SECOND};
+use crate::wire::{Deed, Fates, ForwardingMessage, StockId, WITH_FATES};
+use crate::{KeyId, MILLISECOND, Micros, NodeId, SECOND};
 
-/// A holder's answer is good for this long. A token outlives its keys by as much.
+/// A holder's answer is good for this long from the question. A token outlives its keys by as much.
 pub(super) const ANSWER_LASTS: Micros = 3 * SECOND;
+const ASK_EVERY: Micros = 200 * MILLISECOND;
+/// A key that no call has wanted for this long is forgotten.
+const KEPT_UNWANTED: Micros = 3600 * SECOND;
+const IDS_PER_MESSAGE: usize = 256;
 
-#[derive(Default)]
 pub(super) enum Salvaged {
     /// It has nothing but its bytes, marks and paths.
     Here(Box<StoredKey>),
-    #[default]
     Awaited,
-    /// It is finished, or its deed is false.
+    /// It will not come this way.
     Gone,
 }
 
-pub(super) struct Fetch {
-    pub next_ask: Micros,
-    pub outcome: Salvaged,
+struct Fetch {
+    outcome: Salvaged,
+    good_until: Micros,
+    next_ask: Micros,
+    wanted_at: Micros,
 }
 
-/// The keys that have lately been asked for, by holder and untagged ID. They are only in memory.
+/// The keys that have been asked for, by holder and untagged ID. They are only in memory.
 #[derive(Default)]
 pub(super) struct Salvage {
-    pub fetches: BTreeMap<(NodeId, KeyId), Fetch>,
+    fetches: BTreeMap<(NodeId, KeyId), Fetch>,
+    /// The keys whose fates are to be asked in each session.
+    unasked: BTreeMap<StockId, BTreeSet<KeyId>>,
     /// Those that a retry has just put in the trail, each until when that counts.
     pub trailed: BTreeMap<KeyId, Micros>,
 }
 
-pub(super) fn copy_of(stored: &StoredKey) -> Salvaged {
+fn copy_of(stored: &StoredKey) -> Salvaged {
     let Some(key) = stored.key.clone() else { return Salvaged::Awaited };
     let (paths, is_hybrid) = (stored.paths.clone(), stored.is_hybrid);
     Salvaged::Here(
@@ -43,34 +53,155 @@ pub(super) fn copy_of(stored: &StoredKey) -> Salvaged {
     )
 }
 
+/// The stock in whose session `holder` is asked for this key.
+pub(super) fn session_with(env: &Env, holder: NodeId, untagged: KeyId) -> Option<StockId> {
+    Some(StockId { source: holder, destination: env.me(), grade: untagged.origin()?.1 })
+}
+
 impl Salvage {
-    /// `from` has shipped this key, or said that it is gone.
-    pub fn on_answer(&mut self, from: NodeId, untagged: KeyId, key: Option<&StoredKey>) {
-        if let Some(fetch) = self.fetches.get_mut(&(from, untagged)) {
-            fetch.outcome = key.map_or(Salvaged::Gone, copy_of);
+    /// For a call. `ask` asks the holder to ship the key, or returns false if there is no session yet.
+    pub fn want(
+        &mut self,
+        env: &mut Env,
+        from: StockId,
+        untagged: KeyId,
+        ask: impl FnOnce(&mut Env) -> bool,
+    ) -> Salvaged {
+        let now = env.now;
+        let new =
+            Fetch { outcome: Salvaged::Awaited, good_until: now + ANSWER_LASTS, next_ask: 0, wanted_at: now };
+        let fetch = self.fetches.entry((from.source, untagged)).or_insert(new);
+        fetch.wanted_at = now;
+        match &fetch.outcome {
+            Salvaged::Here(stored) if now < fetch.good_until => return copy_of(stored),
+            Salvaged::Gone => return Salvaged::Gone,
+            _ if now < fetch.next_ask => {}
+            Salvaged::Here(_) => {
+                fetch.next_ask = now + ASK_EVERY;
+                self.ask_fate(env, from.source, untagged);
+            }
+            Salvaged::Awaited => fetch.next_ask = if ask(env) { now + ASK_EVERY } else { now },
+        }
+        Salvaged::Awaited
+    }
+
+    pub fn forget(&mut self, holder: NodeId, untagged: KeyId) {
+        self.fetches.remove(&(holder, untagged));
+    }
+
+    pub fn on_shipped(&mut self, from: NodeId, untagged: KeyId, key: &StoredKey) {
+        if let Some(fetch @ Fetch { outcome: Salvaged::Awaited, .. }) =
+            self.fetches.get_mut(&(from, untagged))
+        {
+            (fetch.outcome, fetch.next_ask) = (copy_of(key), 0);
+        }
+    }
+
+    pub fn ask_fate(&mut self, env: &Env, holder: NodeId, untagged: KeyId) {
+        if let Some(stock) = session_with(env, holder, untagged)
+            && env.config.topology.allows(WITH_FATES)
+        {
+            self.unasked.entry(stock).or_default().insert(untagged);
+        }
+    }
+
+    /// The stocks in whose sessions there is something to [`inquire`](Self::inquire).
+    pub fn stocks_to_ask(&mut self, env: &Env) -> Vec<StockId> {
+        self.unasked.retain(|stock, _| !env.is_retired(stock.source));
+        self.unasked.keys().copied().collect()
+    }
+
+    pub fn inquire(&mut self, env: &mut Env, shared: &mut Shared) {
+        // Questions would pile up for a node that is down.
+        if !shared.channel.is_open() || env.now >= shared.channel.liveness.heard + ANSWER_LASTS {
+            shared.channel.probe_every(env, ASK_EVERY);
+            return;
+        }
+        for ids in Vec::from_iter(self.unasked.remove(&shared.id).unwrap_or_default()).chunks(IDS_PER_MESSAGE)
+        {
+            shared.send(ForwardingMessage::AskFates(env.now, ids.to_vec()));
+        }
+    }
+
+    /// Runs about once a second. It keeps the word on each key fresh, since a call could not wait for a far holder's.
+    pub fn renew(&mut self, env: &Env) {
+        let can_renew = env.config.topology.allows(WITH_FATES);
+        self.trailed.retain(|_, until| env.now < *until);
+        self.fetches.retain(|(holder, _), fetch| match fetch.outcome {
+            Salvaged::Here(_) | Salvaged::Awaited if can_renew => {
+                env.now < fetch.wanted_at + KEPT_UNWANTED && !env.is_retired(*holder)
+            }
+            _ => env.now < fetch.good_until,
+        });
+        let here = self.fetches.iter().filter(|(_, fetch)| matches!(fetch.outcome, Salvaged::Here(_)));
+        for (holder, untagged) in Vec::from_iter(here.map(|(name, _)| *name)) {
+            self.ask_fate(env, holder, untagged);
         }
     }
 }
 
-/// A holder's answer to `asker`.
-pub(super) fn sight(env: &Env, ledger: &Ledger, asker: StockId, deed: &Deed) -> Option<(KeyId, Salvaged)> {
-    let issued = deed.facts.issued.as_ref()?;
-    let (untagged, stock) = (issued.id.untagged(), StockId::holding(issued.id, env.me())?);
-    let history = env.config.moves.of(&issued.master).filter(|history| history.home == asker.destination)?;
-    history.former_homes().find(|home| *home == stock.source && stock.grade == asker.grade)?;
-    let outcome = match ledger.get(stock, untagged).map(|held| &held.stored) {
-        None if ledger.would_hold(stock, untagged) && !ledger.awaits_pads((stock, untagged)) => {
-            Salvaged::Gone
+/// The asker's side.
+impl Common {
+    pub(super) fn on_fates(&mut self, env: &mut Env, from: NodeId, Fates { asked_at, held, gone }: Fates) {
+        for untagged in held {
+            if let Some(fetch) = self.salvage.fetches.get_mut(&(from, untagged)) {
+                fetch.good_until = fetch.good_until.max(asked_at.min(env.now) + ANSWER_LASTS);
+            }
         }
-        Some(stored) if stored.key.is_some() && !ledger.may_be_stale(env, stock, untagged) => {
-            if is_sealed(deed, untagged, stored) { copy_of(stored) } else { Salvaged::Gone }
+        gone.into_iter().for_each(|untagged| self.on_gone(env, from, untagged));
+    }
+
+    pub(super) fn on_gone(&mut self, env: &mut Env, from: NodeId, untagged: KeyId) {
+        // Release 0.3.0 says that of its own keys before it has them back.
+        if !env.config.topology.allows(WITH_FATES)
+            && untagged.origin().is_some_and(|(source, _)| source == from)
+        {
+            return;
         }
-        _ => Salvaged::Awaited,
-    };
-    ledger
-        .time_left(env, untagged)
-        .is_none_or(|left| left > ANSWER_LASTS + SECOND)
-        .then_some((untagged, outcome))
+        if let Some(fetch) = self.salvage.fetches.get_mut(&(from, untagged)) {
+            (fetch.outcome, fetch.good_until) = (Salvaged::Gone, env.now + ANSWER_LASTS);
+        }
+        self.estates.on_gone(env, from, untagged);
+    }
+}
+
+/// The holder's side.
+impl Common {
+    pub(super) fn fates(&mut self, env: &mut Env, asked_at: Micros, ids: Vec<KeyId>) -> Fates {
+        let mut fates = Fates { asked_at, held: Vec::new(), gone: Vec::new() };
+        for untagged in ids {
+            match self.offer(env, untagged, |_| true) {
+                Salvaged::Here(_) => fates.held.push(untagged),
+                Salvaged::Gone => fates.gone.push(untagged),
+                Salvaged::Awaited => {}
+            }
+        }
+        fates
+    }
+
+    /// The answer to `asker`. `None` if that has no right to the key.
+    pub(super) fn sight(&mut self, env: &mut Env, asker: StockId, deed: &Deed) -> Option<(KeyId, Salvaged)> {
+        let issued = deed.facts.issued.as_ref()?;
+        let (untagged, (source, grade)) = (issued.id.untagged(), issued.id.origin()?);
+        let history =
+            env.config.moves.of(&issued.master).filter(|history| history.home == asker.destination)?;
+        history.former_homes().find(|home| *home == source && grade == asker.grade)?;
+        Some((untagged, self.offer(env, untagged, |key| is_sealed(deed, untagged, key))))
+    }
+
+    fn offer(&mut self, env: &mut Env, untagged: KeyId, is_meant: impl Fn(&StoredKey) -> bool) -> Salvaged {
+        let Self { ledger, serials, .. } = self;
+        let stock = ledger.locate_own(env.me(), untagged).or(StockId::holding(untagged, env.me()));
+        let Some(stock) = stock else { return Salvaged::Gone };
+        match (ledger.presence(env, serials, (stock, untagged)), ledger.get(stock, untagged)) {
+            (Presence::Held, Some(held)) if !is_meant(&held.stored) => Salvaged::Gone,
+            (Presence::Held, Some(held)) if ledger.time_left(env, untagged) > Some(ANSWER_LASTS + SECOND) => {
+                copy_of(&held.stored)
+            }
+            (Presence::Held | Presence::Unknown, _) => Salvaged::Awaited,
+            (Presence::Finished | Presence::Lapsed | Presence::Lacking, _) => Salvaged::Gone,
+        }
+    }
 }
 
 pub(super) fn is_sealed(deed: &Deed, untagged: KeyId, key: &StoredKey) -> bool {

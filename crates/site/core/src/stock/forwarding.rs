@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 
-use super::ledger::{Ending, Ledger, Stage, StoredKey};
+use super::ledger::{Ending, Ledger, Presence, Stage, StoredKey};
 use super::shared::Shared;
 use super::visits::{Visits, holders};
 use crate::env::{Env, MAX_WAITING};
@@ -448,24 +448,15 @@ fn absence(
     history: &History,
     id: KeyId,
 ) -> Option<Sighting> {
-    let is_own = |stock: &StockId| stock.source == env.me() && stock.destination == env.me();
-    let own = former_stocks(history, id).find(is_own);
-    if own.is_some_and(|own| {
-        !serials.is_leased()
-            || ledger.awaits_pads((own, id.untagged()))
-            || ledger.reclaiming.may_turn_up(env, id.untagged())
-    }) {
-        return None;
-    }
-    let is_sure = |stock: &StockId| stock.source == env.me() && ledger.would_hold(*stock, id.untagged());
-    let unsure = Vec::from_iter(former_stocks(history, id).filter(|stock| !is_sure(stock)));
-    match unsure.iter().find(|stock| stock.source == env.me() && !env.is_retired(stock.destination)) {
-        Some(&stock) => {
-            ledger.to_compare.insert(stock);
-            None
+    let mut sighting = Sighting::Finished;
+    for stock in former_stocks(history, id) {
+        match (stock.source == env.me()).then(|| ledger.presence(env, serials, (stock, id.untagged()))) {
+            Some(Presence::Finished) => {}
+            Some(Presence::Lacking) | None => sighting = Sighting::Lacking,
+            Some(Presence::Held | Presence::Lapsed | Presence::Unknown) => return None,
         }
-        None => Some(if unsure.is_empty() { Sighting::Finished } else { Sighting::Lacking }),
     }
+    Some(sighting)
 }
 
 /// Without that of the present home, which the two nodes keep in step by themselves.

@@ -210,7 +210,7 @@ impl Restoring {
                 .map(|stored| StoredKey { stage: Stage::of(false, false, read_under.clone()), ..stored })
             {
                 Some(stored) if !is_awaited => {
-                    salvage.on_answer(shared.channel.peer, id, Some(&stored));
+                    salvage.on_shipped(shared.channel.peer, id, &stored);
                     seeker.admit(env, ledger, shared.channel.peer, id, stored)
                 }
                 None if !is_awaited => {}

@@ -10,14 +10,13 @@
 
 use super::Stocks;
 use super::context::Common;
-use super::fetches::{ANSWER_LASTS, Fetch, Salvaged, copy_of, is_sealed, sight};
+use super::estates::{has_ended, holder_in};
+use super::fetches::{ANSWER_LASTS, Salvaged, is_sealed, session_with};
 use super::ledger::{Replay, Stage, StoredKey, TagKey, open_wrap};
 use crate::env::Env;
 use crate::planted::{self, Bug};
 use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, KeyClaim, StockId, Wrap};
-use crate::{AuditEvent, IssueRequest, KeyId, MILLISECOND, Micros, SECOND, Secret, Served, WaitingFor};
-
-const ASK_EVERY: Micros = 200 * MILLISECOND;
+use crate::{AuditEvent, IssueRequest, KeyId, NodeId, Secret, Served, WaitingFor};
 
 impl Stocks {
     /// What a lost node gave for this call. `None` if nothing.
@@ -33,20 +32,22 @@ impl Stocks {
                 .then(|| (issued, *stock, deed.clone()))
         });
         let mut deeds = Vec::from_iter(deeds);
-        // The recorder may have an earlier attempt's too.
-        let deeds = deeds.split_off(deeds.len().checked_sub(1)?.saturating_sub(request.count as usize - 1));
+        // The recorder may have an earlier attempt's too. A batch that it has only a part of was never answered.
+        let deeds = deeds.split_off(deeds.len().checked_sub(request.count as usize)?);
         let (mut keys, mut is_awaited) = (Vec::new(), false);
-        for (issued, stock, deed) in &deeds {
-            match self.salvage(env, (*stock, issued.id.untagged()), deed, !request.refuse_single_path) {
+        for (issued, stock, deed) in deeds.iter().filter(|(.., deed)| !has_ended(deed)) {
+            let untagged = issued.id.untagged();
+            match self.salvage(env, (*stock, untagged), deed, !request.refuse_single_path) {
                 Salvaged::Here(stored) => keys.push((issued, stored)),
                 Salvaged::Awaited => is_awaited = true,
-                Salvaged::Gone => {}
+                Salvaged::Gone => {
+                    self.common.estates.review_soon(untagged);
+                    is_awaited = true;
+                }
             }
         }
-        let Common { estates, salvage, .. } = &mut self.common;
+        self.inquire(env);
         if is_awaited || keys.is_empty() {
-            let ended = deeds.iter().filter(|_| !is_awaited);
-            ended.for_each(|(issued, ..)| estates.end_by(env.now + ANSWER_LASTS, issued.id.untagged()));
             return Some(Replay::Wait(WaitingFor::Recovery));
         }
         if keys.len() != request.count as usize {
@@ -55,7 +56,7 @@ impl Stocks {
         let mut served = Served::default();
         for (issued, stored) in keys {
             let key = stored.key.clone()?;
-            if salvage.trailed.insert(issued.id, env.now + ANSWER_LASTS).is_none() {
+            if self.common.salvage.trailed.insert(issued.id, env.now + ANSWER_LASTS).is_none() {
                 issued.audit(env, AuditEvent::Issued, request.certificate, key.len(), &stored);
             }
             served.single_path |= stored.single_path;
@@ -73,10 +74,14 @@ impl Stocks {
             || seeker.heirloom(claim).cloned().map(|Heirloom { deed, unmasked }| (deed, Some(unmasked)));
         let lacking = own.or_else(handed).filter(|_| ledger.locate(env.me(), untagged).is_none());
         let Some((deed, unmasked)) = lacking else { return false };
-        match self.rebuild(env, untagged, &deed, unmasked, !claim.refuse_single_path) {
+        let rebuilt = self.rebuild(env, untagged, &deed, unmasked, !claim.refuse_single_path);
+        self.inquire(env);
+        match rebuilt {
             Salvaged::Here(stored) => {
                 let (tag_key, stage) = (TagKey::default(), Stage::of(false, false, deed.facts.read_under));
-                let Common { seeker, ledger, .. } = &mut self.common;
+                let Common { seeker, ledger, salvage, .. } = &mut self.common;
+                let pads = deed.facts.wrap.iter().flat_map(|wrap| &wrap.pads);
+                pads.for_each(|(stock, pad)| salvage.forget(stock.destination, *pad));
                 seeker.adopt(env, ledger, claim.clone(), StoredKey { tag_key, stage, ..*stored });
                 false
             }
@@ -95,10 +100,14 @@ impl Stocks {
         // Keepers send a pad only to its slave's home.
         let home = deed.facts.issued.as_ref().and_then(|it| env.config.moves.home(&it.slave));
         if home == Some(env.me()) && deed.heir().is_some_and(|heir| heir.node == env.me()) {
-            self.rebuild(env, untagged, deed, self.common.estates.unmask(deed), one_path)
-        } else {
-            self.fetch(env, (stock, untagged), deed, one_path && !deed.facts.refuses_single_path)
+            match self.rebuild(env, untagged, deed, self.common.estates.unmask(deed), one_path) {
+                Salvaged::Gone => {}
+                rebuilt => return rebuilt,
+            }
         }
+        let one_path = one_path && !deed.facts.refuses_single_path;
+        holder_in(env, stock)
+            .map_or(Salvaged::Gone, |holder| self.fetch(env, (holder, untagged), deed, one_path))
     }
 
     /// Fetches a wrap's pads, and opens it. Its slave must live here.
@@ -116,9 +125,12 @@ impl Stocks {
             return Salvaged::Gone;
         };
         let (mut pads, mut is_awaited) = (Vec::new(), false);
-        for (&pad @ (_, id), &seal) in wrap.pads.iter().zip(&heir.seals).take(super::keepers::PADS) {
-            match self.fetch(env, pad, &Deed { seal, facts: Heir::facts_of_pad(id, &issued.slave) }, one_path)
-            {
+        for (&(stock, id), &seal) in wrap.pads.iter().zip(&heir.seals).take(super::keepers::PADS) {
+            if stock.is_for_guests() || env.is_retired(stock.destination) {
+                return Salvaged::Gone;
+            }
+            let deed = Deed { seal, facts: Heir::facts_of_pad(id, &issued.slave) };
+            match self.fetch(env, (stock.destination, id), &deed, one_path) {
                 Salvaged::Here(pad) => pads.push(*pad),
                 Salvaged::Awaited => is_awaited = true,
                 Salvaged::Gone => return Salvaged::Gone,
@@ -138,37 +150,57 @@ impl Stocks {
     fn fetch(
         &mut self,
         env: &mut Env,
-        (stock, untagged): (StockId, KeyId),
+        (holder, untagged): (NodeId, KeyId),
         deed: &Deed,
         one_path: bool,
     ) -> Salvaged {
-        let from = StockId { source: stock.destination, destination: env.me(), grade: stock.grade };
-        if from.source == env.me() {
-            return sight(env, &self.common.ledger, from, deed).unwrap_or_default().1;
+        let Some(from) = session_with(env, holder, untagged) else { return Salvaged::Gone };
+        if holder == env.me() {
+            let outcome =
+                self.common.sight(env, from, deed).map_or(Salvaged::Awaited, |(_, outcome)| outcome);
+            if matches!(outcome, Salvaged::Gone) {
+                self.common.on_gone(env, holder, untagged);
+            }
+            return outcome;
         }
-        if env.is_retired(from.source) || stock.is_for_guests() {
-            return Salvaged::Gone;
+        self.common.salvage.want(env, from, untagged, |env| {
+            self.table
+                .activate(env, from)
+                .tell(env, ForwardingMessage::Salvage(deed.clone().into(), one_path))
+        })
+    }
+
+    /// Asks those whose word would end this deed.
+    fn review(&mut self, env: &mut Env, untagged: KeyId) {
+        let authorities = self.common.estates.authorities(env, untagged);
+        if authorities.is_empty() {
+            self.common.estates.end(env, untagged);
         }
-        let new = Fetch { next_ask: 0, outcome: Salvaged::Awaited };
-        let fetch = self.common.salvage.fetches.entry((from.source, untagged)).or_insert(new);
-        match &fetch.outcome {
-            Salvaged::Here(stored) => return copy_of(stored),
-            Salvaged::Gone => return Salvaged::Gone,
-            Salvaged::Awaited => {}
+        for (holder, id) in authorities {
+            if holder == env.me() {
+                let fates = self.common.fates(env, env.now, vec![id]);
+                self.common.on_fates(env, holder, fates);
+            } else {
+                self.common.salvage.ask_fate(env, holder, id);
+            }
         }
-        let ask = || ForwardingMessage::Salvage(deed.clone().into(), one_path);
-        if env.now >= fetch.next_ask && self.table.activate(env, from).tell(env, ask()) {
-            fetch.next_ask = env.now + ASK_EVERY;
+    }
+
+    fn inquire(&mut self, env: &mut Env) {
+        for stock in self.common.salvage.stocks_to_ask(env) {
+            let end = self.table.activate(env, stock);
+            self.common.salvage.inquire(env, &mut end.shared);
         }
-        Salvaged::Awaited
     }
 
     /// Runs about once a second.
     pub(super) fn expire_salvage(&mut self, env: &mut Env) {
         let Common { estates, salvage, seeker, .. } = &mut self.common;
-        salvage.fetches.retain(|_, fetch| env.now < fetch.next_ask + ANSWER_LASTS - SECOND);
-        salvage.trailed.retain(|_, until| env.now < *until);
-        seeker.visits.finished().for_each(|id| estates.end_by(env.now + ANSWER_LASTS, id));
-        estates.expire(env);
+        salvage.renew(env);
+        seeker.visits.finished().for_each(|id| estates.end(env, id));
+        seeker.visits.prolong(env.now, |id| estates.has_wrap(id));
+        estates.erase_ended(env);
+        estates.due_for_review(env.now).into_iter().for_each(|id| self.review(env, id));
+        self.inquire(env);
     }
 }

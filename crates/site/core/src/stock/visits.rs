@@ -141,6 +141,14 @@ impl Visits {
         }
     }
 
+    /// These keys can still be rebuilt here, so their visits begin a new lifetime.
+    pub fn prolong(&mut self, now: Micros, is_needed: impl Fn(KeyId) -> bool) {
+        self.entries
+            .iter_mut()
+            .filter(|(id, _)| is_needed(**id))
+            .for_each(|(_, entry)| entry.changed_at = now);
+    }
+
     /// Runs about once a second.
     pub fn expire(&mut self, env: &mut Env) {
         let (now, lifetime) = (env.now, env.config.limits.key_lifetime_s.saturating_mul(SECOND));

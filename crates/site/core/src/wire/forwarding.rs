@@ -28,6 +28,17 @@ pub enum ForwardingMessage {
     Unsalvageable(KeyId),
     /// Answers a `Seek` in place of `Lacking`, from a recovery node that has the key's wrap.
     HandedOn(KeyClaim, Box<Heirloom>, Visit),
+    /// A recovery node asks, at this time by its own clock, what has become of these keys.
+    AskFates(u64, Vec<KeyId>),
+    Fates(Fates),
+}
+
+/// It leaves out the keys of which the sender cannot say yet, and those that are about to end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fates {
+    pub asked_at: u64,
+    pub held: Vec<KeyId>,
+    pub gone: Vec<KeyId>,
 }
 
 /// All that a slave's home needs to rebuild a key from within a lost node, apart from its pads.

@@ -3,7 +3,7 @@
 use super::End;
 use crate::env::Env;
 use crate::stock::context::Context;
-use crate::stock::fetches::{self, Salvaged};
+use crate::stock::fetches::Salvaged;
 use crate::stock::forwarding;
 use crate::stock::restoring;
 use crate::stock::visits;
@@ -56,25 +56,28 @@ impl End {
                 let records = (&mut common.ledger, &common.estates, &mut common.seeker.visits);
                 visits::on_visited(env, records, shared, (claim, stays, visit))
             }
-            (Salvage(deed, allows_one_path), Some(_)) => {
-                match fetches::sight(env, &common.ledger, shared.id, &deed) {
-                    Some((id, Salvaged::Here(_))) => self.ledger_sync.restoring.forward(id, allows_one_path),
-                    Some((id, Salvaged::Gone)) => shared.deny(env, Unsalvageable(id)),
-                    Some((_, Salvaged::Awaited)) | None => {}
-                }
-            }
+            (Salvage(deed, allows_one_path), Some(_)) => match common.sight(env, shared.id, &deed) {
+                Some((id, Salvaged::Here(_))) => self.ledger_sync.restoring.forward(id, allows_one_path),
+                Some((id, Salvaged::Gone)) => shared.deny(env, Unsalvageable(id)),
+                Some((_, Salvaged::Awaited)) | None => {}
+            },
             (HandedOn(claim, heirloom, visit), None) => {
                 common.seeker.on_heirloom(env, shared.id.source, claim, heirloom, &visit)
             }
-            (Unsalvageable(id), None) => common.salvage.on_answer(shared.id.source, id, None),
+            (Unsalvageable(id), None) => common.on_gone(env, shared.id.source, id),
+            (AskFates(asked_at, ids), Some(_)) => match common.fates(env, asked_at, ids) {
+                fates if fates.gone.is_empty() => shared.send(Fates(fates)),
+                fates => shared.deny(env, Fates(fates)),
+            },
+            (Fates(fates), None) => common.on_fates(env, shared.id.source, fates),
             (Lasts(id, left), None) => common.seeker.on_time_left(env, shared.id.source, id, left),
             (Strays(claims), None) => common.ledger.on_strays(env, shared.id, claims),
             (Noted(id, visit), None) => common.seeker.visits.on_noted(shared.id, id, &visit),
             (KnownMoves(count), None) => shared.known_moves = count,
             // These are for the other end.
             (Sighted(..) | Noted(..) | Lasts(..) | Strays(_) | KnownMoves(_) | Unsalvageable(_), Some(_))
-            | (HandedOn(..), Some(_))
-            | (Seek(..) | Visited(..) | Salvage(..), None) => {}
+            | (HandedOn(..) | Fates(_), Some(_))
+            | (Seek(..) | Visited(..) | Salvage(..) | AskFates(..), None) => {}
         }
     }
 }

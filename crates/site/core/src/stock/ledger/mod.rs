@@ -18,6 +18,7 @@ mod owners;
 mod pages;
 mod pairs;
 mod preload;
+mod presence;
 mod read;
 mod reclaiming;
 mod reconcile;
@@ -38,6 +39,7 @@ pub(crate) use key::{HeldKey, Promise, ReadyKey, State, StoredKey};
 use pages::Pages;
 use pairs::Pairs;
 pub(crate) use preload::Preload;
+pub(crate) use presence::Presence;
 use read::ReadKeys;
 #[cfg(test)]
 pub(crate) use reconcile::MAX_STOCK_KEYS;

@@ -1,0 +1,185 @@
+//! A lost site's deeds last as long as their keys, and only a holder's word ends one.
+
+use std::sync::Arc;
+
+use keybraid_core::{Micros, Served};
+
+use super::*;
+
+pub fn with_token(pair: usize) -> Pair {
+    pairs()[pair].clone().with(|it| it.retry = Some([pair as u8; 16]))
+}
+
+/// Retries until it is served, which must be with the first keys.
+#[track_caller]
+pub fn retry_within(net: &mut Net, limit: Micros, pair: &Pair, first: &Served) {
+    net.within(limit, |net| is_retried(net, pair, first));
+}
+
+/// Whether a retry is served. It must get the first keys or a refusal.
+#[track_caller]
+pub fn is_retried(net: &mut Net, pair: &Pair, first: &Served) -> bool {
+    let reply = net.ask(pair);
+    let is_served = refusal(&reply).is_none();
+    assert!(!is_served || reply.is_ok_and(|again| again.keys == first.keys), "the retry lost its keys");
+    is_served
+}
+
+pub fn set_lifetime(net: &mut Net, nodes: &[NodeId], seconds: u64) {
+    nodes.iter().for_each(|node| net.world().reconfigure(*node, |it| it.limits.key_lifetime_s = seconds));
+}
+
+fn set_protocol(net: &mut Net, protocol: u32) {
+    for node in EVERY_NODE {
+        net.world().reconfigure(node, |it| Arc::make_mut(&mut it.topology).protocol = Some(protocol));
+    }
+}
+
+fn heirlooms(net: &mut Net) -> usize {
+    const HEIRLOOM_RECORD: u8 = 27;
+    net.world().disk(HEIR).keys().filter(|name| name[0] == HEIRLOOM_RECORD).count()
+}
+
+/// L780.
+#[test]
+fn a_recovery_nodes_own_lifetime_ends_no_key_or_token() {
+    for lowered in [&[HEIR][..], &EVERY_NODE] {
+        let (mut net, _) = guarded(false);
+        let calls = [0, 2].map(with_token).map(|pair| (net.ask(&pair).unwrap(), recovered(&pair)));
+        set_lifetime(&mut net, lowered, 8);
+        destroy(&mut net);
+        net.wait(50 * SECOND);
+        for (first, pair) in &calls {
+            retry_within(&mut net, SECOND, pair, first);
+            net.collect_within(SECOND, pair, first);
+        }
+    }
+}
+
+/// L780.
+#[test]
+fn a_key_stays_closed_to_other_tokens_for_as_long_as_its_wrap_lasts() {
+    let ((mut net, mut mover), pair) = (guarded(false), recovered(&with_token(2)));
+    let keys = net.ask(&pairs()[2]).unwrap();
+    set_lifetime(&mut net, &[HEIR], 8);
+    destroy(&mut net);
+    net.wait(5 * SECOND);
+    NAMES.iter().for_each(|name| move_on(&mut net, &mut mover, name, HEIR));
+    retire(&mut net, A);
+    net.collect_within(SECOND, &pair, &keys);
+    net.wait(40 * SECOND);
+    assert_eq!(net.collect(&recovered(&pairs()[2]), &keys).unwrap_err(), Denied::NotFound);
+    net.collect_within(SECOND, &pair, &keys);
+}
+
+#[test]
+fn an_estate_is_erased_once_its_keys_have_expired_although_their_site_never_returns() {
+    let (mut net, _) = guarded(false);
+    set_lifetime(&mut net, &EVERY_NODE, 20);
+    net.wait(SECOND);
+    let calls = [0, 2].map(with_token).map(|pair| (net.ask(&pair).unwrap(), recovered(&pair)));
+    destroy(&mut net);
+    net.wait(10 * SECOND);
+    assert_eq!(heirlooms(&mut net), 2);
+    // A holder cannot see a key issued, and so keeps it for ten minutes more.
+    net.wait(700 * SECOND);
+    assert_eq!(heirlooms(&mut net), 0);
+    for (first, pair) in &calls {
+        assert_ne!(net.rekey(pair).keys, first.keys);
+    }
+}
+
+#[test]
+fn a_batch_that_is_partly_finished_keeps_its_token_until_all_is() {
+    let ((mut net, _), pair) = (guarded(false), with_token(2).with(|it| it.count = 2));
+    let (first, pair) = (net.ask(&pair).unwrap(), recovered(&pair));
+    destroy(&mut net);
+    net.wait(5 * SECOND);
+    let replies = Vec::from_iter(first.keys.iter().map(|key| {
+        let one = Served { keys: vec![key.clone()], ..Served::default() };
+        net.collect_within(SECOND, &recovered(&pairs()[2]), &one);
+        net.wait(10 * SECOND);
+        net.ask(&pair).map(|_| ())
+    }));
+    assert_eq!(replies, [Err(Denied::NotFound), Ok(())]);
+}
+
+/// L821.
+#[test]
+fn a_retry_ends_no_wrap_whose_slave_has_moved_on() {
+    let (mut net, mut mover) = guarded(false);
+    let first = net.ask(&with_token(2)).unwrap();
+    destroy(&mut net);
+    net.wait(5 * SECOND);
+    NAMES.iter().for_each(|name| move_on(&mut net, &mut mover, name, HEIR));
+    retire(&mut net, A);
+    move_on(&mut net, &mut mover, "slave-2", B);
+    let pair = recovered(&with_token(2)).with(|it| it.slave_node = B);
+    for _ in 0..10 {
+        is_retried(&mut net, &pair, &first);
+        net.wait(SECOND);
+    }
+    net.collect_within(SECOND, &pair, &first);
+}
+
+/// W610.
+#[test]
+fn a_site_that_is_back_on_an_empty_disk_disowns_no_key() {
+    for protocol in [4, 5] {
+        let (mut net, mut mover) = guarded(false);
+        set_protocol(&mut net, protocol);
+        mover.give_refuge(&"slave-2".into(), A, None);
+        mover.tell_all(net.world());
+        net.wait(SECOND);
+        let (first, recorder) = (net.ask(&with_token(2)).unwrap(), net.recorder(A).unwrap());
+        let (pair, loss) = (Pair { node: HEIR, ..with_token(2) }, destroy(&mut net));
+        net.wait(6 * SECOND);
+        let pause = net.begin(Fault::Pause(recorder));
+        net.end(loss);
+        for _ in 0..20 {
+            is_retried(&mut net, &pair, &first);
+            net.wait(SECOND / 2);
+        }
+        net.end(pause);
+        retry_within(&mut net, 10 * SECOND, &pair, &first);
+    }
+}
+
+/// S601.
+#[test]
+fn a_large_retry_crosses_once_however_seldom_its_master_asks() {
+    for pair in [0, 2] {
+        let (mut net, _) = guarded(false);
+        let pair = with_token(pair).with(|it| (it.count, it.key_bytes) = (128, 192));
+        net.wait(200 * SECOND);
+        net.within(20 * SECOND, |net| net.ask(&pair).is_ok());
+        let first = net.ask(&pair).unwrap();
+        destroy(&mut net);
+        net.wait(5 * SECOND);
+        let (seen, pair) = (net.sent.len(), recovered(&pair));
+        net.within(30 * SECOND, |net| {
+            net.wait(4 * SECOND);
+            is_retried(net, &pair, &first)
+        });
+        // At most two pads, over two links each.
+        assert!(net.pad_used_since(seen) < 5 * 128 * 192);
+    }
+}
+
+#[test]
+fn no_fate_is_asked_until_the_upgrade_is_finalised() {
+    let (mut net, _) = guarded(false);
+    set_protocol(&mut net, 4);
+    let (first, pair) = (net.ask(&with_token(0)).unwrap(), recovered(&with_token(0)));
+    destroy(&mut net);
+    for _ in 0..2 {
+        net.wait(5 * SECOND);
+        retry_within(&mut net, SECOND, &pair, &first);
+    }
+    net.collect(&pairs()[0], &first).unwrap();
+    for (protocol, left) in [(4, 1), (5, 0)] {
+        set_protocol(&mut net, protocol);
+        net.wait(40 * SECOND);
+        assert_eq!(heirlooms(&mut net), left);
+    }
+}

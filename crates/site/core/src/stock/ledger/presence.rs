@@ -1,0 +1,57 @@
+//! Whether this node has a key that another asks after. To lack a key is not to know that it is finished.
+
+use super::Ledger;
+use crate::env::Env;
+use crate::serials::Serials;
+use crate::wire::Place;
+use crate::{Micros, SECOND};
+
+/// A source that runs has ended a dropped key by then, or sent it again.
+const SOURCE_ANSWERS_WITHIN: Micros = 30 * SECOND;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Presence {
+    /// It is whole, and on a disk that is current.
+    Held,
+    Finished,
+    /// It was [dropped](super::dropped) after its whole lifetime, and its source has not spoken since.
+    Lapsed,
+    /// It will never be here, since the other end is retired. Another node may have it.
+    Lacking,
+    /// It may yet come back, or turn out to be finished. Nothing may be denied or acknowledged meanwhile.
+    Unknown,
+}
+
+impl Ledger {
+    /// If the answer rests on another node, that is asked.
+    pub fn presence(
+        &mut self,
+        env: &mut Env,
+        serials: &Serials,
+        place @ (stock, untagged): Place,
+    ) -> Presence {
+        let peer = stock.peer_of(env.me());
+        let is_alone = peer.is_some_and(|peer| env.is_retired(peer));
+        match self.get(stock, untagged) {
+            Some(held) if held.stored.key.is_some() => match self.may_be_stale(env, stock, untagged) {
+                true => Presence::Unknown,
+                false => Presence::Held,
+            },
+            Some(held) if held.stored.dropped.is_some() && env.now >= held.since + SOURCE_ANSWERS_WITHIN => {
+                Presence::Lapsed
+            }
+            None if peer.is_none() => {
+                let may_come = !serials.is_leased()
+                    || self.awaits_pads(place)
+                    || self.reclaiming.may_turn_up(env, untagged);
+                if may_come { Presence::Unknown } else { Presence::Finished }
+            }
+            None if self.would_hold(stock, untagged) => Presence::Finished,
+            _ if is_alone => Presence::Lacking,
+            _ => {
+                self.to_compare.extend((stock.source == env.me()).then_some(stock));
+                Presence::Unknown
+            }
+        }
+    }
+}
