@@ -1,6 +1,8 @@
 //! `A` is lost, and its applications go to `R4`.
 
 mod estates;
+mod masks;
+mod recorders;
 
 use keybraid_core::wire::{MachineMessage, Packet};
 use keybraid_core::{Denied, Event, Line, MILLISECOND, NodeId, Refusal, SECOND, Side};
@@ -25,7 +27,11 @@ fn recovered(pair: &Pair) -> Pair {
 const NAMES: [&str; 4] = ["master-0", "slave-1", "master-2", "slave-2"];
 
 fn guarded(has_standby: bool) -> (Net, Mover) {
-    let (mut net, mut mover) = (Net::warm(), Mover::default());
+    guarded_on(THREE_PATHS, has_standby)
+}
+
+fn guarded_on(links: &[(NodeId, NodeId)], has_standby: bool) -> (Net, Mover) {
+    let (mut net, mut mover) = (Net::warm_with(links, Default::default()), Mover::default());
     if has_standby {
         net.world().add_standby(A);
     }

@@ -180,6 +180,8 @@ impl Recorder {
         };
         let is_whole =
             !self.is_needed || recorder == named && self.session.as_ref().is_some_and(Session::is_whole);
+        // A recovery node waits for every recorder that the view names.
+        let frees_former = is_whole && self.is_guarded(parts) && !election.view().recorders.former.is_empty();
         let (lacks_mask, has_outlived_memos) =
             (parts.port.config.own_mask.is_none(), node.is_some_and(Node::has_outlived_memos));
         (
@@ -192,7 +194,7 @@ impl Recorder {
                 has_outlived_memos,
                 mask_epoch: node.map_or(0, Node::wanted_mask_epoch),
             },
-            is_due && (recorder.or(named)).is_some(),
+            (is_due || frees_former) && (recorder.or(named)).is_some(),
         )
     }
 

@@ -4,11 +4,8 @@ use super::api::Line;
 use super::parts::Parts;
 use super::recovery::send;
 use super::{Machine, State};
-use crate::wire::{MachineMessage, RecoveryMessage};
-use crate::{Config, Input, Micros, SECOND};
-
-/// So a recovery node that has lost its disk soon has the mask again, before a recovery or after.
-const SEND_MASKS_EVERY: Micros = SECOND;
+use crate::Input;
+use crate::wire::RecoveryMessage;
 
 impl Machine {
     /// Call before each poll of the role, so that no node runs under a view whose recovery it has not heard of.
@@ -34,20 +31,7 @@ impl Machine {
             && let Some(node) = &mut active.node
         {
             recoveries.bequests.poll(port, peer_table, &recoveries.news, node);
-            let config = &port.config;
-            if config.moves.refuges.nodes_for(config.id).next().is_some()
-                && port.is_due(&mut recoveries.next_masks, SEND_MASKS_EVERY)
-            {
-                let Config { id, moves, own_mask, .. } = port.config.clone();
-                for (heir, own) in moves.refuges.nodes_for(id).zip(own_mask.iter().cycle()) {
-                    let epoch = election.view().mask_epoch.max(own.first());
-                    let masks = (epoch.saturating_sub(1).max(own.first())..=epoch.saturating_add(1))
-                        .map(|it| own.at(it));
-                    let masks = masks.map(|(name, mask)| (name, mask.for_heir(heir))).collect();
-                    let message = RecoveryMessage::Masks(election.view().name, masks);
-                    peer_table.tell(port, heir, MachineMessage::Recovery(message.into()));
-                }
-            }
+            recoveries.masks.poll(port, peer_table, election.view(), node);
         }
         for message in std::mem::take(&mut port.own_recovery_mail) {
             self.parts.port.wake = self.parts.port.time();
@@ -83,7 +67,7 @@ impl Machine {
                 let is_own = question.node == port.config.id;
                 let page = match is_own {
                     true => node
-                        .filter(|_| led_since >= Some(question.view))
+                        .filter(|it| led_since >= Some(question.view) && it.has_every_deed())
                         .map(|it| it.page_of_facts(&question.from)),
                     false => Some(recordings.page(question.node, &question.from, Default::default())),
                 };

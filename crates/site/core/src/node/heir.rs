@@ -1,9 +1,10 @@
-//! What a machine gives its node as another's recovery node.
+//! What a machine gives its node as another's recovery node, or as a home that has one.
 
 use super::Node;
 use crate::hybrid::Mixer;
 use crate::masks::MaskName;
 use crate::names::Incarnation;
+use crate::view::register::Memos;
 use crate::wire::RunId;
 use crate::{AlarmKind, AlarmSubject, NodeId, Now, Recovery};
 
@@ -32,6 +33,33 @@ impl Node {
         self.stocks.common.estates.keep_masks(&mut self.env, home, view, masks)
     }
 
+    /// As a home: its recovery node has stored this mask.
+    pub(crate) fn on_mask_stored(&mut self, heir: NodeId, name: MaskName) {
+        let common = &mut self.stocks.common;
+        if common.ledger.renewal.at_heirs.insert(heir, name) != Some(name) {
+            common.estates.store_ties(&mut self.env, heir, Some(name));
+            self.progress = true;
+        }
+    }
+
+    pub(crate) fn has_mask_at(&self, heir: NodeId) -> bool {
+        self.stocks.common.ledger.has_mask_at(&self.env, heir)
+    }
+
+    /// After the loss of its disk and its recorder's, only keepers have some.
+    pub(crate) fn has_every_deed(&self) -> bool {
+        self.stocks.common.ledger.reclaiming.is_done()
+            || !matches!(self.env.tenure.memos(), Memos::Needed | Memos::EndedWithKeepersNeeded)
+    }
+
+    /// Returns `None` if the record is damaged.
+    pub(super) fn load_ties(&mut self, node: NodeId, value: &[u8]) -> Option<()> {
+        let common = &mut self.stocks.common;
+        let own_mask = common.estates.load_ties(node, value)?;
+        common.ledger.renewal.at_heirs.extend(own_mask.map(|name| (node, name)));
+        Some(())
+    }
+
     pub(crate) fn has_masks_of(&self, home: NodeId) -> bool {
         self.stocks.common.estates.has_masks_of(home)
     }
@@ -47,7 +75,10 @@ impl Node {
     }
 
     pub(crate) fn on_inherited(&mut self, recovery: &Recovery) {
-        self.stocks.common.estates.on_whole(&mut self.env, recovery);
+        let common = &mut self.stocks.common;
+        let own_mask = common.ledger.renewal.at_heirs.get(&recovery.node).copied();
+        common.estates.on_whole(recovery);
+        common.estates.store_ties(&mut self.env, recovery.node, own_mask);
         self.progress = true;
     }
 }

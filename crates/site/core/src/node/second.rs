@@ -55,10 +55,6 @@ impl Node {
         self.stocks.common.ledger.renewal.wanted
     }
 
-    pub(crate) fn on_mask_stored(&mut self, heir: crate::NodeId, name: crate::masks::MaskName) {
-        self.stocks.common.ledger.renewal.at_heirs.insert(heir, name);
-    }
-
     pub(crate) fn has_every_wrapped_key(&self) -> bool {
         self.stocks.common.ledger.has_every_wrapped_key()
     }

@@ -37,7 +37,7 @@ pub(crate) struct Estates {
     doubted: BTreeSet<KeyId>,
     /// The last recovery of each node whose deeds are all here.
     whole_up_to: BTreeMap<NodeId, u64>,
-    /// Those of each home's latest view, each with the name of the mask that it is drawn from.
+    /// Each home's latest view and its masks, the newest last, each with the name of the mask that it is drawn from.
     masks: BTreeMap<NodeId, (Incarnation, Vec<(MaskName, Mixer)>)>,
     masks_stored: Pending,
 }
@@ -47,14 +47,14 @@ impl Estates {
     pub fn load(&mut self, env: &Env, record: Record, value: &[u8]) -> Option<()> {
         match record {
             Record::Heirloom(stock, id) => self.insert(env, (stock, id), Deed::decode(value)?),
-            Record::Estate(node) => _ = self.whole_up_to.insert(node, journal::decode(value)?),
             Record::Mask(node) => _ = self.masks.insert(node, journal::decode(value)?),
             _ => return None,
         }
         Some(())
     }
 
-    /// They replace the earlier ones, unless they come from a machine that is behind.
+    /// Those from a machine that is behind are ignored. A home goes on to its next mask only once no key needs an earlier
+    /// one, so only then are any erased. Masks that follow from none of these say nothing of the keys under them.
     /// Returns the name of the last, if that is stored by now.
     pub fn keep_masks(
         &mut self,
@@ -64,11 +64,22 @@ impl Estates {
         masks: Vec<(MaskName, Mixer)>,
     ) -> Option<MaskName> {
         const MOST: usize = 3;
+        const MOST_KEPT: usize = 64;
         let is_latest = self.masks.get(&node).is_none_or(|(last, _)| view >= *last);
         let &(last, _) = masks.last().filter(|_| is_latest && masks.len() <= MOST)?;
-        if masks.iter().any(|(name, _)| self.mask(node, *name).is_none()) {
-            env.journal.put(Record::Mask(node), &(view, &masks));
-            self.masks.insert(node, (view, masks));
+        let newest = self.masks.get(&node).and_then(|(_, kept)| kept.last()).map(|(name, _)| *name);
+        if newest != Some(last) || masks.iter().any(|(name, _)| self.mask(node, *name).is_none()) {
+            let is_sent = |name: MaskName| masks.iter().any(|(sent, _)| *sent == name);
+            let is_renewal = newest.is_some_and(|it| it != last && is_sent(it)) && !self.may_grow(env, node);
+            let named =
+                BTreeSet::from_iter(self.deeds.values().filter_map(|(_, it)| it.facts.wrap.as_ref()?.mask));
+            let (_, mut kept) = self.masks.remove(&node).unwrap_or_default();
+            kept.retain(|(name, _)| !is_sent(*name) && (!is_renewal || named.contains(name)));
+            kept.sort_by_key(|(name, _)| named.contains(name));
+            kept.drain(..kept.len().saturating_sub(MOST_KEPT));
+            kept.extend(masks);
+            env.journal.put(Record::Mask(node), &(view, &kept));
+            self.masks.insert(node, (view, kept));
             self.masks_stored = env.journal.once_durable(());
         }
         env.journal.is_done(&self.masks_stored).then_some(last)
@@ -104,9 +115,21 @@ impl Estates {
         self.whole_up_to.get(&recovery.node) >= Some(&recovery.up_to)
     }
 
-    pub fn on_whole(&mut self, env: &mut Env, recovery: &Recovery) {
-        env.journal.put(Record::Estate(recovery.node), &recovery.up_to);
+    pub fn on_whole(&mut self, recovery: &Recovery) {
         self.whole_up_to.insert(recovery.node, recovery.up_to);
+    }
+
+    /// One record has what each of two nodes has inherited: how far that one's estate is whole here, and the last of this
+    /// one's own masks that is stored there.
+    pub fn store_ties(&self, env: &mut Env, node: NodeId, own_mask: Option<MaskName>) {
+        env.journal.put(Record::Estate(node), &(self.whole_up_to.get(&node).unwrap_or(&0), own_mask));
+    }
+
+    /// Returns that mask, or `None` if the record is damaged.
+    pub fn load_ties(&mut self, node: NodeId, value: &[u8]) -> Option<Option<MaskName>> {
+        let (whole_up_to, own_mask) = journal::decode(value)?;
+        self.whole_up_to.insert(node, whole_up_to);
+        Some(own_mask)
     }
 
     /// The deed of this pair's key, if that is wrapped for this node.

@@ -60,8 +60,11 @@ impl Stocks {
         }
     }
 
-    /// What an earlier call with the same token got.
+    /// What an earlier call with the same token got. No call goes on whose key would be lost with this site.
     pub fn replay(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
+        if request.slave_node == env.me() && self.common.ledger.awaits_heir(env, &request.slave) {
+            return Replay::Wait(WaitingFor::Recovery);
+        }
         let Some(call) = request.call() else { return Replay::New };
         // A lost site's deed may come after this node has answered the call, on the operator's word.
         if self.common.ledger.unfinished_of(call).is_none()

@@ -204,7 +204,10 @@ impl Stocks {
         }
         let (mut batch, mut terms, mut seen) = (Vec::new(), None, 0);
         for (place, held) in ledger.own_keys(env, passes.last_seen).take(SEEN_PER_STEP) {
-            if ledger.lacks_wrap(env, held) {
+            let lacks_wrap = ledger.lacks_wrap(env, held);
+            passes.has_found_any |= lacks_wrap;
+            passes.is_exposed |= lacks_wrap;
+            if lacks_wrap && !ledger.keeps_wrap(env, held) {
                 let own = passes.request_for(env, place, held);
                 let first: &IssueRequest = terms.get_or_insert_with(|| own.clone());
                 let kind = |it: &IssueRequest| (it.grade, it.key_bytes, it.refuse_single_path);
@@ -218,8 +221,6 @@ impl Stocks {
         passes.next_step = env.now + if seen == 0 { PASS_AFTER } else { STEP_SPACING };
         env.wake_at(passes.next_step);
         if let Some(request) = terms {
-            passes.has_found_any = true;
-            passes.is_exposed = true;
             self.order_pads(env, request, batch);
         } else if seen == 0 {
             passes.last_seen = None;

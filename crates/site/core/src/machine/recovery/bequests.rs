@@ -1,27 +1,59 @@
-//! A recovery node fetches a lost site's facts from each of its recorders in turn, a page at a time.
+//! A recovery node fetches a lost site's facts a page at a time, from its recorders and the site side by side.
 //!
-//! It has them all only once each says that it has left none out. If one cannot, it asks the site, which answers
-//! once it is back. The recorders may have the last wraps, so it goes on asking them after the applications have moved on.
+//! It has them all once every recorder says that it has left none out, or once the site does, which answers when it is
+//! back. The recorders may have the last wraps, so it goes on asking them after the applications have moved on.
 
 use std::collections::BTreeMap;
+
+use serde_bytes::ByteBuf;
 
 use super::{News, send};
 use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::machine::recorder::repeat_at;
-use crate::wire::{Bequest, MachineMessage, RecoveryMessage, RunId};
-use crate::{MachineId, Micros, Node, NodeId};
+use crate::wire::{Bequest, Incarnation, MachineMessage, RecoveryMessage, RunId};
+use crate::{MachineId, Micros, Node, NodeId, Recovery};
+
+/// A recorder, or the site.
+#[derive(Default)]
+struct Giver {
+    recorder: Option<MachineId>,
+    /// Its next page, until it has given the last.
+    from: Option<ByteBuf>,
+    /// Its pages may leave facts out.
+    is_in_doubt: bool,
+    /// When the question was first put, and last.
+    asked: Option<(Micros, Micros)>,
+}
+
+impl Giver {
+    fn has_given_all(&self) -> bool {
+        self.from.is_none() && !self.is_in_doubt
+    }
+}
 
 struct Fetch {
     /// That of the node which has had the pages so far.
     run: RunId,
-    question: Bequest,
-    /// Those that have yet to answer, the next last.
-    recorders: Vec<MachineId>,
-    /// The pages so far may have left facts out.
-    is_in_doubt: bool,
-    /// When the question was first put, and last.
-    asked: Option<(Micros, Micros)>,
+    view: Incarnation,
+    /// Those with later facts come later, so the site is last.
+    givers: Vec<Giver>,
+    /// For each fact, the last of those to have it.
+    given_by: BTreeMap<ByteBuf, usize>,
+}
+
+impl Fetch {
+    fn new(run: RunId, recovery: &Recovery) -> Self {
+        let givers = recovery.recorders.iter().copied().map(Some).chain([None]);
+        let givers =
+            givers.map(|recorder| Giver { recorder, from: Some(ByteBuf::new()), ..Giver::default() });
+        Self { run, view: recovery.view, givers: givers.collect(), given_by: BTreeMap::new() }
+    }
+
+    fn is_whole(&self) -> bool {
+        let (site, recorders) = self.givers.split_last().expect("the site is a giver");
+        site.has_given_all() || recorders.iter().all(Giver::has_given_all)
+    }
 }
 
 #[derive(Default)]
@@ -33,65 +65,71 @@ impl Bequests {
             return;
         }
         let (config, gone, now) = (port.config.clone(), port.machines.gone.clone(), port.time());
+        let is_gone = |node| gone.contains(&node) || config.topology.retired.contains(&node);
         let refuges = &config.moves.refuges;
         for recovery in news.all() {
             let is_heir = refuges.recoveries().any(|it| it.node == recovery.node)
                 && refuges.nodes_for(recovery.node).any(|it| it == config.id);
+            let (begun, run, view) = (self.0.remove(&recovery.node), node.run(), recovery.view);
             if node.has_inherited(recovery) || !is_heir && !node.has_masks_of(recovery.node) {
-                self.0.remove(&recovery.node);
                 continue;
             }
-            let (run, view) = (node.run(), recovery.view);
-            let begun = self.0.remove(&recovery.node).filter(|it| (it.run, it.question.view) == (run, view));
-            let mut fetch = begun.unwrap_or_else(|| Fetch {
-                run,
-                question: Bequest { node: recovery.node, view, from: Default::default() },
-                recorders: recovery.recorders.iter().rev().copied().collect(),
-                is_in_doubt: false,
-                asked: None,
-            });
-            let is_gone =
-                |it: &mut MachineId| gone.contains(&it.node) || config.topology.retired.contains(&it.node);
-            while fetch.recorders.pop_if(is_gone).is_some() {
-                (fetch.question.from, fetch.is_in_doubt) = (Default::default(), true);
-            }
-            if fetch.recorders.is_empty() && !fetch.is_in_doubt {
+            let begun = begun.filter(|it| (it.run, it.view) == (run, view));
+            let mut fetch = begun.unwrap_or_else(|| Fetch::new(run, recovery));
+            if fetch.is_whole() {
                 node.on_inherited(recovery);
                 port.wake = now;
                 continue;
             }
-            let has_question = is_heir || !fetch.recorders.is_empty();
-            if has_question && fetch.asked.is_none_or(|(since, last)| port.reached(repeat_at(since, last))) {
-                let question = RecoveryMessage::AskFacts(fetch.question.clone());
-                match fetch.recorders.last() {
-                    Some(recorder) => send(port, *recorder, None, question),
-                    None => peer_table.tell(port, recovery.node, MachineMessage::Recovery(question.into())),
+            for giver in fetch.givers.iter_mut().filter(|it| is_heir || it.recorder.is_some()) {
+                let Some(from) = &giver.from else { continue };
+                if giver.recorder.is_some_and(|it| is_gone(it.node)) {
+                    (giver.from, giver.is_in_doubt) = (None, true);
+                } else if giver.asked.is_none_or(|(since, last)| port.reached(repeat_at(since, last))) {
+                    let question =
+                        RecoveryMessage::AskFacts(Bequest { node: recovery.node, view, from: from.clone() });
+                    match giver.recorder {
+                        Some(recorder) => send(port, recorder, None, question),
+                        None => {
+                            peer_table.tell(port, recovery.node, MachineMessage::Recovery(question.into()))
+                        }
+                    }
+                    let (since, _) = *giver.asked.insert((giver.asked.map_or(now, |(since, _)| since), now));
+                    port.reached(repeat_at(since, now));
                 }
-                let (since, _) = *fetch.asked.insert((fetch.asked.map_or(now, |(since, _)| since), now));
-                port.reached(repeat_at(since, now));
             }
             self.0.insert(recovery.node, fetch);
         }
     }
 
-    /// Each lost node, and the recorder that has yet to give its facts.
+    /// Each lost node, with each recorder that has yet to give its facts.
     pub fn awaited(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
-        self.0.iter().filter_map(|(lost, fetch)| Some((*lost, fetch.recorders.last()?.node)))
+        self.0.iter().flat_map(|(lost, fetch)| {
+            fetch
+                .givers
+                .iter()
+                .filter(|it| it.from.is_some())
+                .filter_map(|it| Some((*lost, it.recorder?.node)))
+        })
     }
 
     pub fn on_answer(&mut self, port: &Port, node: &mut Node, from: MachineId, answer: RecoveryMessage) {
         let RecoveryMessage::Bequeathed { question, facts, rest, is_whole } = answer else { return };
-        let Some(fetch) = self.0.get_mut(&question.node) else { return };
-        let was_asked = fetch.recorders.last().map_or(from.node == question.node, |it| *it == from);
-        if fetch.question == question && was_asked && fetch.run == node.run() {
-            facts.iter().for_each(|(name, value)| node.inherit_fact(port.now, question.node, name, value));
-            let rest = rest.filter(|rest| *rest != question.from);
-            fetch.is_in_doubt = match fetch.recorders.is_empty() {
-                true => rest.is_some(),
-                false => !is_whole || fetch.is_in_doubt,
-            };
-            fetch.recorders.pop_if(|_| rest.is_none());
-            (fetch.question.from, fetch.asked) = (rest.unwrap_or_default(), None);
+        let fetch =
+            self.0.get_mut(&question.node).filter(|it| (it.run, it.view) == (node.run(), question.view));
+        let Some(Fetch { givers, given_by, .. }) = fetch else { return };
+        let was_asked = |(_, giver): &(usize, &mut Giver)| {
+            giver.recorder.map_or(from.node == question.node, |it| it == from)
+                && giver.from.as_ref() == Some(&question.from)
+        };
+        let Some((rank, giver)) = givers.iter_mut().enumerate().find(was_asked) else { return };
+        for (name, value) in facts {
+            if given_by.get(&name) <= Some(&rank) {
+                node.inherit_fact(port.now, question.node, &name, &value);
+                given_by.insert(name, rank);
+            }
         }
+        giver.is_in_doubt |= !is_whole;
+        (giver.from, giver.asked) = (rest.filter(|rest| *rest != question.from), None);
     }
 }

@@ -7,33 +7,36 @@
 //! |---|---|
 //! | [`Watches`] | A witness's side. It hails the site, and as its recorder proposes the view that recovers it. |
 //! | [`News`] | Every machine's. It learns of recoveries, and turns them into moves. |
+//! | [`MaskSender`] | The site's. It sends its recovery nodes the masks of their wraps. |
 //! | [`Bequests`] | A recovery node's. It fetches the site's facts from its recorders. |
 
 mod bequests;
+mod masks;
 mod news;
 mod watches;
 
 use bequests::Bequests;
+use masks::MaskSender;
 use news::News;
 use watches::Watches;
 
 use super::messages::ToPartner;
 use super::port::Port;
 use crate::wire::{MachineMessage, RecoveryMessage};
-use crate::{Config, DamagedRecord, MachineId, Micros, RecordKey, Secret};
+use crate::{Config, DamagedRecord, MachineId, RecordKey, Secret};
 
 pub(super) struct Recoveries {
     pub news: News,
     pub watches: Watches,
     pub bequests: Bequests,
-    pub next_masks: Micros,
+    pub masks: MaskSender,
 }
 
 impl Recoveries {
     /// Takes its own out of the stored records, and adds their moves to `config`.
     pub fn load(stored: &mut Vec<(RecordKey, Secret)>, config: &mut Config) -> Result<Self, DamagedRecord> {
-        let (watches, bequests, next_masks) = Default::default();
-        Ok(Self { news: News::load(stored, config)?, watches, bequests, next_masks })
+        let (watches, bequests, masks) = Default::default();
+        Ok(Self { news: News::load(stored, config)?, watches, bequests, masks })
     }
 }
 

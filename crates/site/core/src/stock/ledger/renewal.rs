@@ -35,7 +35,7 @@ impl Renewal {
             *self = Self {
                 epoch,
                 wanted: epoch,
-                at_heirs: BTreeMap::new(),
+                at_heirs: std::mem::take(&mut self.at_heirs),
                 began_at: now,
                 needed_at: now,
                 reviewed_at: now,
@@ -48,6 +48,15 @@ impl Ledger {
     /// Whether none is known only by its deed, or only to a keeper.
     pub fn has_every_wrapped_key(&self) -> bool {
         self.reclaiming.is_done() && self.parked.wrapped().next().is_none()
+    }
+
+    /// Whether this recovery node could open a wrap that was made for it now.
+    pub fn has_mask_at(&self, env: &Env, heir: NodeId) -> bool {
+        let (Some(masks), Some(stored)) = (&env.config.own_mask, self.renewal.at_heirs.get(&heir)) else {
+            return false;
+        };
+        let epoch = self.renewal.epoch.max(masks.first());
+        [epoch.saturating_add(1), epoch].into_iter().any(|epoch| masks.at(epoch).0 == *stored)
     }
 
     fn do_heirs_have(&self, env: &Env, epoch: Epoch) -> bool {
@@ -63,13 +72,16 @@ impl Ledger {
             return;
         }
         self.renewal.reviewed_at = env.now;
+        let masks = env.config.own_mask.as_ref();
+        let present = masks.map(|masks| masks.at(epoch).0);
+        let is_own = |name| masks.is_some_and(|masks| masks.named(name).is_some());
         let is_needed = env.config.own_mask.is_none()
             || !self.has_every_wrapped_key()
             || self.has_wraps()
                 && self
                     .own_keys(env, None)
                     .filter_map(|(_, held)| held.stored.wrap.as_ref()?.mask)
-                    .any(|name| epoch_of(name) < epoch);
+                    .any(|name| epoch_of(name) < epoch || Some(name) != present && !is_own(name));
         let next = epoch.saturating_add(1);
         if is_needed {
             (self.renewal.needed_at, self.renewal.wanted) = (env.now, epoch);

@@ -64,8 +64,8 @@ pub(crate) fn open_wrap(
 
 /// The node that must be able to open the wraps of this slave's keys.
 fn heir_of(env: &Env, slave: &str) -> Option<NodeId> {
-    let refuge = env.config.moves.refuges.of(slave).filter(|_| env.config.own_mask.is_some())?;
-    (refuge.home == env.me()).then_some(refuge.node)
+    let refuge = env.config.moves.refuges.of(slave)?;
+    (refuge.home == env.me() && !env.is_retired(refuge.node)).then_some(refuge.node)
 }
 
 fn mask_for(own: &Mixer, heir: Option<NodeId>) -> Mixer {
@@ -89,7 +89,21 @@ impl Ledger {
 
     /// Whether a key within this node has no wrap that would bring it back, or none as good as a new one.
     pub fn lacks_wrap(&self, env: &Env, held: &HeldKey) -> bool {
-        let heir = held.stored.issued.as_ref().and_then(|issued| heir_of(env, &issued.slave));
+        self.lacks_wrap_for(env, held, held.stored.issued.as_ref().and_then(|it| heir_of(env, &it.slave)))
+    }
+
+    /// Whether such a key is to wait for its next wrap. Its last recovery node may be able to open the one that it has.
+    pub fn keeps_wrap(&self, env: &Env, held: &HeldKey) -> bool {
+        !self.lacks_wrap_for(env, held, None)
+            && held.stored.issued.as_ref().is_some_and(|it| self.awaits_heir(env, &it.slave))
+    }
+
+    /// Whether this slave has a recovery node that could not open a new wrap.
+    pub fn awaits_heir(&self, env: &Env, slave: &str) -> bool {
+        heir_of(env, slave).is_some_and(|heir| Self::needs_wraps(env) && !self.has_mask_at(env, heir))
+    }
+
+    fn lacks_wrap_for(&self, env: &Env, held: &HeldKey, heir: Option<NodeId>) -> bool {
         let is_sound = |wrap: &Wrap| {
             !wrap.text.is_empty()
                 && heir.is_none_or(|heir| wrap.heir.as_ref().is_some_and(|it| it.node == heir))
@@ -117,7 +131,7 @@ impl Ledger {
         let (name, mask) = env.config.own_mask.as_ref().map(|masks| masks.at(self.renewal.epoch)).unzip();
         let (tag_key, key) = (&stored.tag_key.0, stored.key.as_ref()?.expose());
         let mut text = Secret::concat(&[tag_key, key, &check_value(untagged, tag_key, key)]);
-        let heir = heir_of(env, slave);
+        let heir = heir_of(env, slave).filter(|_| mask.is_some());
         apply(
             &mut text,
             untagged,

@@ -1,0 +1,98 @@
+//! A recovery node has the mask of every key that is acknowledged within a site.
+
+use keybraid_core::hybrid::Mixer;
+use keybraid_core::masks::Masks;
+
+use super::*;
+
+fn give_mask(net: &mut Net, byte: Option<u8>) {
+    let masks = byte.map(|byte| Masks::new(0, Mixer(Box::new([byte; _]))));
+    net.world().reconfigure(A, |config| config.own_mask = masks);
+}
+
+/// L604.
+#[test]
+fn no_key_within_a_site_is_acknowledged_until_its_recovery_node_has_the_mask() {
+    let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), &pairs()[2]);
+    let outage = net.kill(HEIR, DiskFate::Kept);
+    NAMES.iter().for_each(|name| mover.give_refuge(&(*name).into(), A, Some(HEIR)));
+    mover.tell_all(net.world());
+    net.wait(5 * SECOND);
+    net.rekey(&pairs()[0]);
+    assert_eq!(refusal(&net.ask(pair)), Some(Refusal::CatchingUp));
+    net.end(outage);
+    let mut keys = Err(Denied::NotFound);
+    net.within(2 * SECOND, |net| {
+        keys = net.ask(pair);
+        keys.is_ok()
+    });
+    destroy(&mut net);
+    net.wait(6 * SECOND);
+    net.collect_within(5 * SECOND, &recovered(pair), &keys.unwrap());
+}
+
+/// L604.
+#[test]
+fn the_first_call_after_an_enrolment_is_served_and_outlives_its_site() {
+    let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), &pairs()[2]);
+    mover.give_refuge(&"master-0".into(), A, Some(B));
+    mover.tell_all(net.world());
+    net.wait(2100 * MILLISECOND);
+    NAMES[2..].iter().for_each(|name| mover.give_refuge(&(*name).into(), A, Some(HEIR)));
+    mover.tell_all(net.world());
+    let keys = net.ask(pair).unwrap();
+    net.wait(100 * MILLISECOND);
+    destroy(&mut net);
+    net.wait(5 * SECOND);
+    net.collect_within(SECOND, &recovered(pair), &keys);
+}
+
+#[test]
+fn a_site_that_restarts_while_its_recovery_node_is_down_refuses_nothing() {
+    let (mut net, _) = guarded(false);
+    net.kill(HEIR, DiskFate::Kept);
+    net.wait(5 * SECOND);
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(2 * SECOND);
+    net.rekey(&pairs()[2]);
+}
+
+/// L604.
+#[test]
+fn a_key_is_wrapped_anew_only_for_a_recovery_node_that_has_the_mask() {
+    let (mut net, mut mover) = guarded(false);
+    let keys = net.ask(&pairs()[2]).unwrap();
+    let heir = |net: &Net| net.wrap_of(&keys).unwrap().1.heir.unwrap().node;
+    let outage = net.kill(B, DiskFate::Kept);
+    mover.give_refuge(&"slave-2".into(), A, Some(B));
+    mover.tell_all(net.world());
+    net.wait(5 * SECOND);
+    assert_eq!(heir(&net), HEIR);
+    net.end(outage);
+    net.within(5 * SECOND, |net| heir(net) == B);
+}
+
+/// L823.
+#[test]
+fn a_site_with_no_mask_acknowledges_no_key_that_a_recovery_node_would_need_it_for() {
+    let (mut net, _) = guarded(false);
+    give_mask(&mut net, None);
+    net.wait(SECOND);
+    assert_eq!(refusal(&net.ask(&pairs()[2])), Some(Refusal::CatchingUp));
+    net.rekey(&Pair::new(7, A, A));
+    give_mask(&mut net, Some(9));
+    net.wait(2 * SECOND);
+    net.rekey(&pairs()[2]);
+}
+
+/// L822.
+#[test]
+fn a_site_that_returns_with_another_mask_erases_none_at_its_recovery_node() {
+    let ((mut net, _), pair) = (guarded(false), &pairs()[2]);
+    let (keys, loss) = (net.ask(pair).unwrap(), destroy(&mut net));
+    net.wait(5 * SECOND);
+    give_mask(&mut net, Some(9));
+    net.end(loss);
+    net.wait(10 * SECOND);
+    net.collect_within(SECOND, &recovered(pair), &keys);
+}
