@@ -1,7 +1,5 @@
 # A703: name constraints that come with a CA's renewal are ignored
 
-**Known issue.** Name constraints that come with a CA's renewal are ignored.
-
 **Found by** a model testing access.
 
 **What happens.** `trust-ca` takes a member's renewed CA, now constrained to `a.example`, and exits with 0. A new certificate from that CA for `desk.b.example` collects that desk's keys. `admin certs` lists only the new CA certificate. The old one cannot be taken out by a command, since `revoke-cert` goes by the key.
@@ -14,7 +12,11 @@
 
 **The same mistake elsewhere.** By reading: a renewal's shorter path length, narrower key usage or new parent is ignored too, and so for `add-ca`.
 
-**Fix to try.** Have `trust-ca` and `add-ca` replace each trusted certificate that has the same name and key. If the old one must stay, for leaves that name it by serial number, hold every caller to the constraints of the one given last.
+**Fix.** Each path is also checked with every CA's certificate replaced by the one given last for its key. That covers name constraints, path length and key usage, for `add-ca` too, and for a `ca.pem` that already has both.
+
+**Rejected.** Dropping the old certificate would shut out holders that name it by serial number, and would mend no existing network.
+
+**Cost.** A handshake under a renewed CA checks its path up to three times, but for the signatures. The old certificate's parent is still revocable and still binds.
 
 **Runs.** 3 of 3, and once by hand. The control held twice.
 

@@ -1,7 +1,5 @@
 # A704: `revoke-cert` revokes only the first CA of a file that `trust-ca` took whole
 
-**Known issue.** `revoke-cert` revokes only the first CA of a file that `trust-ca` took whole.
-
 **Found by** a model testing access.
 
 **What happens.** `trust-ca desks.pem` trusts both CAs in the file. `revoke-cert desks.pem` names the first and exits with 0, with no word of the other. A certificate from the second still collects Bob's keys.
@@ -14,7 +12,9 @@
 
 **The same mistake elsewhere.** By reading: several leaked holders' certificates in one file.
 
-**Fix to try.** Revoke each certificate that is not above another in the file, or refuse a file with more than one such key.
+**Fix.** `Certificate::named_in` says what a file names, for both commands, and each is revoked. A file with a holder and a CA that is not above it is refused, since a chain with a missing link would otherwise cost its root.
+
+**Cost.** Such a file must be split.
 
 **Runs.** 3 of 3, and once by hand. The control held twice.
 

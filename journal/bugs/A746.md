@@ -1,7 +1,5 @@
 # A746: `trust-ca` silently drops a part of a joined file, so a revoked certificate gets keys
 
-**Known issue.** `trust-ca` silently drops a part of a joined file, so a revoked certificate gets keys.
-
 **Found by** a model trying what others' public reports describe.
 
 **What happens.** After the manual's own recipe, `cat desks.pem desks.crl > both.pem` and `trust-ca both.pem`, the command exits with 0 and says "In force". The revoked certificate still gets keys.
@@ -18,6 +16,11 @@
 
 **Elsewhere.** Every PEM file has this reader: `add-ca`, `--ca-cert`, a device's `ca` with its list, a gateway's `ca`, `peer_ca` (read, not run). And `revoke-cert` on a file of two holders' certificates revokes the first alone, with exit 0 (run once).
 
-**Fix to try.** In `pem_text`, break the line between `-----` and `-----BEGIN`. Refuse a file whose count of `-----BEGIN` differs from the blocks read, or that has binary outside its blocks, with the hint for DER. Have `trust-ca` say how many lists and entries it took.
+**Fix.** `joined.rs` puts each block on its own lines, so a file with no last newline reads like a clean one. A command refuses a part that is DER, UTF-16, bare base64 or a block of another kind, and says how to convert it.
+A stored CA file is mended only for its CRLs, which can only shut out. Its hidden CAs stay untrusted.
+
+**Cost.** A CA file of a device, a gateway or a client that has a part in DER or UTF-16 is now refused at the start.
+
+**Test.** `bugs/cases/a746_joined_file_loses_a_part.py`. The `ca_file` fuzz target reaches the new reader.
 
 **Runs.** 3 of 3 for each of the three functions. The controls hold. A refusal of the file passes.

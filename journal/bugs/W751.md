@@ -1,7 +1,5 @@
 # W751: `admin batch` exits with 0 and does nothing, for a file whose lines end in CR
 
-**Known issue.** `admin batch` exits with 0 and does nothing, for a file whose lines end in CR.
-
 **Found by** a model trying what others' public reports describe.
 
 **What happens.** It prints nothing and exits with 0. The application that the file revokes still gets keys.
@@ -14,6 +12,10 @@
 
 **Elsewhere.** A line that ends in a backslash is refused as "a quote is not closed" (run once).
 
-**Fix to try.** Refuse a line with a carriage return inside it. Say so when a batch has no change.
+**Fix.** A line is refused if it holds a carriage return, or anything else that an editor shows as a line's end. The message names it, as it does a last backslash.
+
+**Cost.** None.
+
+**Test.** `bugs/cases/w751_batch_with_carriage_returns.py`.
 
 **Runs.** 2 of 2, and once by hand. The control, with CRLF, holds.

@@ -46,6 +46,10 @@ impl Authority {
     /// An existing root or intermediate CA, ours or the customer's.
     pub fn load(cert: &Path, key: &Path) -> Result<Self, Error> {
         let pem = Pem::read(cert, key)?;
+        let pem = Pem {
+            cert: crate::joined::whole(&pem.cert).map_err(|cause| Error::file(cert, cause))?.to_string(),
+            ..pem
+        };
         Self::from_pem(pem).map_err(|cause| Error::file(cert, format!("with {}: {cause}", key.display())))
     }
 

@@ -9,7 +9,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use x509_parser::prelude::{X509Certificate, X509Version, parse_x509_certificate};
 
-use crate::{Error, constraints, der, formats, path};
+use crate::{Error, constraints, der, formats, joined, path};
 
 /// Finding which signed which compares each with all the rest. A system's whole store has about 150.
 const MAX_IN_FILE: usize = 1000;
@@ -71,6 +71,17 @@ impl Certificate {
             )));
         }
         if all.is_empty() { Err(formats::no_certificate(pem)) } else { Ok(all) }
+    }
+
+    /// What a user names with this file, which of a chain is only the lowest, and then the CAs above those.
+    pub fn named_in(pem: &str) -> Result<[Vec<Self>; 2], Error> {
+        let all = Self::all_in(&joined::whole(pem)?)?;
+        let is_lowest = |ca: &Self| !all.iter().any(|below| below.is_beneath(ca));
+        let (named, above): (Vec<_>, _) = all.iter().cloned().partition(is_lowest);
+        if named.is_empty() {
+            return Err(Error::invalid("each of these CAs is above another"));
+        }
+        Ok([named, above])
     }
 
     /// What a holder shows, which nobody has vouched for yet. It is bounded before any of it is worked on.

@@ -85,7 +85,7 @@ pub(crate) fn no_certificate(pem: &str) -> Error {
 }
 
 /// Takes no cause, since the library's may quote a line of the file, which may be a key's.
-pub(crate) fn damaged(_cause: rustls::pki_types::pem::Error) -> Error {
+pub(crate) fn damaged<E>(_cause: E) -> Error {
     Error::invalid("a PEM block is cut short or damaged")
 }
 

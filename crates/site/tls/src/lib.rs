@@ -13,6 +13,7 @@ mod der;
 mod files;
 mod formats;
 mod identity;
+mod joined;
 mod path;
 mod remember;
 mod request;

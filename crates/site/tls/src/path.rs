@@ -38,9 +38,21 @@ impl From<Fault> for rustls::Error {
 
 /// `path` runs from the holder's certificate up, and each is signed by the next.
 pub(crate) fn check(path: &[&Certificate], purpose: Purpose, unix_s: i64) -> Result<(), Error> {
+    path.iter().try_for_each(|link| link.check_dates(unix_s))?;
+    check_terms(path, purpose)?;
+    match path.windows(2).find(|pair| !is_named_by(&pair[1].parsed(), &pair[0].parsed())) {
+        Some(pair) => Err(Error::invalid(format!(
+            "{} is not the CA certificate that the one beneath it names by its identifier",
+            pair[1]
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// What each certificate allows itself and those beneath it.
+pub(crate) fn check_terms(path: &[&Certificate], purpose: Purpose) -> Result<(), Error> {
     let parsed: Vec<_> = path.iter().map(|link| link.parsed()).collect();
     for (depth, (link, own)) in path.iter().zip(&parsed).enumerate() {
-        link.check_dates(unix_s)?;
         check_extensions(own, purpose, depth == 0)
             .and_then(|()| check_above(own, &parsed[..depth], depth + 1 == path.len()))
             .map_err(|why| Error::invalid(format!("{link} {why}")))?;
@@ -102,11 +114,8 @@ fn check_extensions(own: &X509Certificate, purpose: Purpose, is_holder: bool) ->
 
 /// `below` begins with the holder's certificate.
 fn check_above(ca: &X509Certificate, below: &[X509Certificate], is_top: bool) -> Result<(), String> {
-    let Some(issued) = below.last() else { return Ok(()) };
-    check_may_sign(ca, &below[1..], is_top)?;
-    if !is_named_by(ca, issued) {
-        return Err("is not the CA certificate that the one beneath it names by its identifier".into());
-    }
+    let [_, cas_below @ ..] = below else { return Ok(()) };
+    check_may_sign(ca, cas_below, is_top)?;
     let Ok(Some(constraints)) = ca.name_constraints() else { return Ok(()) };
     let mut bound = below.iter().enumerate().filter(|(depth, link)| *depth == 0 || !is_self_issued(link));
     match bound.find_map(|(depth, link)| name_outside(constraints.value, link, depth == 0)) {

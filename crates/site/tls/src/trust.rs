@@ -9,7 +9,7 @@ use rustls::{DistinguishedName, RootCertStore};
 
 use crate::certificate::MAX_CHAIN;
 use crate::crl::{RevocationList, serial_name};
-use crate::{Certificate, Error, Identity, Role, constraints, now_unix_s, path, read_pem};
+use crate::{Certificate, Error, Identity, Role, constraints, joined, now_unix_s, path, read_pem};
 
 /// Stands before a certificate that we do not trust. OpenSSL needs a chain to end in a root, and
 /// passes over this line, so one file serves both.
@@ -31,6 +31,7 @@ pub struct Trust(Arc<Anchors>);
 
 #[derive(Clone, Debug, Default)]
 struct Contents {
+    /// This and the next are in the order in which they were given.
     trusted: Vec<Certificate>,
     /// The CAs above the trusted ones.
     above: Vec<Certificate>,
@@ -84,14 +85,10 @@ impl Trust {
 
     /// The CAs that a user names with this file: of a chain, only the lowest. All must be in date.
     pub fn named_by(pem: &str) -> Result<Self, Error> {
-        let (all, lists) = (Certificate::all_in(pem)?, lists_in(pem)?);
+        let ([trusted, above], lists) = (Certificate::named_in(pem)?, lists_in(pem)?);
+        let all = [&trusted[..], &above].concat();
         check_signers(&lists, &all)?;
         all.iter().try_for_each(|ca| ca.check_dates(now_unix_s()))?;
-        let is_above = |ca: &Certificate| all.iter().any(|below| below.is_beneath(ca));
-        let (above, trusted): (Vec<_>, Vec<_>) = all.iter().cloned().partition(is_above);
-        if trusted.is_empty() {
-            return Err(Error::invalid("each of these CAs is above another"));
-        }
         Self::new(Contents { trusted, above, lists, ..Contents::default() })
     }
 
@@ -266,6 +263,25 @@ impl Trust {
         })
     }
 
+    /// The same, and `other`'s certificates count as given last, even those that were known.
+    pub fn updated_by(&self, other: &Self) -> Result<Self, Error> {
+        self.and(other)?.edited(|contents| {
+            for cas in [&mut contents.trusted, &mut contents.above] {
+                cas.sort_by_key(|ca| {
+                    other.certificates().find(|new| *new == ca).map(|new| new.not_before_unix_s)
+                });
+            }
+        })
+    }
+
+    /// A CA's key is held to the terms of the certificate for it that was given last: as a trusted CA, and as one above.
+    /// Earlier ones stay, since what they signed may name them by serial number.
+    pub(crate) fn terms_of<'a>(&'a self, ca: &'a Certificate) -> [&'a Certificate; 2] {
+        let Contents { trusted, above, .. } = &self.0.contents;
+        let [trusted, above] = [trusted, above].map(|cas| cas.iter().rfind(|it| it.key_id == ca.key_id));
+        [trusted.or(above), above.or(trusted)].map(|last| last.unwrap_or(ca))
+    }
+
     /// Only the CAs that are `wanted`, with what is above them.
     pub fn only(&self, wanted: impl Fn(&Certificate) -> bool) -> Result<Self, Error> {
         self.edited(|contents| self.keep_lines(contents, |line| wanted(&line[0])))
@@ -297,8 +313,11 @@ impl Trust {
 
     fn keep_lines(&self, contents: &mut Contents, is_kept: impl Fn(&[Certificate]) -> bool) {
         let kept: Vec<_> = self.lines().iter().filter(|line| is_kept(line)).collect();
-        contents.trusted = kept.iter().map(|line| line[0].clone()).collect();
-        contents.above = kept.iter().flat_map(|line| line[1..].iter().cloned()).collect();
+        let (trusted, others): (_, Vec<_>) =
+            contents.trusted.drain(..).partition(|ca| kept.iter().any(|line| line[0] == *ca));
+        contents.trusted = trusted;
+        contents.above.extend(others);
+        contents.above.retain(|ca| kept.iter().any(|line| line[1..].contains(ca)));
     }
 
     /// With the CAs between it and the root, which a CA may not send and OpenSSL's clients need.
@@ -332,8 +351,9 @@ impl Trust {
     }
 }
 
+/// A list only shuts people out, so even a stored file's is taken wherever it lies.
 fn lists_in(pem: &str) -> Result<Vec<Arc<RevocationList>>, Error> {
-    Ok(RevocationList::all_in(pem)?.into_iter().map(Arc::new).collect())
+    Ok(RevocationList::all_in(&joined::separated(pem)?)?.into_iter().map(Arc::new).collect())
 }
 
 /// A CRL for some other CA is a slip, and would revoke nothing.

@@ -45,7 +45,11 @@ impl Trust {
             if is_bare(id) && self.roles_of(&line[0]).is_none_or(|roles| roles.contains(&Role::Operator)) {
                 continue;
             }
-            if let Some(ca) = caller.chain[1..].iter().chain(line).find(|ca| !ca.allows_id(id))
+            if let Some(ca) = caller.chain[1..]
+                .iter()
+                .chain(line)
+                .flat_map(|ca| self.terms_of(ca))
+                .find(|ca| !ca.allows_id(id))
                 && self.authority_of(caller).is_none_or(|own| *own == line[0])
             {
                 return Err(Error::invalid(format!("{ca} has name constraints that do not allow {id:?}")));
@@ -154,7 +158,12 @@ impl Trust {
             )));
         }
         self.check_lists(&path)?;
-        path::check(&path, purpose, unix_s)
+        path::check(&path, purpose, unix_s)?;
+        [0, 1].into_iter().try_for_each(|nth| {
+            let cas = path[1..].iter().map(|ca| self.terms_of(ca)[nth]);
+            let renewed = Vec::from_iter([path[0]].into_iter().chain(cas));
+            if renewed == path { Ok(()) } else { path::check_terms(&renewed, purpose) }
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Parser;
 use keybraid_cluster::{Begun, Deployment, Layout};
 use keybraid_config::Edition;
@@ -39,8 +39,12 @@ struct Line {
 fn parse(line: &[u8]) -> Result<Option<Change>> {
     ensure!(line.len() as u64 <= MAX_LINE_BYTES, "it is longer than {MAX_LINE_BYTES} bytes");
     let line = str::from_utf8(line).ok().context("this is not UTF-8; save the file as UTF-8")?;
-    let words =
-        shlex::split(line.trim_start_matches('\u{feff}').trim_end()).context("a quote is not closed")?;
+    let line = line.trim_start_matches('\u{feff}').trim_end();
+    // A comment would swallow what an editor shows as further lines.
+    if let Some(end) = line.chars().find(|letter| "\r\x0b\x0c\u{85}\u{2028}\u{2029}\0".contains(*letter)) {
+        bail!("it has {end:?} inside; save the file as UTF-8, with lines that end in LF or CRLF");
+    }
+    let words = shlex::split(line).context("a quote is not closed, or the line ends in a backslash")?;
     if words.is_empty() {
         return Ok(None);
     }

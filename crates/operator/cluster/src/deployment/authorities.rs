@@ -207,7 +207,7 @@ impl Deployment {
             bail!("{ca} has been revoked");
         }
         // Fewer roles, or a CRL, can shut someone out.
-        let new = self.trust()?.and(added)?;
+        let new = self.trust()?.updated_by(added)?;
         if let Some(holder) = self.first_shut_out(self.essential_holders(), &new)? {
             let cause = self.certificate_of(&holder)?.and_then(|own| new.check(&own).err());
             bail!(

@@ -78,11 +78,27 @@ impl Deployment {
         self.certify_newcomers(&[Holder::Auditor(name.into())])
     }
 
-    /// Revokes the key of one certificate of any role, or of a CA and so all beneath it. An operator's earlier
-    /// keys go with it, as does all of an auditor's access with their latest. Returns a line for each key.
+    /// Revokes each certificate that the file names. Returns a line for each key.
     pub fn revoke_certificate(&mut self, file: &Path) -> Result<Vec<String>> {
-        let all = Certificate::all_in(&read_pem(file)?).with_context(|| file.display().to_string())?;
-        let certificate = Certificate::lowest(&all).clone();
+        let [mut named, above] =
+            Certificate::named_in(&read_pem(file)?).with_context(|| file.display().to_string())?;
+        let first = |is_ca: bool| named.iter().find(|it| it.is_ca() == is_ca);
+        if let Some((holder, ca)) = first(false).zip(first(true)) {
+            bail!(
+                "{} has {holder}, and the CA {ca}, which is not shown to be above it. Give each alone",
+                file.display()
+            );
+        }
+        let mut keys = std::collections::BTreeSet::new();
+        named.retain(|it| keys.insert(it.key_id.clone()));
+        let lines = named.into_iter().map(|certificate| self.revoke_key_of(certificate, &above));
+        Ok(lines.collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    /// Of any role, or of a CA and so all beneath it. An operator's earlier keys go with it, as does all of an auditor's
+    /// access with their latest.
+    fn revoke_key_of(&mut self, certificate: Certificate, above: &[Certificate]) -> Result<Vec<String>> {
+        let all = [std::slice::from_ref(&certificate), above].concat();
         let mut revoked = self.map.revoked_certs.clone();
         revoked.insert(certificate.key_id.clone());
         let (earlier, spared) = self.earlier_operator_keys(&certificate.key_id);
