@@ -7,7 +7,7 @@ from bugs.rig import Faults, Shape, bug, paths, stage, wait_for
 from bugs.rig.foreign import Body, beside_a_peer, foreign, relayed
 
 
-@bug("K912", "open", "crossed the relay before", seconds=15)
+@bug("K912", "fixed", seconds=15)
 def after_replace(control: bool) -> Faults:
     """The only path is through `north`. The peer is slow for a call before and, but for the control, for those after."""
     shape = Shape({"west": ["alice"], "east": ["bob", foreign("zoe", "alice")]}, paths(200, "north"))

@@ -4,7 +4,7 @@ from bugs.rig import Faults, bug, diamond
 from bugs.rig.foreign import beside_a_peer, foreign, new_keys, wait_for_books
 
 
-@bug("L910", "open", "its slave got 400", seconds=10)
+@bug("L910", "fixed", seconds=10)
 def at_the_gateway(control: bool) -> Faults:
     with beside_a_peer(diamond(200, ["alice"], [foreign("zoe", "alice")])) as (net, peer):
         net.install_all()

@@ -7,7 +7,7 @@ from bugs.rig import Faults, bug, diamond
 from bugs.rig.foreign import Body, beside_a_peer, foreign, relayed
 
 
-@bug("P913", "open", "never got the key", seconds=15)
+@bug("P913", "fixed", seconds=15)
 def in_one_call_with_another_pairs(control: bool) -> Faults:
     """The peer acknowledges all that it owes in one call, and owes each until that is taken."""
     with beside_a_peer(diamond(200, ["alice", "carol"], [foreign("zoe", "alice", "carol")])) as (net, peer):

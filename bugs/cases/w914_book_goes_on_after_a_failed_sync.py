@@ -28,7 +28,7 @@ int fdatasync(int fd) { return fsync(fd); }
 """
 
 
-@bug("W914", "open", "goes on", seconds=15, programs=["cc"])
+@bug("W914", "fixed", seconds=15, programs=["cc"])
 def at_the_slaves_node(control: bool) -> Faults:
     with beside_a_peer(diamond(200, ["alice"], [foreign("zoe", "alice")])) as (net, peer):
         must(run("cc", "-shared", "-fPIC", "-xc", "-", "-o", net.env["LD_PRELOAD"], input=FAILING_SYNC))

@@ -1,6 +1,6 @@
 # P913: one revoked pair spoils a peer's whole acknowledgement
 
-**Known issue.** A peer's acknowledgement that names a revoked pair is refused whole, so the other pairs in it get no key.
+**Closed.** Each acknowledgement whose pair is the peer's is applied. The call still gets 401 for the rest.
 
 **Found by** a model testing the clients and connectors.
 
@@ -10,8 +10,8 @@
 Alice was refused for all of 5 s, since this peer repeats what has not been taken. One that drops it would cost her about a second.
 That was so in 4 of 4 runs, and without the revocation it held in 2 of 2.
 
-**Cause.** `on_acks` (`crates/site/gateway/src/serve.rs`) collects every container's route before it applies any.
+**Cause,** at `39c58c8e`. `on_acks` (`crates/site/gateway/src/serve.rs`) collects every container's route before it applies any.
 
 **The same mistake elsewhere.** Read, not run: `restrict`, or a pair that comes to demand shielding, does the same.
 
-**Fix to try.** Apply each container whose pair is the peer's, and ignore the rest, as one about an unknown key is ignored.
+**Tests.** `bugs/cases/p913_one_revoked_pair_spoils_an_acknowledgement.py`.

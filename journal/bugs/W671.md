@@ -1,6 +1,6 @@
 # W671: three answers differ from ETSI GS QKD 020 V1.1.1
 
-**Known issue.** Three answers differ from ETSI GS QKD 020 V1.1.1.
+**Closed.** Both entries have the standard's names. A callback is compared by scheme, host and port, and may have a query or further plain segments. Another path at the same host still gets 401, since it may be another's. Empty answers are `{}`, and a void of nothing has one container.
 
 **Found by** a model testing gateways.
 
@@ -11,10 +11,8 @@
 
 **Promise.** docs/gateways.md: a gateway speaks ETSI GS QKD 020 V1.1.1.
 
-**Cause.** crates/site/gateway/src/serve.rs:49 always names the entry `cause`. peer.rs:113-118 compares the callback as a string, so `:443` left out, or another case in the host, fails too. These rules are in the file's prose, which `schemathesis` does not read.
+**Cause,** at `39c58c8e`. crates/site/gateway/src/serve.rs:49 always names the entry `cause`. peer.rs:113-118 compares the callback as a string, so `:443` left out, or another case in the host, fails too. These rules are in the file's prose, which `schemathesis` does not read.
 
 **The same mistake elsewhere.** 202, and 200 for an acknowledgement, have `Content-Type: application/json` and an empty body (serve.rs:215), which is not JSON: the rig's own client fails on it. Read, not run: a void of all with no keys is acknowledged with `[]`, where the standard wants "one or more" containers.
 
-**Fix to try.** Give `Problem` the entry's name. Parse the callback, compare its host and port with `urls`, and post to its own path.
-
-**Runs.** `bugs/cases/w671_errors_lack_the_standards_names.py`, on release programs of 39c58c8e. `against_the_standard` showed it in 2 of 2, and its control held in 1 of 1.
+**Tests.** `bugs/cases/w671_errors_lack_the_standards_names.py`.

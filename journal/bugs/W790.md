@@ -1,7 +1,13 @@
 # W790: after a restart, an ID with other bytes is called `relayed`, so the two ends differ
 
-**Known issue.** After a restart, an ID with other bytes is called `relayed`, so the two ends differ. Errands rest on TLS alone. Read, not run.
+**Known issue.** Rows and errands have no MAC, so whoever can rewrite `crossings.db` or forge TLS can make the two ends differ. After a restart, other bytes under the ID of a key that has been collected are still called `relayed`.
 
 **Found by** a model reading the journal against the code.
 
 **Where.** `import.rs:28,75`, at `39c58c8e`.
+
+**Fix.** A repeat that this run has no print of is compared with the first bytes by way of the pad, which the gateway's active machine reads. Other bytes get 400. If only another node has the pad, the call gets 503.
+
+**Fix to try.** Both nodes hold a secret `TagKey` with each pad, which is independent of its bytes. A MAC of the row under that costs no link key. The slave's node must also know which pads are too new to lack one.
+
+**Tests.** `other_bytes_are_refused_by_either_machine_and_after_a_restart`, in `crates/keybraid/tests/processes/gateway/repeats.rs`. `bugs/cases/w790_forged_row_gives_other_bytes.py` shows the remainder.

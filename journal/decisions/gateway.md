@@ -9,9 +9,9 @@ A foreign application is enrolled at the gateway's node, which calls the key ser
 
 | | Steps | In the [crate](../../crates/site/gateway/src) |
 |---|---|---|
-| Outward | The master's node takes a key and withholds the reply. The gateway collects the key and sends it on. `relayed` releases the reply. Nothing new is stored. | `ready.rs`, `export.rs` |
+| Outward | The master's node takes a key and withholds the reply. The gateway collects the key and sends it on. `relayed` releases the reply. Only the ID [is stored](gateway-duties.md). | `ready.rs`, `export.rs` |
 | Inward | The gateway takes a key of the pair as a pad. The peer's ID, the pad's ID and their XOR go in a book on the machines of both nodes. `dec_keys` claims the row and collects the pad. Erasing the pad erases the key. | `import.rs`, `book.rs` |
-| Void | A row is claimed or voided, and never changes back. A book gives out by itself only [what another machine sent to its run](../bugs/W530.md), and `voided` needs all of them, so there is no vote. | `holders.rs` |
+| Void | A row is claimed or voided, and never changes back. A book gives out by itself only [what another machine sent to its run](../bugs/W530.md), and `voided` needs all of them, so there is no vote. | `holders.rs`, `voids.rs` |
 
 ## Options
 
@@ -77,7 +77,6 @@ A former home answers only once it knows of the move, and takes no row after tha
 - Errands between our machines are authenticated by TLS alone, where the core's messages also have a MAC. They hold no key, but whoever forges one can make the two ends differ.
 - A key that is ready or withheld is in the trail as `issued`, although its master may never get it. A gateway's events have `own_id`, which is the ID in those entries.
 - A ready key waits for a twelfth of `key_lifetime_s`, and a machine whose partner is silent gives none out.
-- A row lasts for twice the `key_lifetime_s` of its day, so a larger rise does not hold for a peer's waiting keys.
 - A peer may have 8,192 unfinished keys, and a void of all is acknowledged for 1,024.
 - `gateway.toml` is read only at a start, and no change sends it to a machine. Backups hold it if it is in the machine's bundle, but not the files that it names.
 - The adapter does its own I/O, so the fault search does not cover it.

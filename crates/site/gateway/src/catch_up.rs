@@ -101,8 +101,6 @@ impl Gateway {
             };
             let (cause, tasks) = ((route.terms, losses), others.map(copy).collect());
             all.insert(route.pair.clone(), Copying { cause, is_inward: route.is_inward, tasks });
-            // Terms can return to what they were, after another machine has given out later keys.
-            self.state.shelves.clear(&route.pair);
         }
         false
     }

@@ -19,6 +19,8 @@ use crate::{Crossing, Failure, Gateway, Pair, Route, lock};
 
 /// A key that the peer has accepted is sent again if no acknowledgement has come in this time.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
+/// It bounds what a peer can have stored by stating a long lifetime.
+const MOST_KEEP_S: u64 = 60 * 86_400;
 
 #[derive(Default)]
 pub struct Exports {
@@ -158,7 +160,7 @@ impl Gateway {
                 self.host.clone().collect(route.pair.clone(), own_ids.clone(), batch.may_repeat).await?;
             let crossing = |id: &Uuid| Crossing { kind: "exported", id: label(peer, *id), own_id: Some(*id) };
             let recording = self.host.record(route, own_ids.iter().map(crossing).collect());
-            tokio::try_join!(self.enter(route, &batch.ids, &own_ids), recording)?;
+            tokio::try_join!(self.enter(route, &batch.ids, &own_ids, route.keep_s()), recording)?;
             let keys = keys.into_iter().map(|(id, key)| (label(peer, id), key)).collect();
             let request = Request::post(KEYS_PATH, Keys::encode(&route.pair, keys, peer.own_callback()));
             self.send(peer, batch, &request, &mut may_be_kept).await
@@ -169,6 +171,10 @@ impl Gateway {
             true => lock(&exports.failing).insert(route.pair.clone()),
             false => lock(&exports.failing).remove(&route.pair),
         };
+        let abroad_s = batch.lifetime_s.get().map(|stated| stated.saturating_mul(2).min(MOST_KEEP_S) as u32);
+        if let Some(keep_s) = abroad_s.filter(|keep_s| *keep_s > route.keep_s()) {
+            _ = self.enter(route, &batch.ids, &own_ids, keep_s).await;
+        }
         // The master has probably been refused, and its retry should not have to wait for the peer again.
         if batch.may_repeat && !has_failed && began.elapsed() > Duration::from_millis(100) {
             sleep(2 * RESEND_AFTER).await;
@@ -186,15 +192,14 @@ impl Gateway {
 
     /// No key leaves before its ID is stored here, and on its way to a second machine. Fails with
     /// [`Failure::NotFound`] if the peer has voided any.
-    async fn enter(&self, route: &Route, ids: &[Uuid], own_ids: &[Uuid]) -> Result<(), Failure> {
+    async fn enter(&self, route: &Route, ids: &[Uuid], own_ids: &[Uuid], keep_s: u32) -> Result<(), Failure> {
         let entry = |(id, own): (&Uuid, &Uuid)| Entry {
             id: *id,
             pad: *own,
             revoked: Some(route.revoked),
             ..Entry::default()
         };
-        let put =
-            Change::Put { entries: ids.iter().zip(own_ids).map(entry).collect(), keep_s: route.keep_s() };
+        let put = Change::Put { entries: ids.iter().zip(own_ids).map(entry).collect(), keep_s };
         let mut others =
             Vec::from_iter(route.gateway.iter().chain(route.holders()).filter(|it| !it.is_this_one).cloned());
         others.sort_by_key(|machine| self.lines_to(machine, &route.peer).is_silent());

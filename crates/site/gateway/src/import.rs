@@ -211,12 +211,17 @@ impl Gateway {
     /// within its first lifetime and its pair's present counts.
     async fn dead_among(&self, route: &Route, rows: &[Row]) -> Result<Vec<Uuid>, Failure> {
         let margin = TIME_TO_COLLECT.min(Duration::from_secs(route.key_lifetime_s) / 4);
-        let is_sure = |entry: &Entry| {
-            let is_young = now_unix_s().saturating_add_unsigned(margin.as_secs() + 1) < entry.expires_unix_s;
+        let is_sure = |row: &Row, entry: &Entry| {
+            // By the book's clock too, since the calendar may have gone back.
+            let age_s = u64::from(route.keep_s().saturating_sub(row.keep_s));
+            let is_young = now_unix_s().saturating_add_unsigned(margin.as_secs() + 1) < entry.expires_unix_s
+                && age_s + margin.as_secs() < route.key_lifetime_s;
             is_young && entry.revoked.is_some_and(|then| !self.host.is_revoked(&route.pair, then))
                 || rows.iter().any(|row| row.id == entry.id && row.fate == Fate::Claimed)
         };
-        let doubted = Vec::from_iter(rows.iter().flat_map(|row| &row.entry).filter(|entry| !is_sure(entry)));
+        let doubted = Vec::from_iter(
+            rows.iter().filter_map(|row| row.entry.as_ref().filter(|entry| !is_sure(row, entry))),
+        );
         let pads = self.find_pads(route, doubted.iter().map(|entry| entry.pad).collect()).await?;
         if pads.values().any(|pad| pad.time_left.is_some_and(|left| left < margin)) {
             return Err(Failure::UNSURE);

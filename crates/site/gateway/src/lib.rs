@@ -29,7 +29,7 @@ mod tests;
 mod voids;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -94,6 +94,17 @@ impl State {
     /// How many pairs' books this machine has yet to copy.
     pub fn pairs_catching_up(&self) -> usize {
         self.copies.unfinished()
+    }
+
+    /// After a change of the map. A relay or a device that saw them may have been replaced, or a machine that has given out
+    /// later keys may have left.
+    pub fn drop_ready_keys(&self) {
+        self.shelves.clear_all();
+    }
+
+    /// Ends, with the file and the cause, if the book could not be written. The node must then stop.
+    pub async fn disk_failure(&self) -> (PathBuf, String) {
+        self.book.disk_failure().await
     }
 
     /// After a change of the map or the node's own files. A peer whose certificates or CAs are now bad keeps the old ones.

@@ -98,3 +98,38 @@ impl Lines {
         Ok(reply)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use keybraid_https::{ServeLimits, Server, StatusCode, listen, response};
+    use keybraid_tls::{Authority, Role, api_client, api_server};
+
+    use super::*;
+
+    /// P678 and A672.
+    #[tokio::test]
+    async fn a_connection_is_kept_for_as_long_as_its_server_is_expected() {
+        let authority = Authority::create("test").unwrap();
+        let own = authority.issue(Role::Node, "border", &["127.0.0.1"]).unwrap().credentials().unwrap();
+        let (trust, listener) = (authority.trust().unwrap(), listen(([127, 0, 0, 1], 0).into()).unwrap());
+        let url = format!("https://{}", listener.local_addr().unwrap());
+        let server = Server::new(api_server(&own, &trust).unwrap(), ServeLimits::default());
+        tokio::spawn(server.serve(listener, async |_, _| response::json(StatusCode::OK, &())));
+
+        let (lines, opened) = (Lines::default(), Cell::new(0));
+        let endpoint = || {
+            opened.update(|count| count + 1);
+            Endpoint::new(&url, api_client(&own, &trust, Role::Node).unwrap())
+        };
+        let send =
+            async |is_expected| lines.send(endpoint, |_| is_expected, &Request::get("/")).await.is_ok();
+        assert!(send(true).await);
+        tokio::time::pause();
+        tokio::time::advance(2 * MAX_IDLE).await;
+        tokio::time::resume();
+        assert!(send(true).await && opened.get() == 1);
+        assert!(!send(false).await);
+    }
+}

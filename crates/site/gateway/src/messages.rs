@@ -17,7 +17,7 @@ pub const VOID_PATH: &str = "/kmapi/v1/ext_keys/void";
 /// In one call, or one acknowledgement.
 pub const MAX_IDS: usize = 1024;
 pub const MIN_KEY_BYTES: u32 = 16;
-/// The standard says nothing of how long a peer keeps a key. A Keybraid that keeps it for less than this says so.
+/// The standard says nothing of how long a peer keeps a key. A Keybraid that keeps it for any other time says so.
 pub(crate) const USUAL_LIFETIME_S: u64 = 3600;
 const LIFETIME: &str = "keybraid_key_lifetime_s=";
 pub(crate) const UNCONFIRMED: &str = "key_ids is empty, and all_confirmation is not true";
@@ -240,7 +240,7 @@ impl Ack {
     }
 
     pub(crate) fn stating(self, lifetime_s: u64) -> Self {
-        match self.ack_status == Status::Relayed && lifetime_s < USUAL_LIFETIME_S {
+        match self.ack_status == Status::Relayed && lifetime_s != USUAL_LIFETIME_S {
             true => Self { message: format!("{LIFETIME}{lifetime_s}"), ..self },
             false => self,
         }

@@ -101,10 +101,11 @@ impl Shelves {
     }
 
     pub fn clear(&self, pair: &Pair) {
-        let shelf = self.of(pair);
-        let mut shelf = lock(&shelf.0);
-        shelf.left.clear();
-        shelf.cleared = Some(Instant::now());
+        lock(&self.of(pair).0).clear();
+    }
+
+    pub fn clear_all(&self) {
+        lock(&self.pairs).values().for_each(|shelf| lock(&shelf.0).clear());
     }
 
     pub fn void(&self, pair: &Pair, ids: Vec<Uuid>) {
@@ -117,6 +118,11 @@ impl Shelves {
 }
 
 impl Shelf {
+    fn clear(&mut self) {
+        self.left.clear();
+        self.cleared = Some(Instant::now());
+    }
+
     /// The lowest that no earlier reply of either machine has overtaken.
     fn take(&mut self, kind: Kind, Mark { highest, covers }: Mark) -> Option<Keys> {
         self.left.retain(|first, left| *first >= highest || left.may_repeat);

@@ -211,6 +211,7 @@ async fn serve(
     loop {
         tokio::select! {
             ended = &mut engine => return Ok(ended??),
+            failure = api.book_failure() => return Err(failure.into()),
             _ = terminate.recv() => break,
             _ = interrupt.recv() => break,
             _ = hangup.recv() => reload(),

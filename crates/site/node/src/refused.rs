@@ -48,6 +48,8 @@ struct Entry {
     /// The longest time between two of its refusals since it was served.
     gap: Duration,
     is_served: bool,
+    /// The trail has the keys of its refused calls too.
+    is_across: bool,
 }
 
 impl Entry {
@@ -115,8 +117,17 @@ impl Refused {
                 unserved.filter(|_| cause.reason == Refusal::RateLimit).map_or(cause, |entry| entry.cause);
             let gap = unserved.map_or(Duration::ZERO, |it| it.gap.max(now.duration_since(it.refused_at)));
             if entries.len() < MAX_PAIRS || entries.contains_key(&asker) {
-                entries.insert(asker, Entry { cause, refused_at: now, gap, is_served: false });
+                entries
+                    .insert(asker, Entry { cause, refused_at: now, gap, is_served: false, is_across: false });
             }
+        });
+    }
+
+    /// By a gateway's part in the call, and not by the core.
+    pub fn note_refusal_across(&self, now: Instant, asker: Asker, cause: Cause) {
+        self.note_refusal(now, asker.clone(), cause);
+        self.edit(now, |entries| {
+            entries.get_mut(&asker).map(|entry| (entry.is_across, entry.is_served) = (!asker.is_slave, false))
         });
     }
 
@@ -140,7 +151,7 @@ impl Refused {
             {
                 let (pair, is_slave) =
                     ([key.master.clone(), key.slave.clone()], key.event == AuditEvent::Delivered);
-                if let Some(entry) = entries.get_mut(&Asker { pair, is_slave }) {
+                if let Some(entry) = entries.get_mut(&Asker { pair, is_slave }).filter(|it| !it.is_across) {
                     entry.is_served |=
                         age(key) <= now.saturating_duration_since(entry.refused_at) + CALL_LASTS;
                 }

@@ -12,7 +12,7 @@ use crate::harness::{
 const BOOK: [&str; 3] = ["crossings.db", "crossings.db-wal", "crossings.db-shm"];
 
 /// The stores are kept, since nothing says at once when they have restored each other's pads.
-fn lose_books(net: &mut Net, nodes: [&str; 2]) {
+pub fn lose_books<const N: usize>(net: &mut Net, nodes: [&str; N]) {
     nodes.into_iter().for_each(|node| net.kill(node));
     for node in nodes {
         for file in BOOK {
@@ -139,4 +139,13 @@ async fn a_gateway_gives_its_own_slave_a_key_only_once_another_book_knows() {
     assert_eq!(alice.send(&request).await.unwrap().status, 503);
     lose_books(&mut peer.net, ["north", "south"]);
     alice.collect("zoe", &key).await;
+}
+
+/// S911.
+#[tokio::test]
+async fn a_machine_that_reaches_no_other_book_sends_its_slave_elsewhere() {
+    let mut peer = Awkward::start(false, "").await;
+    peer.net.kill("border");
+    let reply = peer.net.app("alice").send(&Request::dec_keys("zoe", &[random_key(32).id])).await.unwrap();
+    assert_eq!(reply.success().unwrap_err().reason, Some(keybraid_core::Refusal::CatchingUp));
 }

@@ -171,3 +171,12 @@ async fn keys_that_no_master_has_had_do_not_stop_their_pair() {
         peer.net.app("alice").collect("zoe", key).await;
     }
 }
+
+/// S668.
+#[tokio::test]
+async fn a_call_that_is_refused_spends_none_of_the_peers_rate() {
+    let peer = Awkward::start(false, "max_keys_per_s = 1").await;
+    amend_settings(&peer.net, "border", |border| border.limits.quota_keys = 32).await;
+    assert_eq!(peer.post(KEYS, &sending(&[16; 128].map(random_key))).await.status, 503);
+    assert_eq!(peer.outcome(KEYS, &sending([&random_key(32)])).await, "relayed");
+}

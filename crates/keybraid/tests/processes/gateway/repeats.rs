@@ -26,6 +26,21 @@ async fn an_id_that_one_pair_has_had_fails_for_any_other() {
     assert_eq!(peer.outcome(KEYS, &sending(&exported)).await, "failed");
 }
 
+#[tokio::test]
+async fn an_id_fails_for_another_pair_although_no_running_machine_remembers_it() {
+    let test = async {
+        let (mut peer, key) = (Awkward::start(false, "").await, random_key(32));
+        peer.net.run("admin enrol bob --node north").succeeds();
+        peer.net.run("admin restrict zoe alice bob").succeeds();
+        let first = with(sending([&key]), json!({ "target_sae_ids": ["bob"] }));
+        assert_eq!(peer.outcome(KEYS, &first).await, "relayed");
+        peer.net.kill("north");
+        super::catching_up::lose_books(&mut peer.net, ["border"]);
+        assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "failed", "one ID went to two pairs");
+    };
+    keybraid_bugs::open_bug_async("K664", "one ID went to two pairs", test).await;
+}
+
 /// W663.
 #[tokio::test]
 async fn a_key_from_before_a_revocation_is_not_called_relayed() {

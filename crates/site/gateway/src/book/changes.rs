@@ -92,7 +92,12 @@ impl Chapter<'_> {
                 keep_s,
             );
         };
-        if row.notes_twin(&entry) { self.keep(row, 0) } else { Ok(row) }
+        match entry.hidden.is_empty() {
+            // No pad of ours says how long an exported key lives.
+            true => self.keep(row, keep_s),
+            false if row.notes_twin(&entry) => self.keep(row, 0),
+            false => Ok(row),
+        }
     }
 
     fn claim(&self, id: Uuid, is_checked: bool) -> Result<Option<Stored>> {
@@ -130,6 +135,18 @@ impl Chapter<'_> {
                 .map(drop);
         };
         let is_news = match &theirs.entry {
+            // One of the two is damaged, and a row with no counts has not always had a checksum.
+            Some(entry)
+                if row
+                    .entry
+                    .take_if(|own| {
+                        own.revoked.is_none() && own.pad == entry.pad && own.hidden != entry.hidden
+                    })
+                    .is_some() =>
+            {
+                tracing::error!("two machines' crossings.db differ about key {}, so it is dropped", row.id);
+                return self.keep(Stored { fate: Fate::Dropped, ..row }, 0).map(drop);
+            }
             Some(entry) => row.notes_twin(entry),
             None => row.entry.take().is_some(),
         };

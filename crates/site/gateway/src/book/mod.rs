@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use rusqlite::{Connection, ErrorCode};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, SetOnce, oneshot};
 
 use crate::host::{Failure, Route};
 use changes::Chapter;
@@ -35,12 +35,13 @@ pub struct Book {
     jobs: OnceLock<SyncSender<Job>>,
     opened: Notify,
     losses: Arc<AtomicU64>,
+    failure: Arc<SetOnce<String>>,
 }
 
 impl Book {
     pub fn new(data: &Path) -> Self {
-        let (jobs, opened, losses) = Default::default();
-        Self { path: data.join("crossings.db"), jobs, opened, losses }
+        let (jobs, opened, losses, failure) = Default::default();
+        Self { path: data.join("crossings.db"), jobs, opened, losses, failure }
     }
 
     /// Ends once it has a file. Only one task may wait.
@@ -50,9 +51,14 @@ impl Book {
         }
     }
 
-    /// How often this run has dropped damaged rows.
+    /// How often this run has dropped damaged rows, or failed to read the file.
     pub fn losses(&self) -> u64 {
         self.losses.load(SeqCst)
+    }
+
+    /// A failed write or sync is never tried again, since the kernel may have dropped its pages.
+    pub async fn disk_failure(&self) -> (PathBuf, String) {
+        (self.path.clone(), self.failure.wait().await.clone())
     }
 
     /// A void vouches for nothing unless the book `has_caught_up`.
@@ -90,14 +96,20 @@ impl Book {
         self.jobs.get_or_init(|| {
             let (sender, jobs) = sync_channel(MAX_WAITING_JOBS);
             let (path, losses, mut is_damaged) = (self.path.clone(), self.losses.clone(), false);
+            let failure = self.failure.clone();
             std::thread::spawn(move || {
                 while let Err(cause) = keep(&path, is_damaged, &jobs, &losses) {
                     tracing::error!("{}: {cause}", path.display());
+                    if let Some(ErrorCode::SystemIoFailure | ErrorCode::DiskFull) = cause.sqlite_error_code()
+                    {
+                        return drop(failure.set(cause.to_string()));
+                    }
                     // A row is written twice only if an index has lost it.
                     is_damaged = matches!(
                         cause.sqlite_error_code(),
                         Some(ErrorCode::DatabaseCorrupt | ErrorCode::ConstraintViolation)
                     );
+                    losses.fetch_add(1, SeqCst);
                     std::thread::sleep(TICK);
                     jobs.try_iter().for_each(drop);
                 }
@@ -112,7 +124,6 @@ impl Book {
 fn keep(path: &Path, is_damaged: bool, jobs: &Receiver<Job>, losses: &AtomicU64) -> rusqlite::Result<()> {
     let (mut database, mut ticked) = (Connection::open(path)?, Instant::now());
     if is_damaged {
-        losses.fetch_add(1, SeqCst);
         database.execute_batch("REINDEX")?;
     }
     Table::prepare(&database)?;

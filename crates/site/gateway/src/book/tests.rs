@@ -123,3 +123,28 @@ async fn the_clock_does_not_race_after_a_pause() {
         assert!(counted as u64 <= began.elapsed().as_secs() + 1, "{counted} s in {:?}", began.elapsed());
     }
 }
+
+/// W678.
+#[test]
+fn a_row_of_release_0_3_0_is_dropped_if_another_book_has_other_bytes() {
+    for (revoked, is_kept) in [(None, false), (Some([0, 0]), true)] {
+        let database = new_book();
+        let mut rows = apply(&database, "alice", put(Entry { revoked, ..entry(1) })).unwrap();
+        rows[0].entry.as_mut().unwrap().hidden.expose_mut()[0] ^= 1;
+        apply(&database, "alice", Change::Merge(rows)).unwrap();
+        let found = apply(&database, "alice", Change::Look(vec![ID])).unwrap().remove(0).entry;
+        assert_eq!(found, is_kept.then(|| entry(1)));
+    }
+}
+
+#[test]
+fn a_repeat_of_a_forgotten_key_is_marked() {
+    keybraid_bugs::open_bug("K677", "taken for a new key", || {
+        let database = new_book();
+        let rows = apply(&database, "alice", put(entry(1))).unwrap();
+        database.execute_batch("UPDATE clock SET now = now + 61").unwrap();
+        Table::of(&database).unwrap().forget(&pair("alice"), &rows).unwrap();
+        let again = apply(&database, "alice", put(Entry { pad: Uuid::max(), ..entry(1) })).unwrap();
+        assert!(again[0].entry.as_ref().is_none_or(|entry| entry.has_twin), "it was taken for a new key");
+    });
+}

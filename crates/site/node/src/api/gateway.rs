@@ -9,29 +9,39 @@ use keybraid_gateway::Pair;
 use keybraid_gateway::errand::{Errand, PATH};
 use keybraid_https::response::json;
 use keybraid_https::{HttpError, HttpRequest, Response, StatusCode};
+use keybraid_store::StoreError;
 use keybraid_tls::Identity;
 
 use super::Api;
+use crate::engine::DiskFailure;
 
 impl Api {
     /// Listens for peers, and reads their certificates again whenever the node reads its own. The book catches up
     /// now, and after each change or recovery that moves one of its pairs.
     pub fn start_gateway(&self) -> anyhow::Result<()> {
-        let (gateway, mut current, mut tls) =
-            (self.keys.gateway(), self.config.clone(), self.config().api_tls.clone());
+        let (gateway, mut current, mut last) = (self.keys.gateway(), self.config.clone(), self.config());
         let mut moves = self.engine.moves.subscribe();
         gateway.start()?;
         gateway.catch_up(crossing_pairs(&self.config()));
         tokio::spawn(async move {
             while tokio::select! { it = current.changed() => it, it = moves.changed() => it }.is_ok() {
                 let config = current.borrow().clone();
+                let old = std::mem::replace(&mut last, config.clone());
+                if !config.only_amends(&old) {
+                    gateway.state.drop_ready_keys();
+                }
                 gateway.catch_up(crossing_pairs(&config));
-                if !Arc::ptr_eq(&std::mem::replace(&mut tls, config.api_tls.clone()), &config.api_tls) {
+                if !Arc::ptr_eq(&old.api_tls, &config.api_tls) {
                     gateway.state.renew(&config.credentials);
                 }
             }
         });
         Ok(())
+    }
+
+    pub async fn book_failure(&self) -> DiskFailure {
+        let (path, cause) = self.keys.gateway().state.disk_failure().await;
+        StoreError::Io { action: "write", path, cause }.into()
     }
 
     pub(super) fn gateway_report(&self) -> GatewayReport {

@@ -11,7 +11,7 @@ use hyper::header::CONTENT_TYPE;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use keybraid_config::admin_api::{HEALTH_PATH, METRICS_PATH, READY_PATH, SERVING_PATH, StatusReport};
-use keybraid_core::{Alarm, AlarmKind, AlarmSubject, Refusal};
+use keybraid_core::{Alarm, AlarmKind, AlarmSubject};
 use keybraid_https::{HttpError, StatusCode, Strangers};
 
 use super::Api;
@@ -37,8 +37,8 @@ impl Api {
         if !expiring.is_empty() {
             report.status.alarms.push(Alarm { kind: AlarmKind::CertificateExpiring, about });
         }
-        if let shed @ 1.. = self.keys.shed() {
-            *report.status.counters.refusals.entry(Refusal::Overloaded).or_default() += shed;
+        for (reason, count) in self.keys.own_refusals() {
+            *report.status.counters.refusals.entry(reason).or_default() += count;
         }
         let refused = self.keys.refused_pairs();
         let config = self.config();

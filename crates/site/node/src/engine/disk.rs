@@ -17,6 +17,12 @@ pub enum Job {
     NoteStop,
 }
 
+impl From<StoreError> for DiskFailure {
+    fn from(error: StoreError) -> Self {
+        Self(error)
+    }
+}
+
 pub struct Disk {
     jobs: mpsc::Sender<Job>,
     workers: Vec<Worker>,

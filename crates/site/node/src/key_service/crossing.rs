@@ -10,11 +10,13 @@ use keybraid_gateway::{Failure, Gateway, Host, Order, Pair};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Answer, Ask, Call, KeyService, Receipt, Rejection};
+use crate::refused::{Asker, Cause};
 
 /// Counted from when the call came.
 const EXPORT_DEADLINE: Duration = Duration::from_millis(180);
 const CLAIM_DEADLINE: Duration = Duration::from_millis(150);
 const LEAST_CLAIM_WAIT: Duration = Duration::from_millis(40);
+const UNSURE: Failure = Failure::Refused(Refusal::CatchingUp);
 const UNMARKED: &str = "the key would cross a gateway, which this reply cannot say: enrol the caller with accept_single_path, or use ETSI 014";
 
 impl KeyService {
@@ -38,9 +40,19 @@ impl KeyService {
             match &mut call.retry {
                 // No header can hold this byte.
                 Some(token) if call.turn.waited < EXPORT_DEADLINE => token.push(0),
-                _ => return Err(Rejection::Refused(Refusal::PeerUnreachable)),
+                _ => return Err(self.refuse_across(config, &Asker::of(&call), Refusal::PeerUnreachable)),
             }
         }
+    }
+
+    /// Counts a refusal that the core has not seen, and has the status name its pair.
+    fn refuse_across(&self, config: &Loaded, asker: &Asker, reason: Refusal) -> Rejection {
+        *self.refused_across.lock().expect("no holder panics").entry(reason).or_default() += 1;
+        if let [Some(master), Some(slave)] = asker.pair.each_ref().map(|name| self.find(config, name)) {
+            let cause = Cause { priority: master.priority, nodes: [master.node, slave.node], reason };
+            self.refused.note_refusal_across(Instant::now().into(), asker.clone(), cause);
+        }
+        Rejection::Refused(reason)
     }
 
     /// `None` if the keys that the core has for a master's call are void.
@@ -50,10 +62,11 @@ impl KeyService {
         mut call: Call,
     ) -> Result<Option<(Answer, Option<Receipt>)>, Rejection> {
         let (came, may_repeat) = (Instant::now() - call.turn.waited, call.retry.is_some());
-        let (own, other) = (call.caller.to_string(), call.peer.to_string());
-        let pair = match call.ask {
-            Ask::Collect(_) => Pair { master: other, slave: own },
-            _ => Pair { master: own, slave: other },
+        let asker = Asker::of(&call);
+        let pair = Pair { master: asker.pair[0].to_string(), slave: asker.pair[1].to_string() };
+        let reject = |failure: Failure| match failure {
+            Failure::Refused(reason) => self.refuse_across(config, &asker, reason),
+            failure => failure.into(),
         };
         let (gateway, route) = (self.gateway(), self.route_under(config, pair)?);
         if !call.shows_marks && !config.directory.find(&call.caller).is_some_and(|own| own.accept_single_path)
@@ -72,12 +85,17 @@ impl KeyService {
                     MIN_KEY_BYTES * 8
                 )));
             }
-            Ask::NewKeys { .. } => gateway.check_worth_trying(&route.pair)?,
+            Ask::NewKeys { .. } => gateway.check_worth_trying(&route.pair).map_err(reject)?,
             Ask::Collect(ids) => {
                 let foreign = Vec::from_iter(ids.iter().map(|id| id.0));
                 let deadline = (came + CLAIM_DEADLINE).max(Instant::now() + LEAST_CLAIM_WAIT);
                 let claimed = timeout_at(deadline, gateway.claim(&route, &foreign)).await;
-                entries = claimed.or(Err(Rejection::Refused(Refusal::PeerUnreachable)))??;
+                entries = match claimed {
+                    // It may be this machine that is cut off, so the caller should try another.
+                    Err(_) | Ok(Err(Failure::Refused(Refusal::PeerUnreachable))) => Err(UNSURE),
+                    Ok(claimed) => claimed,
+                }
+                .map_err(reject)?;
                 *ids = entries.iter().map(|entry| KeyId(entry.pad)).collect();
                 if std::collections::BTreeSet::from_iter(&*ids).len() < ids.len() {
                     return Err(Rejection::NotFound);
@@ -103,7 +121,7 @@ impl KeyService {
             let mut receipt = receipt.take();
             // The core may have served the call on later terms, and no ready key is good for those.
             if self.route(route.pair.clone()).ok().map(|now| now.terms) != Some(route.terms) {
-                return Err(Rejection::Refused(Refusal::CatchingUp));
+                return Err(reject(UNSURE));
             }
             let order = Order {
                 keys: served.keys.into_iter().map(|(id, key)| (id.0, key)).collect(),
@@ -114,12 +132,21 @@ impl KeyService {
             };
             served.keys = match gateway.export(&route, order).await {
                 Err(Failure::NotFound) => return Ok(None),
-                keys => keys?.into_iter().map(|(id, key)| (KeyId(id), key)).collect(),
+                keys => keys.map_err(reject)?.into_iter().map(|(id, key)| (KeyId(id), key)).collect(),
             };
         }
+        self.refused.note_service(&asker);
         // Both gateways have seen all of it.
         served.single_path = true;
         Ok(Some((Answer::Crossed(served), receipt)))
+    }
+}
+
+impl Asker {
+    fn of(call: &Call) -> Self {
+        let (own, other, is_slave) =
+            (call.caller.clone(), call.peer.clone(), matches!(call.ask, Ask::Collect(_)));
+        Self { pair: if is_slave { [other, own] } else { [own, other] }, is_slave }
     }
 }
 

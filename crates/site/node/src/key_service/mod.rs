@@ -10,7 +10,7 @@ mod shedding;
 mod shut_out;
 mod stand_in;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -47,6 +47,7 @@ pub struct KeyService {
     refused: Arc<Refused>,
     shut_out: ShutOutCallers,
     shed: AtomicU64,
+    refused_across: Mutex<BTreeMap<Refusal, u64>>,
     large_bulk: large::LargeCalls,
     large_normal: large::LargeCalls,
     guaranteed: guaranteed::GuaranteedCalls,
@@ -83,6 +84,7 @@ impl KeyService {
             refused,
             shut_out: ShutOutCallers::default(),
             shed: 0.into(),
+            refused_across: Mutex::default(),
             large_bulk: Default::default(),
             large_normal: Default::default(),
             guaranteed: Default::default(),
@@ -92,9 +94,11 @@ impl KeyService {
         }
     }
 
-    /// How many calls were refused as `overloaded` before the engine saw them.
-    pub fn shed(&self) -> u64 {
-        self.shed.load(Ordering::Relaxed)
+    /// How many calls were refused that the engine has not counted: those that were shed, or failed to cross a gateway.
+    pub fn own_refusals(&self) -> Vec<(Refusal, u64)> {
+        let across = self.refused_across.lock().expect("no holder panics").clone();
+        let shed = (Refusal::Overloaded, self.shed.load(Ordering::Relaxed));
+        across.into_iter().chain([shed]).filter(|(_, count)| *count > 0).collect()
     }
 
     pub fn refused_pairs(&self) -> RefusedPairs {
@@ -351,7 +355,7 @@ impl KeyService {
         if let Err(Denied::Refused(reason)) = answer {
             let cause = Cause { priority: ends[0].priority, nodes: ends.map(|end| end.node), reason };
             self.refused.note_refusal(Instant::now(), asker, cause);
-        } else {
+        } else if !other.is_foreign {
             self.refused.note_service(&asker);
         }
         let (served, receipt) = answer?;
