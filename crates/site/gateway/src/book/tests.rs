@@ -116,7 +116,12 @@ async fn the_clock_does_not_race_after_a_pause() {
     let folder = tempfile::tempdir().unwrap();
     let (book, now) = (Book::new(folder.path()), |table: &Table| Ok(table.now));
     book.run(|table| table.owe(&pair("alice"), "abroad", &Duty::End(vec![ID]), 600)).await.unwrap();
-    book.run(|_| Ok(5 * TICK).map(std::thread::sleep)).await.unwrap();
+    book.run(|_| {
+        std::thread::sleep(5 * TICK);
+        Ok(())
+    })
+    .await
+    .unwrap();
     let (began, first) = (Instant::now(), book.run(now).await.unwrap());
     for _ in 0..5 {
         let counted = book.run(now).await.unwrap() - first;
