@@ -140,3 +140,15 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.
 `unfinished/` has patches for open bugs, each described on its bug's page.
+
+These patches there have not passed CI, and no other model has tried to break them.
+
+| Patch | For |
+|---|---|
+| `K612-deeds` | K612, L613, W603, K820, L600, L628 |
+| `L781-commands` | L781, L680, L700, S766, S690, A700, A701 |
+| `S797-takeovers` | S797, A787, and a test of S798 |
+| `K611-recovery` | K611, L607, L623, W606, W624, and fuller pages for the recovery node's fixes |
+| `L971-gateway-finds` | Scripts for new bugs at gateways |
+
+The scripts of W682 and W695 there need a build of release 0.2.0.

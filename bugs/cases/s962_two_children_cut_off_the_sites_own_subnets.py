@@ -37,7 +37,7 @@ done
 """
 
 
-@bug("S962", "open", "on its own subnet", seconds=10, root=True, programs=["nft", "ip", "jq"])
+@bug("S962", "fixed", seconds=10, root=True, programs=["nft", "ip", "jq"])
 def each_subnet_has_a_child(control: bool) -> Faults:
     """The control has both subnets in one child."""
     yield from faults_of(SCRIPT, control)

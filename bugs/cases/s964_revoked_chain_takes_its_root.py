@@ -4,7 +4,7 @@ from bugs.rig import Faults, bug, deploy, ring, scratch, stage
 from bugs.rig.certificates import Cert
 
 
-@bug("S964", "open", "root", seconds=15)
+@bug("S964", "fixed", seconds=15)
 def a_chain_lacks_a_link(control: bool) -> Faults:
     """The file has an issuing CA and the root. The control also has the CA between them."""
     with deploy(ring(west=["alice"], east=["bob"], north=[])) as net:

@@ -1,6 +1,6 @@
 # A787: any two nodes can feign a recovery, and choose an `up_to` that no true one outranks
 
-**Known issue.** Any two nodes can feign a recovery, and choose an `up_to` that no true one outranks. Read, not run.
+**Open, with no test in CI yet.** Any two nodes can feign a recovery, and choose an `up_to` that no true one outranks. Read, not run.
 
 **Found by** a model reading the journal against the code.
 

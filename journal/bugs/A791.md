@@ -1,6 +1,6 @@
 # A791: a CA that is constrained only by IP address or directory name can certify any application
 
-**Known issue.** A CA that is constrained only by IP address or directory name can certify any application. Read, not run.
+**Open, with no test in CI yet.** A CA that is constrained only by IP address or directory name can certify any application. Read, not run.
 
 **Found by** a model reading the journal against the code.
 

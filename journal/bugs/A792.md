@@ -1,6 +1,6 @@
 # A792: under approvals, one operator can crowd out another's revocation, and one is refused while a race is unsettled and a machine is down
 
-**Known issue.** Under approvals, one operator can crowd out another's revocation, and one is refused while a race is unsettled and a machine is down.
+**Open, with no test in CI yet.** Under approvals, one operator can crowd out another's revocation, and one is refused while a race is unsettled and a machine is down.
 
 **Found by** a model reading the journal against the code.
 

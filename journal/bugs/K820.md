@@ -1,6 +1,6 @@
 # K820: a false `rolled-back`, and perhaps a key issued twice
 
-**Known issue.** A false `rolled-back`, and perhaps a key issued twice. Seen once, and not reproduced: script it in the simulator.
+**Open, with no test in CI yet.** A false `rolled-back`, and perhaps a key issued twice. Seen once, and not reproduced: script it in the simulator.
 
 **Found by** a model following other models' leads.
 

@@ -1,6 +1,6 @@
 # L604: a key within a site is acknowledged before the recovery node has its mask
 
-**Known issue.** A key within a site is acknowledged before the recovery node has its mask.
+**Fixed.** A key within a site is acknowledged only once its recovery node has the mask, and that node keeps the masks that it needs. The tests are in `crates/lab/sim/tests/scripted/recovery`.
 
 **Found by** a model testing the core.
 

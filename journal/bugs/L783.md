@@ -1,6 +1,6 @@
 # L783: a raise of the lifetime is lost, and the slave gets 400
 
-**Known issue.** A raise of the lifetime is lost, and the slave gets 400: `search --seed 4398143512595`.
+**Open, with no test in CI yet.** A raise of the lifetime is lost, and the slave gets 400: `search --seed 4398143512595`.
 
 **Found by** a model reading the journal against the code.
 

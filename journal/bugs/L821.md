@@ -1,6 +1,6 @@
 # L821: a master's retry erases the only wrap of a moved slave's key
 
-**Known issue.** A master's retry erases the only wrap of a moved slave's key.
+**Fixed.** A recovery node ends a lost site's deed only on its holder's word. The tests are in `crates/lab/sim/tests/scripted/recovery`.
 
 **Found by** a model following other models' leads.
 

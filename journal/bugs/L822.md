@@ -1,6 +1,6 @@
 # L822: a lost site that returns with another `mask.key` makes its recovery node erase the masks that it needs
 
-**Known issue.** A lost site that returns with another `mask.key` makes its recovery node erase the masks that it needs.
+**Fixed.** A key within a site is acknowledged only once its recovery node has the mask, and that node keeps the masks that it needs. The tests are in `crates/lab/sim/tests/scripted/recovery`.
 
 **Found by** a model following other models' leads.
 

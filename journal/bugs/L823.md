@@ -1,6 +1,6 @@
 # L823: a site with no `mask.key` acknowledges keys that its recovery node cannot open
 
-**Known issue.** A site with no `mask.key` acknowledges keys that its recovery node cannot open.
+**Fixed.** A key within a site is acknowledged only once its recovery node has the mask, and that node keeps the masks that it needs. The tests are in `crates/lab/sim/tests/scripted/recovery`.
 
 **Found by** a model following other models' leads.
 

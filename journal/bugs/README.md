@@ -59,12 +59,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K740](K740.md): an IPsec session from before the agent carried the tunnel's traffic, with no PPK
 - [K741](K741.md): a saved ruleset brought back an old firewall table
 - [K744](K744.md): with over 40 local subnets, a valid tunnel.toml got no firewall
-- [K789](K789.md) (**open**): a keeper or a former home can choose the key for a token that it guesses
-- [K793](K793.md) (**open**): a node that restarts within every 6 hours never renews its mask, with no alarm
+- [K789](K789.md): a keeper or a former home can choose the key for a token that it guesses
+- [K793](K793.md): a node that restarts within every 6 hours never renews its mask, with no alarm
 - [K794](K794.md) (**open**): a tunnel is no longer guarded once its file is bad, or has dropped it
-- [K795](K795.md) (**open**): a collected key is never erased, within the fault budget
-- [K820](K820.md) (**open**): a false `rolled-back`, and perhaps a key issued twice
-- [K912](K912.md) (**open**): a gateway's ready key outlives `replace --force` of a relay that saw it
+- [K795](K795.md): a collected key is never erased, within the fault budget
+- [K820](K820.md): a false `rolled-back`, and perhaps a key issued twice
+- [K912](K912.md): a gateway's ready key outlives `replace --force` of a relay that saw it
 - [K960](K960.md) (**open**): an IPsec session that starts between two looks carries a tunnel's traffic
 - [K961](K961.md): a WireGuard tunnel's traffic left by another tunnel
 
@@ -181,7 +181,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L560](L560.md): an evacuation made a recovery node give up a lost site's wraps
 - [L561](L561.md): a master got keys that a change of devices had just erased
 - [L600](L600.md) (**open**): a site that returns erases the key that a retry got at its recovery node
-- [L604](L604.md) (**open**): a key within a site is acknowledged before the recovery node has its mask
+- [L604](L604.md): a key within a site is acknowledged before the recovery node has its mask
 - [L605](L605.md) (**open**): retiring a slave's former home leaves its waiting keys on one disk, with no warning
 - [L607](L607.md) (**open**): a key within a site rests on keepers that the site's loss cuts off
 - [L613](L613.md) (**open**): a site with a standby returns without the deeds that its recovery node has used
@@ -189,14 +189,14 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L621](L621.md): across a gateway, a master gets a dead key after its slave has been enrolled again
 - [L623](L623.md) (**open**): a recovery node gives a retry a key that has expired
 - [L628](L628.md) (**open**): after `take-over`, an old disk erases a key between two nodes that a retry has had
-- [L629](L629.md) (**open**): after a pause, a book's clock races, and ends new keys at once
+- [L629](L629.md): after a pause, a book's clock races, and ends new keys at once
 - [L648](L648.md) (**open**): `/entropy` does not count as a first SKIP call
 - [L653](L653.md) (**open**): a retry under the same token gets 400 if its IDs are in another order
-- [L660](L660.md) (**open**): after one lost site, a relayed key gets 503 until it expires
+- [L660](L660.md): after one lost site, a relayed key gets 503 until it expires
 - [L666](L666.md) (**open**): a covered gateway that loses one disk loses the trail of its crossings
-- [L673](L673.md) (**open**): across a gateway, a master gets keys that its SKIP slave is refused
-- [L674](L674.md) (**open**): a book that has not been copied gives no warning, so a later lost disk loses relayed keys
-- [L679](L679.md) (**open**): a void of all is repeated for 10 s, and destroys keys that were relayed after it
+- [L673](L673.md): across a gateway, a master gets keys that its SKIP slave is refused
+- [L674](L674.md): a book that has not been copied gives no warning, so a later lost disk loses relayed keys
+- [L679](L679.md): a void of all is repeated for 10 s, and destroys keys that were relayed after it
 - [L680](L680.md) (**open**): a recovery node is replaced while it has the only copy of a recovered slave's keys
 - [L684](L684.md) (**open**): `pull` forgets a recovery that took place on the losing side of a race
 - [L687](L687.md) (**open**): `pull` drops a move that was in force at a machine which is down, if its partner answers
@@ -211,17 +211,19 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L736](L736.md) (**open**): a change made offline is in no trail, if a large batch follows it
 - [L737](L737.md) (**open**): with many pairs, a kill costs the history far more than a second
 - [L747](L747.md): the Python client lost a key when its retry was cancelled as it started
-- [L780](L780.md) (**open**): a recovery node ends a lost site's wraps and tokens by its own `key_lifetime_s`
+- [L780](L780.md): a recovery node ends a lost site's wraps and tokens by its own `key_lifetime_s`
 - [L781](L781.md) (**open**): `retire-node` of a stopped site destroys the keys within it, with exit 0 and no `--force`
 - [L782](L782.md) (**open**): a fire at a site with a standby loses its tokens and the keys within it, where a site with one machine loses nothing
-- [L783](L783.md) (**open**): a raise of the lifetime is lost, and the slave gets 400
-- [L784](L784.md) (**open**): a gateway ignores a raise of the lifetime, so a relayed key gets 400
+- [L783](L783.md): a raise of the lifetime is lost, and the slave gets 400
+- [L784](L784.md): a gateway ignores a raise of the lifetime, so a relayed key gets 400
 - [L785](L785.md) (**open**): one lost disk erases the trail of keys within a node
-- [L821](L821.md) (**open**): a master's retry erases the only wrap of a moved slave's key
-- [L822](L822.md) (**open**): a lost site that returns with another `mask.key` makes its recovery node erase the masks that it needs
-- [L823](L823.md) (**open**): a site with no `mask.key` acknowledges keys that its recovery node cannot open
-- [L910](L910.md) (**open**): a jump of a gateway's clock voids a relayed key
+- [L821](L821.md): a master's retry erases the only wrap of a moved slave's key
+- [L822](L822.md): a lost site that returns with another `mask.key` makes its recovery node erase the masks that it needs
+- [L823](L823.md): a site with no `mask.key` acknowledges keys that its recovery node cannot open
+- [L910](L910.md): a jump of a gateway's clock voids a relayed key
 - [L915](L915.md): a signal during a blocking Python collection loses its keys
+- [L921](L921.md) (**open**): an open `batch` pipe spreads an unchecked removal
+- [L922](L922.md) (**open**): a recorder is replaced with a lost site's only wraps
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -294,23 +296,24 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A483](A483.md): what one operator revoked was taken in, or undone, unchecked
 - [A490](A490.md): a restart or takeover gave a capped master a new lead
 - [A622](A622.md): a revoked master's keys stay good behind a gateway
-- [A662](A662.md) (**open**): a revoked master's keys can still be collected behind a gateway
-- [A672](A672.md) (**open**): a machine that `replace` has revoked still gets errands, and its word makes a key `relayed`
-- [A677](A677.md) (**open**): a peer whose certificate has expired is served for as long as it keeps its connection
+- [A662](A662.md): a revoked master's keys can still be collected behind a gateway
+- [A672](A672.md): a machine that `replace` has revoked still gets errands, and its word makes a key `relayed`
+- [A677](A677.md): a peer whose certificate has expired is served for as long as it keeps its connection
 - [A688](A688.md) (**open**): a name that is revoked and enrolled again in one batch keeps its guarantees
 - [A700](A700.md) (**open**): one operator's revocation is lost once his certificate has expired
 - [A701](A701.md) (**open**): the rule pins an application's earlier key, and shuts out its present one
 - [A702](A702.md) (**open**): an auditor's certificate works although nobody has approved it
-- [A703](A703.md) (**open**): name constraints that come with a CA's renewal are ignored
-- [A704](A704.md) (**open**): `revoke-cert` revokes only the first CA of a file that `trust-ca` took whole
+- [A703](A703.md): name constraints that come with a CA's renewal are ignored
+- [A704](A704.md): `revoke-cert` revokes only the first CA of a file that `trust-ca` took whole
 - [A705](A705.md) (**open**): a revoked P-256 key works again with its point compressed
 - [A706](A706.md) (**open**): if the edition that turns approvals on loses a race, the machines that took it obey nobody again
-- [A746](A746.md) (**open**): `trust-ca` silently drops a part of a joined file, so a revoked certificate gets keys
+- [A746](A746.md): `trust-ca` silently drops a part of a joined file, so a revoked certificate gets keys
 - [A753](A753.md) (**open**): after a CA changes its key, its CRL revokes nothing that the old key signed
-- [A787](A787.md) (**open**): any two nodes can feign a recovery, and choose an `up_to` that no true one outranks
-- [A788](A788.md) (**open**): with a read-only configuration, one lost disk undoes a node's revocations until it catches up (A58's remainder)
-- [A791](A791.md) (**open**): a CA that is constrained only by IP address or directory name can certify any application
-- [A792](A792.md) (**open**): under approvals, one operator can crowd out another's revocation, and one is refused while a race is unsettled and a machine is down
+- [A787](A787.md): any two nodes can feign a recovery, and choose an `up_to` that no true one outranks
+- [A788](A788.md): with a read-only configuration, one lost disk undoes a node's revocations until it catches up (A58's remainder)
+- [A791](A791.md): a CA that is constrained only by IP address or directory name can certify any application
+- [A792](A792.md): under approvals, one operator can crowd out another's revocation, and one is refused while a race is unsettled and a machine is down
+- [A920](A920.md) (**open**): `apply` does not take a revoked name out of `peers`
 
 ## Wrong answers
 
@@ -433,29 +436,29 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W580](W580.md): a site that came back from a recovery gave a retry a second key
 - [W603](W603.md) (**open**): a retry gets a final 400 if the recorder had only part of its batch
 - [W606](W606.md) (**open**): a finished key is given out again at its slave's next home
-- [W610](W610.md) (**open**): a site with an empty disk tells its recovery node that a live key is gone
+- [W610](W610.md): a site with an empty disk tells its recovery node that a live key is gone
 - [W615](W615.md): `move` to the home of a recovered application exits with 0, and does nothing
 - [W624](W624.md) (**open**): a moved slave's shielded key is marked as single-path
 - [W625](W625.md): a home that returns on an empty disk disowns a live key, so a retry gets a second one
 - [W626](W626.md): a retry gets a final 400 if the recorder has only part of its batch
 - [W640](W640.md) (**open**): with a recovery site in its URL, our client turns a 401 into `catching_up`
 - [W652](W652.md) (**open**): after one slow call, `close` leaves collected keys for another caller
-- [W663](W663.md) (**open**): `relayed` for a key whose pad a revocation has erased
-- [W665](W665.md) (**open**): a void leaves alive a key that its application never had
-- [W669](W669.md) (**open**): an ID falls across a gateway after a standby has come and gone
-- [W670](W670.md) (**open**): an asynchronous void gets 202, and is then neither done nor acknowledged
-- [W671](W671.md) (**open**): three answers differ from ETSI GS QKD 020 V1.1.1
+- [W663](W663.md): `relayed` for a key whose pad a revocation has erased
+- [W665](W665.md): a void leaves alive a key that its application never had
+- [W669](W669.md): an ID falls across a gateway after a standby has come and gone
+- [W670](W670.md): an asynchronous void gets 202, and is then neither done nor acknowledged
+- [W671](W671.md): three answers differ from ETSI GS QKD 020 V1.1.1
 - [W676](W676.md) (**open**): `audit query --id` finds nothing for a key that came from a peer
 - [W677](W677.md) (**open**): a master is given a ready key that the far Keybraid has already expired or erased
-- [W678](W678.md) (**open**): one changed bit in `crossings.db` gives the slave a different key, with 200
-- [W679](W679.md) (**open**): `status` and the metrics show nothing while every call across a gateway is refused
+- [W678](W678.md): one changed bit in `crossings.db` gives the slave a different key, with 200
+- [W679](W679.md): `status` and the metrics show nothing while every call across a gateway is refused
 - [W681](W681.md) (**open**): `evacuate --back` brings nobody back to a home that they reached by an earlier evacuation
-- [W682](W682.md) (**open**): `finalise` from a stale copy of the directory converts the data folders while a machine still runs 0.2.0
+- [W682](W682.md): `finalise` from a stale copy of the directory converts the data folders while a machine still runs 0.2.0
 - [W683](W683.md) (**open**): a running recorder is taken out with the only record of a node's retries
 - [W685](W685.md) (**open**): `move` and `evacuate` exit with 0 and do nothing for an application that has been recovered
 - [W686](W686.md) (**open**): after two moves race, a moved master's IDs fall at a site whose two machines are on different sides
 - [W694](W694.md) (**open**): `pull` silently undoes a `finalise` that lost a race
-- [W695](W695.md) (**open**): the upgrade from 0.2.0 loses the tokens of keys within a node that had lost its disk
+- [W695](W695.md): the upgrade from 0.2.0 loses the tokens of keys within a node that had lost its disk
 - [W700](W700.md) (**open**): `admin certs` never sees an application's certificate that was installed under approvals
 - [W701](W701.md) (**open**): `sync` exits with 0 while a machine lacks one operator's revocation
 - [W702](W702.md) (**open**): a delta exits with 0 while its node awaits an edition and serves nobody
@@ -469,17 +472,20 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W728](W728.md) (**open**): settings that a node takes at its start are in no trail
 - [W730](W730.md) (**open**): two refusals at a standby that is cut off become one long episode, although the pair was served between them
 - [W732](W732.md) (**open**): `audit query` finds nothing for a key that is in the trail, and exits with 0
-- [W751](W751.md) (**open**): `admin batch` exits with 0 and does nothing, for a file whose lines end in CR
+- [W751](W751.md): `admin batch` exits with 0 and does nothing, for a file whose lines end in CR
 - [W763](W763.md) (**open**): a guarantee ends when its slave is recovered, and `status` says that it holds
 - [W764](W764.md) (**open**): `plan` takes keys within a site for free, and reports ample supply in a shortage
 - [W765](W765.md) (**open**): after a cut, `plan --dir` says that a guarantee "survives the loss of any link"
 - [W767](W767.md) (**open**): while one site is down, no alert tells of a dead machine at any other
 - [W768](W768.md) (**open**): in a shortage, `plan --peak` counts retries as demand, and a batch as one key
-- [W783](W783.md) (**open**): nineteen places in the manual contradict each other
+- [W783](W783.md): nineteen places in the manual contradict each other
 - [W786](W786.md) (**open**): a retry gets a second key after `move`, after a minute across a gateway, or after `evacuate --stopped`
 - [W790](W790.md) (**open**): after a restart, an ID with other bytes is called `relayed`, so the two ends differ
-- [W799](W799.md) (**open**): the trail says `expired` where it cannot know (W38)
-- [W914](W914.md) (**open**): a node goes on after a failed sync of `crossings.db`, and looks healthy
+- [W799](W799.md): the trail says `expired` where it cannot know (W38)
+- [W914](W914.md): a node goes on after a failed sync of `crossings.db`, and looks healthy
+- [W923](W923.md) (**open**): `--offline` skips the checks on retiring a lost site
+- [W924](W924.md) (**open**): the trail omits changes to two-person control
+- [W925](W925.md) (**open**): a machine's trail lacks approvers and lost races
 
 ## Limits of the design
 
@@ -598,10 +604,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S480](S480.md): a machine that missed a change of `approvals` took no later change
 - [S560](S560.md) (**open**): a restarted node is slow to fetch a backlog from a far recorder
 - [S561](S561.md) (**open**): a normal slave's backlog is slow to follow it
-- [S601](S601.md) (**open**): a large retry at a recovery node never ends, and burns link key without limit
-- [S608](S608.md) (**open**): a dead former recorder stops every call with a token at the recovery node
+- [S601](S601.md): a large retry at a recovery node never ends, and burns link key without limit
+- [S608](S608.md): a dead former recorder stops every call with a token at the recovery node
 - [S614](S614.md) (**open**): a node waits for ever for a recorder that `remove-standby` has taken away
-- [S627](S627.md) (**open**): calls that a slow peer refused fill the quota beyond a gateway, and stop the pair for an hour
+- [S627](S627.md): calls that a slow peer refused fill the quota beyond a gateway, and stop the pair for an hour
 - [S641](S641.md) (**open**): our client stays with a cut-off home, although its recovery site serves it
 - [S644](S644.md) (**open**): WireGuard that restarts with its saved key passes nothing until the next rekey
 - [S645](S645.md) (**open**): adding a child to an IPsec tunnel stops the whole tunnel
@@ -610,11 +616,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S649](S649.md) (**open**): the settlement stream never starts if the receiver's site is far away
 - [S650](S650.md) (**open**): with one of two name servers down, our client never connects
 - [S651](S651.md) (**open**): a tunnel agent never tries the second address of its peer
-- [S661](S661.md) (**open**): pads that nobody can collect fill the quota, and stop a pair for `key_lifetime_s`
-- [S668](S668.md) (**open**): pairs whose far node is down starve healthy pairs across the gateway
+- [S661](S661.md): pads that nobody can collect fill the quota, and stop a pair for `key_lifetime_s`
+- [S668](S668.md): pairs whose far node is down starve healthy pairs across the gateway
 - [S675](S675.md) (**open**): with a slow peer, a pair gets no key at all
-- [S677](S677.md) (**open**): one refused pair turns every pair's keys to the peer's silent machine
-- [S678](S678.md) (**open**): while a gateway's disk hangs, its peer's calls get no answer
+- [S677](S677.md): one refused pair turns every pair's keys to the peer's silent machine
+- [S678](S678.md): while a gateway's disk hangs, its peer's calls get no answer
 - [S689](S689.md) (**open**): a backup has `gateway.toml` but not the files that it names, so the restored bundle cannot start
 - [S690](S690.md) (**open**): a race whose losing side names a new recovery node can never be settled, and then no revocation can be made
 - [S691](S691.md) (**open**): `pull` retires a node that is an application's recovery node, and the next restart of its home sends it there
@@ -633,10 +639,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S749](S749.md): adding a child to an IPsec tunnel stops the children that were up
 - [S750](S750.md) (**open**): a forked Python process's own client never connects, if its parent was waiting for DNS
 - [S766](S766.md) (**open**): the runbook for a lost site stops the streams that were recovered
-- [S796](S796.md) (**open**): fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
-- [S797](S797.md) (**open**): takeovers are worse than in 0.2.0
-- [S798](S798.md) (**open**): a site that can serve nobody is never recovered if its lines lose 40% to 60%
+- [S796](S796.md): fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
+- [S797](S797.md): takeovers are worse than in 0.2.0
+- [S798](S798.md): a site that can serve nobody is never recovered if its lines lose 40% to 60%
+- [S911](S911.md): across a gateway, our client stays with a cut-off machine although its partner serves
 - [S916](S916.md) (**open**): one odd member spoils a device's whole reply
+- [S962](S962.md): with two IPsec children, a gateway cannot send to its own subnets
+- [S964](S964.md): `revoke-cert` on a CA's chain with a missing link revokes the root
 
 ## Not served in 200 ms, or not refused at once
 
@@ -721,17 +730,17 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P550](P550.md) (**open**): a narrower band for bulk lengthens everyone's paths
 - [P560](P560.md) (**open**): a backlog that comes back makes one long commit
 - [P561](P561.md) (**open**): a call is refused early when both of its sites change machine
-- [P667](P667.md) (**open**): when one of a gateway's two machines stops, every pair misses a rekey
-- [P678](P678.md) (**open**): on a 50 ms line to its gateway, a pair misses a rekey every minute
+- [P667](P667.md): when one of a gateway's two machines stops, every pair misses a rekey
+- [P678](P678.md): on a 50 ms line to its gateway, a pair misses a rekey every minute
 - [P738](P738.md) (**open**): over a line of 10 Mbit/s, `audit query` gets nothing from ten healthy nodes
 - [P752](P752.md) (**open**): `recovery`, `behind` and a tunnel's `peer` take two Unicode spellings for two names
 - [P760](P760.md) (**open**): a guarantee within one site is booked for less link key than it burns
 - [P761](P761.md) (**open**): guaranteed pairs that ask at the same moment are refused in a shortage
 - [P762](P762.md) (**open**): another pair's keys that are sent again take a guarantee's link key
 - [P769](P769.md) (**open**): after a hand-over, bulk pairs get `shortage` although supply is nearly three times demand
-- [P799](P799.md) (**open**): p48 is not mended
+- [P799](P799.md): p48 is not mended
 - [P800](P800.md) (**open**): very slow links elsewhere make an ample link refuse its only pair
-- [P913](P913.md) (**open**): one revoked pair spoils a peer's whole acknowledgement
+- [P913](P913.md): one revoked pair spoils a peer's whole acknowledgement
 
 ## Checks that judge wrongly
 
@@ -754,6 +763,6 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T530](T530.md): two of the audit's probes failed on a sound network
 - [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md) (**open**): the search takes two kinds of timely refusal for a hang
-- [T780](T780.md) (**open**): fourteen known issues have a test that passes whether or not the bug shows
-- [T781](T781.md) (**open**): `scenarios/lines.rs:66` lets any number of seeds starve a pair at 60 ms as S88, which claims 150
-- [T782](T782.md) (**open**): the judges skip retries after a move or two lost disks
+- [T780](T780.md): fourteen known issues have a test that passes whether or not the bug shows
+- [T781](T781.md): `scenarios/lines.rs:66` lets any number of seeds starve a pair at 60 ms as S88, which claims 150
+- [T782](T782.md): the judges skip retries after a move or two lost disks

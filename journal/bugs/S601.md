@@ -1,6 +1,6 @@
 # S601: a large retry at a recovery node never ends, and burns link key without limit
 
-**Known issue.** A large retry at a recovery node never ends, and burns link key without limit.
+**Fixed.** A large retry at a recovery node crosses once. The tests are in `crates/lab/sim/tests/scripted/recovery`.
 
 **Found by** a model testing the core.
 

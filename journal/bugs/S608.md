@@ -1,6 +1,6 @@
 # S608: a dead former recorder stops every call with a token at the recovery node
 
-**Known issue.** A dead former recorder stops every call with a token at the recovery node.
+**Fixed.** The site and its recorders are asked side by side. The tests are in `crates/lab/sim/tests/scripted/recovery`.
 
 **Found by** a model testing the core.
 

@@ -1,6 +1,6 @@
 # S962: with two IPsec children, a gateway cannot send to its own subnets
 
-**Known issue.** If two IPsec children have different local subnets inside one far subnet, the firewall drops what the gateway itself sends to either.
+**Fixed.** The machine's own packets are judged once, by the closest of all children's subnets. It costs nothing. Its script in `bugs/cases` is the test.
 
 **Found by** a model testing the tunnels' fixes.
 

@@ -1,6 +1,6 @@
 # S964: `revoke-cert` on a CA's chain with a missing link revokes the root
 
-**Known issue.** Given an issuing CA and its root without the CA between them, `revoke-cert` revokes the root too.
+**Fixed.** A file of several CAs is refused if one is not trusted and its chain stops short of a root, so such a file must be split. Its script in `bugs/cases` is the test.
 
 **Found by** a model testing the certificates' fixes.
 

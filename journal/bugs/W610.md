@@ -1,6 +1,6 @@
 # W610: a site with an empty disk tells its recovery node that a live key is gone
 
-**Known issue.** A site with an empty disk tells its recovery node that a live key is gone.
+**Fixed.** A recovery node ends a lost site's deed only on its holder's word. The tests are in `crates/lab/sim/tests/scripted/recovery`.
 
 **Found by** a model testing the core.
 

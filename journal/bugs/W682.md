@@ -1,6 +1,6 @@
 # W682: `finalise` from a stale copy of the directory converts the data folders while a machine still runs 0.2.0
 
-**Known issue.** `finalise` from a stale copy of the directory converts the data folders while a machine still runs 0.2.0.
+**Open, with no test in CI yet.** `finalise` from a stale copy of the directory converts the data folders while a machine still runs 0.2.0.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # W695: the upgrade from 0.2.0 loses the tokens of keys within a node that had lost its disk
 
-**Known issue.** The upgrade from 0.2.0 loses the tokens of keys within a node that had lost its disk.
+**Open, with no test in CI yet.** The upgrade from 0.2.0 loses the tokens of keys within a node that had lost its disk.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,5 +1,5 @@
 # W783: nineteen places in the manual contradict each other
 
-**Known issue.** Nineteen places in the manual contradict each other. The end of `promises/PROMISES.md` lists them.
+**Open, with no test in CI yet.** Nineteen places in the manual contradict each other. The end of `promises/PROMISES.md` lists them.
 
 **Found by** a model reading the journal against the code.

@@ -142,6 +142,7 @@ impl Table {
         }
         let ipsec = tunnels.iter().filter(|rules| rules.gate == Gate::Ipsec);
         let flows = ipsec.flat_map(|rules| rules.flows.iter().map(|flow| (flow, &rules.except)));
+        let (mut afar, mut at_home) = (Vec::new(), Vec::new());
         for (nth, (Flow { near, far }, except)) in flows.enumerate() {
             for (way, here, there) in [("outward", "saddr", "daddr"), ("inward", "daddr", "saddr")] {
                 let chain = format!("child_{nth}_{way}");
@@ -151,13 +152,15 @@ impl Table {
             }
             // The machine's own packets have a source in `near` only by strongSwan's route, which goes with it.
             let chain = format!("child_{nth}_own");
-            self.add("own", closest_first("daddr", &[(far, format!("jump {chain}"))]));
+            afar.push((&far[..], format!("jump {chain}")));
+            at_home.push((&near[..], "return".to_owned()));
             self.add(&chain, closest_first("daddr", &[(except, "return")]));
             if moment.needs_dns && far.iter().any(|far| far.prefix_len() == 0) {
                 self.add(&chain, "meta l4proto { tcp, udp } th dport 53 return");
             }
-            self.add(&chain, format!("jump child_{nth}_outward"));
+            self.add(&chain, "drop");
         }
+        self.add("own", closest_first("daddr", &[afar, at_home].concat()));
     }
 
     /// Elements are given with their set, since `add element` first reads those of every table on the machine.

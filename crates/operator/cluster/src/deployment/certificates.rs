@@ -91,6 +91,16 @@ impl Deployment {
         }
         let mut keys = std::collections::BTreeSet::new();
         named.retain(|it| keys.insert(it.key_id.clone()));
+        let trust = self.trust()?;
+        let lacks_a_link = |ca: &&Certificate| {
+            ca.is_ca() && !trust.authorities().contains(ca) && !ca.lineage(&above).any(Certificate::is_root)
+        };
+        if let Some(ca) = named.iter().find(lacks_a_link).filter(|_| named.len() > 1) {
+            bail!(
+                "{} lacks a CA above {ca}, so its other CAs may be above that. Give each alone",
+                file.display()
+            );
+        }
         let lines = named.into_iter().map(|certificate| self.revoke_key_of(certificate, &above));
         Ok(lines.collect::<Result<Vec<_>>>()?.concat())
     }
