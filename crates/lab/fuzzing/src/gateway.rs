@@ -12,7 +12,8 @@ const ID: &str = r#""19cb7e04-ca00-4000-8000-17cbe0469637""#;
 const VALUE: &str = r#""AAECAwQFBgcICQoLDA0ODw==""#;
 const SAES: &str = r#""initiator_sae_id":"zoe","target_sae_ids":["alice"]"#;
 const PAIR: &str = r#""pair":{"master":"zoe","slave":"alice"}"#;
-const ENTRY: &str = r#"{"id":$ID,"pad":$ID,"hidden":$VALUE,"expires_unix_s":9,"has_twin":false,"revoked":[0,1]}"#;
+const ENTRY: &str =
+    r#"{"id":$ID,"pad":$ID,"hidden":$VALUE,"expires_unix_s":9,"has_twin":false,"revoked":[0,1]}"#;
 
 fn filled(examples: &[&str]) -> Vec<Vec<u8>> {
     let parts = [("$ENTRY", ENTRY), ("$ID", ID), ("$VALUE", VALUE), ("$SAES", SAES), ("$PAIR", PAIR)];
