@@ -104,7 +104,7 @@ class Harness(unittest.TestCase):
             ({"W3": right["K1"]}, "W3 is listed, but no test expects it"),
         ]:
             self.assertEqual(known_issues.differences(right | change, marked), [problem])
-        known, every = known_issues.lists(right, marked).values()
+        known, every = known_issues.lists(right).values()
         self.assertIn("- [L2](../journal/bugs/L2.md): It breaks. ([test](../b.py))\n", known)
         self.assertNotIn("W3", known)
         self.assertIn("- [K1](K1.md) (**open**): title\n", every)

@@ -6,19 +6,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use subtle::ConstantTimeEq;
 
-use super::context::Common;
-use super::ledger::{Presence, StoredKey, TagKey};
+use super::ledger::{StoredKey, TagKey};
 use super::shared::Shared;
 use crate::env::Env;
-use crate::wire::{Deed, Fates, ForwardingMessage, StockId, WITH_FATES};
+use crate::wire::{Deed, ForwardingMessage, StockId, WITH_FATES};
 use crate::{KeyId, MILLISECOND, Micros, NodeId, SECOND};
 
 /// A holder's answer is good for this long from the question. A token outlives its keys by as much.
 pub(super) const ANSWER_LASTS: Micros = 3 * SECOND;
-const ASK_EVERY: Micros = 200 * MILLISECOND;
+pub(super) const ASK_EVERY: Micros = 200 * MILLISECOND;
 /// A key that no call has wanted for this long is forgotten.
-const KEPT_UNWANTED: Micros = 3600 * SECOND;
-const IDS_PER_MESSAGE: usize = 256;
+pub(super) const KEPT_UNWANTED: Micros = 3600 * SECOND;
+pub(super) const IDS_PER_MESSAGE: usize = 256;
 
 pub(super) enum Salvaged {
     /// It has nothing but its bytes, marks and paths.
@@ -28,24 +27,24 @@ pub(super) enum Salvaged {
     Gone,
 }
 
-struct Fetch {
-    outcome: Salvaged,
-    good_until: Micros,
-    next_ask: Micros,
-    wanted_at: Micros,
+pub(super) struct Fetch {
+    pub(super) outcome: Salvaged,
+    pub(super) good_until: Micros,
+    pub(super) next_ask: Micros,
+    pub(super) wanted_at: Micros,
 }
 
 /// The keys that have been asked for, by holder and untagged ID. They are only in memory.
 #[derive(Default)]
 pub(super) struct Salvage {
-    fetches: BTreeMap<(NodeId, KeyId), Fetch>,
+    pub(super) fetches: BTreeMap<(NodeId, KeyId), Fetch>,
     /// The keys whose fates are to be asked in each session.
-    unasked: BTreeMap<StockId, BTreeSet<KeyId>>,
+    pub(super) unasked: BTreeMap<StockId, BTreeSet<KeyId>>,
     /// Those that a retry has just put in the trail, each until when that counts.
     pub trailed: BTreeMap<KeyId, Micros>,
 }
 
-fn copy_of(stored: &StoredKey) -> Salvaged {
+pub(super) fn copy_of(stored: &StoredKey) -> Salvaged {
     let Some(key) = stored.key.clone() else { return Salvaged::Awaited };
     let (paths, is_hybrid) = (stored.paths.clone(), stored.is_hybrid);
     Salvaged::Here(
@@ -141,68 +140,8 @@ impl Salvage {
 }
 
 /// The asker's side.
-impl Common {
-    pub(super) fn on_fates(&mut self, env: &mut Env, from: NodeId, Fates { asked_at, held, gone }: Fates) {
-        for untagged in held {
-            if let Some(fetch) = self.salvage.fetches.get_mut(&(from, untagged)) {
-                fetch.good_until = fetch.good_until.max(asked_at.min(env.now) + ANSWER_LASTS);
-            }
-        }
-        gone.into_iter().for_each(|untagged| self.on_gone(env, from, untagged));
-    }
-
-    pub(super) fn on_gone(&mut self, env: &mut Env, from: NodeId, untagged: KeyId) {
-        // Release 0.3.0 says that of its own keys before it has them back.
-        if !env.config.topology.allows(WITH_FATES)
-            && untagged.origin().is_some_and(|(source, _)| source == from)
-        {
-            return;
-        }
-        if let Some(fetch) = self.salvage.fetches.get_mut(&(from, untagged)) {
-            (fetch.outcome, fetch.good_until) = (Salvaged::Gone, env.now + ANSWER_LASTS);
-        }
-        self.estates.on_gone(env, from, untagged);
-    }
-}
 
 /// The holder's side.
-impl Common {
-    pub(super) fn fates(&mut self, env: &mut Env, asked_at: Micros, ids: Vec<KeyId>) -> Fates {
-        let mut fates = Fates { asked_at, held: Vec::new(), gone: Vec::new() };
-        for untagged in ids {
-            match self.offer(env, untagged, |_| true) {
-                Salvaged::Here(_) => fates.held.push(untagged),
-                Salvaged::Gone => fates.gone.push(untagged),
-                Salvaged::Awaited => {}
-            }
-        }
-        fates
-    }
-
-    /// The answer to `asker`. `None` if that has no right to the key.
-    pub(super) fn sight(&mut self, env: &mut Env, asker: StockId, deed: &Deed) -> Option<(KeyId, Salvaged)> {
-        let issued = deed.facts.issued.as_ref()?;
-        let (untagged, (source, grade)) = (issued.id.untagged(), issued.id.origin()?);
-        let history =
-            env.config.moves.of(&issued.master).filter(|history| history.home == asker.destination)?;
-        history.former_homes().find(|home| *home == source && grade == asker.grade)?;
-        Some((untagged, self.offer(env, untagged, |key| is_sealed(deed, untagged, key))))
-    }
-
-    fn offer(&mut self, env: &mut Env, untagged: KeyId, is_meant: impl Fn(&StoredKey) -> bool) -> Salvaged {
-        let Self { ledger, serials, .. } = self;
-        let stock = ledger.locate_own(env.me(), untagged).or(StockId::holding(untagged, env.me()));
-        let Some(stock) = stock else { return Salvaged::Gone };
-        match (ledger.presence(env, serials, (stock, untagged)), ledger.get(stock, untagged)) {
-            (Presence::Held, Some(held)) if !is_meant(&held.stored) => Salvaged::Gone,
-            (Presence::Held, Some(held)) if ledger.time_left(env, untagged) > Some(ANSWER_LASTS + SECOND) => {
-                copy_of(&held.stored)
-            }
-            (Presence::Held | Presence::Unknown, _) => Salvaged::Awaited,
-            (Presence::Finished | Presence::Lapsed | Presence::Lacking, _) => Salvaged::Gone,
-        }
-    }
-}
 
 pub(super) fn is_sealed(deed: &Deed, untagged: KeyId, key: &StoredKey) -> bool {
     deed.seal.ct_eq(&deed.facts.seal(untagged, &key.tag_key.0)).into()

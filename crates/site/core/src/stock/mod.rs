@@ -13,6 +13,7 @@ mod destination;
 mod end;
 mod estates;
 mod fetches;
+mod fetching;
 mod for_gateways;
 mod for_masters;
 mod for_slaves;

@@ -1,0 +1,70 @@
+//! Asks for the keys that a retry at a recovery node needs.
+
+use super::context::Common;
+use super::fetches::{ANSWER_LASTS, Salvaged, copy_of, is_sealed};
+use super::ledger::{Presence, StoredKey};
+use crate::env::Env;
+use crate::wire::{Deed, Fates, StockId, WITH_FATES};
+use crate::{KeyId, Micros, NodeId, SECOND};
+
+impl Common {
+    pub(super) fn on_fates(&mut self, env: &mut Env, from: NodeId, Fates { asked_at, held, gone }: Fates) {
+        for untagged in held {
+            if let Some(fetch) = self.salvage.fetches.get_mut(&(from, untagged)) {
+                fetch.good_until = fetch.good_until.max(asked_at.min(env.now) + ANSWER_LASTS);
+            }
+        }
+        gone.into_iter().for_each(|untagged| self.on_gone(env, from, untagged));
+    }
+
+    pub(super) fn on_gone(&mut self, env: &mut Env, from: NodeId, untagged: KeyId) {
+        // Release 0.3.0 says that of its own keys before it has them back.
+        if !env.config.topology.allows(WITH_FATES)
+            && untagged.origin().is_some_and(|(source, _)| source == from)
+        {
+            return;
+        }
+        if let Some(fetch) = self.salvage.fetches.get_mut(&(from, untagged)) {
+            (fetch.outcome, fetch.good_until) = (Salvaged::Gone, env.now + ANSWER_LASTS);
+        }
+        self.estates.on_gone(env, from, untagged);
+    }
+}
+
+impl Common {
+    pub(super) fn fates(&mut self, env: &mut Env, asked_at: Micros, ids: Vec<KeyId>) -> Fates {
+        let mut fates = Fates { asked_at, held: Vec::new(), gone: Vec::new() };
+        for untagged in ids {
+            match self.offer(env, untagged, |_| true) {
+                Salvaged::Here(_) => fates.held.push(untagged),
+                Salvaged::Gone => fates.gone.push(untagged),
+                Salvaged::Awaited => {}
+            }
+        }
+        fates
+    }
+
+    /// The answer to `asker`. `None` if that has no right to the key.
+    pub(super) fn sight(&mut self, env: &mut Env, asker: StockId, deed: &Deed) -> Option<(KeyId, Salvaged)> {
+        let issued = deed.facts.issued.as_ref()?;
+        let (untagged, (source, grade)) = (issued.id.untagged(), issued.id.origin()?);
+        let history =
+            env.config.moves.of(&issued.master).filter(|history| history.home == asker.destination)?;
+        history.former_homes().find(|home| *home == source && grade == asker.grade)?;
+        Some((untagged, self.offer(env, untagged, |key| is_sealed(deed, untagged, key))))
+    }
+
+    fn offer(&mut self, env: &mut Env, untagged: KeyId, is_meant: impl Fn(&StoredKey) -> bool) -> Salvaged {
+        let Self { ledger, serials, .. } = self;
+        let stock = ledger.locate_own(env.me(), untagged).or(StockId::holding(untagged, env.me()));
+        let Some(stock) = stock else { return Salvaged::Gone };
+        match (ledger.presence(env, serials, (stock, untagged)), ledger.get(stock, untagged)) {
+            (Presence::Held, Some(held)) if !is_meant(&held.stored) => Salvaged::Gone,
+            (Presence::Held, Some(held)) if ledger.time_left(env, untagged) > Some(ANSWER_LASTS + SECOND) => {
+                copy_of(&held.stored)
+            }
+            (Presence::Held | Presence::Unknown, _) => Salvaged::Awaited,
+            (Presence::Finished | Presence::Lapsed | Presence::Lacking, _) => Salvaged::Gone,
+        }
+    }
+}
