@@ -139,10 +139,6 @@ impl Salvage {
     }
 }
 
-/// The asker's side.
-
-/// The holder's side.
-
 pub(super) fn is_sealed(deed: &Deed, untagged: KeyId, key: &StoredKey) -> bool {
     deed.seal.ct_eq(&deed.facts.seal(untagged, &key.tag_key.0)).into()
 }
