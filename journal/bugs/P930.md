@@ -1,0 +1,13 @@
+# P930: with two witnesses, a recovery node lets one other node stop the site
+
+**Known issue.** In a network of three nodes, a site with a recovery node refuses every collection while its recorder is down, even if it has a standby. So a key cannot be collected while its master's node is down.
+
+**Found by** a model testing the core.
+
+**Promise broken.** "Keys can be collected while the master's node is down" (`docs/protocol.md#what-each-failure-costs`). Its one exception is a restart of the slave's node. `docs/recovery.md` allows two witnesses, and warns only of a site that is cut off from its recorder *and* its witnesses.
+
+**How it showed.** Bob lives at west, and has a recovery node. His master's node, which is also west's recorder, is killed or paused. West and its other witness keep running. Every `dec_keys` gets `catching_up` until the recorder is back. No key is lost. It showed in 3 runs of 3, and in a run with a standby at west. It held with no recovery node, when the other witness was killed, and in networks of two, four and six nodes.
+
+**Cause.** Every reply at a guarded site waits for its recorder (`crates/site/core/src/service/replies.rs`, `UncheckedSlave`). Naming another takes most of the witnesses (`view/register/quorum.rs`, `has_named`), and of two that is both. A recovery also needs both, so this network gains little from the guard: it survives west's loss, and no longer its recorder's.
+
+**Fix to try.** With exactly two witnesses a recovery needs both, so the site and either one could choose the next view. Failing that, have `enrol --recovery` and `apply` refuse a site with two witnesses, and advise an arbiter.
