@@ -6,9 +6,10 @@ import queue
 import socket
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from typing import cast
 
 from bugs.case import Faults, stage
 from bugs.rig.certificates import large_crl
@@ -63,6 +64,25 @@ class Line:
                 end.shutdown(socket.SHUT_RDWR)
 
 
+class Fuse(Line):
+    """Once it is armed, it passes so many bytes and then blows."""
+
+    bytes_left = float("inf")
+    blow: Callable[[], None]
+
+    def carry(self, source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while (data := source.recv(1500)) and not self.is_cut:
+                sink.sendall(data)
+                self.bytes_left -= len(data)
+                if self.bytes_left <= 0:
+                    self.blow()
+        for end in source, sink:
+            with suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+
+
 class Lines:
     def __init__(self, net: Net) -> None:
         """Call it before the bundles are installed."""
@@ -79,6 +99,12 @@ class Lines:
     def of(self, *names: str) -> list[Line]:
         """Those between these machines and the rest."""
         return [line for ends, line in self.lines.items() if len(ends & set(names)) == 1]
+
+    def fuse(self, name: str, other: str) -> Fuse:
+        """Makes their line one that cuts the first machine off. Call it before the bundles are installed."""
+        fuse = cast(Fuse, self.lines[frozenset((name, other))])
+        fuse.__class__, fuse.blow = Fuse, lambda: self.set(name, is_cut=True)
+        return fuse
 
     def set(self, *names: str, bytes_per_s: float = 1e9, round_trip_s: float = 0, is_cut: bool = False) -> None:
         for line in self.of(*names):
