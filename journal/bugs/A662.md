@@ -1,7 +1,7 @@
 # A662: a revoked master's keys can still be collected behind a gateway
 
 **Closed.** A gateway stores each exported ID, with its pair's counts of revocations, before the key leaves, and copies it to a second machine. When either name is revoked, it stores a void of those IDs, the latest first, and repeats it until the peer acknowledges it. `status` warns meanwhile.
-A peer's keys are voided backwards in the same way. No void of all is sent, since a late copy would end the new holder's keys.
+A peer's keys are voided backwards in the same way. [No lost disk](A972.md) undoes that. No void of all is sent, since a late copy would end the new holder's keys.
 
 **Found by** a model testing gateways.
 

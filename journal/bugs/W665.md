@@ -1,6 +1,6 @@
 # W665: a void leaves alive a key that its application never had
 
-**Closed.** A void drops the bytes of a claimed row too. A backward void is stored with the exported IDs, so no retry sends or gets them again. The token then gets new keys, and the same ones at each retry.
+**Closed.** A refused call [claims no row](L971.md). A backward void is stored with the exported IDs, so no retry sends or gets them again. The token then gets new keys, and the same ones at each retry.
 
 **Found by** a model testing gateways.
 
@@ -18,6 +18,6 @@
 
 **The same mistake elsewhere.** Read, not run: a void of all; a `dec_keys` that a client tries at a recovery node which is the gateway, since `claim_anywhere` claims in its own book before anything has checked that the slave is served there.
 
-**Cost.** A slave that has lost a reply cannot ask again once the key is voided.
+**Wrong guess.** The first fix had a void drop claimed rows too, which was [L971](L971.md).
 
 **Tests.** `a_void_drops_a_key_that_a_refused_call_had_named` and the test after it, in `crates/keybraid/tests/processes/gateway/ending.rs`.

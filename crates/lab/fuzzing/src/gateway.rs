@@ -83,6 +83,7 @@ pub const ERRAND: Target = Target {
             r#"{$PAIR,"task":{"Book":{"Claim":{"ids":[$ID],"is_checked":true}}}}"#,
             r#"{$PAIR,"task":{"Book":{"Unvoided":{"up_to":$ID}}}}"#,
             r#"{$PAIR,"task":{"GiveUp":[$ID]}}"#,
+            r#"{$PAIR,"task":{"Evict":{"peer":"south","revoked":[0,1],"ids":[$ID]}}}"#,
             r#"{$PAIR,"task":"Mark"}"#,
         ])
     },

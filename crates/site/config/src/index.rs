@@ -245,6 +245,11 @@ impl AppIndex {
         Ok(entry.or_insert_with(new).into_mut())
     }
 
+    /// Where it is enrolled, or was when it was revoked.
+    pub fn last_home(&self, name: &str) -> Option<NodeId> {
+        self.entry(name).filter(|entry| entry.state != State::Unlisted).map(|entry| entry.node)
+    }
+
     /// By what each name's line says.
     pub(super) fn times_revoked(&self) -> BTreeMap<String, u32> {
         let counts = self.shards.iter().filter(|shard| !shard.times_revoked.is_empty()).flat_map(|shard| {

@@ -8,22 +8,27 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use uuid::Uuid;
 
-use crate::book::{Duty, Queue, Row};
-use crate::holders::LEAST_KEEP_S;
+use crate::book::{Duty, Queue, Row, Tenant};
 use crate::messages::{Ack, MAX_IDS};
 use crate::{Failure, Gateway, Pair, lock};
 
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+pub const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Between two tries of a queue that keeps failing.
-const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 
 impl Gateway {
     pub(crate) async fn do_chores(self) {
         self.state.book.exists().await;
         tokio::spawn(self.clone().keep_sweeping());
         let mut workers = HashMap::<Queue, JoinHandle<()>>::new();
+        let mut evictions = HashMap::<Tenant, JoinHandle<_>>::new();
         loop {
-            _ = self.review_tenants().await;
+            let tenants = self.state.book.run(|table| table.tenants()).await.unwrap_or_default();
+            self.keep_up(HashSet::from_iter(tenants.iter().map(|tenant| tenant.pair.clone())));
+            evictions.retain(|_, eviction| !eviction.is_finished());
+            for tenant in tenants.into_iter().filter(|it| self.host.is_revoked(&it.pair, it.revoked)) {
+                evictions.entry(tenant.clone()).or_insert_with(|| tokio::spawn(self.clone().evict(tenant)));
+            }
             workers.retain(|_, worker| !worker.is_finished());
             for queue in self.state.book.run(|table| table.queues()).await.unwrap_or_default() {
                 workers.entry(queue.clone()).or_insert_with(|| tokio::spawn(self.clone().work_off(queue)));
@@ -33,23 +38,6 @@ impl Gateway {
                 () = self.state.news.notified() => {}
             }
         }
-    }
-
-    /// Only a machine that can tell the peer drops a revoked key. Otherwise the gateway might copy that, and tell nobody.
-    async fn review_tenants(&self) -> Result<(), Failure> {
-        let tenants = self.state.book.run(|table| table.tenants()).await?;
-        self.keep_up(HashSet::from_iter(tenants.iter().map(|tenant| tenant.pair.clone())));
-        for tenant in tenants {
-            if self.state.peers.contains_key(&tenant.peer)
-                && self.host.is_revoked(&tenant.pair, tenant.revoked)
-            {
-                let has_more = self.state.book.run(move |table| table.evict(&tenant, LEAST_KEEP_S));
-                if has_more.await? {
-                    self.state.news.notify_one();
-                }
-            }
-        }
-        Ok(())
     }
 
     async fn work_off(self, queue: Queue) {

@@ -9,11 +9,11 @@ use keybraid_types::MAX_KEYS_PER_REQUEST;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::book::{Change, Row};
+use crate::book::{Change, Row, Tenant};
 use crate::lines::Lines;
 use crate::messages::{self, MAX_IDS};
 use crate::ready::Mark;
-use crate::{Failure, Gateway, Machine, Pads, Pair, Route, lock};
+use crate::{Failure, Gateway, Machine, Pads, Pair, Revoked, Route, lock};
 
 /// On a machine's `api_listen`, for other machines' certificates.
 pub const PATH: &str = "/gateway/v1/errand";
@@ -43,6 +43,12 @@ pub(crate) enum Task {
     Pads(Vec<Uuid>),
     /// The peer has voided the keys that these hide. A report with no `pads` is from a machine that could do nothing.
     GiveUp(Vec<Uuid>),
+    /// The pair has been revoked since it had these counts and these keys, which the peer must void.
+    Evict {
+        peer: String,
+        revoked: Revoked,
+        ids: Vec<Uuid>,
+    },
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -62,6 +68,9 @@ pub struct Report {
     pub(crate) lifetime_s: Option<u64>,
     #[serde(default)]
     pub(crate) pads: Option<Pads>,
+    /// The peer has yet to acknowledge a void of the pair's.
+    #[serde(default)]
+    pub(crate) is_owed: bool,
 }
 
 impl Errand {
@@ -76,7 +85,9 @@ impl Errand {
             }
         }
         match &errand.task {
-            Task::Pads(ids) | Task::GiveUp(ids) | Task::Unshelve(ids) if ids.len() > MAX_IDS => {
+            Task::Pads(ids) | Task::GiveUp(ids) | Task::Unshelve(ids) | Task::Evict { ids, .. }
+                if ids.len() > MAX_IDS =>
+            {
                 Err(Failure::Invalid(format!("an errand may name {MAX_IDS} keys")))
             }
             _ => Ok(errand),
@@ -92,6 +103,9 @@ impl Gateway {
         Errand { pair, task }: Errand,
     ) -> Result<Report, Failure> {
         let route = match task {
+            Task::Evict { peer, revoked, ids } => {
+                return self.serve_eviction(caller, Tenant { pair, peer, revoked }, ids).await;
+            }
             Task::Export { .. } => self.host.route(pair)?,
             _ => self.host.whereabouts(pair).ok_or(Failure::UNSURE)?,
         };
@@ -101,6 +115,7 @@ impl Gateway {
         let may_ask = match task {
             Task::Export { .. } | Task::Mark => is_home && !route.is_inward,
             Task::ClearShelf | Task::Unshelve(_) => is_gateway && !route.is_inward,
+            Task::Evict { .. } => false,
             Task::Pads(_) => has_book && route.is_inward,
             Task::GiveUp(_) => is_gateway && route.is_inward,
             Task::Book(Change::Page { .. }) => has_book,
@@ -115,6 +130,7 @@ impl Gateway {
         match task {
             Task::Book(change) => return self.serve_book(&route, change).await,
             Task::Export { ids, may_repeat } => return self.pass_on(route, ids, may_repeat).await,
+            Task::Evict { .. } => {}
             Task::Mark => report.mark = self.state.shelves.mark(&route.pair),
             Task::ClearShelf => self.state.shelves.clear(&route.pair),
             Task::Unshelve(ids) => self.state.shelves.void(&route.pair, ids),
@@ -158,18 +174,17 @@ impl Gateway {
         route: &Route,
         task: Task,
     ) -> impl Future<Output = Result<Report, Failure>> + use<> {
-        self.ask_first_running(vec![machine.clone()], route, task)
+        self.ask_first_running(vec![machine.clone()], route.names(), task)
     }
 
     /// Only one of them is sent the errand and still runs.
     pub(crate) fn ask_first_running(
         &self,
         machines: Vec<Machine>,
-        route: &Route,
+        (pair, peer): (&Pair, &str),
         task: Task,
     ) -> impl Future<Output = Result<Report, Failure>> + use<> {
-        let (gateway, peer, errand) =
-            (self.clone(), route.peer.clone(), Errand { pair: route.pair.clone(), task });
+        let (gateway, peer, errand) = (self.clone(), peer.to_string(), Errand { pair: pair.clone(), task });
         let asking = tokio::spawn(async move {
             for machine in machines {
                 if machine.is_this_one {

@@ -203,7 +203,7 @@ impl Gateway {
         let mut others =
             Vec::from_iter(route.gateway.iter().chain(route.holders()).filter(|it| !it.is_this_one).cloned());
         others.sort_by_key(|machine| self.lines_to(machine, &route.peer).is_silent());
-        drop(self.ask_first_running(others, route, Task::Book(put.clone())));
+        drop(self.ask_first_running(others, route.names(), Task::Book(put.clone())));
         let rows = self.state.book.apply(route, put, false).await?;
         if self.host.is_revoked(&route.pair, route.revoked) {
             return Err(Failure::UNSURE);

@@ -4,11 +4,12 @@
 use std::collections::HashMap;
 
 use futures_util::StreamExt;
+use keybraid_types::Secret;
 use uuid::Uuid;
 
 use crate::book::{Change, Entry, Fate, Row};
 use crate::errand::{Answers, Task};
-use crate::{Failure, Gateway, Machine, Route};
+use crate::{Failure, Gateway, Machine, Pair, Route};
 
 /// A peer may repeat a key for as long as its own lifetime, however short ours is.
 pub const LEAST_KEEP_S: u32 = 7200;
@@ -19,6 +20,11 @@ impl Route {
             .iter()
             .chain(self.gateway.iter().filter(|machine| !self.home.contains(machine)))
             .chain(&self.keepers)
+    }
+
+    /// Its pair, and its peer.
+    pub(crate) fn names(&self) -> (&Pair, &str) {
+        (&self.pair, &self.peer)
     }
 
     pub(crate) fn is_held_here(&self) -> bool {
@@ -37,20 +43,49 @@ impl Gateway {
         self.ask_each(&Vec::from_iter(route.holders().cloned()), route, &Task::Book(change))
     }
 
-    /// At the slave's node: the entries for these IDs, in their order. From now on no void of them succeeds.
-    pub async fn claim(&self, route: &Route, ids: &[Uuid]) -> Result<Vec<Entry>, Failure> {
+    /// At the slave's node: the entries for these IDs, in their order. Collect their pads, and then [`open`](Self::open) them.
+    pub async fn look_up(&self, route: &Route, ids: &[Uuid]) -> Result<Vec<Entry>, Failure> {
+        self.claim(route, ids, true).await
+    }
+
+    /// Turns the pads into the peer's keys, and returns whether the slave may have had any under another pad. From now on
+    /// no void of them succeeds. It comes last, so that a call which is refused claims nothing.
+    pub async fn open(
+        &self,
+        route: &Route,
+        entries: &[Entry],
+        pads: &mut [(Uuid, Secret)],
+    ) -> Result<bool, Failure> {
+        for (id, key) in pads {
+            let entry = entries.iter().find(|entry| entry.pad == *id && entry.hidden.len() == key.len());
+            let entry = entry.ok_or(Failure::NotFound)?;
+            key.xor(entry.hidden.expose());
+            *id = entry.id;
+        }
+        let ids = Vec::from_iter(entries.iter().map(|entry| entry.id));
+        let claimed = self.claim(route, &ids, false).await?;
+        // So that a later void leaves it for a retry at whichever machine then serves.
+        drop(self.ask_holders(route, Change::Claim { ids, is_checked: true, is_trial: false }));
+        Ok(entries
+            .iter()
+            .zip(claimed)
+            .any(|(then, now)| then.has_twin || now.has_twin || then.pad != now.pad))
+    }
+
+    async fn claim(&self, route: &Route, ids: &[Uuid], is_trial: bool) -> Result<Vec<Entry>, Failure> {
         let has_caught_up = self.has_caught_up(route);
-        let mut entries = self.claim_anywhere(route, ids, has_caught_up).await?;
+        let mut entries = self.claim_anywhere(route, ids, has_caught_up, is_trial).await?;
         if route.gateway.iter().any(|machine| machine.is_this_one) {
-            self.claim_elsewhere(route, ids).await?;
+            self.claim_elsewhere(route, ids, is_trial).await?;
         }
         entries.iter_mut().for_each(|entry| entry.has_twin |= !has_caught_up);
         Ok(entries)
     }
 
     /// A gateway fills its own book, so a row there does not show that a void would reach this run.
-    async fn claim_elsewhere(&self, route: &Route, ids: &[Uuid]) -> Result<(), Failure> {
-        let mut answers = self.ask_holders(route, Change::Claim { ids: ids.to_vec(), is_checked: false });
+    async fn claim_elsewhere(&self, route: &Route, ids: &[Uuid], is_trial: bool) -> Result<(), Failure> {
+        let mut answers =
+            self.ask_holders(route, Change::Claim { ids: ids.to_vec(), is_checked: false, is_trial });
         let (mut unconfirmed, mut voided, mut silence) = (ids.to_vec(), Vec::new(), None);
         while let Some((machine, answer)) = answers.next().await {
             let rows = answer.map_err(|failure| silence = Some(failure)).unwrap_or_default().rows;
@@ -73,8 +108,9 @@ impl Gateway {
         route: &Route,
         ids: &[Uuid],
         has_caught_up: bool,
+        is_trial: bool,
     ) -> Result<Vec<Entry>, Failure> {
-        let change = |is_checked: bool| Change::Claim { ids: ids.to_vec(), is_checked };
+        let change = |is_checked: bool| Change::Claim { ids: ids.to_vec(), is_checked, is_trial };
         // Even a book that has caught up may be a second copy, which no void reaches. So it claims alone only what
         // this run was sent.
         let own = self.state.book.apply(route, change(false), has_caught_up).await?;

@@ -86,6 +86,9 @@ pub trait Host: Send + Sync {
     /// The same, whether or not they may. Their earlier keys must be kept and voided all the same.
     fn whereabouts(&self, pair: Pair) -> Option<Route>;
 
+    /// Every machine that may have had a book of these two names, under any of their holders.
+    fn haunts(&self, pair: &Pair) -> Vec<Machine>;
+
     /// Whether either of the pair has been revoked since it had these counts.
     fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool;
 

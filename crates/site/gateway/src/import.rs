@@ -112,8 +112,20 @@ impl Gateway {
     async fn check_same_bytes(&self, route: &Route, repeats: Vec<(Entry, Secret)>) -> Result<(), Failure> {
         let imports = &self.state.imports;
         let is_printed = |(first, key): &(Entry, Secret)| first.print[..8] == imports.print(key)[..8];
-        let unprinted = repeats.iter().filter(|it| !is_printed(it)).map(|(first, _)| first.pad).collect();
-        let pads = self.find_pads(route, unprinted).await?;
+        let mut unprinted =
+            Vec::from_iter(repeats.iter().filter(|it| !is_printed(it)).map(|(first, _)| first));
+        let find =
+            async |entries: &[&Entry]| self.find_pads(route, entries.iter().map(|it| it.pad).collect()).await;
+        let pads = match find(&unprinted).await {
+            Ok(pads) => pads,
+            // No node need say whether it still has a pad that the slave has had.
+            Err(_) => {
+                let (rows, _) =
+                    self.ask_enough(route, Change::Look(unprinted.iter().map(|it| it.id).collect())).await?;
+                unprinted.retain(|it| !rows.iter().any(|row| row.id == it.id && row.fate == Fate::Claimed));
+                find(&unprinted).await?
+            }
+        };
         for repeat @ (first, key) in &repeats {
             let is_same = match pads.get(&first.pad) {
                 _ if key.len() != first.hidden.len() => false,
@@ -178,9 +190,12 @@ impl Gateway {
         let mut relayed = HashSet::<Uuid>::from_iter(try_join_all(spreading).await?.concat());
         let ids = Vec::from_iter(rows.iter().map(|row| row.id).filter(|id| !relayed.contains(id)));
         if !ids.is_empty() {
-            let fates = self.end(route, ids).await?;
+            let is_collected = |row: &Row| {
+                row.fate == Fate::Claimed && row.entry.as_ref().is_some_and(|it| !self.is_revoked(route, it))
+            };
+            let ended = self.end(route, ids).await?;
             relayed.extend(
-                fates.into_iter().filter(|(_, fates)| fates.contains(&Fate::Claimed)).map(|(id, _)| id),
+                ended.into_iter().filter(|(_, rows)| rows.iter().any(is_collected)).map(|(id, _)| id),
             );
         }
         let status = |id: &Uuid| if relayed.contains(id) { Status::Relayed } else { Status::Failed };
@@ -207,8 +222,8 @@ impl Gateway {
         }
     }
 
-    /// The IDs that are void, or whose pads have ended unclaimed. The core is asked about each pad that is not sure to be
-    /// within its first lifetime and its pair's present counts.
+    /// The IDs that are void or revoked, or whose pads have ended unclaimed. The core is asked about each pad that no book
+    /// shows to be within its first lifetime.
     async fn dead_among(&self, route: &Route, rows: &[Row]) -> Result<Vec<Uuid>, Failure> {
         let margin = TIME_TO_COLLECT.min(Duration::from_secs(route.key_lifetime_s) / 4);
         let is_sure = |row: &Row, entry: &Entry| {
@@ -216,22 +231,25 @@ impl Gateway {
             let age_s = u64::from(route.keep_s().saturating_sub(row.keep_s));
             let is_young = now_unix_s().saturating_add_unsigned(margin.as_secs() + 1) < entry.expires_unix_s
                 && age_s + margin.as_secs() < route.key_lifetime_s;
-            is_young && entry.revoked.is_some_and(|then| !self.host.is_revoked(&route.pair, then))
-                || rows.iter().any(|row| row.id == entry.id && row.fate == Fate::Claimed)
+            is_young && entry.revoked.is_some() || row.fate == Fate::Claimed
         };
-        let doubted = Vec::from_iter(
-            rows.iter().filter_map(|row| row.entry.as_ref().filter(|entry| !is_sure(row, entry))),
-        );
+        let entries = || rows.iter().filter_map(|row| Some((row, row.entry.as_ref()?)));
+        let sure =
+            HashSet::<Uuid>::from_iter(entries().filter(|(row, it)| is_sure(row, it)).map(|(_, it)| it.pad));
+        let (revoked, mut doubted): (Vec<_>, Vec<_>) =
+            entries().map(|(_, entry)| entry).partition(|entry| self.is_revoked(route, entry));
+        doubted.retain(|entry| !sure.contains(&entry.pad));
         let pads = self.find_pads(route, doubted.iter().map(|entry| entry.pad).collect()).await?;
         if pads.values().any(|pad| pad.time_left.is_some_and(|left| left < margin)) {
             return Err(Failure::UNSURE);
         }
-        let is_dead = |entry: &&Entry| {
-            !pads.contains_key(&entry.pad)
-                || entry.revoked.is_some_and(|then| self.host.is_revoked(&route.pair, then))
-        };
+        let dead = doubted.into_iter().filter(|entry| !pads.contains_key(&entry.pad)).chain(revoked);
         let void = rows.iter().filter(|row| row.entry.is_none()).map(|row| row.id);
-        Ok(doubted.into_iter().filter(is_dead).map(|entry| entry.id).chain(void).collect())
+        Ok(dead.map(|entry| entry.id).chain(void).collect())
+    }
+
+    fn is_revoked(&self, route: &Route, entry: &Entry) -> bool {
+        entry.revoked.is_some_and(|then| self.host.is_revoked(&route.pair, then))
     }
 
     /// Hears a machine of our application's, one more, and any that are nearly as quick. Returns their rows, and whether a

@@ -22,6 +22,7 @@ pub mod messages;
 mod pads;
 mod peer;
 mod ready;
+mod revocations;
 mod serve;
 pub mod settings;
 #[cfg(test)]

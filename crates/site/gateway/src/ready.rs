@@ -251,7 +251,7 @@ impl Gateway {
         machines.rotate_left(machine);
         machines.sort_by_key(|machine| self.lines_to(machine, &route.peer).is_silent());
         let machine = route.gateway.iter().position(|it| *it == machines[0]).unwrap_or(machine);
-        let asking = self.ask_first_running(machines, route, Task::Export { ids, may_repeat });
+        let asking = self.ask_first_running(machines, route.names(), Task::Export { ids, may_repeat });
         let ((caller, own), own_lifetime_s) = (oneshot::channel(), route.key_lifetime_s);
         lock(&shelf.0).in_flight += 1;
         tokio::spawn(async move {

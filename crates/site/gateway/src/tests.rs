@@ -50,6 +50,9 @@ impl Host for Core {
     fn is_revoked(&self, _: &Pair, _: Revoked) -> bool {
         false
     }
+    fn haunts(&self, _: &Pair) -> Vec<Machine> {
+        unreachable!()
+    }
     fn endpoint(&self, _: &Machine) -> Result<Endpoint, ClientError> {
         unreachable!()
     }

@@ -10,7 +10,7 @@ use uuid::Uuid;
 use crate::book::{Change, Duty, Fate, Row};
 use crate::errand::Task;
 use crate::messages::{MAX_IDS, Status};
-use crate::{Crossing, Failure, Gateway, Route};
+use crate::{Crossing, Failure, Gateway, Machine, Route};
 
 /// A void that has been stored.
 pub struct Accepted {
@@ -50,8 +50,8 @@ impl Gateway {
 
     pub(crate) async fn void(&self, route: &Route, void: &Accepted) -> Result<Vec<(Uuid, Status)>, Failure> {
         let outcomes = if route.is_inward {
-            let fates = self.end(route, void.ids.clone()).await?;
-            fates.into_iter().map(|(id, fates)| (id, verdict(&fates))).collect()
+            let rows = self.end(route, void.ids.clone()).await?;
+            rows.into_iter().map(|(id, rows)| (id, verdict(&rows))).collect()
         } else {
             // First, so that no retry can send them again.
             let change = Change::Void { ids: void.ids.clone(), keep_s: route.keep_s() };
@@ -80,17 +80,21 @@ impl Gateway {
         join_all(Vec::from_iter(route.home.iter().map(clear))).await.into_iter().collect()
     }
 
-    /// Drops these keys from every book that answers, and gives up the pads that no slave has asked for. Returns their
-    /// fates in each book, if all have answered.
+    /// Drops the unclaimed ones from every book that answers, and gives up their pads. Returns each key's rows, if all
+    /// have answered.
     pub(crate) async fn end(
         &self,
         route: &Route,
         ids: Vec<Uuid>,
-    ) -> Result<BTreeMap<Uuid, Vec<Fate>>, Failure> {
-        let (rows, are_all) = self.ask_all(route, Change::Void { ids, keep_s: route.keep_s() }).await;
-        let mut fates = BTreeMap::<Uuid, Vec<Fate>>::new();
-        rows.iter().for_each(|row| fates.entry(row.id).or_default().push(row.fate));
-        let unclaimed = rows.iter().filter(|row| route.is_inward && !fates[&row.id].contains(&Fate::Claimed));
+    ) -> Result<BTreeMap<Uuid, Vec<Row>>, Failure> {
+        let (all, silent) = self.ask_all(route, Change::Void { ids, keep_s: route.keep_s() }).await;
+        let mut rows = BTreeMap::<Uuid, Vec<Row>>::new();
+        all.into_iter().for_each(|row| rows.entry(row.id).or_default().push(row));
+        // Only the slave's node is sure to know of a claim.
+        let has_heard_home = route.home.iter().any(|machine| !silent.contains(machine));
+        let is_unclaimed = |rows: &&Vec<Row>| rows.iter().all(|row| row.fate != Fate::Claimed);
+        let unclaimed =
+            rows.values().filter(is_unclaimed).flatten().filter(|_| route.is_inward && has_heard_home);
         let mut pads = Vec::from_iter(unclaimed.filter_map(|row| row.pad));
         pads.sort_unstable();
         pads.dedup();
@@ -100,15 +104,15 @@ impl Gateway {
             drop(self.ask_each(&route.former, route, &task));
             self.ask_node(route, &route.gateway, task).await?;
         }
-        are_all.map(|()| fates)
+        silent.is_empty().then_some(rows).ok_or(Failure::UNSURE)
     }
 
     pub(crate) async fn end_up_to(&self, route: &Route, mut up_to: Uuid) -> Result<(), Failure> {
         let mut outcome = Ok(());
         loop {
-            let (rows, are_all) = self.ask_all(route, Change::Unvoided { up_to }).await;
+            let (rows, silent) = self.ask_all(route, Change::Unvoided { up_to }).await;
             let rows = latest(rows);
-            outcome = outcome.and(are_all);
+            outcome = outcome.and(silent.is_empty().then_some(()).ok_or(Failure::UNSURE));
             let Some(lower) = rows.last().and_then(|row| row.pad?.min(up_to).as_u128().checked_sub(1)) else {
                 return outcome;
             };
@@ -119,13 +123,16 @@ impl Gateway {
         }
     }
 
-    /// The rows of the holders that answer, and a failure if one does not.
-    async fn ask_all(&self, route: &Route, change: Change) -> (Vec<Row>, Result<(), Failure>) {
-        let (mut answers, mut rows, mut are_all) = (self.ask_holders(route, change), Vec::new(), Ok(()));
-        while let Some((_, report)) = answers.next().await {
-            are_all = report.map(|report| rows.extend(report.rows)).and(are_all);
+    /// The rows of the holders that answer, and the holders that do not.
+    async fn ask_all(&self, route: &Route, change: Change) -> (Vec<Row>, Vec<Machine>) {
+        let (mut answers, mut rows, mut silent) = (self.ask_holders(route, change), Vec::new(), Vec::new());
+        while let Some((machine, report)) = answers.next().await {
+            match report {
+                Ok(report) => rows.extend(report.rows),
+                Err(_) => silent.push(machine),
+            }
         }
-        (rows, are_all)
+        (rows, silent)
     }
 }
 
@@ -137,8 +144,8 @@ fn latest(mut rows: Vec<Row>) -> Vec<Row> {
 }
 
 /// A book that lacks what another has may have been lost, with a claim in it.
-fn verdict(fates: &[Fate]) -> Status {
-    let all = |wanted: Fate| fates.iter().all(|fate| *fate == wanted);
+fn verdict(rows: &[Row]) -> Status {
+    let all = |wanted: Fate| rows.iter().all(|row| row.fate == wanted);
     match (all(Fate::Voided), all(Fate::Barred)) {
         (true, _) => Status::Voided,
         (_, true) => Status::NotPresent,

@@ -21,8 +21,8 @@ impl Chapter<'_> {
         let rows: Vec<Stored> = match change {
             Change::Look(ids) => ids.into_iter().filter_map(|id| self.find(id).transpose()).collect(),
             Change::Put { entries, keep_s } => entries.into_iter().map(|entry| self.put(entry, keep_s)).collect(),
-            Change::Claim { ids, is_checked } => {
-                ids.into_iter().filter_map(|id| self.claim(id, is_checked).transpose()).collect()
+            Change::Claim { ids, is_checked, is_trial } => {
+                ids.into_iter().filter_map(|id| self.claim(id, is_checked, is_trial).transpose()).collect()
             }
             Change::Void { ids, keep_s } => {
                 let void = |id| self.void(self.find(id)?.unwrap_or_else(|| self.barred(id)), keep_s);
@@ -47,13 +47,13 @@ impl Chapter<'_> {
     }
 
     /// An ID that another pair's key has is barred to this one.
-    fn find(&self, id: Uuid) -> Result<Option<Stored>> {
+    pub fn find(&self, id: Uuid) -> Result<Option<Stored>> {
         let rows = self.table.select("WHERE id = ?", [id.as_bytes()], |row| row.id == id)?;
         let is_taken = rows.iter().any(|row| row.fate != Fate::Barred);
         Ok(rows.into_iter().find(|row| row.pair == *self.pair).or_else(|| is_taken.then(|| self.barred(id))))
     }
 
-    fn barred(&self, id: Uuid) -> Stored {
+    pub fn barred(&self, id: Uuid) -> Stored {
         let (place, pad, entry, run, was_copied) = Default::default();
         Stored {
             pair: self.pair.clone(),
@@ -70,13 +70,14 @@ impl Chapter<'_> {
 
     fn unvoided(&self, up_to: Uuid, limit: i64) -> Result<Vec<Stored>> {
         self.table.select(
-            "WHERE master = ? AND slave = ? AND hidden NOT NULL AND pad <= ? ORDER BY pad DESC LIMIT ?",
+            "WHERE master = ? AND slave = ? AND hidden NOT NULL AND fate = 0 AND pad <= ?
+             ORDER BY pad DESC LIMIT ?",
             (&self.pair.master, &self.pair.slave, up_to.as_bytes(), limit),
             |row| row.pair == *self.pair && row.entry.as_ref().is_some_and(|entry| entry.pad <= up_to),
         )
     }
 
-    fn keep(&self, mut row: Stored, keep_s: u32) -> Result<Stored> {
+    pub fn keep(&self, mut row: Stored, keep_s: u32) -> Result<Stored> {
         if let (None, Some(revoked)) = (row.place, row.entry.as_ref().and_then(|entry| entry.revoked)) {
             self.table.add_tenant(self.pair, self.peer, revoked)?;
         }
@@ -100,10 +101,11 @@ impl Chapter<'_> {
         }
     }
 
-    fn claim(&self, id: Uuid, is_checked: bool) -> Result<Option<Stored>> {
+    fn claim(&self, id: Uuid, is_checked: bool, is_trial: bool) -> Result<Option<Stored>> {
         match self.find(id)? {
             Some(row) if row.fate == Fate::Held && (is_checked || row.run == Some(self.table.run)) => {
-                self.keep(Stored { fate: Fate::Claimed, ..row }, 0).map(Some)
+                let row = Stored { fate: Fate::Claimed, ..row };
+                if is_trial { Ok(row) } else { self.keep(row, 0) }.map(Some)
             }
             row => Ok(row),
         }
@@ -111,13 +113,11 @@ impl Chapter<'_> {
 
     /// A book vouches that it never gave a key out only if it has seen that key's whole life.
     pub fn void(&self, mut row: Stored, keep_s: u32) -> Result<Stored> {
-        let Some(entry) = row.entry.take() else {
+        let Some(entry) = row.entry.take_if(|_| row.fate != Fate::Claimed) else {
             return if row.place.is_some() { Ok(row) } else { self.keep(row, keep_s) };
         };
-        if row.fate == Fate::Held {
-            let has_seen_all = self.has_caught_up && row.run == Some(self.table.run) && !row.was_copied;
-            row.fate = if has_seen_all && !entry.has_twin { Fate::Voided } else { Fate::Dropped };
-        }
+        let has_seen_all = self.has_caught_up && row.run == Some(self.table.run) && !row.was_copied;
+        row.fate = if has_seen_all && !entry.has_twin { Fate::Voided } else { Fate::Dropped };
         self.keep(row, keep_s)
     }
 
@@ -148,7 +148,7 @@ impl Chapter<'_> {
                 return self.keep(Stored { fate: Fate::Dropped, ..row }, 0).map(drop);
             }
             Some(entry) => row.notes_twin(entry),
-            None => row.entry.take().is_some(),
+            None => row.entry.take_if(|_| row.fate != Fate::Claimed).is_some(),
         };
         let fate = match (row.fate, fate) {
             (Fate::Held, Fate::Held | Fate::Claimed) | (Fate::Barred, Fate::Barred) => fate,

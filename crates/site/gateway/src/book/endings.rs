@@ -1,10 +1,12 @@
 //! How rows end with no word from the peer: by a revocation, or with time.
 
 use rusqlite::Result;
+use uuid::Uuid;
 
-use super::duties::Duty;
+use super::changes::Chapter;
+use super::duties::{Duty, Queue};
 use super::rows::{Fate, Row};
-use super::table::Table;
+use super::table::{Stored, Table};
 use crate::host::{Pair, Revoked};
 use crate::messages::MAX_IDS;
 
@@ -12,7 +14,7 @@ use crate::messages::MAX_IDS;
 const IDS_IN_A_VOID: usize = 128;
 
 /// The holders of a pair's two names between two revocations, of whose keys the book has some.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tenant {
     pub pair: Pair,
     pub peer: String,
@@ -34,10 +36,10 @@ impl Table<'_> {
         select.query_map([], |row| Ok(tenant(row)))?.filter_map(Result::transpose).collect()
     }
 
-    /// Drops the latest keys of one that has been revoked, and owes the peer their voids. Returns whether there are more.
-    pub fn evict(&self, Tenant { pair, peer, revoked }: &Tenant, keep_s: u32) -> Result<bool> {
+    /// The IDs of its latest keys. One that has none is forgotten.
+    pub fn keys_of(&self, Tenant { pair, revoked, .. }: &Tenant) -> Result<Vec<Uuid>> {
         let values = (&pair.master, &pair.slave, revoked[0], revoked[1]);
-        let mut rows = self.select(
+        let rows = self.select(
             &format!(
                 "CROSS JOIN notes ON place = keys.rowid WHERE master = ? AND slave = ? AND hidden NOT NULL
                  AND master_revoked = ? AND slave_revoked = ? ORDER BY pad DESC LIMIT {MAX_IDS}"
@@ -45,23 +47,44 @@ impl Table<'_> {
             values,
             |row| row.pair == *pair && row.entry.is_some(),
         )?;
-        for row in &mut rows {
-            (row.entry, row.fate) = (None, if row.fate == Fate::Held { Fate::Dropped } else { row.fate });
-            self.write(row)?;
-        }
-        for some in rows.chunks(IDS_IN_A_VOID) {
-            let longest =
-                some.iter().filter_map(|row| u32::try_from(row.until - self.now).ok()).fold(keep_s, u32::max);
-            self.owe(pair, peer, &Duty::Void(some.iter().map(|row| row.id).collect()), longest)?;
-        }
-        let has_more = !rows.is_empty() || self.has_lost_a_row.get();
-        if !has_more {
+        if rows.is_empty() && !self.has_lost_a_row.get() {
             self.execute(
                 "DELETE FROM tenants WHERE (master, slave, master_revoked, slave_revoked) = (?, ?, ?, ?)",
                 values,
             )?;
         }
-        Ok(has_more)
+        Ok(rows.iter().map(|row| row.id).collect())
+    }
+
+    /// Drops these keys of one that has been revoked. Returns those that this book had not dropped by itself before, each
+    /// with how long it is remembered.
+    pub fn evict(&self, tenant: &Tenant, ids: &[Uuid], keep_s: u32) -> Result<Vec<(Uuid, u32)>> {
+        let chapter = Chapter { table: self, pair: &tenant.pair, peer: &tenant.peer, has_caught_up: false };
+        let mut evicted = Vec::new();
+        for id in ids {
+            let row =
+                chapter.find(*id)?.unwrap_or_else(|| Stored { fate: Fate::Dropped, ..chapter.barred(*id) });
+            let is_due = match &row.entry {
+                Some(entry) => entry.revoked == Some(tenant.revoked),
+                None => row.place.is_none() || row.was_copied,
+            };
+            if is_due {
+                let fate = if row.fate == Fate::Held { Fate::Dropped } else { row.fate };
+                let row = chapter.keep(Stored { entry: None, fate, was_copied: false, ..row }, keep_s)?;
+                evicted.push((*id, self.row(row).keep_s));
+            }
+        }
+        Ok(evicted)
+    }
+
+    /// The same at a gateway, which then owes the peer their voids. Returns whether it owes any for that pair.
+    pub fn evict_abroad(&self, tenant: &Tenant, ids: &[Uuid], keep_s: u32) -> Result<bool> {
+        let Tenant { pair, peer, .. } = tenant;
+        for some in self.evict(tenant, ids, keep_s)?.chunks(IDS_IN_A_VOID) {
+            let longest = some.iter().map(|(_, keep_s)| *keep_s).fold(keep_s, u32::max);
+            self.owe(pair, peer, &Duty::Void(some.iter().map(|(id, _)| *id).collect()), longest)?;
+        }
+        Ok(!self.duties(&Queue { pair: pair.clone(), peer: peer.clone(), calls_peer: true }, 0)?.is_empty())
     }
 
     /// Some of the rows that have been kept for their time.

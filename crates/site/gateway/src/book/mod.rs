@@ -20,6 +20,7 @@ use tokio::sync::{Notify, SetOnce, oneshot};
 use crate::host::{Failure, Route};
 use changes::Chapter;
 pub use duties::{Duty, Queue};
+pub use endings::Tenant;
 pub use rows::{Change, Entry, Fate, ROWS_IN_A_PAGE, Row};
 use table::Table;
 

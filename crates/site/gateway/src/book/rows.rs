@@ -35,7 +35,7 @@ pub struct Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     Held,
-    /// The slave may have had it.
+    /// A reply to the slave has been made with it, so only its pad can end it.
     Claimed,
     Voided,
     /// Voided before this book had it, or another pair's.
@@ -76,6 +76,9 @@ pub enum Change {
     Claim {
         ids: Vec<Uuid>,
         is_checked: bool,
+        /// It gets the same answer, and changes nothing.
+        #[serde(default)]
+        is_trial: bool,
     },
     Void {
         ids: Vec<Uuid>,
@@ -83,7 +86,8 @@ pub enum Change {
     },
     /// Voids what one book has now. Only release 0.3.0 sends it, since a repeat would void later keys too.
     VoidAll,
-    /// The unvoided keys with the highest pads up to this one, as many as a void may name. They come without entries.
+    /// The keys that are neither void nor claimed, with the highest pads up to this one, as many as a void may name.
+    /// They come without entries.
     Unvoided {
         up_to: Uuid,
     },

@@ -99,7 +99,9 @@ fn a_revocation_owes_a_void_for_each_of_the_earlier_holders_keys() {
     apply(&database, "alice", Change::Put { entries, keep_s: 60 }).unwrap();
     let table = Table::of(&database).unwrap();
     let earlier = table.tenants().unwrap().remove(0);
-    while table.evict(&earlier, 60).unwrap() {}
+    while let ids @ [_, ..] = &table.keys_of(&earlier).unwrap()[..] {
+        assert!(table.evict_abroad(&earlier, ids, 60).unwrap());
+    }
     let ([queue], mut owed) = (<[Queue; 1]>::try_from(table.queues().unwrap()).unwrap(), Vec::new());
     while let Some((_, Some(Duty::Void(ids)))) = table.duties(&queue, 0).unwrap().into_iter().next() {
         assert!(!table.settle_voids(&queue.pair, "elsewhere", &ids).unwrap());

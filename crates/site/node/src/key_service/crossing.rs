@@ -13,9 +13,9 @@ use super::{Answer, Ask, Call, KeyService, Receipt, Rejection};
 use crate::refused::{Asker, Cause};
 
 /// Counted from when the call came.
-const EXPORT_DEADLINE: Duration = Duration::from_millis(180);
-const CLAIM_DEADLINE: Duration = Duration::from_millis(150);
-const LEAST_CLAIM_WAIT: Duration = Duration::from_millis(40);
+const DEADLINE: Duration = Duration::from_millis(180);
+const LOOK_UP_DEADLINE: Duration = Duration::from_millis(150);
+const LEAST_BOOKS_WAIT: Duration = Duration::from_millis(40);
 const UNSURE: Failure = Failure::Refused(Refusal::CatchingUp);
 const UNMARKED: &str = "the key would cross a gateway, which this reply cannot say: enrol the caller with accept_single_path, or use ETSI 014";
 
@@ -39,7 +39,7 @@ impl KeyService {
             call.turn.waited = came.elapsed();
             match &mut call.retry {
                 // No header can hold this byte.
-                Some(token) if call.turn.waited < EXPORT_DEADLINE => token.push(0),
+                Some(token) if call.turn.waited < DEADLINE => token.push(0),
                 _ => return Err(self.refuse_across(config, &Asker::of(&call), Refusal::PeerUnreachable)),
             }
         }
@@ -88,14 +88,9 @@ impl KeyService {
             Ask::NewKeys { .. } => gateway.check_worth_trying(&route.pair).map_err(reject)?,
             Ask::Collect(ids) => {
                 let foreign = Vec::from_iter(ids.iter().map(|id| id.0));
-                let deadline = (came + CLAIM_DEADLINE).max(Instant::now() + LEAST_CLAIM_WAIT);
-                let claimed = timeout_at(deadline, gateway.claim(&route, &foreign)).await;
-                entries = match claimed {
-                    // It may be this machine that is cut off, so the caller should try another.
-                    Err(_) | Ok(Err(Failure::Refused(Refusal::PeerUnreachable))) => Err(UNSURE),
-                    Ok(claimed) => claimed,
-                }
-                .map_err(reject)?;
+                entries = from_books(came + LOOK_UP_DEADLINE, gateway.look_up(&route, &foreign))
+                    .await
+                    .map_err(reject)?;
                 *ids = entries.iter().map(|entry| KeyId(entry.pad)).collect();
                 if std::collections::BTreeSet::from_iter(&*ids).len() < ids.len() {
                     return Err(Rejection::NotFound);
@@ -108,13 +103,10 @@ impl KeyService {
             supply => return Ok(Some(supply)),
         };
         if route.is_inward {
-            for (id, key) in &mut served.keys {
-                let entry = entries.iter().find(|entry| entry.pad == id.0 && entry.hidden.len() == key.len());
-                let entry = entry.ok_or(Rejection::NotFound)?;
-                key.xor(entry.hidden.expose());
-                *id = KeyId(entry.id);
-                served.possible_repeat |= entry.has_twin;
-            }
+            let mut keys = Vec::from_iter(served.keys.into_iter().map(|(id, key)| (id.0, key)));
+            let opening = gateway.open(&route, &entries, &mut keys);
+            served.possible_repeat |= from_books(came + DEADLINE, opening).await.map_err(reject)?;
+            served.keys = keys.into_iter().map(|(id, key)| (KeyId(id), key)).collect();
         } else {
             // Otherwise a refusal would erase the keys, and the retry would begin again with others.
             receipt.iter_mut().filter(|_| may_repeat).for_each(Receipt::written);
@@ -127,7 +119,7 @@ impl KeyService {
                 keys: served.keys.into_iter().map(|(id, key)| (id.0, key)).collect(),
                 may_repeat,
                 came,
-                deadline: came + EXPORT_DEADLINE,
+                deadline: came + DEADLINE,
                 on_relayed: Box::new(move || receipt.iter_mut().for_each(Receipt::written)),
             };
             served.keys = match gateway.export(&route, order).await {
@@ -139,6 +131,17 @@ impl KeyService {
         // Both gateways have seen all of it.
         served.single_path = true;
         Ok(Some((Answer::Crossed(served), receipt)))
+    }
+}
+
+async fn from_books<T>(
+    deadline: Instant,
+    asking: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    match timeout_at(deadline.max(Instant::now() + LEAST_BOOKS_WAIT), asking).await {
+        // It may be this machine that is cut off, so the caller should try another.
+        Err(_) | Ok(Err(Failure::Refused(Refusal::PeerUnreachable))) => Err(UNSURE),
+        Ok(answer) => answer,
     }
 }
 

@@ -47,32 +47,12 @@ impl KeyService {
         let (master, slave) = (self.find(config, &pair.master)?, self.find(config, &pair.slave)?);
         let (foreign, own) = if master.is_foreign { (master, slave) } else { (slave, master) };
         let peer = config.directory.behind(foreign).filter(|_| !own.is_foreign)?;
-        let machines = |node: NodeId| {
-            let machine = |side: Side| {
-                let id = MachineId { node, side };
-                Some(Machine {
-                    url: config.url_of(id)?.into(),
-                    name: config.machine_name(id),
-                    is_this_one: id == config.me(),
-                })
-            };
-            [Side::First, Side::Second].into_iter().filter_map(machine).collect::<Vec<Machine>>()
-        };
+        let machines = |node| machines_of(config, node);
         let first_neighbours = config.core.topology.neighbours(own.node).iter().take(2).map(|it| it.0);
         let keepers = Vec::from_iter(first_neighbours.filter(|_| own.node == foreign.node));
         let (moves, names) = (&config.core.moves, [&pair.master, &pair.slave]);
-        let [masters, slaves] = names.map(|name| {
-            let earlier = moves.of(name).into_iter().flat_map(|history| history.former_homes());
-            BTreeSet::from_iter(earlier.chain(config.directory.find(name).map(|end| end.node)))
-        });
-        let mut former = &masters | &slaves;
-        former.extend(
-            masters.intersection(&slaves).flat_map(|node| config.core.topology.ever_linked_to(*node)),
-        );
-        former.retain(|node| {
-            let is_retired = config.dial_address((*node).into()).is_none();
-            !is_retired && ![own.node, foreign.node].contains(node) && !keepers.contains(node)
-        });
+        let mut former = nodes_with_books(config, &pair, false);
+        former.retain(|node| ![own.node, foreign.node].contains(node) && !keepers.contains(node));
         let (gateway, home) = (machines(foreign.node), machines(own.node));
         let keepers = Vec::from_iter(keepers.into_iter().flat_map(machines));
         let former = Vec::from_iter(former.into_iter().flat_map(machines));
@@ -129,6 +109,14 @@ impl Host for KeyService {
     fn whereabouts(&self, pair: Pair) -> Option<Route> {
         let config: Arc<Loaded> = self.config.borrow().clone();
         self.whereabouts_under(&config, pair)
+    }
+
+    fn haunts(&self, pair: &Pair) -> Vec<Machine> {
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        nodes_with_books(&config, pair, true)
+            .into_iter()
+            .flat_map(|node| machines_of(&config, node))
+            .collect()
     }
 
     fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool {
@@ -200,6 +188,33 @@ impl Host for KeyService {
     fn note_refused(&self, caller: String, why: &str) {
         self.audit.refused(Caller::Known(caller), why);
     }
+}
+
+fn machines_of(config: &Loaded, node: NodeId) -> Vec<Machine> {
+    let machine = |side: Side| {
+        let id = MachineId { node, side };
+        Some(Machine {
+            url: config.url_of(id)?.into(),
+            name: config.machine_name(id),
+            is_this_one: id == config.me(),
+        })
+    };
+    [Side::First, Side::Second].into_iter().filter_map(machine).collect()
+}
+
+/// Where either name has lived, and the neighbours of a node where both have. None is retired.
+fn nodes_with_books(config: &Loaded, pair: &Pair, with_revoked_holders: bool) -> BTreeSet<NodeId> {
+    let [masters, slaves] = [&pair.master, &pair.slave].map(|name| {
+        let stays = config.core.moves.of(name).into_iter().flat_map(|history| &history.earlier);
+        let earlier = stays.filter(|stay| with_revoked_holders || !stay.is_revoked).map(|stay| stay.node);
+        let latest =
+            [config.core.moves.of(name).map(|history| history.home), config.directory.last_home(name)];
+        BTreeSet::from_iter(earlier.chain(latest.into_iter().flatten()))
+    });
+    let mut nodes = &masters | &slaves;
+    nodes.extend(masters.intersection(&slaves).flat_map(|node| config.core.topology.ever_linked_to(*node)));
+    nodes.retain(|node| config.dial_address((*node).into()).is_some());
+    nodes
 }
 
 fn key_ids(ids: Vec<Uuid>) -> Vec<KeyId> {

@@ -1,0 +1,71 @@
+//! A revoked name's keys are voided abroad. Every book that has one keeps it until the peer has acknowledged that, so no
+//! lost disk undoes a revocation.
+
+use futures_util::future::join_all;
+use tokio::time::sleep;
+use uuid::Uuid;
+
+use crate::book::Tenant;
+use crate::chores::{LONGEST_PAUSE, LOOK_EVERY};
+use crate::errand::{Report, Task};
+use crate::holders::LEAST_KEEP_S;
+use crate::{Failure, Gateway, Machine};
+
+impl Gateway {
+    /// Ends once the book has no key of this one's.
+    pub(crate) async fn evict(self, tenant: Tenant) -> Result<(), Failure> {
+        let (book, is_gateway) = (&self.state.book, self.state.peers.contains_key(&tenant.peer));
+        loop {
+            let own = tenant.clone();
+            let ids = book.run(move |table| table.keys_of(&own)).await?;
+            if ids.is_empty() {
+                return Ok(());
+            }
+            if is_gateway {
+                self.void_abroad(tenant.clone(), ids).await?;
+                continue;
+            }
+            let mut pause = LOOK_EVERY;
+            while !self.are_void_abroad(&tenant, &ids).await {
+                sleep(pause).await;
+                pause = LONGEST_PAUSE.min(2 * pause);
+                let own = tenant.clone();
+                if book.run(move |table| table.keys_of(&own)).await?.is_empty() {
+                    return Ok(());
+                }
+            }
+            let own = tenant.clone();
+            book.run(move |table| table.evict(&own, &ids, 0)).await?;
+        }
+    }
+
+    /// It has a gateway see to that.
+    async fn are_void_abroad(&self, Tenant { pair, peer, revoked }: &Tenant, ids: &[Uuid]) -> bool {
+        let task = Task::Evict { peer: peer.clone(), revoked: *revoked, ids: ids.to_vec() };
+        let ask = |machine: Machine| self.ask_first_running(vec![machine], (pair, peer), task.clone());
+        let others = self.host.haunts(pair).into_iter().filter(|machine| !machine.is_this_one);
+        join_all(Vec::from_iter(others.map(ask))).await.into_iter().flatten().any(|report| !report.is_owed)
+    }
+
+    pub(crate) async fn serve_eviction(
+        &self,
+        caller: &str,
+        tenant: Tenant,
+        ids: Vec<Uuid>,
+    ) -> Result<Report, Failure> {
+        let may_ask = self.state.peers.contains_key(&tenant.peer)
+            && self.host.is_revoked(&tenant.pair, tenant.revoked)
+            && self.host.haunts(&tenant.pair).iter().any(|machine| machine.name == caller);
+        match may_ask {
+            true => Ok(Report { is_owed: self.void_abroad(tenant, ids).await?, ..Report::default() }),
+            false => Err(Failure::Forbidden(format!("{caller:?} may not have this machine void those keys"))),
+        }
+    }
+
+    /// Returns whether the peer has yet to acknowledge some of the pair's voids.
+    async fn void_abroad(&self, tenant: Tenant, ids: Vec<Uuid>) -> Result<bool, Failure> {
+        let is_owed = self.state.book.run(move |table| table.evict_abroad(&tenant, &ids, LEAST_KEEP_S)).await;
+        self.state.news.notify_one();
+        is_owed
+    }
+}
