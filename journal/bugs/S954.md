@@ -1,0 +1,15 @@
+# S954: a gateway's upgraded standby relays no key, which stops the peer's streams
+
+**Known issue.** While a gateway's standby is upgraded, and its partner and the slave's node run release 0.3.0, it relays no key from a peer. A peer that calls it gets no key for any master, and `status` is clean. Upgrade the slaves' nodes first, or both of the gateway's machines together.
+
+**Found by** a model testing upgrades.
+
+**Promise broken.** Machines upgrade one at a time, standbys first, and can run so for as long as you like (`docs/runbooks.md#an-upgrade`). Keys keep flowing.
+
+**How it showed.** Two Keybraid networks run 0.3.0, and the peer's first URL is our gateway's standby. That machine is upgraded, which is the runbook's first step. All 41 rekeys of the next 20 s got `peer_unreachable` abroad, in both of two runs, and `status` exited with 0 in both networks. The peer never turned to the other machine. It ended once the slave's node was upgraded, and came again with a hand-over to a machine that had gone back. With only a restart, or with the active machine's URL first, every rekey was served.
+
+**Cause.** A book of 0.3.0 answers `Put` with rows that have no counts. So `dead_among` doubts even a key that was just taken in (`crates/site/gateway/src/import.rs`), and asks for its pad with `Task::Pads`, which 0.3.0 cannot parse (`pads.rs`). Only an active machine knows pads, so every try fails. A synchronous call gets 503. An asynchronous one gets 202 and no acknowledgement, so a Keybraid peer stays with that machine. Synchronous voids got 503 too. [P973](P973.md) is the same for a repeat.
+
+**Fix to try.** In `is_sure`, take the counts from any row with the same pad, such as this machine's own.
+
+**Test.** `bugs/cases/s954_upgraded_standby_relays_no_key.py` showed it 3 times of 3. It needs the program of 0.3.0, so CI cannot stage it.
