@@ -145,7 +145,6 @@ These patches there have not passed CI, and no other model has tried to break th
 
 | Patch | For |
 |---|---|
-| `K612-deeds` | K612, L613, W603, K820, L600, L628 |
 | `L781-commands` | L781, L680, L700, S766, S690, A700, A701 |
 | `S797-takeovers` | S797, A787, and a test of S798 |
 | `K611-recovery` | K611, L607, L623, W606, W624, and fuller pages for the recovery node's fixes |

@@ -1,10 +1,8 @@
 # K612: one key goes to two pairs, by a retry at the recovery node and then by the standby
 
-**Known issue.** One key goes to two pairs, by a retry at the recovery node and then by the standby.
-
 **Found by** a model testing the core.
 
-**What happens.** Alice's retry at her recovery node gets a key for Bob. Her home's standby then takes over, and issues **the same 256 bits** to Wendy under another ID. Sam collects them. Bob gets a final 400 for Alice's ID. So a key is used twice, by two pairs, and an acknowledged key is lost. For a key within the site, its pads become ready keys again, and the slave gets 400.
+**How it showed.** Alice's retry at her recovery node gets a key for Bob. Her home's standby then takes over, and issues **the same 256 bits** to Wendy under another ID. Sam collects them. Bob gets a final 400 for Alice's ID. So a key is used twice, by two pairs, and an acknowledged key is lost. For a key within the site, its pads become ready keys again, and the slave gets 400.
 
 **Trigger.** One cut and one kill, with no bad machine and no operator:
 
@@ -25,6 +23,8 @@ It also showed with no kill, when both machines dropped off the network 20 ms ap
 
 **The same mistake elsewhere** (read, not run). After a plain takeover, the dead machine's last deeds stay at the recorder while the heir issues those keys. If the view has changed recorder and the site is then lost, the estate keeps the former recorder's deed: `stock/estates.rs` (`inherit`) skips a later deed that has no token. L600 and L613 have the same root, that the home never learns what its recovery node has given out.
 
-**Fix to try.** No run is an heir across a recovery: clear `is_heir` and `parts.unissued` once the view's `recovery` differs from the one that it followed in. Recall from the recorder too (L613), but not that alone, since `believe` would give an owner to a key that is still ready. For the second case, send a pledged key's deed only once the standby has its commit, as `Held` does for the disk.
+**Runs before the fix.** `k612_heir_reissues_a_recovered_key.py`: each of its scripts showed in 5 runs of 5. The control held.
 
-**Runs.** `k612_heir_reissues_a_recovered_key.py`: each of its scripts showed in 5 runs of 5. The control held.
+**Fix.** The rule is to [commit, then record](../decisions/commit-then-record.md). In a guarded view, or beside a standby, a deed with a token or new pads goes to the recorder only once every member's disk has its commit. So whatever a recovery node can give out has an owner on the standby's disk. That covers the stale deeds of a plain takeover too. Such a call now waits for two syncs in turn.
+
+**Test.** `a_standby_issues_no_key_that_a_retry_has_had_at_the_recovery_node` in `crates/lab/sim/tests/scripted/mid_call.rs`.

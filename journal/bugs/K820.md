@@ -1,7 +1,5 @@
 # K820: a false `rolled-back`, and perhaps a key issued twice
 
-**Open, with no test in CI yet.** A false `rolled-back`, and perhaps a key issued twice. Seen once, and not reproduced: script it in the simulator.
-
 **Found by** a model following other models' leads.
 
 **Seen once.** With no old disk, a site's second machine wrote a `rolled-back` entry, and `audit verify` failed. Nodes were 8 ms apart, so stocks were far, and the machine was short of CPU.
@@ -11,6 +9,8 @@ By the entry's number, it came in the first seconds, after a pause of the first 
 `Following::obey` lets them overwrite the commit's writes in the copy. `release_held` sends the commit again only if it was held before the session began. The standby would then confirm a commit that it lacks:
 its position would be too low, and an heir could take an issued key for a pledged one. It needs a session that begins with a copy while the partner is still a member.
 
-**To try.** Script that in the simulator. Send no part of a copy while a commit is held and has been sent.
-
 Eleven more aimed runs, with syncs of 12 to 15 ms and the partner's connection broken in mid-commit, did not show it. They could not confirm that a commit was held while its page was copied.
+
+**Fix.** The guess was right. In the simulator the standby confirmed a commit that a part of its copy then undid. No part of a copy is now sent while a commit has gone to the standby and is held back from this disk.
+
+**Test.** `a_standby_has_a_commit_that_was_made_during_its_copy` in `crates/lab/sim/tests/scripted/mid_call.rs`. It loses one message, so that a member takes a copy, and tries a call at twelve moments of that.

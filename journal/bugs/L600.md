@@ -1,10 +1,8 @@
 # L600: a site that returns erases the key that a retry got at its recovery node
 
-**Known issue.** A site that returns erases the key that a retry got at its recovery node.
-
 **Found by** a model testing the core.
 
-**What happens.** Alice's `enc_keys` with an `Idempotency-Key` gets 503 at `west`, after a key was taken for it. `west` goes down, and is recovered. Her retry at `east` gets that key, with 200. `west` starts again on its own, current disk. About 10 s later it erases the key at every holder, an hour early. The slave gets a final 400, so the master alone has the key. A key between two nodes and a key within the site go the same way.
+**How it showed.** Alice's `enc_keys` with an `Idempotency-Key` gets 503 at `west`, after a key was taken for it. `west` goes down, and is recovered. Her retry at `east` gets that key, with 200. `west` starts again on its own, current disk. About 10 s later it erases the key at every holder, an hour early. The slave gets a final 400, so the master alone has the key. A key between two nodes and a key within the site go the same way.
 
 **Trigger.** One call that is refused just before the site goes silent, which is the usual prelude: the script delays one sync by 300 ms. Then a recovery, the retry that the manual asks for, the site's return, and a slave that has not collected within 10 s of that. No machine is bad.
 
@@ -20,6 +18,8 @@
 - A home that was only cut off withdraws the key during the cut (`ledger/expiry.rs`, `withdraw`), and ends it as soon as it hears its witnesses. Then the slave does not even have 10 s.
 - `fetches.rs` (`sight`) goes by the destination's time left, which is up to 10 minutes longer than the source's. So a retry can get a key that the returned home is about to expire.
 
-**Fix to try.** Give up no unseen or withdrawn key whose serial is below the ceiling of a recovery of this node, as `keep_what_was_given_up` does for a rival. That must hold on loading too, and after `--back`. Skipping unseen deeds at the recovery node is not enough, since a home that is cut off cannot tell its recorder of the refusal.
+**Runs before the fix.** `l600_home_erases_a_recovered_retrys_key.py`: each of its scripts showed in 3 runs of 3. The control held. A run with random faults also lost one key in this pattern, after a plain pause of 6 s of a site with no standby, in mid-call. That one was not traced.
 
-**Runs.** `l600_home_erases_a_recovered_retrys_key.py`: each of its scripts showed in 3 runs of 3. The control held. A run with random faults also lost one key in this pattern, after a plain pause of 6 s of a site with no standby, in mid-call. That one was not traced.
+**Fix.** [No key is given up](../decisions/one-authority.md) because its call was refused. It lasts as long as any other, and counts towards no quota.
+
+**Test.** `a_site_that_returns_keeps_a_refused_calls_key_that_a_retry_has_had_elsewhere` in `crates/lab/sim/tests/scripted/mid_call.rs`. It tries a power cut and a partition.

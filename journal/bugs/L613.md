@@ -1,10 +1,8 @@
 # L613: a site with a standby returns without the deeds that its recovery node has used
 
-**Known issue.** A site with a standby returns without the deeds that its recovery node has used.
-
 **Found by** a model testing the core.
 
-**What happens.** Both of `west`'s machines die during Alice's call for a key with Anna, who lives there too. Alice's retry at the recovery node gets the key, with 200. Both machines start again on their own disks, and `evacuate --back` exits with 0. Anna gets a final **400** at `west`. The wrap is still at the recovery node, and the pads at the keepers.
+**How it showed.** Both of `west`'s machines die during Alice's call for a key with Anna, who lives there too. Alice's retry at the recovery node gets the key, with 200. Both machines start again on their own disks, and `evacuate --back` exits with 0. Anna gets a final **400** at `west`. The wrap is still at the recovery node, and the pads at the keepers.
 
 **Trigger.** A power cut of the site, after a call's deed has reached the recorder and before either disk has its commit. The script pauses the standby for the last 20 ms to stand for that. The keepers are 3 ms or more away, so no deposit has left yet. Then come the manual's steps, and a slave that collects after `--back`. No machine is bad.
 
@@ -19,6 +17,8 @@ A site with one machine always recalls, and so is not affected.
 
 **The same mistake elsewhere.** K612 and L600 have the same root: the home never learns what its recovery node has given out. Clearing `is_heir`, as K612 needs, does not mend this one.
 
-**Fix to try.** Spare no recorder if the last view has a recovery that this disk has not led under. For a recorder that is gone, let the recovery node hand its heirloom to the home as to any other node.
+**Runs before the fix.** `l613_site_returns_without_its_recorders_deeds.py`: shown in 3 runs of 3. The control held.
 
-**Runs.** `l613_site_returns_without_its_recorders_deeds.py`: shown in 3 runs of 3. The control held.
+**Fix.** As for [K612](K612.md): [commit, then record](../decisions/commit-then-record.md). Both disks have every deed that the recorder has, so sparing the recorder is sound.
+
+**Test.** `a_site_returns_with_every_key_that_a_retry_has_had_at_the_recovery_node` in `crates/lab/sim/tests/scripted/mid_call.rs`.

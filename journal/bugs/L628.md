@@ -1,10 +1,8 @@
 # L628: after `take-over`, an old disk erases a key between two nodes that a retry has had
 
-**Known issue.** After `take-over`, an old disk erases a key between two nodes that a retry has had.
-
 **Found by** a model checking a record of clients' calls.
 
-**What happens.** A master has a key, the slave's node has it too, and the master's node has that erased. The slave gets a final 400.
+**How it showed.** A master has a key, the slave's node has it too, and the master's node has that erased. The slave gets a final 400.
 
 **Trigger.** One bad machine and one kill, so within the fault budget, with a true `take-over`.
 
@@ -18,6 +16,8 @@
 
 **The same mistake elsewhere.** L620 has the same root: a run trusts its own disk's word that no reply has carried a key. By the code, so does `take-over` of a standby that is behind, and `on_rivals_ceiling`, which calls the same function.
 
-**Fix to try.** Have `keep_what_was_given_up` also clear both lists, and store each unseen key as `Renewed`. Call it too when a run is admitted on an operator's word, or without its recorder's deeds. Safer for both bugs: only the run that refused a call, or its heir, gives its keys up. Loaded keys are passed already, so they fill no pair's quota, and count only towards the master's bound.
+**Runs before the fix.** 3 of 3. The control, with the disk copied before the first call, held.
 
-**Runs.** 3 of 3. The control, with the disk copied before the first call, held.
+**Fix.** [No key is given up](../decisions/one-authority.md) because its call was refused, so no run trusts its own disk's word on that.
+
+**Test.** `an_old_disk_keeps_a_refused_calls_key_that_a_retry_has_had_since` in `crates/lab/sim/tests/scripted/mid_call.rs`.

@@ -15,5 +15,6 @@ A retry stores that it has had the keys before it is answered. If it is refused 
 **Limit.** A run gives up only keys that its own disk shows no reply to have carried. It keeps them if the disk was lost, or if the crash came between a retry and the sync of its refusal, just as for any call that a crash interrupts.
 Numbering the changes would let the recorder's word overrule the disk's. That was turned down: a replaced run can reach a higher number than the one that answered, which would lose a key.
 
-**Tests.** `calls_that_a_slow_disk_refused_do_not_fill_the_quota` in `scripted/keepers.rs`. `keys_that_a_slow_disk_kept_from_their_master_are_erased_after_a_restart_too` in `scripted/delivery/quota.rs`.
-Beside it are `and_if_the_slow_disk_refused_a_retry_too` and `but_not_if_a_third_attempt_has_had_them`.
+**Replaced.** Giving keys up lost some that another node or run had given to a retry ([L600](L600.md), [L628](L628.md)). They now [stay, and count towards no quota](../decisions/one-authority.md).
+
+**Tests.** `calls_that_a_slow_disk_refused_do_not_fill_the_quota` in `scripted/keepers.rs`, and `keys_that_a_slow_disk_kept_from_their_master_fill_no_quota` in `scripted/delivery/quota.rs`.

@@ -1,7 +1,5 @@
 # W931: a node that recalls half a batch answers its retry with 400
 
-**Known issue.** If a node loses its disk while a batch's deeds are on their way to its recorder, the master's retry there gets a final 400.
-
 **Found by** a model testing the core.
 
 **Promise broken.** A token holds through a lost disk (`docs/api.md#lost-replies`). `enc_keys` gets 400 only for a malformed request or an unknown name (`docs/api.md#errors`).
@@ -10,4 +8,6 @@
 
 **Cause.** As in [W603](W603.md), which foresaw this, `machine/recorder/session.rs` (`poll`) splits one call's deeds over several entries. `Ledger::replay` (`crates/site/core/src/stock/ledger/retries.rs`) then takes fewer keys than were asked for to mean that some were collected, and returns `Replay::Gone`. Only the recovery node's side of that was changed.
 
-**Fix to try.** Put the batch's size in each deed, or have the recorder store a call's deeds all or none. A batch that was never whole was never acknowledged, so give its keys up and serve the retry as new.
+**Fix.** As for [W603](W603.md).
+
+**Test.** `a_batch_that_was_half_recorded_is_served_at_home` in `crates/lab/sim/tests/scripted/mid_call.rs`. The script that showed it no longer did.

@@ -1,9 +1,9 @@
 //! A node's **facts**: what it knows of the keys that it has issued, without their secrets.
 //!
 //! A standby gets them in the node's commits. A recorder gets them as they change, so that its sync need not queue behind
-//! this machine's.
+//! this machine's. But a fact that another node could act on is **withheld** until every member has stored its commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde_bytes::ByteBuf;
 
@@ -24,12 +24,24 @@ pub(crate) enum Fate {
     Lost,
 }
 
+type Changes = BTreeMap<RecordKey, Option<Vec<u8>>>;
+
+/// The facts that wait for one commit.
+struct Withheld {
+    commit: u64,
+    /// The last ticket that covers none of them.
+    after: Ticket,
+    names: BTreeSet<RecordKey>,
+    changes: Changes,
+}
+
 #[derive(Default)]
 pub(crate) struct Facts {
     /// `None` while no recorder is to be sent them.
-    unsent: Option<BTreeMap<RecordKey, Option<Vec<u8>>>>,
+    unsent: Option<Changes>,
+    withheld: VecDeque<Withheld>,
     /// What this recorder has been sent once more than it changed. Retries must not fill its line with the same again.
-    repeated: BTreeMap<RecordKey, Option<Vec<u8>>>,
+    repeated: Changes,
     /// Set it while telling facts that may not have changed.
     pub is_repeating: bool,
     drawn: Ticket,
@@ -48,7 +60,27 @@ impl Facts {
                 true => self.repeated.insert(name.clone(), value.clone()),
                 false => self.repeated.remove(&name),
             };
-            unsent.insert(name, value);
+            let withheld = self.withheld.iter_mut().rfind(|it| it.names.contains(&name));
+            withheld.map_or(unsent, |it| &mut it.changes).insert(name, value);
+        }
+    }
+
+    /// No recorder is sent any further change of this fact before that commit has ended.
+    pub fn withhold(&mut self, name: RecordKey, commit: u64) {
+        match self.withheld.back_mut().filter(|last| last.commit == commit) {
+            Some(last) => _ = last.names.insert(name),
+            None => {
+                let (names, changes) = ([name].into(), Changes::new());
+                self.withheld.push_back(Withheld { commit, after: self.drawn, names, changes })
+            }
+        }
+    }
+
+    pub fn on_durable(&mut self, commit: u64) {
+        if let Some((released, unsent)) =
+            self.withheld.pop_front_if(|it| it.commit <= commit).zip(self.unsent.as_mut())
+        {
+            unsent.extend(released.changes);
         }
     }
 
@@ -72,6 +104,16 @@ impl Facts {
         self.drawn
     }
 
+    /// The last ticket of which no change is withheld.
+    pub fn released_ticket(&self) -> Ticket {
+        self.withheld.front().map_or(self.drawn, |first| first.after)
+    }
+
+    /// One that is released once all that is withheld now has been.
+    pub fn ticket_for_withheld(&mut self) -> Ticket {
+        if self.withheld.is_empty() { self.drawn } else { self.draw_ticket() }
+    }
+
     /// Returns whether that is news.
     pub fn on_stored(&mut self, ticket: Ticket) -> bool {
         let is_news = ticket > self.stored.max(self.lost);
@@ -82,6 +124,7 @@ impl Facts {
     /// A session with a recorder has begun, or the last has ended.
     pub fn set_recorded(&mut self, is_recorded: bool) {
         (self.unsent, self.repeated) = (is_recorded.then(BTreeMap::new), BTreeMap::new());
+        self.withheld.iter_mut().for_each(|it| it.changes.clear());
         if is_recorded {
             self.lost = self.drawn;
         }

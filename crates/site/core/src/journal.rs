@@ -147,6 +147,12 @@ impl Journal {
         self.facts.change(|| (record.key(), Some(encoding::encode(&value()))));
     }
 
+    /// Its recorder is told no more of this until everything written so far is durable.
+    pub fn withhold(&mut self, record: Record) {
+        self.hurry();
+        self.facts.withhold(record.key(), self.wanted);
+    }
+
     pub fn untell(&mut self, record: Record) {
         self.facts.change(|| (record.key(), None));
     }
@@ -233,6 +239,7 @@ impl Journal {
     pub fn synced(&mut self, now: Micros, too_long: Micros) {
         let Some(began) = self.outstanding.pop_front() else { return };
         (self.durable, self.last_took) = (self.durable + 1, now - began);
+        self.facts.on_durable(self.durable);
         self.slow_commits = if self.last_took >= too_long { self.slow_commits + 1 } else { 0 };
         // Only another can show that the disk is quick again.
         if self.is_too_slow() {

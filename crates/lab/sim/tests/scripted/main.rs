@@ -20,6 +20,7 @@ mod leases;
 mod leaving;
 mod lies;
 mod lists;
+mod mid_call;
 mod minority;
 mod moves;
 mod net;

@@ -408,7 +408,9 @@ impl Active {
                 let bytes = self.node.as_ref().map_or(0, |node| node.stock_bytes(destination, grade));
                 standby.push(&mut parts.port, Order::Stock(destination, grade, bytes));
             }
-            standby.flush(&mut parts.port, parts.disk.records());
+            // A part of the copy would undo a commit that the standby has been sent, and that this disk lacks.
+            let is_behind = self.held.as_ref().is_some_and(|held| held.mark.is_some());
+            standby.flush(&mut parts.port, parts.disk.records().filter(|_| !is_behind));
         } else if parts.port.has_partner() && parts.port.is_due(&mut self.next_declaration, DECLARE_EVERY) {
             self.declare(parts, None);
         }

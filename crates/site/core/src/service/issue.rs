@@ -74,6 +74,9 @@ fn admit(env: &mut Env, stocks: &mut Stocks, caps: &mut Caps, order: &mut Order)
     if env.journal.is_stalled(env.now) {
         return unless(env.journal.has_hung(env.now), WaitingFor::Disk);
     }
+    if request.retry.is_some() && stocks.common.ledger.pairs.is_paused(env, request) {
+        return Err(Lasting(Refusal::Overloaded));
+    }
     let floor = env.config.moves.floor((&request.master, env.me()), (&request.slave, request.slave_node));
     if stocks.common.serials.is_leased_below(floor.ok_or(Lasting(Refusal::CatchingUp))?) {
         return Err(Passing(WaitingFor::Witnesses));

@@ -79,6 +79,9 @@ impl Stocks {
             return Replay::Wait(WaitingFor::Recovery);
         }
         self.common.ledger.untie_if_foreign(env, request, call);
+        if !self.common.ledger.untie_if_partial(env, request, call) {
+            return Replay::Wait(WaitingFor::Recovery);
+        }
         match self.common.ledger.unfinished_of(call) {
             Some((stock, ids)) if self.awaits_word_of(env, request, stock, &ids) => {
                 Replay::Wait(WaitingFor::Recovery)

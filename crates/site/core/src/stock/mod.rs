@@ -346,9 +346,6 @@ impl Stocks {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
-        if self.common.serials.is_leased() {
-            self.common.ledger.expire_unseen(env);
-        }
         self.common.ledger.tick(env);
         let Common { seeker, ledger, .. } = &mut self.common;
         std::mem::take(&mut ledger.to_compare)

@@ -33,7 +33,9 @@ impl Stocks {
         });
         let mut deeds = Vec::from_iter(deeds);
         // The recorder may have an earlier attempt's too. A batch that it has only a part of was never answered.
-        let deeds = deeds.split_off(deeds.len().checked_sub(request.count as usize)?);
+        let was_whole = deeds.iter().any(|(.., deed)| has_ended(deed));
+        let earlier = deeds.len().checked_sub(request.count as usize).or(was_whole.then_some(0))?;
+        let deeds = deeds.split_off(earlier);
         let (mut keys, mut is_awaited) = (Vec::new(), false);
         for (issued, stock, deed) in deeds.iter().filter(|(.., deed)| !has_ended(deed)) {
             let untagged = issued.id.untagged();

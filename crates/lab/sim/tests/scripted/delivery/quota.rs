@@ -1,8 +1,6 @@
 //! Whom uncollected keys hold up.
 
-use keybraid_core::{
-    AlarmKind, Limits, MILLISECOND, MachineId, Micros, Refusal, SECOND, Secret, Served, Side,
-};
+use keybraid_core::{AlarmKind, Limits, MILLISECOND, MachineId, Refusal, SECOND, Side};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request, Which};
 
 use crate::net::*;
@@ -223,32 +221,30 @@ fn an_order_that_waits_for_a_recount_is_charged_once_against_its_cap() {
     }
 }
 
-/// A call is refused for its node's slow disk, and that restarts after `wait`.
-fn refused_and_restarted(wait: Micros, is_retried: bool) -> (Net, Pair, Option<Served>) {
-    let (mut net, pair) = (Net::warm(), to_slave(0, B, 8));
-    net.rekey_for(2 * SECOND, &pair);
-    let old = net.back_up();
-    let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 220 * MILLISECOND });
-    let call = pair.with(|request| request.retry = Some([1; 16]));
-    assert_eq!(refusal(&net.ask(&call)), Some(Refusal::Overloaded));
-    net.end(slow);
-    net.wait(wait);
-    let keys = is_retried.then(|| net.ask(&call).unwrap());
-    net.restart(&[A], if is_retried { old } else { DiskFate::Kept });
-    net.wait(30 * SECOND);
-    (net, call, keys)
-}
-
-/// After the shorter wait only its recorder knows.
+/// S54. The slow syncs are far enough apart for calls to take keys, until those are past the master's bound.
 #[test]
-fn keys_that_a_slow_disk_kept_from_their_master_are_erased_after_a_restart_too() {
-    for wait in [3 * SECOND, 40 * MILLISECOND] {
-        let (mut net, call, _) = refused_and_restarted(wait, false);
-        let is_tied = |record: &Secret| {
-            record.expose().windows(16).any(|run| Some(run) == call.request.retry.as_ref().map(|it| &it[..]))
-        };
-        assert!(!net.world().disk(A).values().any(is_tied), "keys that nobody has seen still count");
-        assert_eq!(net.status(A).counters.keys_expired, 8);
+fn keys_that_a_slow_disk_kept_from_their_master_fill_no_quota() {
+    for (attempts, restarts) in [(1, false), (1, true), (2, false), (2, true)] {
+        let (mut net, pair) = (with_quota(16), to_slave(0, B, 16));
+        let call = |number| pair.clone().with(|request| request.retry = Some([number; 16]));
+        for number in (0..20).flat_map(|number| vec![number; attempts]) {
+            net.wait(2 * SECOND);
+            net.rekey(&pair);
+            let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 220 * MILLISECOND });
+            assert!(refusal(&net.ask(&call(number))).is_some());
+            net.end(slow);
+        }
+        net.wait(SECOND / 2);
+        assert!(net.status(A).uncollected_keys > 256);
+        // A retry takes no more keys, and so slows nothing.
+        assert_eq!(refusal(&net.ask(&call(20))), (attempts == 1).then_some(Refusal::Overloaded));
+        net.wait(SECOND);
+        if restarts {
+            net.restart(&[A], DiskFate::Kept);
+            net.wait(3 * SECOND);
+        }
+        net.rekey(&call(20));
+        net.rekey(&pair);
     }
 }
 
@@ -268,19 +264,7 @@ fn refused_twice() -> (Net, Pair) {
 }
 
 #[test]
-fn and_if_the_slow_disk_refused_a_retry_too() {
-    for restarts in [false, true] {
-        let (mut net, _) = refused_twice();
-        if restarts {
-            net.restart(&[A], DiskFate::Kept);
-        }
-        net.wait(30 * SECOND);
-        assert_eq!(net.status(A).counters.keys_expired, 8, "keys that nobody has seen still count");
-    }
-}
-
-#[test]
-fn but_not_if_a_third_attempt_has_had_them() {
+fn keys_that_a_third_attempt_has_had_outlive_a_restart() {
     for nth in 0..3 {
         let (mut net, call) = refused_twice();
         let disk = [DiskFate::Kept, net.back_up(), DiskFate::Empty][nth];
@@ -292,9 +276,19 @@ fn but_not_if_a_third_attempt_has_had_them() {
 }
 
 #[test]
-fn but_not_once_a_retry_has_had_them() {
-    let (mut net, call, keys) = refused_and_restarted(3 * SECOND, true);
-    net.collect(&call, &keys.unwrap()).unwrap();
+fn keys_that_a_refused_calls_retry_has_had_outlive_an_old_disk() {
+    let (mut net, pair) = (Net::warm(), to_slave(0, B, 8));
+    net.rekey_for(2 * SECOND, &pair);
+    let old = net.back_up();
+    let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 220 * MILLISECOND });
+    let call = pair.with(|request| request.retry = Some([1; 16]));
+    assert_eq!(refusal(&net.ask(&call)), Some(Refusal::Overloaded));
+    net.end(slow);
+    net.wait(3 * SECOND);
+    let keys = net.ask(&call).unwrap();
+    net.restart(&[A], old);
+    net.wait(30 * SECOND);
+    net.collect(&call, &keys).unwrap();
 }
 
 #[test]

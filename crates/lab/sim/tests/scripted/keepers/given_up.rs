@@ -1,10 +1,14 @@
-//! An old disk ties a token to keys that no reply carried, and that have since been given up and erased.
+//! An old disk ties a token to keys that no reply carried, and that have since expired and been erased.
 
 use keybraid_core::{Limits, MILLISECOND, Refusal, SECOND};
 use keybraid_sim::world::{DiskFate, Fault};
 
 use super::{KEEPERS, retry, with_token, within_a};
 use crate::net::*;
+
+fn short_lived() -> Net {
+    Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 10, ..Limits::default() })
+}
 
 fn refuse(net: &mut Net, pair: &Pair) {
     net.rekey_for(2 * SECOND, &pair.clone().with(|request| request.retry = None));
@@ -28,7 +32,7 @@ fn refuse_and_give_up(net: &mut Net, pair: &Pair) -> DiskFate {
 fn a_retry_gets_keys_that_its_slave_can_collect_and_the_same_as_an_earlier_retry() {
     for pair in [Pair::a_to_b(), within_a()].map(with_token) {
         for (has_retried, pause) in [(false, 0), (true, 0), (false, SECOND), (true, SECOND)] {
-            let mut net = Net::warm();
+            let mut net = short_lived();
             let old_disk = refuse_and_give_up(&mut net, &pair);
             let earlier = has_retried.then(|| net.ask(&pair).unwrap());
             net.restart(&[A], old_disk);
@@ -45,7 +49,7 @@ fn a_retry_gets_keys_that_its_slave_can_collect_and_the_same_as_an_earlier_retry
 #[test]
 fn a_retry_waits_for_the_nodes_that_know_whether_its_keys_are_gone() {
     for (pair, others) in [(Pair::a_to_b(), &[B][..]), (within_a(), &KEEPERS)] {
-        let (mut net, pair) = (Net::warm(), with_token(pair));
+        let (mut net, pair) = (short_lived(), with_token(pair));
         let old_disk = refuse_and_give_up(&mut net, &pair);
         let down = Vec::from_iter(others.iter().map(|node| net.kill(*node, DiskFate::Kept)));
         for disk in [old_disk, DiskFate::Kept] {
@@ -65,7 +69,7 @@ fn a_retry_waits_for_the_nodes_that_know_whether_its_keys_are_gone() {
 fn a_disk_from_just_before_the_keys_were_given_up_gives_no_retry_erased_keys() {
     for pair in [Pair::a_to_b(), within_a()].map(with_token) {
         for phase in 0..4 {
-            let mut net = Net::warm();
+            let mut net = short_lived();
             net.wait(phase * SECOND);
             refuse(&mut net, &pair);
             net.wait(9500 * MILLISECOND);
@@ -81,11 +85,11 @@ fn a_disk_from_just_before_the_keys_were_given_up_gives_no_retry_erased_keys() {
     }
 }
 
-/// The first retry comes 0.3 s after the keys were given up, and before the witnesses have noted that.
+/// The first retry comes just after the keys' lifetime, and before the witnesses have noted that.
 #[test]
 fn such_a_disk_gives_a_further_retry_the_same_keys_as_the_first() {
     let run = |pair: &Pair, goes_back: bool| {
-        let mut net = Net::warm();
+        let mut net = short_lived();
         refuse(&mut net, pair);
         net.wait(9500 * MILLISECOND);
         let old_disk = net.back_up();

@@ -29,6 +29,8 @@ const MOST_UNCONFIRMED: usize = 64;
 enum Copy {
     /// It goes on from this key, once that entry has come.
     From(Option<Place>, u64),
+    /// Every fact has been counted in. It ends once those that this ticket covers are withheld no more.
+    Ending(Ticket),
     /// This entry ends it.
     Sent(u64),
 }
@@ -127,14 +129,20 @@ impl Session {
     ) {
         let has_room = self.unconfirmed.len() < MOST_UNCONFIRMED;
         let oldest = self.unconfirmed.front().map_or(u64::MAX, |(number, ..)| *number);
-        let copied = match self.copy {
-            Copy::From(from, last_part) if has_room && oldest > last_part => {
-                Some(node.tell_facts(from, KEYS_PER_PART))
-            }
-            _ => None,
-        };
-        let (facts, ends_copy) = (node.facts(), copied == Some(None));
-        let ticket = facts.last_ticket();
+        let mut has_part = false;
+        if let Copy::From(from, last_part) = self.copy
+            && has_room
+            && oldest > last_part
+        {
+            has_part = true;
+            self.copy = match node.tell_facts(from, KEYS_PER_PART) {
+                None => Copy::Ending(node.facts().ticket_for_withheld()),
+                rest => Copy::From(rest, last_part),
+            };
+        }
+        let facts = node.facts();
+        let ticket = facts.released_ticket();
+        let ends_copy = has_room && matches!(self.copy, Copy::Ending(last) if last <= ticket);
         let has_ticket = ticket > self.last_ticket && facts.fate(ticket) == Fate::Awaited;
         let is_awaited =
             has_ticket || wanted > Some(self.sent_at) || wanted == Some(self.sent_at) && facts.has_changes();
@@ -150,7 +158,8 @@ impl Session {
             }
             false => facts.has_changes().then_some(LAZY_DELAY),
         };
-        if copied.is_some() || has_room && pause.is_some_and(|pause| port.reached(self.sent_at + pause)) {
+        if has_part || ends_copy || has_room && pause.is_some_and(|pause| port.reached(self.sent_at + pause))
+        {
             let mut changes = facts.take_changes(PART_BYTES);
             while facts.has_changes() {
                 let changes = std::mem::replace(&mut changes, facts.take_changes(PART_BYTES));
@@ -160,10 +169,10 @@ impl Session {
             self.last_ticket = ticket;
             self.unstored.extend(has_ticket.then_some((self.sent, port.time(), ticket)));
         }
-        match copied {
-            Some(None) => self.copy = Copy::Sent(self.sent),
-            Some(rest) => self.copy = Copy::From(rest, self.sent),
-            None => {}
+        match &mut self.copy {
+            Copy::From(_, last_part) if has_part => *last_part = self.sent,
+            copy if ends_copy => *copy = Copy::Sent(self.sent),
+            _ => {}
         }
         let owed_since = self.silent_since.or(self.syncing_since());
         if let Some(since) = owed_since.filter(|since| port.reached(repeat_at(*since, self.asked_at))) {

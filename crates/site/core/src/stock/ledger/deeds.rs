@@ -5,12 +5,13 @@
 //! A [memo](Issued::memo) stays parked beside its key, until a retry brings the pair's names.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use subtle::ConstantTimeEq;
 
 use super::key::Call;
 use super::wraps::Unwrapped;
-use super::{Ending, HeldKey, Ledger, Promise, State, StoredKey};
+use super::{Ending, Ledger, Promise, StoredKey};
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::{Deed, Deposit, Facts, Issued, Place, StockId, Wrap};
@@ -28,7 +29,7 @@ fn facts_of(stored: &StoredKey, memo: Option<&Facts>) -> Facts {
         single_path: stored.single_path,
         is_hybrid: stored.is_hybrid,
         wrap: stored.wrap.clone(),
-        is_unseen: stored.promise == Promise::Unseen,
+        is_unseen: false,
     }
 }
 
@@ -110,6 +111,14 @@ fn has_deed(env: &Env, stock: StockId, stored: &StoredKey) -> bool {
 }
 
 impl Ledger {
+    /// Call as a key gets a token or pads. A recovery node gives out what a recorder's deeds name, and an heir issues what
+    /// its own disk does not. So wherever there may be either, the deed follows its commit.
+    pub(super) fn withhold_deed(env: &mut Env, (stock, untagged): Place) {
+        if env.tenure.is_guarded() || env.tenure.has_standby() {
+            env.journal.withhold(Record::Deed(stock, untagged));
+        }
+    }
+
     /// Call whenever what a key's deed says has changed.
     pub(super) fn tell_deed(&self, env: &mut Env, stock: StockId, untagged: KeyId) {
         if let Some(held) = self.get(stock, untagged)
@@ -142,17 +151,22 @@ impl Ledger {
             self.accounts.iter().filter(|(it, _)| it.source == me && from.is_none_or(|from| **it >= from.0));
         let mut held = led.flat_map(|(&stock, account)| {
             let first = from.filter(|from| from.0 == stock).map_or(KeyId::default(), |from| from.1);
-            account.entries.range(first..).map(move |(id, _)| (stock, *id))
+            account.entries.range(first..).map(move |(id, held)| ((stock, *id), held.stored.call()))
         });
-        held.by_ref().take(most).for_each(|(stock, id)| self.tell_deed(env, stock, id));
-        let next = held.next();
-        let is_passed =
-            |place: &Place| from.is_none_or(|it| it <= *place) && next.is_none_or(|it| *place < it);
-        for (&(stock, id), deed) in self.parked.deeds.iter().filter(|(place, _)| is_passed(place)) {
+        let mut calls = BTreeSet::new();
+        for ((stock, id), call) in held.by_ref().take(most) {
+            self.tell_deed(env, stock, id);
+            calls.extend(call);
+        }
+        calls.into_iter().for_each(|call| self.retries.tell_finished(env, call));
+        let next = held.next().map(|(place, _)| place);
+        let part = (from.map_or(Unbounded, Included), next.map_or(Unbounded, Excluded));
+        for (&(stock, id), deed) in self.parked.deeds.range(part) {
             env.journal.tell(Record::Deed(stock, id), || deed);
             // A key that is whole has more to say than its memo.
             self.tell_deed(env, stock, id);
         }
+        self.retries.tell_ended(env, part);
         next
     }
 
@@ -169,7 +183,7 @@ impl Ledger {
             && untagged == KeyId::new(untagged.serial(), stock.source, stock.grade)
             && (deed.facts.wrap.is_none() || stock.destination == env.me())
             && deed.facts.issued.as_ref().is_none_or(|it| it.id.untagged() == untagged);
-        if is_possible && !self.retries.has_ended(untagged) {
+        if is_possible && !self.retries.has_ended(place) {
             self.pages.keys_changed += 1;
             env.journal.put(Record::Deed(stock, untagged), &deed);
             self.parked.insert(place, deed);
@@ -185,8 +199,7 @@ impl Ledger {
             .filter(|of| self.pads_of(*of).contains(&pad))?;
         let deed = match self.get(of.0, of.1).map(|held| &held.stored) {
             Some(stored) => {
-                // It would not be told of a later retry.
-                let facts = Facts { is_unseen: false, ..facts_of(stored, self.parked.memo(of, stored)) };
+                let facts = facts_of(stored, self.parked.memo(of, stored));
                 encoding::encode(&Deed::sealed(of.1, &stored.tag_key.0, facts))
             }
             None => encoding::encode(self.parked.deeds.get(&of)?),
@@ -309,8 +322,7 @@ impl Ledger {
 
     fn believe(&mut self, env: &mut Env, (stock, untagged): Place, facts: Facts) {
         let account = self.accounts.get_mut(&stock).expect("the key is whole");
-        let HeldKey { stored, state, .. } =
-            &mut **account.entries.get_mut(&untagged).expect("the key is whole");
+        let stored = &mut account.entries.get_mut(&untagged).expect("the key is whole").stored;
         let detail = |issued: &Option<Issued>| issued.as_ref().map(|issued| issued.retry.is_some());
         if detail(&facts.issued) > detail(&stored.issued) {
             stored.is_untrailed = true;
@@ -320,15 +332,9 @@ impl Ledger {
             (stored.issued, stored.revoked) = (facts.issued, facts.revoked);
             self.retries.remember(stock, stored);
         }
-        match stored.promise {
-            Promise::AsIssued | Promise::Unseen if facts.is_renewed => stored.promise = Promise::Renewed,
-            // Only the last deed of a key that was lost is kept, and another may have said that a retry had it.
-            Promise::AsIssued if facts.is_unseen && *state == State::Loaded => {
-                stored.promise = Promise::Unseen
-            }
-            _ => {}
+        if facts.is_renewed && stored.promise != Promise::Withdrawn {
+            stored.promise = Promise::Renewed;
         }
-        self.retries.on_recalled(stored);
         stored.refuses_single_path |= facts.refuses_single_path;
         if facts.is_in_reply {
             stored.stage.put_in_reply();

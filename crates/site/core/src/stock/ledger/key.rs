@@ -46,7 +46,8 @@ pub(crate) enum Promise {
     Renewed,
     /// No retry gets it. It ends once the witnesses have noted that, so any disk that offers it is known to be old.
     Withdrawn,
-    /// Its call was refused, and no retry has had it. So any run may give it up.
+    /// Its call was refused, and no retry has had it from this disk, so it is in no [quota](super::pairs). It lasts as long
+    /// as any other, since a recovery node or a lost run may have answered one.
     Unseen,
 }
 

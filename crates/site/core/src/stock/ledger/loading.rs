@@ -28,13 +28,15 @@ impl Ledger {
         }
         match &stored.issued {
             Some(issued) if !stored.stage.is_read() && stock.source == me => {
-                self.pairs.load(0, issued, stored.stage.is_handed_over())
+                self.pairs.load(0, issued, stored.stage.is_handed_over());
+                if stored.promise == Promise::Unseen {
+                    self.pairs.on_unseen(0, issued);
+                }
             }
             Some(issued) if stored.stage.is_read() && stock.destination == me => self.read.add(issued),
             _ => {}
         }
         self.retries.remember(stock, &stored);
-        self.retries.note_unseen(&stored);
         let held = HeldKey::new(0, stored, State::Loaded, has_own_record);
         self.account(stock).insert(untagged, held, stock.source == me);
     }

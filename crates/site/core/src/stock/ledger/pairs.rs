@@ -7,6 +7,9 @@
 //!
 //! A key that its slave was sent, and was not seen to read, is **unread**. Nothing erases it before its time, so
 //! it counts towards the master's bound.
+//!
+//! A key that a refused call took for its token is **unseen**. That is no fault of the master's, so it counts towards
+//! neither. A pair with many is only slowed while its calls go on being refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,13 +17,15 @@ use super::{ByName, Ending, Issued};
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::{
     AlarmKind, AlarmSubject, AppName, FullQuota, Grade, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, Micros,
-    NodeId,
+    NodeId, SECOND,
 };
 
 /// Once a master's pairs together hold this many quotas, passed and unread keys included, each is left room for only a
 /// few batches of either kind. That bounds the memory that it can take, and its pairs that do collect carry on.
 const QUOTAS_PER_MASTER: u32 = 10;
 const SQUEEZED_QUOTA: u32 = 2 * MAX_KEYS_PER_REQUEST;
+/// A pair with more than a quota of unseen keys takes none for a new token within this long of leaving another.
+const PAUSE_AFTER_UNSEEN: Micros = SECOND;
 
 #[derive(Default)]
 struct Pair {
@@ -29,6 +34,8 @@ struct Pair {
     awaited: BTreeSet<KeyId>,
     passed: BTreeSet<KeyId>,
     unread: BTreeSet<KeyId>,
+    unseen: BTreeSet<KeyId>,
+    last_unseen_at: Micros,
     /// Of all that this run has issued to it.
     grades: BTreeSet<Grade>,
     /// Where the last of the awaited keys went.
@@ -76,6 +83,15 @@ impl Pairs {
         let (master, none) = (self.0.get(&request.master), Pair::default());
         let pair = master.and_then(|master| master.by_slave.get(&request.slave)).unwrap_or(&none);
         !pair.has_room(env, master.map_or(0, |master| master.keys), request.count)
+    }
+
+    /// Whether a call with a new token must wait, lest it leave yet more keys unseen.
+    pub fn is_paused(&self, env: &Env, request: &IssueRequest) -> bool {
+        let pair = self.0.get(&request.master).and_then(|master| master.by_slave.get(&request.slave));
+        pair.is_some_and(|pair| {
+            pair.unseen.len() as u32 > env.config.limits.quota_keys.max(SQUEEZED_QUOTA)
+                && env.now < pair.last_unseen_at + PAUSE_AFTER_UNSEEN
+        })
     }
 
     /// Raises an alarm, which lasts until the request would fit, or the pair is served and has room for another key.
@@ -147,7 +163,30 @@ impl Pairs {
         }
     }
 
+    pub(super) fn on_unseen(&mut self, now: Micros, issued: &Issued) {
+        if let Some((masters_keys, pair)) = self.find_with_total(issued)
+            && (pair.awaited.remove(&issued.id) || pair.passed.remove(&issued.id))
+        {
+            pair.unseen.insert(issued.id);
+            (*masters_keys, pair.last_unseen_at) = (*masters_keys - 1, now);
+        }
+    }
+
+    pub(super) fn is_unseen(&mut self, issued: &Issued) -> bool {
+        self.find(issued).is_some_and(|pair| pair.unseen.contains(&issued.id))
+    }
+
+    pub(super) fn on_seen(&mut self, issued: &Issued) {
+        if let Some((masters_keys, pair)) = self.find_with_total(issued)
+            && pair.unseen.remove(&issued.id)
+        {
+            pair.passed.insert(issued.id);
+            *masters_keys += 1;
+        }
+    }
+
     pub(super) fn on_sent(&mut self, issued: &Issued) {
+        self.on_seen(issued);
         if let Some(pair) = self.find(issued) {
             pair.unread.extend(pair.awaited.take(&issued.id).or_else(|| pair.passed.take(&issued.id)));
             pair.passed.extend(pair.awaited.extract_if(..issued.id, |_| true));
@@ -156,16 +195,15 @@ impl Pairs {
 
     /// Returns whether the key was counted.
     pub(super) fn remove(&mut self, issued: &Issued, ending: Ending) -> bool {
-        let Some(master) = self.0.get_mut(&issued.master) else { return false };
-        let Some(pair) = master.by_slave.get_mut(&issued.slave) else { return false };
+        let Some((masters_keys, pair)) = self.find_with_total(issued) else { return false };
         let was_counted = [&mut pair.awaited, &mut pair.passed, &mut pair.unread]
             .iter_mut()
             .any(|ids| ids.remove(&issued.id));
-        master.keys -= u32::from(was_counted);
+        *masters_keys -= u32::from(was_counted);
         if ending != Ending::Expired {
             pair.passed.extend(pair.awaited.extract_if(..issued.id, |_| true));
         }
-        was_counted
+        was_counted || pair.unseen.remove(&issued.id)
     }
 
     pub(super) fn expire(&mut self, env: &mut Env) {
@@ -178,7 +216,9 @@ impl Pairs {
                     pair.refused.take_if(|_| !is_full);
                 }
                 // By then every key that was bound before the pair's last has been discarded.
-                pair.held() > 0 || env.now < pair.last_issued_at + 2 * UNISSUED_LIFETIME
+                pair.held() > 0
+                    || !pair.unseen.is_empty()
+                    || env.now < pair.last_issued_at + 2 * UNISSUED_LIFETIME
             });
             !master.by_slave.is_empty()
         });
@@ -196,7 +236,13 @@ impl Pairs {
     }
 
     fn find(&mut self, issued: &Issued) -> Option<&mut Pair> {
-        self.0.get_mut(&issued.master)?.by_slave.get_mut(&issued.slave)
+        self.find_with_total(issued).map(|(_, pair)| pair)
+    }
+
+    /// With the count of its master's keys.
+    fn find_with_total(&mut self, issued: &Issued) -> Option<(&mut u32, &mut Pair)> {
+        let Master { keys, by_slave } = self.0.get_mut(&issued.master)?;
+        Some((keys, by_slave.get_mut(&issued.slave)?))
     }
 
     fn iter(&self) -> impl Iterator<Item = (&AppName, &AppName, &Pair)> {

@@ -2,8 +2,12 @@
 //!
 //! What a retry's reply rests on is in each key's stored [`Promise`]. A token outlives its keys, however they end, so
 //! the last retries are refused before any gets new ones.
+//!
+//! While any key of a batch is left, so is the deed of one that has ended. So a batch that is short although none of its
+//! keys has ended was only partly recorded, and was never answered.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 
 use super::key::Call;
 use super::{Ending, Issued, Ledger, Promise, State, StoredKey};
@@ -17,12 +21,14 @@ use crate::{AuditEvent, History, IssueRequest, KeyId, Micros, SECOND, Served, Wa
 const STRAYS_WITHIN: Micros = 3 * SECOND;
 /// A retry gets no key that has less of its lifetime left, since its slave must yet collect it.
 const TIME_TO_COLLECT: Micros = SECOND / 2;
-/// Keys that no reply has carried wait this long for a retry. They would otherwise fill their master's quota.
-const UNSEEN_KEPT_FOR: Micros = 10 * SECOND;
 
 impl IssueRequest {
     pub(crate) fn call(&self) -> Option<Call> {
         Some((self.retry?, self.revoked))
+    }
+
+    fn owning(&self, id: KeyId) -> Issued {
+        Issued { id, master: self.master.clone(), slave: self.slave.clone(), retry: self.retry }
     }
 }
 
@@ -38,6 +44,15 @@ struct Reply {
     renewed_after: Ticket,
     /// A retry has been sent them in this run.
     is_seen: bool,
+    /// The key whose deed is kept in `Retries::ended`.
+    ended: Option<KeyId>,
+}
+
+impl Reply {
+    fn new(stock: StockId) -> Self {
+        let (ids, left, stored, renewed_after, is_seen, ended) = Default::default();
+        Self { stock, ids, left, stored, renewed_after, is_seen, ended }
+    }
 }
 
 #[derive(Default)]
@@ -46,10 +61,10 @@ pub(crate) struct Retries {
     /// Keys that have left the ledger, but which a retry may still want. The disk has only their [deeds](super::deeds).
     finished: BTreeMap<KeyId, StoredKey>,
     forget_at: VecDeque<(Micros, Place)>,
-    /// The calls whose keys nobody has seen, and when each is given up.
-    unseen: BTreeMap<Call, Micros>,
-    /// Those of earlier runs. Their wait begins once this one has every fact.
-    once_unseen: Vec<Call>,
+    /// One deed for each batch of which only some keys have been forgotten.
+    ended: BTreeMap<Place, Deed>,
+    /// Those whose batches have no key left.
+    outlived: Vec<Place>,
 }
 
 pub(crate) enum Replay {
@@ -60,6 +75,17 @@ pub(crate) enum Replay {
     Same(Served, Pending, Ticket),
     /// Some of the keys were collected too long ago.
     Gone,
+}
+
+/// It has no seal, since nobody is to get the key.
+fn deed_of_ended(stored: &StoredKey) -> Deed {
+    let facts = Facts { issued: stored.issued.clone(), revoked: stored.revoked, ..Facts::default() };
+    Deed { facts, ..Deed::default() }
+}
+
+fn erase_deed(env: &mut Env, (stock, untagged): Place) {
+    env.journal.delete(Record::Deed(stock, untagged));
+    env.journal.untell(Record::Deed(stock, untagged));
 }
 
 impl Retries {
@@ -78,12 +104,13 @@ impl Retries {
 
     pub(super) fn remember(&mut self, stock: StockId, stored: &StoredKey) {
         if let Some(Issued { id, retry: Some(token), .. }) = stored.issued {
-            let reply = self.reply(stock, (token, stored.revoked));
+            let reply = self.replies.entry((token, stored.revoked)).or_insert_with(|| Reply::new(stock));
             // Attempts in two stocks: the master has had the later one's, if any.
             if reply.stock != stock {
                 if reply.ids.last() > Some(&id) {
                     return;
                 }
+                self.outlived.extend(reply.ended.take().map(|id| (reply.stock, id)));
                 (reply.stock, reply.ids, reply.left) = (stock, Vec::new(), 0);
             }
             reply.ids.insert(reply.ids.partition_point(|earlier| *earlier < id), id);
@@ -105,16 +132,6 @@ impl Retries {
         self.replies.into_iter().map(drop).chain(self.finished.into_iter().map(drop))
     }
 
-    pub(super) fn note_unseen(&mut self, stored: &StoredKey) {
-        self.once_unseen.extend(stored.call().filter(|_| stored.promise == Promise::Unseen));
-    }
-
-    /// Another run has given this key to its call, which may be one that this run has refused.
-    pub(super) fn on_recalled(&mut self, stored: &StoredKey) {
-        stored.call().into_iter().for_each(|call| _ = self.unseen.remove(&call));
-        self.note_unseen(stored);
-    }
-
     pub(super) fn await_write(&mut self, stock: StockId, call: Call, stored: Pending) {
         let reply = self.reply(stock, call);
         reply.stored = stored.and(&reply.stored);
@@ -128,8 +145,7 @@ impl Retries {
         if ending == Ending::Expired {
             (stored.key, stored.promise) = (None, Promise::Withdrawn);
         }
-        let facts = Facts { issued: stored.issued.clone(), revoked: stored.revoked, ..Facts::default() };
-        let deed = Deed { facts, ..Deed::default() };
+        let deed = deed_of_ended(&stored);
         env.journal.put(record, &deed);
         if stored.wrap.take().is_some() {
             env.journal.tell(record, || &deed);
@@ -138,30 +154,55 @@ impl Retries {
         self.forget_at.push_back((env.now + STRAYS_WITHIN, place));
     }
 
-    pub(super) fn has_ended(&self, untagged: KeyId) -> bool {
-        self.finished.contains_key(&untagged)
+    pub(super) fn has_ended(&self, place: Place) -> bool {
+        self.finished.contains_key(&place.1) || self.ended.contains_key(&place)
     }
 
     pub(super) fn expire(&mut self, env: &mut Env) {
-        while let Some((_, (stock, id))) = self.forget_at.pop_front_if(|(at, _)| env.now >= *at) {
-            if let Some(stored) = self.finished.remove(&id) {
-                self.release(&stored);
-                env.journal.delete(Record::Deed(stock, id));
-                env.journal.untell(Record::Deed(stock, id));
+        let mut forgotten = Vec::new();
+        while let Some((_, place)) = self.forget_at.pop_front_if(|(at, _)| env.now >= *at) {
+            forgotten.extend(self.finished.remove(&place.1).map(|stored| (place, stored)));
+        }
+        forgotten.iter().for_each(|(_, stored)| self.release(stored));
+        for (place @ (stock, untagged), stored) in forgotten {
+            let is_first = |reply: &&mut Reply| {
+                reply.ended.is_none() && reply.ids.iter().any(|id| id.untagged() == untagged)
+            };
+            match stored.call().and_then(|call| self.replies.get_mut(&call)).filter(is_first) {
+                Some(reply) => {
+                    let deed = deed_of_ended(&stored);
+                    env.journal.tell(Record::Deed(stock, untagged), || &deed);
+                    reply.ended = Some(untagged);
+                    self.ended.insert(place, deed);
+                }
+                None => erase_deed(env, place),
             }
+        }
+        for place in self.outlived.drain(..) {
+            self.ended.remove(&place);
+            erase_deed(env, place);
+        }
+    }
+
+    /// For a new recorder, those in this part of its copy.
+    pub(super) fn tell_ended(&self, env: &mut Env, part: (Bound<Place>, Bound<Place>)) {
+        for (&(stock, id), deed) in self.ended.range(part) {
+            env.journal.tell(Record::Deed(stock, id), || deed);
+        }
+    }
+
+    /// Likewise, one of this call's keys that have only just ended.
+    pub(super) fn tell_finished(&self, env: &mut Env, call: Call) {
+        let finished = |id: &KeyId| self.finished.get_key_value(&id.untagged());
+        if let Some((stock, ids)) = self.keys_of(call)
+            && let Some((&id, stored)) = ids.iter().find_map(finished)
+        {
+            env.journal.tell(Record::Deed(stock, id), || deed_of_ended(stored));
         }
     }
 
     fn reply(&mut self, stock: StockId, call: Call) -> &mut Reply {
-        let new = || Reply {
-            stock,
-            ids: Vec::new(),
-            left: 0,
-            stored: Pending::default(),
-            renewed_after: Ticket::default(),
-            is_seen: false,
-        };
-        self.replies.entry(call).or_insert_with(new)
+        self.replies.entry(call).or_insert_with(|| Reply::new(stock))
     }
 
     fn release(&mut self, stored: &StoredKey) {
@@ -171,8 +212,8 @@ impl Retries {
         {
             reply.left -= 1;
             if reply.left == 0 {
+                self.outlived.extend(reply.ended.map(|id| (reply.stock, id)));
                 self.replies.remove(&(token, stored.revoked));
-                self.unseen.remove(&(token, stored.revoked));
             }
         }
     }
@@ -250,30 +291,28 @@ impl Ledger {
 
     /// A retry is being sent the call's keys.
     pub fn on_seen(&mut self, request: &IssueRequest) {
-        let Some(call) = request.call() else { return };
-        self.retries.unseen.remove(&call);
-        self.retries.replies.entry(call).and_modify(|reply| reply.is_seen = true);
+        let Some(reply) = request.call().and_then(|call| self.retries.replies.get_mut(&call)) else { return };
+        reply.is_seen = true;
+        reply.ids.iter().for_each(|id| self.pairs.on_seen(&request.owning(*id)));
     }
 
-    /// The call that took these keys has been refused, before they were durable.
+    /// The call that took these keys has been refused.
     pub fn on_refused_unseen(&mut self, env: &mut Env, ids: &[KeyId]) {
         let held = ids.first().and_then(|id| self.get(self.locate(env.me(), id.untagged())?, id.untagged()));
         if let Some(held) = held.filter(|held| held.state == State::Fresh)
             && let Some(call) = held.stored.call()
             && self.retries.replies.get(&call).is_none_or(|reply| !reply.is_seen)
         {
-            self.retries.unseen.insert(call, env.now + UNSEEN_KEPT_FOR);
             ids.iter().for_each(|id| self.store_unseen(env, id.untagged()));
         }
     }
 
     /// A retry has been refused. It may have stored that it had keys which nobody has seen, so that is undone.
     pub fn on_retry_refused(&mut self, env: &mut Env, request: &IssueRequest) {
-        let call = request.call().filter(|call| self.retries.unseen.contains_key(call));
-        if let Some((_, ids)) = call.and_then(|call| self.unfinished_of(call)) {
-            ids.into_iter().for_each(|id| self.store_unseen(env, id));
-            env.journal.hurry();
-        }
+        let Some((_, ids)) = request.call().and_then(|call| self.retries.keys_of(call)) else { return };
+        let unseen =
+            Vec::from_iter(ids.iter().copied().filter(|id| self.pairs.is_unseen(&request.owning(*id))));
+        unseen.into_iter().for_each(|id| self.store_unseen(env, id.untagged()));
     }
 
     fn store_unseen(&mut self, env: &mut Env, untagged: KeyId) {
@@ -283,26 +322,26 @@ impl Ledger {
                 .filter(|it| matches!(it.stored.promise, Promise::AsIssued | Promise::Renewed))
         {
             held.stored.promise = Promise::Unseen;
+            held.stored.issued.clone().iter().for_each(|issued| self.pairs.on_unseen(env.now, issued));
             self.store_alone(env, stock, untagged);
         }
     }
 
-    /// Gives such keys up. Call it only once the run has been admitted.
-    pub fn expire_unseen(&mut self, env: &mut Env) {
-        for call in std::mem::take(&mut self.retries.once_unseen) {
-            let is_unseen =
-                |stock, id| self.get(stock, id).is_some_and(|it| it.stored.promise == Promise::Unseen);
-            if self
-                .unfinished_of(call)
-                .is_some_and(|(stock, ids)| ids.into_iter().all(|id| is_unseen(stock, id)))
-            {
-                self.retries.unseen.insert(call, env.now + UNSEEN_KEPT_FOR);
-            }
+    /// Frees a token whose batch was only partly recorded. Returns false while a keeper may yet have the rest.
+    pub fn untie_if_partial(&mut self, env: &mut Env, request: &IssueRequest, call: Call) -> bool {
+        let known = self.retries.keys_of(call).map_or(0, |(_, ids)| ids.len());
+        let is_partial = |(_, ids): &(_, Vec<KeyId>)| ids.len() == known && known < request.count as usize;
+        let Some((stock, ids)) = self.unfinished_of(call).filter(is_partial) else { return true };
+        if stock.destination == env.me()
+            && ids.first().is_some_and(|id| self.reclaiming.may_turn_up(env, *id))
+        {
+            return false;
         }
-        for (call, _) in Vec::from_iter(self.retries.unseen.extract_if(.., |_, at| env.now >= *at)) {
-            let Some((stock, ids)) = self.unfinished_of(call) else { continue };
-            ids.into_iter().for_each(|id| _ = self.withdraw(env, stock, id));
+        for id in ids {
+            self.on_outdated(stock, id);
+            self.store_alone(env, stock, id);
         }
+        true
     }
 
     /// The destination of a key can seal a deed for it, and a token can be guessed. So a call is freed from keys that
@@ -322,7 +361,7 @@ impl Ledger {
         }
     }
 
-    /// An old disk's key has been finished since. It may have been given up unseen, so not even a stray retry gets it.
+    /// An old disk's key has been finished since. It may have expired, so not even a stray retry gets it.
     pub(super) fn on_outdated(&mut self, stock: StockId, untagged: KeyId) {
         let held = self.accounts.get_mut(&stock).and_then(|account| account.entries.get_mut(&untagged));
         let Some(stored) = held.map(|held| &mut held.stored) else { return };

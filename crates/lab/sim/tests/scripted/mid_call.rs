@@ -1,0 +1,269 @@
+//! `A` fails between two steps of a call with a token. Its recovery node is `R4`.
+
+use keybraid_core::{AlarmKind, AlarmSubject, Denied, Limits, MILLISECOND, NodeId, SECOND, Served};
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
+
+use crate::net::*;
+
+const HEIR: NodeId = R4;
+const NAMES: [&str; 3] = ["master-0", "master-1", "slave-1"];
+
+/// Out of `A`, and within it.
+fn pairs() -> [Pair; 2] {
+    [Pair::a_to_b(), Pair::new(1, A, A)]
+}
+
+fn with_token(pair: &Pair) -> Pair {
+    pair.clone().with(|it| it.retry = Some([7; 16]))
+}
+
+fn recovered(pair: &Pair) -> Pair {
+    let slave_node = if pair.request.slave_node == A { HEIR } else { pair.request.slave_node };
+    Pair { node: HEIR, ..pair.clone().with(|it| it.slave_node = slave_node) }
+}
+
+/// Every other node is 4 ms from `A` and back, so its stocks are far.
+fn far() -> Net {
+    let at_km = |node| [if node == A.index() { 400.0 } else { 0.0 }, 0.0];
+    let mut net = Net::cold_at(THREE_PATHS, Limits::default(), at_km);
+    net.wait(20 * SECOND);
+    net
+}
+
+fn guard(net: &mut Net) -> Mover {
+    let mut mover = Mover::default();
+    NAMES.iter().for_each(|name| mover.give_refuge(&(*name).into(), A, Some(HEIR)));
+    mover.tell_all(net.world());
+    net.wait(2 * SECOND);
+    mover
+}
+
+fn bring_back(net: &mut Net, mover: &mut Mover) {
+    NAMES.iter().for_each(|name| mover.bring_back(&(*name).into()));
+    mover.tell_all(net.world());
+    net.wait(10 * MILLISECOND);
+    NAMES.iter().for_each(|name| mover.settle(net.world(), name, false, |_| true).unwrap());
+    mover.tell_all(net.world());
+}
+
+fn power_cut() -> Fault {
+    Fault::Kill(A, Crash { silent: true, ..Crash::default() })
+}
+
+/// Nobody reads the reply.
+fn call_active_machine(net: &mut Net, pair: &Pair) {
+    let active = net.world().resolve(A, Which::Active);
+    net.world().call_machine(active, Request::Issue(pair.request.clone()), Delivery::Whole);
+}
+
+/// The first answer that is no refusal.
+#[track_caller]
+fn retry(net: &mut Net, pair: &Pair) -> Reply {
+    let mut reply = Err(Denied::NotFound);
+    net.within(10 * SECOND, |net| {
+        let id = net.begin_asking(pair);
+        net.wait(DEADLINE);
+        // The checker needs to know where keys were bound that it has not seen issued.
+        let origin = net.answers[&id].iter().flatten().find_map(|it| it.keys[0].0.origin());
+        let mut first = pair.clone();
+        if pair.node == HEIR && origin.is_some_and(|(node, _)| node == A) {
+            (first.node, first.request.slave_node) = (A, pairs()[pair.number as usize].request.slave_node);
+        }
+        reply = net.finish_asking(&first, id).unwrap();
+        refusal(&reply).is_none()
+    });
+    reply
+}
+
+/// The standby is cut off, a call comes, and the active machine dies. Returns those faults, and what a retry then gets.
+fn lose_machines_in_turn(net: &mut Net, pair: &Pair) -> ([FaultId; 2], Served) {
+    net.rekey_for(5 * SECOND, pair);
+    net.rekey(pair);
+    let cut = net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Standby));
+    call_active_machine(net, &with_token(pair));
+    net.wait(20 * MILLISECOND);
+    let death = net.begin(power_cut().at(Which::Active));
+    net.wait(5 * SECOND);
+    ([cut, death], retry(net, &recovered(&with_token(pair))).unwrap())
+}
+
+/// K612.
+#[test]
+fn a_standby_issues_no_key_that_a_retry_has_had_at_the_recovery_node() {
+    for pair in pairs() {
+        let mut net = far();
+        net.world().add_standby(A);
+        guard(&mut net);
+        let ([cut, _], keys) = lose_machines_in_turn(&mut net, &pair);
+        net.end(cut);
+        net.wait(3 * SECOND);
+        let other = Pair::new(7, A, B).with(|it| it.count = 8);
+        for _ in 0..20 {
+            let served = retry(&mut net, &other).unwrap();
+            assert!(served.keys.iter().all(|(_, key)| *key != keys.keys[0].1), "two pairs have one key");
+        }
+        net.collect_within(SECOND, &recovered(&pair), &keys);
+    }
+}
+
+/// L613.
+#[test]
+fn a_site_returns_with_every_key_that_a_retry_has_had_at_the_recovery_node() {
+    for pair in pairs() {
+        let mut net = far();
+        net.world().add_standby(A);
+        let mut mover = guard(&mut net);
+        let (faults, keys) = lose_machines_in_turn(&mut net, &pair);
+        let blackout = net.begin(power_cut());
+        faults.into_iter().chain([blackout]).for_each(|fault| net.end(fault));
+        net.wait(5 * SECOND);
+        bring_back(&mut net, &mut mover);
+        net.collect_within(SECOND, &pair, &keys);
+    }
+}
+
+/// `A` loses power and its disk when only the first part of a batch's deeds has reached its recorder.
+fn half_recorded(pair: &Pair) -> (Net, Pair, FaultId) {
+    let (mut net, batch) = (Net::warm(), pair.clone().with(|it| it.count = 128));
+    guard(&mut net);
+    for _ in 0..4 {
+        net.rekey(&batch);
+        net.wait(3 * SECOND);
+    }
+    let (recorder, seen) = (net.recorder(A).unwrap(), net.sent.len());
+    let cut = net.begin(Fault::Cut(recorder, Cut::Inbound));
+    call_active_machine(&mut net, &with_token(&batch));
+    let has_deeds = |sent: &Sent| sent.from == A && !sent.packet.deeds().is_empty();
+    net.within(DEADLINE, |net| net.sent[seen..].iter().any(has_deeds));
+    let death = net.begin(Fault::Kill(A, Crash { silent: true, disk: DiskFate::Empty, ..Crash::default() }));
+    net.end(cut);
+    let lost = Vec::from_iter(net.sent.drain(seen..).filter(|it| (it.from, it.to) == (A, recorder)));
+    let first_part = lost.iter().position(has_deeds).unwrap();
+    assert!(lost[first_part].packet.deeds().len() < 128);
+    lost.into_iter().take(first_part + 1).for_each(|it| net.world().inject(A, recorder, it.bytes));
+    net.wait(SECOND);
+    (net, with_token(&batch), death)
+}
+
+#[track_caller]
+fn assert_served_once(net: &mut Net, call: &Pair) {
+    let keys = retry(net, call).expect("the call is valid");
+    assert_eq!(retry(net, call).unwrap().keys, keys.keys);
+    net.collect_within(10 * SECOND, call, &keys);
+}
+
+/// W603.
+#[test]
+fn a_batch_that_was_half_recorded_is_served_at_the_recovery_node() {
+    for pair in pairs() {
+        let (mut net, call, _) = half_recorded(&pair);
+        net.wait(5 * SECOND);
+        assert_served_once(&mut net, &recovered(&call));
+    }
+}
+
+#[test]
+fn a_batch_that_was_half_recorded_is_served_at_home() {
+    for pair in pairs() {
+        let (mut net, call, death) = half_recorded(&pair);
+        net.end(death);
+        assert_served_once(&mut net, &call);
+    }
+}
+
+#[test]
+fn a_batch_that_was_half_collected_gets_no_new_keys() {
+    for (pair, disk) in pairs().iter().flat_map(|it| [(it, DiskFate::Kept), (it, DiskFate::Empty)]) {
+        let (mut net, call) = (Net::warm(), with_token(pair).with(|it| it.count = 4));
+        guard(&mut net);
+        let mut first = net.ask(&call).unwrap();
+        first.keys.truncate(2);
+        net.collect(pair, &first).unwrap();
+        net.wait(10 * SECOND);
+        let recorder = net.recorder(A).unwrap();
+        net.restart(&[recorder], DiskFate::Kept);
+        net.wait(5 * SECOND);
+        net.restart(&[A], disk);
+        net.wait(10 * SECOND);
+        assert_eq!(retry(&mut net, &call).unwrap_err(), Denied::NotFound);
+        net.begin(power_cut());
+        net.wait(5 * SECOND);
+        assert_eq!(retry(&mut net, &recovered(&call)).unwrap_err(), Denied::NotFound);
+    }
+}
+
+/// One slow sync has the call refused after it has taken its keys.
+fn refuse(net: &mut Net, pair: &Pair) -> Pair {
+    net.rekey_for(2 * SECOND, pair);
+    let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 220 * MILLISECOND });
+    assert!(refusal(&net.ask(&with_token(pair))).is_some());
+    net.end(slow);
+    net.wait(2 * SECOND);
+    assert_eq!(net.status(A).uncollected_keys, 1);
+    with_token(pair)
+}
+
+/// L600.
+#[test]
+fn a_site_that_returns_keeps_a_refused_calls_key_that_a_retry_has_had_elsewhere() {
+    let cut = Fault::Partition(Partition::of(vec![A]));
+    for (pair, fault) in pairs().iter().flat_map(|it| [(it, power_cut()), (it, cut.clone())]) {
+        let mut net = Net::warm();
+        guard(&mut net);
+        let call = recovered(&refuse(&mut net, pair));
+        let fault = net.begin(fault);
+        net.wait(15 * SECOND);
+        let keys = retry(&mut net, &call).unwrap();
+        net.end(fault);
+        net.wait(30 * SECOND);
+        net.collect_within(SECOND, &call, &keys);
+    }
+}
+
+/// L628.
+#[test]
+fn an_old_disk_keeps_a_refused_calls_key_that_a_retry_has_had_since() {
+    let mut net = Net::warm();
+    let call = refuse(&mut net, &Pair::a_to_b());
+    let old_disk = net.back_up();
+    let keys = net.ask(&call).unwrap();
+    net.wait(6 * SECOND);
+    let outage = net.kill(net.recorder(A).unwrap(), DiskFate::Kept);
+    net.restart(&[A], old_disk);
+    net.wait(2 * SECOND);
+    net.world().take_over(A.into());
+    net.wait(2 * SECOND);
+    net.end(outage);
+    net.wait(30 * SECOND);
+    net.collect_within(SECOND, &call, &keys);
+}
+
+/// K820. One lost message makes the standby take a copy of several parts, while it is still a member.
+#[test]
+fn a_standby_has_a_commit_that_was_made_during_its_copy() {
+    for after in (19_500..20_700).step_by(100) {
+        let (mut net, [pair, local]) = (far(), pairs());
+        net.world().add_standby(A);
+        net.wait(2 * SECOND);
+        for _ in 0..4 {
+            net.ask(&local.clone().with(|it| (it.count, it.key_bytes) = (128, 1024))).unwrap();
+        }
+        net.begin(Fault::SlowDisk { node: A, sync_time: 12 * MILLISECOND });
+        net.rekey_for(3 * SECOND, &pair);
+        net.rekey(&local);
+        let cut = net.begin(Fault::Cut(A, Cut::Partner));
+        call_active_machine(&mut net, &local);
+        net.wait(MILLISECOND);
+        net.end(cut);
+        net.wait(after);
+        let active = net.world().resolve(A, Which::Active);
+        let call = net.world().call_machine(active, Request::Issue(pair.request.clone()), Delivery::Whole);
+        let keys = net.finish_asking(&pair, call).unwrap().unwrap();
+        net.begin(power_cut().at(Which::Active));
+        net.wait(SECOND);
+        net.rekey_for(2 * SECOND, &Pair::new(7, A, B));
+        net.collect(&pair, &keys).unwrap();
+        assert!(!net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
+    }
+}
