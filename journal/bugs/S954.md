@@ -10,6 +10,6 @@
 
 **Cause.** A book of 0.3.0 answers `Put` with rows that have no counts. So `dead_among` doubts even a key that was just taken in (`crates/site/gateway/src/import.rs`), and asks for its pad with `Task::Pads`, which 0.3.0 cannot parse (`pads.rs`). Only an active machine knows pads, so every try fails. A synchronous call gets 503. An asynchronous one gets 202 and no acknowledgement, so a Keybraid peer stays with that machine. Synchronous voids got 503 too. [P973](P973.md) is the same for a repeat.
 
-**Fix to try.** In `is_sure`, take the counts from any row with the same pad, such as this machine's own.
+**Fix to try.** It was shown at `5c4e21fb`, before P973's fix. That believes any row with the same pad, so by reading it mends this for new keys: run the script, and close this if it holds. A void still needs `Task::GiveUp` at the active machine (`voids.rs`).
 
 **Test.** `bugs/cases/s954_upgraded_standby_relays_no_key.py` showed it 3 times of 3. It needs the program of 0.3.0, so CI cannot stage it.
