@@ -1,6 +1,6 @@
 //! An operator who moves applications, in the steps that `admin move` takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use keybraid_core::{AppName, History, Inquiry, MachineId, Moves, NodeId, Refuge, Refuges, Stay, Unsettled};
@@ -12,6 +12,8 @@ use crate::world::World;
 pub struct Mover {
     histories: BTreeMap<AppName, History>,
     refuges: Refuges,
+    /// The homes of all that have had one.
+    guarded: BTreeSet<NodeId>,
     stamps: u64,
     /// Without one, the ceilings rest on the records alone.
     pub has_clock: bool,
@@ -27,6 +29,7 @@ impl Mover {
 
     pub fn give_refuge(&mut self, application: &AppName, home: NodeId, node: Option<NodeId>) {
         self.stamps += 1;
+        self.guarded.extend(node.and(Some(home)));
         self.refuges.set(application.clone(), node.map(|node| Refuge { home, node, stamp: self.stamps }));
     }
 
@@ -58,7 +61,13 @@ impl Mover {
     pub fn tell(&self, world: &mut World, machine: MachineId) {
         let mut moves = Moves::from_iter(self.histories.clone());
         moves.refuges = self.refuges.clone();
-        world.reconfigure_machine(machine, |config| config.moves = Arc::new(moves));
+        let lists = BTreeMap::from_iter(self.guarded.iter().map(|&home| (home, world.witness_lists(home))));
+        world.reconfigure_machine(machine, |config| {
+            config.moves = Arc::new(moves);
+            if config.topology.witness_lists != lists {
+                Arc::make_mut(&mut config.topology).witness_lists = lists;
+            }
+        });
     }
 
     pub fn tell_all(&self, world: &mut World) {

@@ -73,6 +73,9 @@ pub struct MapNode {
     /// A load balancer in front of its machines, which their certificates name too. Nodes do not use this.
     #[serde(default, skip_serializing_if = "is_default")]
     pub balancer_host: Option<String>,
+    /// Its present and former lists of witnesses, if it may be recovered. Others believe a quorum of any that says it was.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub witness_lists: Vec<Vec<String>>,
 }
 
 /// Where a node's second machine is. The members are as in [`MapNode`].
@@ -215,6 +218,15 @@ impl NetworkMap {
         topology
             .retired
             .extend((0..).zip(&self.nodes).filter(|(_, node)| node.retired).map(|(id, _)| NodeId(id)));
+        for node in self.nodes.iter().filter(|node| !node.witness_lists.is_empty()) {
+            let id_of = |name: &String| {
+                ids.get(name)
+                    .copied()
+                    .with_context(|| format!("{:?} has an unknown witness, {name:?}", node.name))
+            };
+            let lists = node.witness_lists.iter().map(|list| list.iter().map(id_of).collect());
+            topology.witness_lists.insert(ids[&node.name], lists.collect::<Result<_>>()?);
+        }
         let is_node = |id: &NodeId| id.index() < self.nodes.len();
         for it in &self.guarantees {
             let links = it.links().chain(it.short).flat_map(|link| [link.leader, link.follower]);

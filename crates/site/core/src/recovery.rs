@@ -84,8 +84,13 @@ impl Refuges {
 
     /// The highest stamp of those that are still at `home`.
     pub(crate) fn guard(&self, home: NodeId) -> Option<u64> {
+        self.last_stamp(home).filter(|stamp| self.recoveries.get(&home).is_none_or(|it| it.up_to < *stamp))
+    }
+
+    /// The same, with those that a recovery has moved.
+    pub(crate) fn last_stamp(&self, home: NodeId) -> Option<u64> {
         let (at, stamp, _) = self.by_stamp.range(..(home, u64::MAX, SmolStr::default())).next_back()?;
-        (*at == home && self.recoveries.get(&home).is_none_or(|it| it.up_to < *stamp)).then_some(*stamp)
+        (*at == home).then_some(*stamp)
     }
 
     /// The recovery nodes of `home`'s applications.

@@ -2,7 +2,7 @@
 
 pub(crate) mod areas;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use areas::{Area, Areas};
 
@@ -28,6 +28,8 @@ pub struct Topology {
     drained: BTreeSet<NodeId>,
     /// The nodes that an operator has removed for good. One that only has no links may still hold keys.
     pub retired: BTreeSet<NodeId>,
+    /// Every list of witnesses that the operator has signed for a node which may be [recovered](crate::Recovery).
+    pub witness_lists: BTreeMap<NodeId, Vec<Vec<NodeId>>>,
     /// The links that earlier maps had. Either end may still keep pads of the other's keys.
     pub former_links: BTreeSet<LinkEnds>,
     pub guarantees: Guarantees,

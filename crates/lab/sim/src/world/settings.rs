@@ -55,6 +55,12 @@ impl World {
         self.hosts[self.host_of(node.into())].settings.latest()
     }
 
+    /// The node's former lists of witnesses, and its present one.
+    pub fn witness_lists(&self, node: NodeId) -> Vec<Vec<NodeId>> {
+        let former = self.former_witnesses.get(&node).into_iter().flatten();
+        former.chain([&self.latest_config(node).witnesses]).cloned().collect()
+    }
+
     /// Changes one node's configuration, as an operator would. It lasts through restarts.
     pub fn reconfigure(&mut self, node: NodeId, change: impl FnOnce(&mut Config)) {
         let mut config = self.latest_config(node).clone();

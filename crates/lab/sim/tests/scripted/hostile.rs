@@ -1,5 +1,6 @@
 //! Nodes that lie, and messages that only TLS protects.
 
+mod feigned_recovery;
 mod lasting_harm;
 
 use std::collections::BTreeSet;

@@ -1,12 +1,15 @@
 //! Giving nodes their witnesses, and better ones as the network changes.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
-use keybraid_config::{MapNode, NetworkMap};
+use keybraid_config::{Formats, MapNode, NetworkMap, NodeSettings};
 use keybraid_core::NodeId;
 use keybraid_model::{Candidate, Candidates};
 
 use super::Deployment;
 use crate::inventory::hosts_of;
+use crate::lookup::LARGE;
 
 impl Deployment {
     pub(super) fn choose_witnesses(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> Result<()> {
@@ -40,6 +43,30 @@ impl Deployment {
             return Ok(Vec::new());
         }
         self.improve_witnesses(true)
+    }
+
+    /// Copies into the map the witnesses of each node that may be recovered, so that all know whose word to take for that.
+    /// No list is removed, since the node may never hear of the next.
+    pub(super) fn list_witnesses(&mut self) -> Result<()> {
+        // Release 0.3.0's commands would refuse the map.
+        if self.map.formats == Formats::default() {
+            return Ok(());
+        }
+        let guarded = self.applications.iter().filter(|app| app.recovery.is_some() && !app.revoked);
+        let homes = BTreeSet::from_iter(guarded.filter_map(|app| self.node_ids.get(&app.node).copied()));
+        // A delta can give any application a recovery node, and cannot change the map.
+        let takes_deltas = self.applications.len() >= LARGE;
+        for node in self.nodes_in_service().into_iter().filter(|node| takes_deltas || homes.contains(node)) {
+            let NodeSettings { witnesses, former_witnesses, .. } = self.read_settings(node.into())?;
+            let lists = &mut self.map.nodes[node.index()].witness_lists;
+            for mut list in former_witnesses.into_iter().chain([witnesses]) {
+                list.retain(|name| self.node_ids.contains_key(name));
+                if !lists.contains(&list) {
+                    lists.push(list);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Even if it `keeps_own` lists, it replaces one that is empty or has a witness that is gone.

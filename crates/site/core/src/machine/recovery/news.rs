@@ -1,9 +1,9 @@
 //! Spreads each [`Recovery`], which every machine stores on its own disk.
 //!
-//! Only a node and its witnesses know who those are. So a machine believes the lost node itself, or any two other nodes.
-//! A witness that has voted for the recovery is one of its own two.
+//! A machine believes the lost node itself, or a quorum of a list of its witnesses that the operator has signed.
+//! A witness that has voted for the recovery needs only another's word that it was chosen.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::send;
@@ -14,8 +14,11 @@ use crate::machine::disk::Disk;
 use crate::machine::notes::Notes;
 use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
+use crate::quorum::is_quorum;
 use crate::wire::{MachineMessage, RecoveryMessage};
-use crate::{Config, DamagedRecord, MILLISECOND, Micros, Moves, NodeId, RecordKey, Recovery, SECOND, Secret};
+use crate::{
+    Config, DamagedRecord, MILLISECOND, MachineId, Micros, Moves, NodeId, RecordKey, Recovery, SECOND, Secret,
+};
 
 /// News is repeated after the first, and then ever less often, up to the second.
 const RETELL: [Micros; 2] = [200 * MILLISECOND, 5 * SECOND];
@@ -88,21 +91,44 @@ impl News {
         from: NodeId,
         recovery: Recovery,
     ) {
-        let lost = recovery.node;
-        if Some(&recovery) <= self.of(lost) || !recovery.is_plausible() {
+        let (lost, refuges) = (recovery.node, &port.config.moves.refuges);
+        // A stamp is the time at which it was signed, so the operator's next one outranks whatever passes this.
+        // The clock stands for the stamps of stays that have ended. News that comes too early is repeated.
+        let is_early = recovery.up_to > refuges.last_stamp(lost).unwrap_or(0).max(port.now.unix_ms);
+        if Some(&recovery) <= self.of(lost) || !recovery.is_plausible() || is_early {
             return;
         }
         let has_voted = notes.latest(lost).is_some_and(|view| view.recovery.as_deref() == Some(&recovery));
-        let mut others = self.rumours.range((lost, NodeId(0))..).take_while(|((of, _), _)| *of == lost);
-        if from == lost || has_voted || others.any(|((_, by), said)| *by != from && *said == recovery) {
+        if from == lost || has_voted && recovery.witnesses.iter().any(|it| it.node == from) {
             self.believe(disk, &recovery);
-        } else if port.config.moves.refuges.nodes_for(lost).next().is_some() {
-            let me = port.config.id;
-            for witness in recovery.witnesses.iter().filter(|it| it.node != from && it.node != me) {
-                send(port, *witness, None, RecoveryMessage::IsRecovered(lost));
+        } else if refuges.nodes_for(lost).next().is_some() {
+            self.rumours.insert((lost, from), recovery.clone());
+            match self.is_attested(&port.config, &recovery) {
+                true => self.believe(disk, &recovery),
+                false => self.ask_witnesses(port, &recovery),
             }
-            self.rumours.insert((lost, from), recovery);
         }
+    }
+
+    /// One node's word is never enough, although a network's first lists have only one.
+    fn is_attested(&self, config: &Config, recovery: &Recovery) -> bool {
+        let lost = recovery.node;
+        let rumours = self.rumours.range((lost, NodeId(0))..).take_while(|((of, _), _)| *of == lost);
+        let tellers =
+            BTreeSet::from_iter(rumours.filter(|(_, said)| *said == recovery).map(|((_, by), _)| *by));
+        let attests = |list: &Vec<NodeId>| !list.is_empty() && is_quorum(list, |it| tellers.contains(&it));
+        // A map has no lists while release 0.3.0 may run, whose machines believe any two nodes.
+        tellers.len() >= 2 && config.topology.witness_lists.get(&lost).is_none_or(|it| it.iter().any(attests))
+    }
+
+    /// Each answer comes back here, so those that have said as much are not asked again.
+    fn ask_witnesses(&self, port: &mut Port, recovery: &Recovery) {
+        let lost = recovery.node;
+        let listed = port.config.topology.witness_lists.get(&lost).into_iter().flatten().flatten();
+        let mut asked = BTreeSet::from_iter(listed.copied().map(MachineId::first));
+        asked.extend(&recovery.witnesses);
+        asked.retain(|it| it.node != port.config.id && self.rumours.get(&(lost, it.node)) < Some(recovery));
+        asked.into_iter().for_each(|it| send(port, it, None, RecoveryMessage::IsRecovered(lost)));
     }
 
     pub fn on_connected(&self, port: &mut Port, line: Line) {
