@@ -18,18 +18,35 @@ pub(crate) struct RoundTrip {
     quickest: [Option<Micros>; 2],
     window_ends: Micros,
     near_until: Micros,
+    /// Until then a slow answer is put down to the start of a run. One quick answer settles it.
+    presumed_until: Option<Micros>,
 }
 
 impl RoundTrip {
     /// Something that was sent at `sent_at` has just been answered.
     pub fn note(&mut self, now: Micros, sent_at: Micros) {
         let Some(took) = now.checked_sub(sent_at) else { return };
+        self.review(now);
+        self.presumed_until.take_if(|_| took < FAR);
         if now >= self.window_ends {
             (self.quickest, self.window_ends) = ([None, self.quickest[0]], now + WINDOW);
         }
         self.quickest[0] = Some(took.min(self.quickest[0].unwrap_or(LONGEST)));
         if took < FAR {
             self.near_until = now + STAYS_NEAR;
+        }
+    }
+
+    /// The line was near for an earlier run, and this one is too busy to measure it until then.
+    pub fn presume_near(&mut self, until: Micros) {
+        let (quickest, presumed_until) = ([Some(0), None], Some(until));
+        *self = Self { quickest, window_ends: until, near_until: 0, presumed_until };
+    }
+
+    /// Drops a presumption that no answer has borne out in time.
+    pub fn review(&mut self, now: Micros) {
+        if self.presumed_until.is_some_and(|until| now >= until) {
+            *self = Self::default();
         }
     }
 
