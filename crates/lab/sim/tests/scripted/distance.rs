@@ -344,3 +344,22 @@ fn a_call_that_a_slow_standby_held_for_a_moment_keeps_its_true_reason() {
         assert_ne!(reason, Refusal::CatchingUp, "at {round_trip_ms} ms, after {paused_ms}");
     }
 }
+
+#[test]
+fn a_near_site_whose_first_answer_to_a_successor_is_slow_is_not_taken_for_far() {
+    for busy_ms in [20, 70, 100] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        net.world().reconfigure(A, |config| config.witnesses = vec![R1, R2, R3]);
+        net.world().add_standby(A);
+        net.wait(5 * SECOND);
+        net.rekey_for(SECOND, &pair);
+        let busy = net.begin(Fault::Pause(B));
+        net.begin(Fault::Kill(A, Crash::default()).at(Which::Active));
+        net.wait(5 * MILLISECOND);
+        let call = net.begin_asking(&pair);
+        net.wait(busy_ms * MILLISECOND);
+        net.end(busy);
+        let reply = net.finish_asking(&pair, call).unwrap();
+        assert!(reply.is_ok(), "after {busy_ms} ms: {reply:?}");
+    }
+}

@@ -1,5 +1,7 @@
 //! A source that restarts while most of its witnesses are out of reach.
 
+mod unrecovered;
+
 use keybraid_core::wire::{BindingMessage, ChannelId, Message, Packet, StockId};
 use keybraid_core::{KeyId, MILLISECOND, Micros, Priority, Refusal, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, FaultId, Noise, Partition};
