@@ -5,3 +5,5 @@
 **Found by** a model reading the journal against the code.
 
 **Where.** `journal/reviews/lost-sites.md`, `masks-and-callers.md`, at `39c58c8e`.
+
+**Tests.** `crates/lab/sim/tests/scripted/witnesses/unrecovered.rs` shows the hung disk, and a site that is lost with its recorder.

@@ -1,6 +1,7 @@
 //! An operator moves applications between running nodes. A [`Pair`] fails the test if an ID goes back.
 
 mod evacuation;
+mod witness_lists;
 
 use std::path::Path;
 

@@ -132,10 +132,18 @@ fn a_moved_slaves_backlog_would_follow_it_within_half_a_minute() {
 }
 
 #[test]
-fn a_rekey_would_outlast_takeovers_at_both_ends() {
-    const SEED: u64 = 3_298_619_884_320;
+fn the_seeds_of_p561_pass() {
+    for seed in [85_010_285, 3_298_619_884_320, 9_895_677_650_443, 9_895_689_650_976] {
+        let summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
+}
+
+#[test]
+fn a_pair_with_no_uncollected_keys_would_not_be_refused_for_its_quota() {
+    const SEED: u64 = 8_796_190_027_047;
     let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
-    open_bug_seed("P561", "missed a rekey", SEED, &mut summary.failures);
+    open_bug_seed("S796", "FalseQuota", SEED, &mut summary.failures);
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

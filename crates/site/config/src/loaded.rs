@@ -274,12 +274,8 @@ impl Loaded {
             self.revoked.has_retired(&MapLink { ends, kbps: 0.0, generation: link.generation })
         };
         if self.revoked.withdrawn != self.listed.withdrawn && old.links().iter().any(is_retired) {
-            let drained =
-                self.nodes.iter().zip(0..).filter(|(node, _)| node.drained).map(|(_, id)| NodeId(id));
             let links = old.links().iter().filter(|link| !is_retired(link)).cloned();
-            let mut new = Topology::new(links.collect(), drained.collect());
-            (new.retired, new.guarantees) = (old.retired.clone(), old.guarantees.clone());
-            self.core.topology = Arc::new(new);
+            self.core.topology = Arc::new(old.with_links(links.collect()));
         }
     }
 

@@ -56,6 +56,13 @@ impl Topology {
         Self { links, adjacent, has_detour, typical_bytes_per_s, drained, areas, ..Self::default() }
     }
 
+    /// The same in all else.
+    pub fn with_links(&self, links: Vec<LinkSpec>) -> Self {
+        let Self { links, adjacent, has_detour, typical_bytes_per_s, areas, .. } =
+            Self::new(links, BTreeSet::new());
+        Self { links, adjacent, has_detour, typical_bytes_per_s, areas, ..self.clone() }
+    }
+
     /// Replaces the areas, so that a test can have them on a small map. Nodes with the same label make one.
     pub fn divide(&mut self, label: impl Fn(NodeId) -> u16) {
         let nodes = || (0..self.node_slots() as u16).map(NodeId);

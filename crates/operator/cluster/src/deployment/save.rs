@@ -49,6 +49,7 @@ impl Deployment {
         self.limit_earlier_cas()?;
         self.record_withdrawals()?;
         self.book_guarantees()?;
+        self.list_witnesses()?;
         self.pin_keys()?;
         let directory = directory_text(&self.applications);
         let stage = || {

@@ -1,5 +1,7 @@
 //! Nodes say that `A` has been recovered, while it serves on.
 
+use std::sync::Arc;
+
 use keybraid_core::wire::{MachineMessage, Packet, RecoveryMessage};
 use keybraid_core::{Event, Line, MachineId, NodeId, Recovery, SECOND};
 use keybraid_sim::mover::Mover;
@@ -41,7 +43,7 @@ fn only_a_quorum_of_witnesses_moves_anybody() {
 #[test]
 fn one_nodes_word_moves_nobody_even_if_it_is_the_only_witness() {
     let (mut net, _) = guarded_by(&[R1]);
-    assert!(!is_believed(&mut net, &[R1.into(), MachineId::first(R1).partner()], STAMP));
+    assert!(!is_believed(&mut net, &[R1.into(), MachineId::first(R1).partner(), B.into()], STAMP));
 }
 
 #[test]
@@ -53,7 +55,23 @@ fn a_former_list_counts_since_the_site_may_not_have_heard_of_the_next() {
 }
 
 #[test]
+fn retired_witnesses_are_not_awaited() {
+    let (mut net, _) = guarded_by(&[R3, B, R1, R2]);
+    net.world().reconfigure(HEIR, |config| Arc::make_mut(&mut config.topology).retired = [R3].into());
+    assert!(is_believed(&mut net, &[R1.into(), R2.into()], STAMP));
+}
+
+#[test]
 fn nobody_can_end_stays_that_have_yet_to_be_signed() {
     let (mut net, _) = guarded_by(&[R1, R2, R3]);
     assert!(!is_believed(&mut net, &[R1, R2, R3, A].map(MachineId::from), u64::MAX));
+}
+
+#[test]
+fn two_nodes_would_move_nobody_under_a_map_with_no_lists() {
+    let (mut net, _) = guarded_by(&[R1, R2, R3]);
+    net.world().reconfigure(HEIR, |config| Arc::make_mut(&mut config.topology).witness_lists.clear());
+    assert!(!is_believed(&mut net, &[R1.into(), MachineId::first(R1).partner()], STAMP));
+    let is_believed = is_believed(&mut net, &[R1.into(), B.into()], STAMP);
+    keybraid_bugs::open_bug("A787", "feigned", || assert!(!is_believed, "feigned"));
 }

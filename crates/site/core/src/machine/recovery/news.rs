@@ -110,15 +110,24 @@ impl News {
         }
     }
 
-    /// One node's word is never enough, although a network's first lists have only one.
+    /// One witness's word is never enough, although a network's first lists have only one.
     fn is_attested(&self, config: &Config, recovery: &Recovery) -> bool {
         let lost = recovery.node;
         let rumours = self.rumours.range((lost, NodeId(0))..).take_while(|((of, _), _)| *of == lost);
         let tellers =
             BTreeSet::from_iter(rumours.filter(|(_, said)| *said == recovery).map(|((_, by), _)| *by));
-        let attests = |list: &Vec<NodeId>| !list.is_empty() && is_quorum(list, |it| tellers.contains(&it));
-        // A map has no lists while release 0.3.0 may run, whose machines believe any two nodes.
-        tellers.len() >= 2 && config.topology.witness_lists.get(&lost).is_none_or(|it| it.iter().any(attests))
+        // A node drops retired witnesses from its list.
+        let attests = |list: &Vec<NodeId>| {
+            let list =
+                Vec::from_iter(list.iter().copied().filter(|it| !config.topology.retired.contains(it)));
+            list.iter().filter(|it| tellers.contains(it)).count() >= 2
+                && is_quorum(&list, |it| tellers.contains(&it))
+        };
+        match config.topology.witness_lists.get(&lost) {
+            Some(lists) => lists.iter().any(attests),
+            // A map has no lists while release 0.3.0 may run, whose machines believe any two nodes.
+            None => tellers.len() >= 2,
+        }
     }
 
     /// Each answer comes back here, so those that have said as much are not asked again.

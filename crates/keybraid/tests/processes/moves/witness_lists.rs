@@ -1,0 +1,21 @@
+//! Every machine knows whose word to take that a site has been recovered.
+
+use keybraid_config::Loaded;
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn the_map_lists_a_guarded_sites_witnesses_and_another_editions_retirement_keeps_them() {
+    let net = Net::start(&ring(5, 80.0)).await;
+    let read = |node| Loaded::read(&net.layout().node(node).config()).unwrap();
+    assert!(read("n3").core.topology.witness_lists.is_empty());
+    net.run("admin enrol carol --node n0 --recovery n3").succeeds();
+    let before = read("n3");
+    let known = before.core.topology.clone();
+    assert!(known.witness_lists.get(&net.id("n0")).is_some_and(|it| it.contains(&read("n0").core.witnesses)));
+
+    net.run("admin retire-link n1 n2").succeeds();
+    let after = before.with_editions_of(&read("n3")).unwrap().core.topology;
+    assert_eq!(after.links().len(), known.links().len() - 1);
+    assert_eq!((&after.witness_lists, after.protocol), (&known.witness_lists, known.protocol));
+}
