@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_core::{AlarmKind, AppName, LinkSpec, MachineId, Machines, NodeId, Side, Topology};
+use keybraid_core::{AlarmKind, AppName, LinkSpec, MachineId, Machines, NodeId, Side};
 use keybraid_https::Standing;
 use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
 
