@@ -136,7 +136,9 @@ impl<'a> Surroundings<'a> {
             [&settings.name].into_iter().chain(&settings.witnesses).chain(settings.dial.keys()).chain(peers);
         let named =
             BTreeSet::from_iter(named.chain(links.clone().flat_map(|link| &link.ends)).filter_map(node));
-        let nodes = named.into_iter().map(|name| self.nodes[name].clone()).collect();
+        // The lists name nodes beyond this part, and are checked with the whole map.
+        let node = |name| MapNode { witness_lists: Vec::new(), ..self.nodes[name].clone() };
+        let nodes = named.into_iter().map(node).collect();
         NetworkMap { nodes, links: links.cloned().collect(), ..NetworkMap::default() }
     }
 }
