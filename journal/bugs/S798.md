@@ -1,6 +1,6 @@
 # S798: a site that can serve nobody is never recovered if its lines lose 40% to 60%
 
-**Open, with no test in CI yet.** A site that can serve nobody is never recovered if its lines lose 40% to 60%. One with a hung disk was not within 25 s. Two sites that record for each other are not if both are lost. A recovery drill with 304 violations was not traced.
+**Known issue.** A site that can serve nobody is never recovered if its lines lose 40% to 60%. One with a hung disk was not within 25 s. Two sites that record for each other are not if both are lost. A recovery drill with 304 violations was not traced.
 
 **Found by** a model reading the journal against the code.
 
