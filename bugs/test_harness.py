@@ -105,8 +105,8 @@ class Harness(unittest.TestCase):
         ]:
             self.assertEqual(known_issues.differences(right | change, marked), [problem])
         known, every = known_issues.lists(right).values()
-        self.assertIn("- [L2](../journal/bugs/L2.md): It breaks. ([test](../b.py))\n", known)
-        self.assertNotIn("W3", known)
+        self.assertIn("- [L2](journal/bugs/L2.md): It breaks.\n", known)
+        self.assertNotIn("[W3]", known.partition(known_issues.GENERATED)[2])
         self.assertIn("- [K1](K1.md) (**open**): title\n", every)
         self.assertIn("- [W3](W3.md): mended\n", every)
 

@@ -5,7 +5,7 @@ from bugs.rig import Faults, bug, deploy, ring, scratch, stage
 from bugs.rig.certificates import Cert
 
 
-@bug("A945", "open", "has collected the key", seconds=15)
+@bug("A945", "fixed", seconds=15)
 def a_leaked_chain_has_an_earlier_root(control: bool) -> Faults:
     """Only the root's constrained certificate is given to `trust-ca`. In the control, the leaked file has that one too."""
     with deploy(ring(west=["alice"], east=["desk.a.example", "desk.b.example"], north=[])) as net:

@@ -36,11 +36,11 @@ sleep 14
 """
 
 
-@bug("K794", "open", "leaves in clear", seconds=10, root=True, programs=PROGRAMS)
+@bug("K794", "fixed", seconds=10, root=True, programs=PROGRAMS)
 def a_bad_file_at_boot(control: bool) -> Faults:
     yield from faults_of(BEGIN + BAD_FILE, control)
 
 
-@bug("K794", "open", "past max_age_s", seconds=25, root=True, programs=PROGRAMS)
+@bug("K794", "fixed", seconds=25, root=True, programs=PROGRAMS)
 def both_files_drop_the_tunnel(control: bool) -> Faults:
     yield from faults_of(BEGIN + DROPPED, control)

@@ -44,7 +44,7 @@ sleep 2
 """
 
 
-@bug("K940", "open", "goes on in clear", seconds=10, root=True, programs=PROGRAMS)
+@bug("K940", "fixed", seconds=10, root=True, programs=PROGRAMS)
 def a_logger_has_connected(control: bool) -> Faults:
     """In the control it connects after the guard."""
     yield from faults_of(SITES + CONNECTION, control)

@@ -19,7 +19,7 @@ sleep 0.2
 """
 
 
-@bug("K941", "open", "left in clear", seconds=10, root=True, programs=PROGRAMS)
+@bug("K941", "fixed", seconds=10, root=True, programs=PROGRAMS)
 def vxlan_runs_through_the_tunnel(control: bool) -> Faults:
     """It takes its source from the route. In the control it is bound to an address in `local_ts`."""
     yield from faults_of(SITES + OVERLAY, control)

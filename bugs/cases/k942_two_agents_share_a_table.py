@@ -21,7 +21,7 @@ at west ping -c 60 -i 0.05 -W 0.1 -I 10.1.0.1 10.2.0.1 >/dev/null 2>&1 || true
 """
 
 
-@bug("K942", "open", "left in clear", seconds=10, root=True, programs=[*PROGRAMS, "ping"])
+@bug("K942", "fixed", seconds=10, root=True, programs=[*PROGRAMS, "ping"])
 def each_runs_in_a_container(control: bool) -> Faults:
     """In the control their paths differ."""
     yield from faults_of(SITES + CONTAINERS, control)

@@ -21,7 +21,7 @@ sleep 0.2
 """
 
 
-@bug("K944", "open", "left in clear", seconds=10, root=True, programs=PROGRAMS)
+@bug("K944", "fixed", seconds=10, root=True, programs=PROGRAMS)
 def a_part_of_one_spoke_may_reach_another(control: bool) -> Faults:
     """In the control the whole office may."""
     yield from faults_of(SITES + HUB, control)

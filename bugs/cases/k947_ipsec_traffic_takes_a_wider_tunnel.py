@@ -20,7 +20,7 @@ WATCH = """
 """
 
 
-@bug("K947", "open", "went to the office", seconds=15, root=True, programs=["swanctl", "nft", "ip", "ping"])
+@bug("K947", "fixed", seconds=15, root=True, programs=["swanctl", "nft", "ip", "ping"])
 def its_peer_is_down(control: bool) -> Faults:
     """The plant has a part of the office's subnet, and no key. In the control the office's tunnel is down too."""
     with up(diamond()) as net:

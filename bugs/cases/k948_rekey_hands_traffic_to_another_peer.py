@@ -60,7 +60,7 @@ def two_peers(interval_s: int, is_removed: bool) -> Faults:
             yield f"{east.count('office')} packets for the plant went to the office"
 
 
-@bug("K948", "by-timing", "went to the office", seconds=25, root=True, programs=PROGRAMS)
+@bug("K948", "fixed", seconds=25, root=True, programs=PROGRAMS)
 def at_a_rekey(control: bool) -> Faults:
     """In the control no rekey is due."""
     yield from two_peers(120 if control else 1, is_removed=False)

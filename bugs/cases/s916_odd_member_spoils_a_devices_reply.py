@@ -36,20 +36,20 @@ def supplies(devices: Devices) -> Faults:
             yield f"the link gave no key in 10 s: {reply.outcome}"
 
 
-@bug("S916", "open", "gave no key", seconds=15)
+@bug("S916", "fixed", seconds=15)
 def an_empty_batch_is_null(control: bool) -> Faults:
     """As Go writes an empty list."""
     Late.empty = [] if control else None
     yield from supplies(Late(40))
 
 
-@bug("S916", "open", "gave no key", seconds=15)
+@bug("S916", "fixed", seconds=15)
 def an_unused_extension_is_text(control: bool) -> Faults:
     Extended.extension = {} if control else ""
     yield from supplies(Extended(40))
 
 
-@bug("S916", "open", "raised no alarm", seconds=15)
+@bug("S916", "fixed", seconds=15)
 def a_name_is_a_number(control: bool) -> Faults:
     Tapped.name = "1" if control else 1
     with deploy(pair(Tapped(40))) as net:

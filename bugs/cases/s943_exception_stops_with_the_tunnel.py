@@ -25,7 +25,7 @@ OTHER = """
     }}"""
 
 
-@bug("S943", "open", "passes nothing", seconds=15, root=True, programs=["swanctl", "nft", "ip", "ping"])
+@bug("S943", "fixed", seconds=15, root=True, programs=["swanctl", "nft", "ip", "ping"])
 def the_tunnel_has_no_key(control: bool) -> Faults:
     """An ordinary session leads to an excepted subnet. In the control the far agent runs, so the tunnel has a key."""
     with up(diamond()) as net:

@@ -31,7 +31,7 @@ class Site:
         ):
             must(self.run("ip", *step.split()))
         # The agent runs beside the nodes, so its firewall has to be sent to its site.
-        for program in "nft", "ip":
+        for program in "nft", "ss", "ip":
             script = self.folder / program
             script.write_text(f'#!/bin/sh\nexec {which("ip")} netns exec {name} {which(program)} "$@"\n')
             script.chmod(0o700)
@@ -67,7 +67,7 @@ class Site:
 
     def start_agent(self) -> None:
         command = KEYBRAID, "tunnel", "--config", self.folder / "tunnel.toml"
-        self.net.spawn(f"{self.name}-agent", *command, PATH=f"{self.folder}:{os.environ['PATH']}")
+        self.net.spawn(f"{self.name}-agent", *command, STATE_DIRECTORY=str(self.folder), PATH=f"{self.folder}:{os.environ['PATH']}")
 
     def end(self, program: str) -> None:
         process = self.net.others[f"{self.name}-{program}"]

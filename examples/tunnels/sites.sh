@@ -30,6 +30,7 @@ await() {
 }
 
 mount -t tmpfs none /run
+export STATE_DIRECTORY=/run/kept
 ip link set lo up
 ip netns add west
 ip netns add east
@@ -66,7 +67,7 @@ start_agent() {
     # The agent runs beside the nodes here, so its firewall has to be sent to its site.
     mkdir -p "$1-bin"
     local program
-    for program in nft ip; do
+    for program in nft ss ip; do
         printf '#!/bin/sh\nexec %s netns exec %s %s "$@"\n' "$(command -v ip)" "$1" "$(command -v $program)" >"$1-bin/$program"
         chmod +x "$1-bin/$program"
     done

@@ -1,7 +1,5 @@
 # A945: `revoke-cert` on a holder's chain lifts its CA's name constraints
 
-**Known issue.** If a file for `revoke-cert` has an earlier, unconstrained certificate of a root above a trusted CA, that root's name constraints are lifted. The CA can then certify any application.
-
 **Found by** a model testing the clients and connectors.
 
 **Promise.** A CA with [name constraints](../../docs/certificates.md#applications-with-their-own-ca) certifies only SAE IDs within them, so one member's CA cannot collect another's keys.
@@ -14,4 +12,8 @@ Since [A703](A703.md)'s fix, `Trust::terms_of` holds a key to its last certifica
 
 **The same mistake elsewhere.** Read, not run: `drop_old_authorities` and `Trust::widened_by` also change the order of a key's certificates.
 
-**Fix to try.** In `completed_by`, add no certificate for a key that is known, or put it first.
+**Fix.** `completed_by` adds no certificate for a key that is known.
+
+**Cost.** Nothing that a rekey waits for.
+
+**Test.** `bugs/cases/a945_revocation_lifts_constraints.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # K940: an IPsec gateway's connection from before the guard goes on in clear
 
-**Known issue.** A TCP connection that an IPsec gateway opened to a far subnet with no tunnel and no firewall goes on in clear under the firewall, while strongSwan is down.
-
 **Found by** a model testing the clients and connectors.
 
 **Promise.** The [firewall](../../docs/tunnels.md#strongswan) drops what the gateway itself sends to `remote_ts` in clear, from any address, but for answers. A tunnel stops when its agent first starts.
@@ -12,4 +10,10 @@ There is no firewall before the agent is first installed, or after a flush with 
 **Cause.** It is a remainder of [K642](K642.md). `NEVER_TUNNELLED` (`crates/tunnel/src/devices/table.rs`) takes every TCP packet but a first SYN for an answer.
 By reading, with the kernel's ESP such a connection stays in clear once the tunnel is up, since its source is outside `local_ts`.
 
-**Fix to try.** Spare only packets from a port that has a listener, which the agent can read from the kernel at each renewal. Or use `ct direction reply`, with `notrack` for what is forwarded.
+**Fix.** Each writing of the table lists the machine's own connections to far subnets, by `ss`, and their packets count as no answers.
+
+**Rejected.** `ct direction` turns on connection tracking for all that the gateway forwards. A list of listeners would shut out one that starts after the guard.
+
+**Cost.** One run of `ss` a second at an IPsec gateway.
+
+**Test.** `bugs/cases/k940_connection_from_before_the_guard.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # K941: an overlay on an IPsec gateway leaves in clear while strongSwan is down
 
-**Known issue.** If an IPsec gateway runs VXLAN through its tunnel, with no `local` address, the overlay's traffic leaves in clear while strongSwan is down.
-
 **Found by** a model testing the clients and connectors.
 
 **Promise.** The [firewall](../../docs/tunnels.md#strongswan) drops what the gateway itself sends to `remote_ts` in clear, from any address.
@@ -13,4 +11,8 @@ They did so under `--guard` alone in 3 of 3 runs. With `local` set to an address
 
 **The same mistake elsewhere.** Not run, since this kernel lacks them: GRE, IPIP, Geneve, L2TP, and a WireGuard interface that the agent does not key.
 
-**Fix to try.** Before address translation, also jump to `own` for `fib saddr type local`, which masqueraded packets do not yet match there, unless the packet is to be translated into the tunnel. Or set a bit of the mark in the `output` hook, which wrapped packets pass too, and judge by that.
+**Fix.** Before address translation, a packet with an input interface and a local source is judged as the machine's own.
+
+**Cost.** An overlay that only address translation puts in the tunnel is dropped, unless it is given a `local` address.
+
+**Test.** `bugs/cases/k941_overlay_leaves_in_clear.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # K942: two agents in containers overwrite each other's firewall
 
-**Known issue.** Two tunnel agents that share a network namespace, and have their files at the same paths in separate containers, overwrite each other's firewall. Each one's traffic then leaves in clear about half of the time that its device is down.
-
 **Found by** a model testing the clients and connectors.
 
 **Promise.** The [firewall](../../docs/tunnels.md#the-firewall) drops a tunnel's traffic that is about to leave in clear, and outlives its agent.
@@ -11,4 +9,8 @@
 **Cause.** [S646](S646.md)'s fix. `Firewall::marks` (`crates/tunnel/src/devices/firewall.rs`) names the table after the paths of the file and of `state`, and each agent writes it whole every second. Release 0.3.0 named it after the certificate.
 By reading, one shared path is enough, such as the default `state`, since `is_left_over` then deletes the other's table. An agent that stops loses its guard for good.
 
-**Fix to try.** Also name the table after the file's `cert` or its tunnels' names, and take a table for a left-over only if its `meta time` shows that nobody renews it. Or hold an abstract Unix socket of each mark's name, which belongs to the network namespace, and refuse to start without it.
+**Fix.** One mark now covers the inode of the file's folder, and the other the agent's name. A container differs in both, while a moved file or a new identity keeps one.
+
+**Cost.** Nothing that a rekey waits for.
+
+**Test.** `bugs/cases/k942_two_agents_share_a_table.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # K944: an IPsec hub's own traffic to a part of a spoke leaves in clear
 
-**Known issue.** If one IPsec child's `local_ts` has a part of another's `remote_ts`, as at a hub, what the gateway itself sends to that part leaves in clear while strongSwan is down.
-
 **Found by** a model testing the clients and connectors.
 
 **Promise.** The [firewall](../../docs/tunnels.md#strongswan) drops what the gateway itself sends to `remote_ts` in clear, from any address.
@@ -10,4 +8,8 @@
 
 **Cause.** [S962](S962.md)'s fix. `Table::ipsec` (`crates/tunnel/src/devices/table.rs`) takes every child's `local_ts` for the site's own, and the smallest subnet wins. But a hub's `local_ts` lies beyond its other tunnels.
 
-**Fix to try.** Take a child's `local_ts` for the site's own only against a far subnet of the same tunnel, or one that also holds a `local_ts` of its own child. S962's case meets both.
+**Fix.** A part of `local_ts` is the site's own only if it lies inside its own child's `remote_ts`.
+
+**Cost.** A subnet of the site that lies only inside another child's `remote_ts` must be in that tunnel's `except`.
+
+**Test.** `bugs/cases/k944_hub_takes_a_spoke_for_home.py`, which showed the bug before the fix.

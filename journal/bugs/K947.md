@@ -1,7 +1,5 @@
 # K947: an IPsec tunnel with no session sends its traffic to another tunnel's peer
 
-**Known issue.** While an IPsec tunnel has no session, its traffic takes any other IPsec tunnel whose subnets hold its own, such as a default route to a head office. That peer can read it.
-
 **Found by** a model testing the clients and connectors.
 
 **Promise.** While there is no session, the policy [`NAME@guard`](../../docs/tunnels.md#strongswan) drops the traffic.
@@ -11,5 +9,8 @@
 **Cause.** It is [K961](K961.md), for IPsec. strongSwan ranks a drop policy below every other, whatever their subnets: in the kernel, the guard of a /24 got priority 579519, and a trap for a /8 got 387712, which wins.
 The firewall passes whatever IPsec takes, and all IPsec tunnels share one lease, which a tunnel with no key does not shorten.
 
-**Fix to try.** In `Table::ipsec` (`crates/tunnel/src/devices/table.rs`), drop the flows of each tunnel that has no key before accepting what IPsec takes, unless a keyed tunnel names the destination more closely.
-`priority` on the guard's children would also cover a session that is lost between two looks, but strongSwan's ESP in user space may ignore it.
+**Fix.** A tunnel inside another's subnets has its traffic dropped while it has no key in use. The 2 s in which a lost session goes unnoticed are part of [K960](K960.md).
+
+**Cost.** Such a tunnel opens about 0.3 s later after a stop.
+
+**Test.** `bugs/cases/k947_ipsec_traffic_takes_a_wider_tunnel.py`, which showed the bug before the fix.

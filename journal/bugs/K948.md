@@ -1,6 +1,6 @@
 # K948: a WireGuard rekey hands a tunnel's packets to another peer
 
-**Known issue.** If one WireGuard interface has two peers, and one's subnets hold the other's, the wider peer gets the narrower one's packets: a few at its rekeys, and all while it is missing from the interface.
+**Known issue.** If one WireGuard interface has two peers, and one's subnets hold the other's, the wider peer gets the narrower one's packets while that is missing from the interface. Give such peers an interface each.
 
 **Found by** a model testing the clients and connectors.
 
@@ -14,4 +14,6 @@ With a rekey each second and no fault, the office decrypted one or two of those 
 
 **The same mistake elsewhere.** Read, not run: the wider peer may also send from the narrower one's addresses meanwhile.
 
-**Fix to try.** Refuse a file in which two tunnels of one interface have overlapping `subnets`, less `except`, and advise a second interface. Or, in the same `wg set`, first move the peer's `AllowedIPs` to a stand-in peer with no endpoint, which covers the rekey alone.
+**Fixed in part.** At a rekey, the peer's `AllowedIPs` go to a stand-in peer and back, in the same `wg set`. `at_a_rekey` shows that.
+
+**Fix to try.** Only refusing such a file covers a missing peer, since the kernel cannot tell peers apart. That would stop every tunnel of an agent that has one at its upgrade.

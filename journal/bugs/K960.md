@@ -1,6 +1,6 @@
 # K960: an IPsec session that starts between two looks carries a tunnel's traffic
 
-**Known issue.** If someone starts another IPsec session for a tunnel's subnets, it carries the traffic with no PPK until an agent looks: within 2 s, or by `max_age_s` if both are stopped. Beside a child that is steered by `interface`, it is not noticed.
+**Known issue.** If someone starts another IPsec session for a tunnel's subnets, it carries the traffic with no PPK until an agent looks: within 2 s, or by `max_age_s` if both are stopped. If a tunnel loses its session, a wider tunnel's carries its traffic for as long. Beside a child that is steered by `interface`, it is not noticed.
 
 **Found by** a model fixing [K740](K740.md), of which it is the rest.
 

@@ -1,7 +1,5 @@
 # L648: `/entropy` does not count as a first SKIP call
 
-**Known issue.** `/entropy` does not count as a first SKIP call.
-
 **Found by** a model testing the clients.
 
 **What happens.** Bob, enrolled with neither single-path setting, calls `/entropy` and gets 200. Two seconds later Alice is given a single-path key for him. His `/key/{keyId}` gets a final 401, so only one end has the key.
@@ -14,6 +12,10 @@
 
 **The same mistake elsewhere.** From reading: a SKIP call that ends before it reaches the core is not noted either. That is one that is malformed, names a peer that is not enrolled yet, or is shed as `overloaded` (key_service/mod.rs, `decide`).
 
-**Fix to try.** Call `note_blind` once, straight after `admit`, for every SKIP path.
-
 **Runs.** 2 of 2. The control, whose first call is `/capabilities`, holds.
+
+**Fix.** Every SKIP call is noted straight after its caller is admitted.
+
+**Cost.** An application's first `/entropy` at each machine waits for a commit, and can get 503.
+
+**Test.** `bugs/cases/l648_entropy_is_no_first_skip_call.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # L653: a retry under the same token gets 400 if its IDs are in another order
 
-**Known issue.** A retry under the same token gets 400 if its IDs are in another order.
-
 **Found by** a model testing the clients.
 
 **What happens.** Bob asks for keys A and B with an `Idempotency-Key`, drops the reply, and asks again on that connection with the same value, for B and A. He gets a final 400, while Alice has both keys.
@@ -14,6 +12,12 @@
 
 **The same mistake elsewhere.** From reading: a retry for a part of the batch. Our clients also look up a cancelled collection by its IDs in order (crates/client/src/tokens.rs, and `Abandoned` in crates/python/src/lib.rs), where the manual asks only for "the same IDs" (CLI6).
 
-**Fix to try.** Leave the IDs out of a collection's token, since each key holds its own. Tokens are stored, so accept the earlier hash too for one release. Sort the IDs in the clients' tables.
-
 **Runs.** 2 of 2. The control, with the IDs in the same order, holds.
+
+**Fix.** Half of a collection's token now stands for the header alone (`slaves_token.rs`), so a retry may name its IDs in any order, or only some. The other half is the start of the token of release 0.3.0, which is still used until `finalise`, so a retry is known across an upgrade. Our client lends a failed collection's token to any call with one of its IDs.
+
+**Rejected.** Sorting the IDs leaves a retry for a part. Asking the core twice, once with each token, doubles the wait for a 400 and can turn it into an endless 503.
+
+**Cost.** One more hash for a collection. A token has 64 bits to guess, not 128, by someone who has the slave's certificate.
+
+**Test.** `bugs/cases/l653_retry_with_its_ids_in_another_order.py`, which showed the bug before the fix.

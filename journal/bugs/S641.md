@@ -1,7 +1,5 @@
 # S641: our client stays with a cut-off home, although its recovery site serves it
 
-**Known issue.** Our client stays with a cut-off home, although its recovery site serves it.
-
 **Found by** a model testing the clients.
 
 **What happens.** Anna's home is cut off from the other nodes, and she is recovered. A plain call at her recovery site gets keys. Our client, given both sites, gets only `peer_unreachable` for as long as the cut lasts, and never asks there. Its `status` also comes from the lost home, with 0 keys.
@@ -14,6 +12,10 @@
 
 **The same mistake elsewhere.** docs/recovery.md gives other clients the same rule. From reading: a lost home's `quota` for a pair within the site, and its `overloaded`, hold the client too. Each `status` also turns a shared client back to the lost home.
 
-**Fix to try.** At the node, answer `catching_up` first, also to `status`, while a guarded view lacks its recorder. In the client, ask the other site after any 503, and rank a success above it.
-
 **Runs.** 2 of 2, and once by hand with `quota_keys = 100`. The control, where the home dies instead, holds.
+
+**Fix.** A guarded node with neither its recorder nor its witnesses answers `catching_up` before it looks at the quota, and to `status`. Our client also asks the other site after `peer_unreachable` and `overloaded`.
+
+**Cost.** With two sites in its URL, such a refusal takes a second call, of at most 1 s.
+
+**Test.** `bugs/cases/s641_client_stays_with_a_cut_off_home.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # S644: WireGuard that restarts with its saved key passes nothing until the next rekey
 
-**Known issue.** WireGuard that restarts with its saved key passes nothing until the next rekey.
-
 **Found by** a model testing the clients.
 
 **What happens.** After the interface is made anew from its saved settings, the agent's own firewall drops all of the tunnel's traffic until the next planned key. That is up to `interval_s`, two minutes by default. The agent logs nothing, and its metrics say `keyed 1` and no failure.
@@ -14,6 +12,10 @@
 
 **The same mistake elsewhere.** From reading: anything else that resets the interface's group, such as a network manager that applies its settings again.
 
-**Fix to try.** Have the shared look read the interface's group too, and have `audit` fail if the firewall guards it and the group is not 27490.
-
 **Runs.** 2 of 2. The control, which restarts it from a file with another key, is back within seconds.
+
+**Fix.** A look also reads the interface's group. Without the mark, the key counts as gone, and a new one follows.
+
+**Cost.** One run of `ip` for each interface every 2 s.
+
+**Test.** `bugs/cases/s644_wireguard_restarts_with_its_key.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # S649: the settlement stream never starts if the receiver's site is far away
 
-**Known issue.** The settlement stream never starts if the receiver's site is far away.
-
 **Found by** a model testing the clients.
 
 **What happens.** The pair is served, and every rekey succeeds. But no payment is ever sent. Both programs print nothing, and the sender spends a new key as fast as it can: 194 in 20 s.
@@ -14,6 +12,10 @@
 
 **The same mistake elsewhere.** docs/applications.md tells every application "Do not let a possible repeat open a session". docs/api.md lists the causes of the mark without this one. From reading: a site with no recorder and no quorum also marks every key, and the loop is then bounded only by the links' key.
 
-**Fix to try.** Do as the tunnel agent does. The receiver sends a random challenge, and every message is sealed with it, so that no recording opens. Keep the mark only for a one-way line. Say so in the manual.
-
 **Runs.** 2 of 2, and once each by hand at 120, 140 and 200 ms. The control, at 20 ms, holds.
+
+**Fix.** The receiver answers a marked first key with a random challenge, which every later message is sealed with. It no longer asks for another key.
+
+**Cost.** The two examples' wire changes, so both ends need the same release.
+
+**Test.** `bugs/cases/s649_settlement_never_starts_at_a_far_site.py`, which showed the bug before the fix.

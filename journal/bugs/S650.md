@@ -1,7 +1,5 @@
 # S650: with one of two name servers down, our client never connects
 
-**Known issue.** With one of two name servers down, our client never connects.
-
 **Found by** a model testing the clients.
 
 **What happens.** The node is healthy, and `curl` gets a key in 5 s. Our client fails with "timed out", however long its deadline. So do Python and `keybraid key`. A tunnel agent that has to reconnect would get no key, and stop its tunnels at `max_age_s`.
@@ -14,6 +12,10 @@
 
 **The same mistake elsewhere.** From reading: the 2 s count progress as silence. So a line on which the handshake and the reply together take longer never gives a key either, as with the largest batch at 500 kbit/s.
 
-**Fix to try.** Have the look-up's own thread note its answer, let callers join one that is under way, and keep the last answer for use meanwhile. End a try after 2 s without a byte, and keep a dial that is under way for the next try.
-
 **Runs.** 2 of 2. The control, where both servers answer, holds.
+
+**Fix.** A look-up's own thread notes its answer, callers join one that is under way, and the last answer is used if a new one takes over 250 ms (`dial.rs`). A try that times out gives the next twice as long, which also serves a slow line.
+
+**Cost.** After a dead connection the second try may take 4 s, not 2.
+
+**Test.** `bugs/cases/s650_slow_look_up_outlasts_every_try.py`, which showed the bug before the fix.

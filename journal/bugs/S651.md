@@ -1,7 +1,5 @@
 # S651: a tunnel agent never tries the second address of its peer
 
-**Known issue.** A tunnel agent never tries the second address of its peer.
-
 **Found by** a model testing the clients.
 
 **What happens.** The master's agent logs "no line to the agent at east.example:7402: it does not answer", for as long as the first address is silent. The other agent is listening at the second. The tunnel gets no key, so it never starts, or stops at `max_age_s`.
@@ -14,6 +12,10 @@
 
 **The same mistake elsewhere.** From reading: those 5 s also cover the look-up, so a silent first name server has the same effect, as in S650.
 
-**Fix to try.** Dial with crates/site/etsi/src/client/dial.rs, which tries addresses 250 ms apart.
-
 **Runs.** 2 of 2. The control, where the first address refuses at once, holds.
+
+**Fix.** The agent dials as the clients do.
+
+**Cost.** Nothing that a rekey waits for.
+
+**Test.** `bugs/cases/s651_agent_never_tries_the_second_address.py`, which showed the bug before the fix.

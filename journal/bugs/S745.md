@@ -1,7 +1,5 @@
 # S745: a WireGuard peer with thousands of `AllowedIPs` gets no key
 
-**Known issue.** A WireGuard peer with thousands of `AllowedIPs` gets no key.
-
 **Found by** a model trying what others' public reports describe.
 
 **What happens.** Each rekey fails with "cannot run `wg`: Argument list too long". The tunnel stops at `max_age_s`, and stays down.
@@ -14,6 +12,10 @@
 
 **Elsewhere (read, not run).** The same call ends a session. So the agent cannot stop that tunnel, its lease lapses, and every other tunnel on the interface stops too.
 
-**Fix to try.** Remove the peer and add it with its key in one call, as now, and then give the list to `wg addconf` on standard input, with the list saved first. Or split it over several `peer … allowed-ips +…` where `wg` allows that, or use the control socket and netlink.
-
 **Runs.** 3 of 3, and once by hand. The control, with 900 routes, holds.
+
+**Fix.** A long list goes to a stand-in peer by `wg addconf`, the peer is made anew, and the list comes back. The device has it throughout, so an agent that is killed in between finds the stand-in and finishes.
+
+**Cost.** Four runs of `wg` for such a peer, during which it passes nothing.
+
+**Test.** `bugs/cases/s745_long_list_of_allowed_ips.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # S916: one odd member spoils a device's whole reply
 
-**Known issue.** A link device that writes an empty batch as `null`, or gives an unused member another type, supplies no key or has its alarm ignored.
-
 **Found by** a model testing the clients and connectors.
 
 **Promise.** A node [copes with](../../docs/devices.md#what-a-node-copes-with) empty batches, late keys and a faulty status, and raises `eavesdropping` if a device sets `keybraid_eavesdropping`.
@@ -19,4 +17,8 @@
 
 **The same mistake elsewhere.** Read, not run: an empty batch as `{}` or as 204, and a name that is `null`.
 
-**Fix to try.** Read a device's replies with types of their own, which have only the members that are used. Take a missing or `null` list, and 204, as empty.
+**Fix.** A device's batch is read with a type that has only `keys`. A missing or `null` list, and 204, are empty. A member of its status with another type counts as missing.
+
+**Cost.** Nothing that a rekey waits for.
+
+**Test.** `bugs/cases/s916_odd_member_spoils_a_devices_reply.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # S943: an IPsec session to an excepted subnet stops whenever the tunnel has no key
 
-**Known issue.** Another IPsec session from `local_ts` to a subnet in `ipsec.except` passes nothing while the agent's tunnels have no key.
-
 **Found by** a model testing the clients and connectors.
 
 **Promise.** [`ipsec.except`](../../docs/tunnels.md#strongswan) lists the parts of `remote_ts` that other sessions, or the gateway itself, may reach outside the tunnel.
@@ -13,4 +11,8 @@ If the agent reaches its node or its peer by that session, no key can ever come.
 
 **The same mistake elsewhere.** Read, not run: a gateway whose source address lies in `local_ts` reaches neither `except` nor its node.
 
-**Fix to try.** Return for `except` in the children's other two chains. A packet there can also take the agent's own session, so the lease then no longer covers it: say so, or leave `except` out of the child's selectors.
+**Fix.** What IPsec carries to or from `except` passes without a lease.
+
+**Cost.** With no agent, the agent's own session can carry that traffic until strongSwan ends it, 7 s after `max_age_s`.
+
+**Test.** `bugs/cases/s943_exception_stops_with_the_tunnel.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # W640: with a recovery site in its URL, our client turns a 401 into `catching_up`
 
-**Known issue.** With a recovery site in its URL, our client turns a 401 into `catching_up`.
-
 **Found by** a model testing the clients.
 
 **What happens.** A call that the home denies with 401 (a pair that is not allowed, another pair's key, a mistyped ID) is retried until the deadline. It then fails as `Refused(catching_up)`, with `is_temporary()` true. So a caller that waits out refusals, as the settlement example's `insist` does, never learns that the call is wrong.
@@ -14,6 +12,10 @@
 
 **The same mistake elsewhere.** docs/recovery.md tells other clients to try the second site after any 401, and not what to make of its `catching_up`.
 
-**Fix to try.** Give the 401 for a caller that is not enrolled here a `details` entry of its own. Count only that one as `Forbids`, and any other 401 as `Serves`.
-
 **Runs.** 2 of 2, for both calls. The control, with only the home's address, holds.
+
+**Fix.** A 401 for an admitted caller has `keybraid_served_here` in its `details`, and our client takes that as final. The mark is on the final kind, so a node of release 0.3.0 is treated as before.
+
+**Cost.** Nothing that a rekey waits for.
+
+**Test.** `bugs/cases/w640_denial_hidden_by_a_recovery_site.py`, which showed the bug before the fix.

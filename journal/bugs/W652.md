@@ -1,7 +1,5 @@
 # W652: after one slow call, `close` leaves collected keys for another caller
 
-**Known issue.** After one slow call, `close` leaves collected keys for another caller.
-
 **Found by** a model testing the clients.
 
 **What happens.** Tasks that share a client collect 16 keys. One later call is given up after 0.6 s. The client then works again, and is closed. Another caller with Bob's certificate still gets 15 of the 16 keys. They are marked as possible repeats, and stay on both disks for their lifetime.
@@ -14,6 +12,10 @@
 
 **The same mistake elsewhere.** From reading: the pool reuses its newest connection, so after a burst the others owe their evidence until `close`, and lose it at any restart of the node.
 
-**Fix to try.** Keep each connection's last collection and its token until a later reply has come there. Have `close` repeat those that are left, on a sound connection, and follow them with a request. Or send each suspect connection a last request in the background, instead of dropping it.
-
 **Runs.** 2 of 2, and once by hand with a standby. The control, with no pause, holds. The script needs the Python package.
+
+**Fix.** The idle connections of a suspect site are no longer reset. Each gets a last request in the background, and `close` waits for those. A connection that the node has lost can show nothing, and its key is then [marked](../../docs/api.md#lost-replies) for whoever asks again.
+
+**Cost.** One small request for each idle connection, after a failed call.
+
+**Test.** `bugs/cases/w652_close_after_a_slow_call.py`, which showed the bug before the fix.

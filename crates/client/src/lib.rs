@@ -27,7 +27,6 @@ use std::time::Duration;
 
 use keybraid_etsi::{ClientError, Reply, Request, Site, StatusCode, extension};
 use keybraid_tls::{Credentials, Role, Trust, api_client};
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::sites::Sites;
@@ -38,7 +37,7 @@ pub use keybraid_types::{Refusal, Secret};
 pub use uuid::Uuid;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(5);
-/// A longer silence means a dead connection.
+/// A longer try most likely has a dead connection. It may have a slow line, so the next gets twice as long.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A running node answers within this, so the last try begins this long before the deadline.
 const LAST_TRY: Duration = Duration::from_millis(200);
@@ -164,7 +163,7 @@ impl Client {
     }
 
     /// The keys in the order of `ids`, or none. Each can be collected once. After a failure or a cancellation,
-    /// ask this client again for the same `ids`. A key that may have been collected before says so.
+    /// ask this client again for those `ids`, in any order or in parts. A key that may have been collected before says so.
     pub async fn collect_keys(&self, master: &str, ids: &[Uuid]) -> Result<KeyContainer, Error> {
         let loan = self.tokens.lend(master, ids);
         let mut container =
@@ -182,19 +181,15 @@ impl Client {
     /// Shows the node that every reply so far has been read, so that other callers get no collected key
     /// again. A later call does that only for its own connection. Use this before the program ends, once the keys are safe.
     pub async fn close(self) {
-        let mut calls = JoinSet::new();
-        for mut connection in self.sites.into_connections() {
-            calls.spawn(async move { drop(connection.send(&Request::get("/")).await) });
-        }
-        let _ = timeout(ATTEMPT_TIMEOUT.min(self.deadline), calls.join_all()).await;
+        let _ = timeout(ATTEMPT_TIMEOUT.min(self.deadline), self.sites.part()).await;
     }
 
     async fn call(&self, request: Request, token: Uuid) -> Result<Reply, Error> {
         let request = request.with_idempotency_key(&token.to_string());
         let (deadline, mut pause, mut earlier) = (Instant::now() + self.deadline, FIRST_PAUSE, None);
+        let mut patience = ATTEMPT_TIMEOUT;
         loop {
-            let attempt =
-                timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), self.sites.ask(&request));
+            let attempt = timeout_at(deadline.min(Instant::now() + patience), self.sites.ask(&request));
             let mut wait = pause;
             let error = match attempt.await {
                 Ok(Ok(reply)) => {
@@ -208,6 +203,7 @@ impl Client {
                 Ok(Err(error)) => Error::from(error),
                 // A try that the deadline cuts short says less than the one before.
                 Err(late) => {
+                    patience *= 2;
                     earlier.filter(|_| Instant::now() >= deadline).unwrap_or(ClientError::from(late).into())
                 }
             };

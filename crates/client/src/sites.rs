@@ -5,9 +5,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use keybraid_etsi::{ClientError, Connection, Reply, Request, Site, StatusCode};
+use keybraid_etsi::{ClientError, Reply, Request, Site, StatusCode};
 use keybraid_types::Refusal;
 use scopeguard::ScopeGuard;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 /// After this much silence a connection is taken for dead if its call is abandoned, and the other site is asked too.
@@ -24,7 +26,7 @@ pub struct Sites {
 
 impl Sites {
     pub fn new(home: Site, recovery: Option<Site>) -> Self {
-        let pools = [home].into_iter().chain(recovery).map(|site| Pool { site, idle: Mutex::default() });
+        let pools = [home].into_iter().chain(recovery).map(Pool::new);
         Self { pools: pools.collect(), usual: AtomicUsize::new(0) }
     }
 
@@ -32,11 +34,13 @@ impl Sites {
         self.pools.iter().any(|pool| pool.site.was_asked())
     }
 
-    pub fn into_connections(self) -> impl Iterator<Item = Connection> {
-        self.pools
-            .into_iter()
-            .flat_map(|pool| std::mem::take(&mut *pool.idle()))
-            .flat_map(Site::into_connections)
+    /// Ends once the nodes have been shown that every reply so far was read.
+    pub async fn part(self) {
+        self.pools.iter().for_each(Pool::part);
+        for pool in self.pools {
+            let mut partings = pool.partings.into_inner().unwrap_or_else(PoisonError::into_inner);
+            while partings.join_next().await.is_some() {}
+        }
     }
 
     pub async fn ask(&self, request: &Request) -> Outcome {
@@ -62,7 +66,7 @@ impl Sites {
         let later = match standing(&earlier) {
             Standing::Serves => return earlier,
             // It may be about to serve, so a site that has burnt must not hold up the next try.
-            Standing::CatchingUp => {
+            Standing::CatchingUp | Standing::Unable => {
                 timeout(2 * SUSPECT_AFTER, rest).await.unwrap_or_else(|late| Err(late.into()))
             }
             _ => rest.await,
@@ -78,34 +82,55 @@ enum Standing {
     Forbids,
     Unreachable,
     CatchingUp,
+    /// It may serve the application, or may not have found out.
+    Unable,
     Serves,
 }
 
 fn standing(outcome: &Outcome) -> Standing {
-    match outcome.as_ref().map(Reply::success) {
-        Err(cause) if cause.is_passing() => Standing::Unreachable,
-        Err(_) => Standing::Unusable,
-        Ok(Err(error)) if error.reason == Some(Refusal::CatchingUp) => Standing::CatchingUp,
-        Ok(Err(error)) if error.status == StatusCode::UNAUTHORIZED => Standing::Forbids,
-        Ok(_) => Standing::Serves,
+    let reply = match outcome {
+        Ok(reply) => reply,
+        Err(cause) if cause.is_passing() => return Standing::Unreachable,
+        Err(_) => return Standing::Unusable,
+    };
+    match reply.success().err().map(|error| (error.status, error.reason)) {
+        Some((_, Some(Refusal::CatchingUp))) => Standing::CatchingUp,
+        Some((_, Some(Refusal::PeerUnreachable | Refusal::Overloaded))) => Standing::Unable,
+        Some((StatusCode::UNAUTHORIZED, _)) if !reply.is_served_here() => Standing::Forbids,
+        _ => Standing::Serves,
     }
 }
 
 struct Pool {
     site: Site,
     idle: Mutex<Vec<Site>>,
+    partings: Mutex<JoinSet<()>>,
 }
 
 impl Pool {
+    fn new(site: Site) -> Self {
+        Self { site, idle: Mutex::default(), partings: Mutex::default() }
+    }
+
+    /// Gives up the idle connections, with a last request on each to show that its last reply was read.
+    fn part(&self) {
+        let Ok(runtime) = Handle::try_current() else { return };
+        let mut partings = self.partings.lock().unwrap_or_else(PoisonError::into_inner);
+        while partings.try_join_next().is_some() {}
+        for mut connection in std::mem::take(&mut *self.idle()).into_iter().flat_map(Site::into_connections) {
+            partings.spawn_on(async move { drop(connection.send(&Request::get("/")).await) }, &runtime);
+        }
+    }
+
     async fn ask(&self, request: &Request) -> Outcome {
         let mut site = self.idle().pop().unwrap_or_else(|| self.site.twin());
         // If this one is dead, so most likely are the others.
         let silence = scopeguard::guard(Instant::now(), |began| {
             if began.elapsed() >= SUSPECT_AFTER {
-                self.idle().clear();
+                self.part();
             }
         });
-        let reply = site.send(request).await.inspect_err(|_| self.idle().clear())?;
+        let reply = site.send(request).await.inspect_err(|_| self.part())?;
         ScopeGuard::into_inner(silence);
         // Only a later request on it shows the node that this reply was read.
         self.idle().push(site);

@@ -1,8 +1,8 @@
 //! The `Idempotency-Key` of each collection that has yet to return its keys.
 //!
 //! A node that takes a reply for read gives those keys again only to the same token. So a collection that failed
-//! or was cancelled must be repeated under its first. A token is never derived from the IDs, and serves one call
-//! at a time, or a replayed ID would get its key too.
+//! or was cancelled must be repeated under its first. A token is never derived from the IDs, and serves each ID
+//! in one call at a time, or a replayed ID would get its key too.
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -12,7 +12,7 @@ use uuid::Uuid;
 /// Past this, the oldest is forgotten.
 const MAX_KEPT: usize = 4096;
 
-/// A master, and the IDs in order.
+/// A master, and IDs.
 type Collection = (String, Vec<Uuid>);
 
 #[derive(Default)]
@@ -20,10 +20,14 @@ pub(crate) struct Tokens(Mutex<VecDeque<(Collection, Uuid)>>);
 
 impl Tokens {
     pub fn lend(&self, master: &str, ids: &[Uuid]) -> Loan<'_> {
-        let (collection, mut kept) = ((master.to_owned(), ids.to_vec()), self.kept());
-        let earlier = kept.iter().position(|(other, _)| *other == collection).and_then(|at| kept.remove(at));
-        let token = earlier.map_or_else(Uuid::new_v4, |(_, token)| token);
-        Loan { tokens: self, collection: Some(collection), token }
+        let mut kept = self.kept();
+        let overlaps = |(of, owed): &Collection| of == master && owed.iter().any(|id| ids.contains(id));
+        let earlier = kept.iter().position(|(other, _)| overlaps(other)).and_then(|at| kept.remove(at));
+        let ((master, mut rest), token) =
+            earlier.unwrap_or_else(|| ((master.into(), Vec::new()), Uuid::new_v4()));
+        rest.retain(|id| !ids.contains(id));
+        kept.extend((!rest.is_empty()).then(|| ((master.clone(), rest), token)));
+        Loan { tokens: self, collection: Some((master, ids.to_vec())), token }
     }
 
     fn kept(&self) -> MutexGuard<'_, VecDeque<(Collection, Uuid)>> {

@@ -1,12 +1,14 @@
 //! Runs each tunnel's [`End`] in a task of its own.
 
 use std::collections::HashMap;
+use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keybraid_client::{Client, Uuid, Want};
 use keybraid_https::listen;
-use keybraid_tls::{Credentials, Role, Trust, application_client, peer_server};
+use keybraid_tls::{Credentials, Identity, Role, Trust, application_client, peer_server, read_pem};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::Semaphore;
@@ -18,19 +20,21 @@ use tracing::{info, warn};
 use crate::clock;
 use crate::config::Config;
 use crate::devices::charon::Charon;
-use crate::devices::firewall::Firewall;
+use crate::devices::firewall::{Firewall, Keys};
 use crate::devices::ipsec::{Handshakes, Ipsec};
 use crate::devices::wireguard::{Interface, WireGuard};
 use crate::devices::{Absent, Device};
+use crate::last_good;
 use crate::lines::{self, Delivery, Inboxes, PROTOCOL, QUEUE};
 use crate::metrics::Metrics;
-use crate::protocol::{End, Event, Job, Message, Millis, Outcome, Step, Terms};
-use crate::records::Records;
+use crate::protocol::{End, Event, Job, Key, Message, Millis, Outcome, Step, Terms};
+use crate::records::{Records, WireGuardPeer};
 
 /// Calls to the node at a time, for one peer. Each needs a connection.
 const MAX_CALLS: usize = 8;
 /// Messages that wait for one tunnel.
 const INBOX: usize = 64;
+const GIVE_UP_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Agent {
     config: Config,
@@ -64,14 +68,27 @@ impl Agent {
                 ipsec.with_files().with_context(|| format!("tunnel {:?}", tunnel.name))?;
             }
         }
-        let firewall = Firewall::new(&config, Some(&own.identity.name))?.into();
+        let firewall = Firewall::new(&config, Some(&own.identity.name), true)?.into();
         Ok(Self { config, own, peers_trust, client, firewall })
     }
 
     /// Has the kernel drop the tunnels' traffic until an agent runs. That matters most when none can start, so it
-    /// reads no other file.
-    pub async fn guard(config: &Config) -> Result<()> {
-        Firewall::new(config, None)?.raise(|_| None).await
+    /// does without the certificate, and goes by the last good file before it reports a bad one.
+    pub async fn guard(file: &Path) -> Result<()> {
+        let raise = async |config: Config| {
+            let own = read_pem(&config.cert).and_then(|pem| Identity::from_pem(&pem)).ok();
+            Firewall::new(&config, own.as_ref().map(|own| &*own.name), false)?
+                .raise(|_| Keys::default())
+                .await
+        };
+        match (Config::read(file), last_good::read(file)) {
+            (Ok(config), _) => raise(config).await,
+            (Err(slip), Ok(earlier)) => {
+                raise(earlier).await?;
+                Err(slip.context("the tunnels are guarded as the agent last ran them"))
+            }
+            (Err(slip), Err(_)) => Err(slip),
+        }
     }
 
     /// Returns only if it cannot start. Dropping it leaves the tunnels as they are, for the next run.
@@ -89,12 +106,26 @@ impl Agent {
         let (mut called, mut callers, mut turns) =
             (HashMap::new(), HashMap::<String, Inboxes>::new(), HashMap::new());
         let (mut tasks, mut handshakes) = (JoinSet::new(), HashMap::new());
-        let expiry_of = |name: &str| {
-            let tunnel = config.tunnels.iter().find(|it| it.name == name)?;
-            shared.records.read(name, &tunnel.peer).expiry(config.times(tunnel)[1])
+        let keys_of = |name: &str| {
+            let tunnel = config.tunnels.iter().find(|it| it.name == name).expect("it guards only these");
+            let record = shared.records.read(name, &tunnel.peer);
+            Keys { expiry: record.expiry(config.times(tunnel)[1]), is_in_use: record.held.is_some() }
         };
-        shared.firewall.raise(expiry_of).await?;
+        shared.firewall.raise(keys_of).await?;
         tasks.spawn(shared.firewall.clone().keep_up());
+        if let Err(cause) = last_good::keep(&config) {
+            warn!("{cause:#}");
+        }
+        let mut interface = |name: &str| {
+            let new = || Arc::new(Interface::new(name, shared.firewall.clone()));
+            interfaces.entry(name.to_owned()).or_insert_with(new).clone()
+        };
+        for (place, keys) in shared.records.wireguard_keys()? {
+            if config.tunnels.iter().all(|tunnel| tunnel.wireguard_peer().as_ref() != Some(&place)) {
+                let [name, peer] = place;
+                tasks.spawn(give_up(WireGuard { interface: interface(&name), peer, is_master: false }, keys));
+            }
+        }
         for host in config.called().into_iter().filter(|_| shared.firewall.guards_ipsec()) {
             tasks.spawn(shared.firewall.clone().spare(host));
         }
@@ -120,15 +151,27 @@ impl Agent {
             let new =
                 || Arc::new(Turns { rounds: Semaphore::new(max_rounds), calls: Semaphore::new(MAX_CALLS) });
             let turns = turns.entry((&tunnel.peer, max_rounds)).or_insert_with(new).clone();
-            let keeper =
-                Keeper { name: name.clone(), peer, shielded: tunnel.shielded, turns, shared: shared.clone() };
+            let keeper = Keeper {
+                name: name.clone(),
+                peer,
+                wireguard: tunnel.wireguard_peer(),
+                shielded: tunnel.shielded,
+                turns,
+                shared: shared.clone(),
+            };
             if let Some(settings) = tunnel.ipsec.clone() {
                 let handshakes = handshakes.entry(&tunnel.peer).or_insert_with(Handshakes::new).clone();
-                let device = Ipsec { charon: charon.clone(), handshakes, name, settings, max_age };
+                let device = Ipsec {
+                    charon: charon.clone(),
+                    handshakes,
+                    name,
+                    settings,
+                    max_age,
+                    awaited: Default::default(),
+                };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             } else if let Some(settings) = &tunnel.wireguard {
-                let new = || Arc::new(Interface::new(&settings.interface, shared.firewall.clone()));
-                let interface = interfaces.entry(&settings.interface).or_insert_with(new).clone();
+                let interface = interface(&settings.interface);
                 let device = WireGuard { interface, peer: settings.peer.clone(), is_master };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             }
@@ -151,6 +194,14 @@ impl Agent {
     }
 }
 
+/// Stops a tunnel that the file no longer has, and again whenever saved settings bring its key back.
+async fn give_up(device: WireGuard, keys: Vec<Key>) {
+    loop {
+        let _ = device.give_up(&keys).await;
+        sleep(GIVE_UP_EVERY).await;
+    }
+}
+
 /// Shared by the tunnels of one kind to one peer, so that a peer in trouble delays no other.
 struct Turns {
     rounds: Semaphore,
@@ -160,6 +211,7 @@ struct Turns {
 struct Keeper {
     name: String,
     peer: String,
+    wireguard: Option<WireGuardPeer>,
     shielded: bool,
     turns: Arc<Turns>,
     shared: Arc<Shared>,
@@ -186,7 +238,8 @@ impl Keeper {
             let message = match end.next(now) {
                 Step::Send(message) => Some(message),
                 Step::Do(job) => {
-                    let outcome = self.carry_out(job, &device, end.expiry()).await;
+                    let keys = Keys { expiry: end.expiry(), is_in_use: end.held().is_some() };
+                    let outcome = self.carry_out(job, &device, keys).await;
                     end.finish(
                         clock::now(),
                         outcome.unwrap_or_else(|cause| Outcome::Failed(format!("{cause:#}"))),
@@ -223,20 +276,25 @@ impl Keeper {
         }
     }
 
-    async fn carry_out(&self, job: Job, device: &impl Device, expiry: Option<Millis>) -> Result<Outcome> {
+    async fn carry_out(&self, job: Job, device: &impl Device, keys: Keys) -> Result<Outcome> {
         let done = |()| Outcome::Done;
         match job {
             Job::Fetch { id, until } => by(until, self.fetch(id), "no key came in time").await,
-            Job::Save(record) => self.shared.records.write(&self.name, &self.peer, record).await.map(done),
+            Job::Save(record) => self
+                .shared
+                .records
+                .write(&self.name, &self.peer, self.wireguard.clone(), record)
+                .await
+                .map(done),
             Job::Load { trial, until } => {
-                self.shared.firewall.allow(&self.name, expiry).await?;
+                self.shared.firewall.allow(&self.name, keys).await?;
                 by(until, device.load(&trial), "the key was not loaded in time").await.map(done)
             }
             Job::Try(trial) => device.try_out(&trial).await.map(Outcome::Seen),
             Job::Settle { keep, withdrawn } => {
                 let settled = device.settle(keep.as_ref(), withdrawn.as_ref()).await;
                 if settled.as_ref().err().is_none_or(|cause| cause.is::<Absent>()) {
-                    self.shared.firewall.allow(&self.name, expiry).await?;
+                    self.shared.firewall.allow(&self.name, keys).await?;
                 }
                 settled.map(done)
             }

@@ -11,6 +11,7 @@ use serde::Deserialize;
 use crate::devices::rules::Rules;
 use crate::devices::{ipsec, wireguard};
 use crate::protocol::{Millis, SECOND};
+use crate::records::WireGuardPeer;
 
 const DEFAULT_INTERVAL_S: u32 = 120;
 const DEFAULT_MAX_AGE_S: u32 = 600;
@@ -25,6 +26,8 @@ pub struct Config {
     /// Where it was read from.
     #[serde(skip)]
     pub file: PathBuf,
+    #[serde(skip)]
+    pub(crate) text: String,
     pub url: String,
     pub ca: PathBuf,
     pub cert: PathBuf,
@@ -61,6 +64,10 @@ pub struct Tunnel {
 }
 
 impl Tunnel {
+    pub(crate) fn wireguard_peer(&self) -> Option<WireGuardPeer> {
+        self.wireguard.as_ref().map(|it| [it.interface.clone(), it.peer.clone()])
+    }
+
     pub(crate) fn firewall_rules(&self) -> Result<Option<Rules>> {
         let of_wireguard = self.wireguard.as_ref().map(wireguard::Settings::firewall_rules);
         let rules = of_wireguard.or(self.ipsec.as_ref().map(ipsec::Settings::firewall_rules));
@@ -84,12 +91,17 @@ fn default_vici() -> PathBuf {
 
 impl Config {
     pub fn read(path: &Path) -> Result<Self> {
+        Self::read_as(path, path)
+    }
+
+    /// Reads `copy` as if it were the file at `path`.
+    pub(crate) fn read_as(copy: &Path, path: &Path) -> Result<Self> {
         let read = || {
-            let (text, path) = (std::fs::read_to_string(path)?, std::path::absolute(path)?);
+            let (text, path) = (std::fs::read_to_string(copy)?, std::path::absolute(path)?);
             let config = Self::parse(&text, path.parent().unwrap_or(&path))?;
-            anyhow::Ok(Self { file: path, ..config })
+            anyhow::Ok(Self { file: path, text, ..config })
         };
-        read().with_context(|| path.display().to_string())
+        read().with_context(|| copy.display().to_string())
     }
 
     /// Relative paths start from `folder`.
@@ -102,7 +114,7 @@ impl Config {
         for tunnel in &config.tunnels {
             let mut check = || {
                 ensure!(names.insert(&tunnel.name), "another tunnel has that name");
-                let peer = tunnel.wireguard.as_ref().map(|it| (&it.interface, &it.peer));
+                let peer = tunnel.wireguard_peer();
                 ensure!(peer.is_none_or(|peer| peers.insert(peer)), "another tunnel has that WireGuard peer");
                 config.check(tunnel)
             };

@@ -7,6 +7,7 @@ mod agent;
 mod clock;
 pub mod config;
 pub mod devices;
+mod last_good;
 mod lines;
 mod metrics;
 pub mod protocol;

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use keybraid_etsi::Host;
 use keybraid_tls::{ClientConfig, Identity, Role, ServerConfig, ServerName};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -42,10 +43,12 @@ pub async fn dial(
     inboxes: Inboxes,
     mut queue: (Sender<Message>, Receiver<Message>),
 ) {
+    let (name, port) = address.rsplit_once(':').expect("the file was checked");
+    let host = Host::new(name, port.parse().expect("the file was checked"));
     let mut last_complaint = String::new();
     loop {
         let connect = async {
-            let socket = TcpStream::connect(&address).await?;
+            let socket = host.dial().await?;
             socket.set_nodelay(true)?;
             let name = ServerName::from(socket.peer_addr()?.ip());
             let stream = TlsConnector::from(tls.clone()).connect(name, socket).await?;

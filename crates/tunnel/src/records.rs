@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::protocol::Record;
+use crate::protocol::{Key, Record};
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
@@ -17,7 +17,12 @@ struct Saved {
     /// Nor its keys, for another peer.
     peer: String,
     record: Record,
+    #[serde(default)]
+    wireguard: Option<WireGuardPeer>,
 }
+
+/// An interface and a public key.
+pub type WireGuardPeer = [String; 2];
 
 pub struct Records {
     folder: PathBuf,
@@ -39,16 +44,29 @@ impl Records {
 
     /// Without one that it can read, the tunnel stops until it has a new key.
     pub fn read(&self, tunnel: &str, peer: &str) -> Record {
-        let text = Zeroizing::new(std::fs::read(self.path(tunnel)).unwrap_or_default());
-        let saved = serde_json::from_slice::<Saved>(&text).ok();
-        saved
+        load(&self.path(tunnel))
             .filter(|saved| saved.boot == self.boot && saved.peer == peer)
             .map(|saved| saved.record)
             .unwrap_or_default()
     }
 
-    pub async fn write(&self, tunnel: &str, peer: &str, record: Record) -> Result<()> {
-        let saved = Saved { boot: self.boot.clone(), peer: peer.into(), record };
+    /// The keys that earlier runs may have left with each WireGuard peer.
+    pub fn wireguard_keys(&self) -> Result<Vec<(WireGuardPeer, Vec<Key>)>> {
+        let saved = std::fs::read_dir(&self.folder)?.filter_map(|file| load(&file.ok()?.path()));
+        let keys = |Record { held, trial }| {
+            held.into_iter().chain(trial.map(|it| it.held)).map(|it| it.key).collect()
+        };
+        Ok(saved.filter_map(|saved| Some((saved.wireguard?, keys(saved.record)))).collect())
+    }
+
+    pub async fn write(
+        &self,
+        tunnel: &str,
+        peer: &str,
+        wireguard: Option<WireGuardPeer>,
+        record: Record,
+    ) -> Result<()> {
+        let saved = Saved { boot: self.boot.clone(), peer: peer.into(), record, wireguard };
         let (path, text) = (self.path(tunnel), Zeroizing::new(serde_json::to_string(&saved)?));
         Ok(tokio::task::spawn_blocking(move || keybraid_tls::replace_file(&path, &text)).await??)
     }
@@ -56,4 +74,8 @@ impl Records {
     fn path(&self, tunnel: &str) -> PathBuf {
         self.folder.join(format!("{tunnel}.json"))
     }
+}
+
+fn load(file: &Path) -> Option<Saved> {
+    serde_json::from_slice(&Zeroizing::new(std::fs::read(file).ok()?)).ok()
 }

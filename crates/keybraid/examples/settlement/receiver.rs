@@ -5,10 +5,11 @@ mod stream;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
+use keybraid_client::Uuid;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
-use stream::{Application, Cipher, GO_ON, Message, START_AGAIN, WAIT, insist};
+use stream::{Application, Cipher, Message, WAIT, insist};
 
 const MAX_LINE_BYTES: u64 = 4096;
 
@@ -30,17 +31,15 @@ async fn main() -> Result<()> {
 
     let collect = async |id| insist(|| client.collect_key(&args.application.peer, id)).await;
 
-    let mut cipher = loop {
-        let mut opening = receive(&mut socket, 0).await?;
-        socket.write_all(WAIT.as_bytes()).await?;
-        let key = collect(opening.key_id).await?;
-        let (is_new, cipher) = (!key.possible_repeat, Cipher::new(key.id, key)?);
-        open(&cipher, &mut opening)?;
-        socket.write_all(if is_new { GO_ON } else { START_AGAIN }.as_bytes()).await?;
-        if is_new {
-            break cipher;
-        }
-    };
+    let mut opening = receive(&mut socket, 0).await?;
+    socket.write_all(WAIT.as_bytes()).await?;
+    let key = collect(opening.key_id).await?;
+    let challenge = if key.possible_repeat { Uuid::new_v4() } else { Uuid::nil() };
+    let mut cipher = Cipher::new(key.id, key)?;
+    open(&cipher, &mut opening)?;
+    socket.write_all(format!("{challenge}\n").as_bytes()).await?;
+    cipher.take_challenge(challenge);
+
     let (mut keys, mut payments) = (1, 0);
     loop {
         let mut message = receive(&mut socket, payments + 1).await?;

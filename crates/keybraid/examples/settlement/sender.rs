@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use stream::{Application, Cipher, Message, START_AGAIN, WAIT, insist};
+use stream::{Application, Cipher, Message, WAIT, insist};
 
 const KEY_LIFE: Duration = Duration::from_secs(1);
 const PAYMENT_INTERVAL: Duration = Duration::from_millis(20);
@@ -37,20 +37,17 @@ async fn main() -> Result<()> {
     let mut socket = TcpStream::connect(&args.to).await.context("cannot reach the receiver")?;
     socket.set_nodelay(true)?;
     let (client, peer) = (args.application.client()?, args.application.peer);
-    let mut cipher = loop {
-        let key = insist(|| client.new_key(&peer)).await?;
-        let (cipher, mut answer) = (Cipher::new(key.id, key)?, String::new());
-        send(&mut socket, &cipher, 0, Vec::new()).await?;
-        let mut answers = BufReader::new(&mut socket);
-        let _ = timeout(ANSWER_WITHIN, answers.read_line(&mut answer)).await;
-        if answer == WAIT {
-            answer.clear();
-            answers.read_line(&mut answer).await?;
-        }
-        if answer != START_AGAIN {
-            break cipher;
-        }
-    };
+    let key = insist(|| client.new_key(&peer)).await?;
+    let (mut cipher, mut answer) = (Cipher::new(key.id, key)?, String::new());
+    send(&mut socket, &cipher, 0, Vec::new()).await?;
+    let mut answers = BufReader::new(&mut socket);
+    let _ = timeout(ANSWER_WITHIN, answers.read_line(&mut answer)).await;
+    if answer == WAIT {
+        answer.clear();
+        answers.read_line(&mut answer).await?;
+        cipher.take_challenge(answer.trim_end().parse().context("the receiver has gone")?);
+    }
+
     let (supply, mut next_key) = mpsc::channel(1);
     tokio::spawn(fetch_ahead(client, peer, args.keys - 1, supply));
 

@@ -38,15 +38,12 @@ pub async fn insist<F: Future<Output = Result<Key, Error>>>(ask: impl Fn() -> F)
     }
 }
 
-/// The receiver's answers to a stream's first message. Only the first key is new to it: each later one counts only
-/// as part of that stream. So if that one may have been collected before, the stream may be a recording.
-/// It says at once that it has begun to find out.
+/// The receiver answers a stream's first message with this at once, and then with a challenge on a line of its own.
+/// Only the first key is new to it: each later one counts only as part of that stream. So if that one may have been
+/// collected before, the stream may be a recording, and the challenge is random. Otherwise it is nil.
 pub const WAIT: &str = "wait\n";
-#[allow(dead_code, reason = "the sender goes on unless it hears the next")]
-pub const GO_ON: &str = "go on\n";
-pub const START_AGAIN: &str = "start again\n";
 
-/// One line of JSON on the wire. The first has no payment, so none is sent twice if the stream must start again.
+/// One line of JSON on the wire. The first has no payment, since it cannot be sealed with the challenge.
 /// The last has none either, so a cut cannot pass for the end.
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct Message {
@@ -58,7 +55,7 @@ pub struct Message {
 }
 
 pub struct Cipher {
-    /// The ID of the stream's first key. Every message is sealed with it, so two streams cannot be spliced.
+    /// The ID of the stream's first key, and the challenge. Every message is sealed with it, so two streams cannot be spliced.
     pub stream: Uuid,
     pub key_id: Uuid,
     pub aead: LessSafeKey,
@@ -69,6 +66,10 @@ impl Cipher {
         let aead = UnboundKey::new(&AES_256_GCM, key.bytes.expose())
             .map_err(|_| anyhow!("the key is not 256 bits"))?;
         Ok(Self { stream, key_id: key.id, aead: LessSafeKey::new(aead) })
+    }
+
+    pub fn take_challenge(&mut self, challenge: Uuid) {
+        self.stream = Uuid::from_u128(self.stream.as_u128() ^ challenge.as_u128());
     }
 
     pub fn nonce_and_aad(&self, sequence: u64) -> (Nonce, Aad<Uuid>) {

@@ -29,11 +29,10 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let config = Config::read(&args.config)?;
     if args.guard {
-        return Agent::guard(&config).await.map(|()| ExitCode::SUCCESS);
+        return Agent::guard(&args.config).await.map(|()| ExitCode::SUCCESS);
     }
-    let agent = Agent::new(config)?;
+    let agent = Agent::new(Config::read(&args.config)?)?;
     if args.check {
         println!("{} is valid", args.config.display());
         return Ok(ExitCode::SUCCESS);

@@ -141,12 +141,14 @@ async fn the_settlement_sender_pays_nothing_while_its_first_key_is_in_doubt() {
     let _sender = Program::start(settlement(&net, "sender", "alice", "bob").args(["--to", &to]));
     let mut socket = wire.accept().unwrap().0;
     let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
-    let opening = lines.next().unwrap();
+    lines.next().unwrap();
     socket.write_all(b"wait\n").unwrap();
-    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
-    socket.write_all(b"start again\n").unwrap();
+    socket.set_read_timeout(Some(std::time::Duration::from_secs(6))).unwrap();
+    assert!(socket.peek(&mut [0]).is_err(), "it went on with no challenge");
+    socket.set_read_timeout(None).unwrap();
+    socket.write_all(format!("{}\n", uuid::Uuid::max()).as_bytes()).unwrap();
     let next = lines.next().unwrap();
-    assert!(next.contains(r#""sequence":0"#) && next != opening, "{next}");
+    assert!(next.contains(r#""sequence":1"#), "{next}");
 }
 
 /// The lines of a whole stream under one key, which no receiver has seen.

@@ -41,6 +41,8 @@ async fn the_etsi014_client_crate_works_unmodified() {
     let mut build = Command::new("chrt");
     build
         .args(["--idle", "0", env!("CARGO"), "build", "--quiet", "--locked", "--target-dir", target])
+        // To write its C header, the crate would ask the registry for what only its own lock file names.
+        .env("E14_NO_BINDINGS", "1")
         .current_dir(format!("{INTEROP}/rust"));
     assert!(build.status().unwrap().success());
     outside_client_works(&mut Command::new(format!("{target}/debug/keybraid-interop"))).await;

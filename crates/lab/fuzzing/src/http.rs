@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use futures_executor::block_on;
 use http_body_util::BodyExt;
 use keybraid_core::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES};
-use keybraid_etsi::{Action, Call, KeyContainer, KeyLimits, Method, Reply, Status};
+use keybraid_etsi::{Action, Batch, Call, KeyLimits, Method, Reply, Status};
 use keybraid_https::HttpRequest;
 use keybraid_https::input::Input;
 use keybraid_node::framing::{agree_version, push_frame, read_frame};
@@ -143,7 +143,7 @@ pub const DEVICE_REPLY: Target = Target {
         let words = reply.words();
         assert!(words.chars().count() <= 200 && !words.contains(char::is_control));
         reply.keys().is_ok()
-            | reply.json::<KeyContainer<String>>().is_ok()
+            | reply.json::<Batch>().is_ok()
             | reply.json::<Status>().is_ok()
             | reply.success().is_err()
     },

@@ -63,6 +63,11 @@ impl Tenure {
         self.second == Second::Lacking
     }
 
+    /// It reaches neither a recorder nor its witnesses, so its applications may be served elsewhere by now.
+    pub fn may_have_been_recovered(&self) -> bool {
+        self.is_guarded && self.lacks_second() && !self.may_grant
+    }
+
     /// It has had a call, or is a stock's source, so it is more than a relay.
     pub fn needs_second(&self) -> bool {
         self.needs_second

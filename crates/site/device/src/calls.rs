@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keybraid_core::{DeviceKey, DeviceKeyId};
 use keybraid_etsi::{
-    ApiError, ClientError, Endpoint, KeepAlive, KeyContainer, Reply, Request, Status, extension,
+    ApiError, Batch, ClientError, Endpoint, KeepAlive, Reply, Request, Status, StatusCode, extension,
 };
 use tokio::time::{Instant, timeout};
 
@@ -104,11 +104,14 @@ impl Calls {
     async fn keys(&mut self, request: &Request) -> Result<Vec<DeviceKey>, ClientError> {
         let reply = self.send(request).await?;
         served(&reply)?;
-        let keys = reply.json::<KeyContainer<DeviceKeyId>>()?.keys;
+        let keys = match reply.status {
+            StatusCode::NO_CONTENT => Vec::new(),
+            _ => reply.json::<Batch>()?.keys.unwrap_or_default(),
+        };
         if keys.iter().any(|key| !(1..=MAX_ID_BYTES).contains(&key.id.len())) {
             return Err(ClientError::Malformed(format!("a key ID is empty or over {MAX_ID_BYTES} bytes")));
         }
-        Ok(keys.into_iter().map(|key| DeviceKey { id: key.id, bytes: key.bytes }).collect())
+        Ok(keys.into_iter().map(|key| DeviceKey { id: key.id.into(), bytes: key.bytes }).collect())
     }
 
     async fn send(&mut self, request: &Request) -> Result<Reply, ClientError> {

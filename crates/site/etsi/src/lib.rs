@@ -10,7 +10,7 @@ mod messages;
 pub mod response;
 
 pub use call::{Action, Call, KeyLimits, KeyRequest};
-pub use client::{ClientError, Connection, Endpoint, KeepAlive, Reply, Request, Site};
+pub use client::{ClientError, Connection, Endpoint, Host, KeepAlive, Reply, Request, Site};
 pub use error::ApiError;
 pub use http::{Method, StatusCode};
-pub use messages::{ContainerExtension, Key, KeyContainer, Status, decode_key, extension};
+pub use messages::{Batch, ContainerExtension, Key, KeyContainer, Status, decode_key, extension};

@@ -3,6 +3,7 @@
 use base64::Engine;
 use base64::engine::{DecodePaddingMode, GeneralPurpose, general_purpose};
 use keybraid_types::Secret;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::{Map, Value};
 use uuid::Uuid;
@@ -23,13 +24,13 @@ pub mod extension {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Status {
-    #[serde(rename = "source_KME_ID")]
+    #[serde(rename = "source_KME_ID", deserialize_with = "unless_odd")]
     pub source_kme_id: String,
-    #[serde(rename = "target_KME_ID")]
+    #[serde(rename = "target_KME_ID", deserialize_with = "unless_odd")]
     pub target_kme_id: String,
-    #[serde(rename = "master_SAE_ID")]
+    #[serde(rename = "master_SAE_ID", deserialize_with = "unless_odd")]
     pub master_sae_id: String,
-    #[serde(rename = "slave_SAE_ID")]
+    #[serde(rename = "slave_SAE_ID", deserialize_with = "unless_odd")]
     pub slave_sae_id: String,
     #[serde(deserialize_with = "count")]
     pub key_size: u32,
@@ -45,7 +46,7 @@ pub struct Status {
     pub min_key_size: u32,
     #[serde(rename = "max_SAE_ID_count", deserialize_with = "count")]
     pub max_sae_id_count: u32,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_odd")]
     pub status_extension: Option<Map<String, Value>>,
 }
 
@@ -56,9 +57,16 @@ impl Status {
     }
 }
 
-/// Any JSON number or null, clamped, so that one odd field does not hide the others.
+/// A member of another type counts as missing, so that it does not hide the others.
+fn unless_odd<'de, D: Deserializer<'de>, T: DeserializeOwned + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(serde_json::from_value(Value::deserialize(deserializer)?).unwrap_or_default())
+}
+
+/// Any JSON number, clamped.
 fn count<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
-    Ok(Option::<f64>::deserialize(deserializer)?.unwrap_or(0.0) as u32)
+    Ok(unless_odd::<_, f64>(deserializer)? as u32)
 }
 
 /// A device's IDs are read as text, since they must go back exactly as they came.
@@ -71,12 +79,19 @@ pub struct Key<Id = Uuid> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct KeyContainer<Id = Uuid> {
+pub struct KeyContainer {
     // The standard's table has the capital, and its example does not.
     #[serde(alias = "Keys")]
-    pub keys: Vec<Key<Id>>,
+    pub keys: Vec<Key>,
     #[serde(rename = "key_container_extension", default, deserialize_with = "or_default")]
     pub extension: ContainerExtension,
+}
+
+/// The one member of a device's key container that is used, so that no other can spoil it.
+#[derive(Deserialize)]
+pub struct Batch {
+    #[serde(alias = "Keys")]
+    pub keys: Option<Vec<Key<String>>>,
 }
 
 /// What a node says about the keys in a reply. Flags that are not set are left out.

@@ -37,14 +37,30 @@ struct ErrorBody {
 }
 
 #[derive(Serialize)]
-struct Detail {
-    keybraid_reason: Refusal,
+enum Detail {
+    #[serde(rename = "keybraid_reason")]
+    Reason(Refusal),
+    #[serde(rename = "keybraid_served_here")]
+    ServedHere(bool),
 }
 
 /// Every error has a JSON `message`, since one client cannot read a 401 without it.
 pub fn error(error: impl Into<ApiError>) -> Response {
-    let ApiError { status, message, reason } = error.into();
-    let body = ErrorBody { details: reason.map(|keybraid_reason| [Detail { keybraid_reason }]), message };
+    let error = error.into();
+    let detail = error.reason.map(Detail::Reason);
+    detailed(error, detail)
+}
+
+/// For a caller whom this site serves. A 401 says so, since no other site will overrule it.
+pub fn error_to_own(error: ApiError) -> Response {
+    match error.status {
+        StatusCode::UNAUTHORIZED => detailed(error, Some(Detail::ServedHere(true))),
+        _ => self::error(error),
+    }
+}
+
+fn detailed(ApiError { status, message, .. }: ApiError, detail: Option<Detail>) -> Response {
+    let body = ErrorBody { details: detail.map(|detail| [detail]), message };
     let response = json(status, &body);
     if status == StatusCode::METHOD_NOT_ALLOWED { allowing("GET, POST", response) } else { response }
 }

@@ -1,6 +1,6 @@
 //! What the client makes of other makers' URLs and replies.
 
-use keybraid_etsi::{Endpoint, KeyContainer};
+use keybraid_etsi::{Endpoint, Key};
 use keybraid_tls::{Authority, Role, api_client};
 
 #[test]
@@ -18,8 +18,8 @@ fn a_url_may_hold_any_part_of_the_apis_own_path() {
 #[test]
 fn a_key_may_come_in_any_ordinary_spelling_of_base64() {
     let read = |key: &str| {
-        let json = format!(r#"{{"keys": [{{"key_ID": "Ab", "key": "{key}"}}]}}"#);
-        serde_json::from_str::<KeyContainer<String>>(&json).map(|mut container| container.keys.remove(0))
+        let json = format!(r#"{{"key_ID": "Ab", "key": "{key}"}}"#);
+        serde_json::from_str::<Key<String>>(&json)
     };
     for text in ["+/+/AA==", "+/+/AA", "-_-_AA==", "-_-_AA", r"+/+/\r\nAA==\n", r"\u002b\/+/AA\u003d="] {
         let key = read(text).unwrap();

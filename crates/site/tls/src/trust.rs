@@ -287,9 +287,10 @@ impl Trust {
         self.edited(|contents| self.keep_lines(contents, |line| wanted(&line[0])))
     }
 
-    /// Also knows those of `cas` that are above a trusted CA, without trusting them.
+    /// Also knows those of `cas` that are above a trusted CA, without trusting them. A key that is known keeps its terms.
     pub fn completed_by(&self, cas: &[Certificate]) -> Result<Self, Error> {
-        self.edited(|contents| contents.above.extend_from_slice(cas))?.only(|_| true)
+        let new = cas.iter().filter(|ca| self.certificates().all(|known| known.key_id != ca.key_id));
+        self.edited(|contents| contents.above.extend(new.cloned()))?.only(|_| true)
     }
 
     /// Refuses these certificates, and all that are beneath them. A server still finishes its

@@ -11,13 +11,16 @@
 //! The table's present contents prove nothing, since saved rules can bring back an old one. So it is always written whole.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::net::SocketAddr;
+use std::iter::successors;
+use std::net::{IpAddr, SocketAddr};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use ipnet::IpNet;
 use sha2::{Digest, Sha256};
 use tokio::net::lookup_host;
 use tokio::sync::{Mutex, watch};
@@ -25,8 +28,8 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::rules::{Gate, Rules};
-use super::run;
 use super::table::{self, Moment};
+use super::{connections, run};
 use crate::clock;
 use crate::config::Config;
 use crate::protocol::{Millis, SECOND};
@@ -43,10 +46,20 @@ const WATCHED_FOR: Millis = 10 * SECOND;
 const LOOK_UP_EVERY: Duration = Duration::from_secs(5);
 const PREFIX: &str = "keybraid_";
 
+/// What a tunnel's device may have.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Keys {
+    /// When the oldest passes its age.
+    pub expiry: Option<Millis>,
+    pub is_in_use: bool,
+}
+
 #[derive(Default)]
 struct Lease {
     /// When each tunnel's oldest key that may be in use passes its age.
     expiries: HashMap<String, Millis>,
+    /// The tunnels that have a key in use, and not only on trial.
+    keyed: BTreeSet<String>,
     /// What the kernel was last given.
     until: Millis,
     /// Where a WireGuard device was last seen to listen.
@@ -54,9 +67,11 @@ struct Lease {
 }
 
 impl Lease {
-    fn set(&mut self, tunnel: &str, expiry: Option<Millis>) {
+    /// Returns whether it has gained or lost its key in use.
+    fn set(&mut self, tunnel: &str, Keys { expiry, is_in_use }: Keys) -> bool {
         self.expiries.remove(tunnel);
         self.expiries.extend(expiry.map(|expiry| (tunnel.into(), expiry)));
+        if is_in_use { self.keyed.insert(tunnel.into()) } else { self.keyed.remove(tunnel) }
     }
 
     fn due(&self, now: Millis) -> Millis {
@@ -70,12 +85,14 @@ impl Lease {
 type Leases = BTreeMap<Gate, Lease>;
 
 pub(crate) struct Firewall {
-    /// Digests of where the agent's file and its `state` are, which name the table. No two running agents share
-    /// either, so a table with one of them is an earlier run's.
+    /// They name the table: digests of where the agent's file is, and of its `state` and its name. No two running
+    /// agents share either, even in containers, so a table with one of them is an earlier run's.
     marks: [String; 2],
     /// Release 0.3.0 named the table after the certificate.
     former_name: Option<String>,
     tunnels: BTreeMap<String, Rules>,
+    /// Those of the IPsec tunnels.
+    far: BTreeSet<IpNet>,
     leases: Mutex<Leases>,
     /// Where each host that the agent calls was last found.
     called: watch::Sender<HashMap<String, Vec<SocketAddr>>>,
@@ -83,42 +100,56 @@ pub(crate) struct Firewall {
 }
 
 impl Firewall {
-    pub fn new(config: &Config, agent: Option<&str>) -> Result<Self> {
+    /// A guard may be unable to read the agent's `name`.
+    pub fn new(config: &Config, name: Option<&str>, is_agent: bool) -> Result<Self> {
         let mut tunnels = BTreeMap::new();
         for tunnel in &config.tunnels {
             tunnels.extend(tunnel.firewall_rules()?.map(|rules| (tunnel.name.clone(), rules)));
         }
+        let far = BTreeSet::from_iter(tunnels.values().flat_map(Rules::far_by_ipsec));
+        for rules in tunnels.values_mut() {
+            let is_inside = rules
+                .far_by_ipsec()
+                .any(|it| successors(it.supernet(), IpNet::supernet).any(|it| far.contains(&it)));
+            rules.is_inside_another = is_inside;
+        }
+        let folder = config.file.parent().and_then(|folder| folder.metadata().ok()).map_or(0, |it| it.ino());
+        let place = mark_of(&config.file.join(folder.to_string()));
+        let holder = name.map_or(place.clone(), |name| mark_of(&config.state.join(hex::encode(name))));
         let leases = tunnels.values().map(|rules| (rules.gate.clone(), Lease::default())).collect();
         Ok(Self {
-            marks: [mark_of(&config.file), mark_of(&config.state)],
-            former_name: agent.map(|name| name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_")),
+            marks: [place, holder],
+            far,
+            former_name: name.map(|name| name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_")),
             tunnels,
             leases: Mutex::new(leases),
             called: watch::Sender::default(),
-            needs_dns: agent.is_some() && config.has_host_names(),
+            needs_dns: is_agent && config.has_host_names(),
         })
     }
 
     /// Replaces what the last run of this agent left. With nothing to guard, that is only removed.
-    pub async fn raise(&self, expiry_of: impl Fn(&str) -> Option<Millis>) -> Result<()> {
+    pub async fn raise(&self, keys_of: impl Fn(&str) -> Keys) -> Result<()> {
         let mut leases = self.leases.lock().await;
         for (tunnel, Rules { gate, .. }) in &self.tunnels {
-            leases.get_mut(gate).expect("each has one").set(tunnel, expiry_of(tunnel));
+            leases.get_mut(gate).expect("each has one").set(tunnel, keys_of(tunnel));
         }
         let written = self.renew(&mut leases).await;
         // There may be no `nft` at all.
         if self.tunnels.is_empty() { Ok(()) } else { written }
     }
 
-    /// From now on the tunnel uses no key that passes its age before then, or none at all.
-    pub async fn allow(&self, tunnel: &str, expiry: Option<Millis>) -> Result<()> {
-        let Some(Rules { gate, .. }) = self.tunnels.get(tunnel) else { return Ok(()) };
-        self.leases.lock().await.get_mut(gate).expect("each has one").set(tunnel, expiry);
+    /// From now on the tunnel uses no other.
+    pub async fn allow(&self, tunnel: &str, keys: Keys) -> Result<()> {
+        let Some(Rules { gate, is_inside_another, .. }) = self.tunnels.get(tunnel) else { return Ok(()) };
+        let has_changed = self.leases.lock().await.get_mut(gate).expect("each has one").set(tunnel, keys);
         // The lock is fair, so the tunnels that are waiting for it now share one renewal.
         let mut leases = self.leases.lock().await;
         let (lease, now) = (&leases[gate], clock::now());
         // A longer lease can mostly wait for the next renewal.
-        if lease.until == lease.due(now) || (now + 2 * RENEW_EVERY..lease.due(now)).contains(&lease.until) {
+        let can_wait =
+            lease.until == lease.due(now) || (now + 2 * RENEW_EVERY..lease.due(now)).contains(&lease.until);
+        if can_wait && !(has_changed && *is_inside_another) {
             return Ok(());
         }
         self.renew(&mut leases).await
@@ -168,10 +199,16 @@ impl Firewall {
             let earlier =
                 chains.lines().filter_map(|line| line.strip_suffix(" {")).filter(|it| self.is_left_over(it));
             let mut script = String::from_iter(earlier.map(|table| format!("delete {table}\n")));
+            let is_far = |host: IpAddr| {
+                successors(Some(host.into()), IpNet::supernet).any(|it| self.far.contains(&it))
+            };
+            let dialled_from =
+                if self.far.is_empty() { BTreeSet::new() } else { connections::dialled_from(is_far).await? };
             let now = clock::now();
             if !self.tunnels.is_empty() {
                 let (name, tunnels) = (format!("{PREFIX}{}", self.marks.join("_")), self.tunnels.values());
-                script += &table::script(&name, &Vec::from_iter(tunnels), &self.moment(leases, now));
+                script +=
+                    &table::script(&name, &Vec::from_iter(tunnels), &self.moment(leases, now, dialled_from));
             }
             run("nft", &["-f", "-"], &script).await.map(|_| now)
         };
@@ -187,7 +224,7 @@ impl Firewall {
         !is_in_use && (has_file || has_state || self.former_name.as_deref() == Some(name))
     }
 
-    fn moment<'a>(&self, leases: &'a Leases, now: Millis) -> Moment<'a> {
+    fn moment<'a>(&self, leases: &'a Leases, now: Millis, dialled_from: BTreeSet<u16>) -> Moment<'a> {
         let left = |lease: &Lease| Duration::from_millis(lease.due(now).saturating_sub(now));
         Moment {
             today: clock::unix(now),
@@ -196,11 +233,17 @@ impl Firewall {
             wireguard_ports: leases.values().filter_map(|lease| lease.port).collect(),
             called: BTreeSet::from_iter(self.called.borrow().values().flatten().copied()),
             needs_dns: self.needs_dns,
+            dialled_from,
+            is_keyed: self
+                .tunnels
+                .iter()
+                .map(|(name, rules)| leases[&rules.gate].keyed.contains(name))
+                .collect(),
         }
     }
 }
 
-fn mark_of(path: &Path) -> String {
+pub(crate) fn mark_of(path: &Path) -> String {
     hex::encode(&Sha256::digest(PathBuf::from_iter(path.components()).as_os_str().as_bytes())[..4])
 }
 

@@ -5,8 +5,9 @@
 //! traffic that no session takes. strongSwan itself ends a session soon after its key's greatest age, since it then
 //! has to authenticate again, and no longer can.
 
+use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -140,7 +141,7 @@ impl Settings {
             }
             flows.push(Flow { near, far });
         }
-        Ok(Rules { gate: Gate::Ipsec, flows, except: self.except.clone() })
+        Ok(Rules::new(Gate::Ipsec, flows, self.except.clone()))
     }
 
     pub(crate) fn remote_addresses(&self) -> impl Iterator<Item = &str> {
@@ -188,6 +189,9 @@ pub(crate) struct Ipsec {
     pub name: String,
     pub settings: Settings,
     pub max_age: Millis,
+    /// The children that the session lacked when this run began. They are new in the file, and the other end may not
+    /// have them yet, so nothing waits for one until it has been up.
+    pub awaited: Mutex<Option<BTreeSet<String>>>,
 }
 
 impl Ipsec {
@@ -200,13 +204,40 @@ impl Ipsec {
         name.split_once('@').is_some_and(|(tunnel, mark)| tunnel == self.name && mark != "guard")
     }
 
-    fn is_up(&self, loaded: &Loaded, key: &Key) -> bool {
+    fn children_down(&self, loaded: &Loaded, key: &Key) -> BTreeSet<String> {
         let name = self.name_of(key);
         let sessions =
-            || loaded.sessions.iter().filter(|session| session.connection == name && session.is_under_ppk);
-        self.settings.children().all(|(child, _)| {
-            sessions().any(|session| session.children.iter().any(|up| up.is_working && up.name == child))
-        })
+            loaded.sessions.iter().filter(|session| session.connection == name && session.is_under_ppk);
+        let up = BTreeSet::from_iter(
+            sessions.flat_map(|it| &it.children).filter(|it| it.is_working).map(|it| &*it.name),
+        );
+        self.settings
+            .children()
+            .map(|(child, _)| child)
+            .filter(|child| !up.contains(child))
+            .map(String::from)
+            .collect()
+    }
+
+    fn is_awaited(&self, child: &str) -> bool {
+        self.awaited.lock().expect("no holder panics").iter().flatten().any(|it| it == child)
+    }
+
+    fn is_up(&self, loaded: &Loaded, key: &Key) -> bool {
+        self.children_down(loaded, key).iter().all(|child| self.is_awaited(child))
+    }
+
+    fn note_children(&self, loaded: &Loaded, keep: Option<&Key>) {
+        let down = keep.map(|key| self.children_down(loaded, key));
+        let mut awaited = self.awaited.lock().expect("no holder panics");
+        match (&mut *awaited, down) {
+            (Some(awaited), Some(down)) => awaited.retain(|child| down.contains(child)),
+            (Some(_), None) => {}
+            (None, down) => {
+                *awaited =
+                    Some(down.filter(|it| it.len() < self.settings.children().count()).unwrap_or_default())
+            }
+        }
     }
 
     /// A restart of strongSwan removes the guard, and so does `swanctl --load-all`.
@@ -273,12 +304,16 @@ impl Device for Ipsec {
             FIXED.iter().fold(connection, |connection, (name, value)| connection.with(name, value));
         self.charon.change("load-conn", Section::default().with_section(&name, connection)).await?;
         if trial.starts_session {
-            let children: Vec<&str> = self.settings.children().map(|(child, _)| child).collect();
+            let mut children: Vec<&str> = self.settings.children().map(|(child, _)| child).collect();
+            children.sort_by_key(|child| self.is_awaited(child));
             for child in children {
                 let start =
                     Section::default().with("ike", &name).with("child", child).with("timeout", HANDSHAKE_MS);
                 let _turns = (self.handshakes.0.acquire().await?, self.charon.handshakes.acquire().await?);
                 match self.charon.ask("initiate", start, None).await {
+                    Err(cause) if self.is_awaited(child) => {
+                        warn!(tunnel = self.name, "child {child:?}: {cause:#}")
+                    }
                     // A slow one goes on.
                     Err(cause) if !cause.root_cause().to_string().contains("not established after") => {
                         return Err(cause);
@@ -297,6 +332,7 @@ impl Device for Ipsec {
     async fn settle(&self, keep: Option<&Key>, _withdrawn: Option<&Key>) -> Result<()> {
         self.guard().await?;
         let loaded = self.charon.look().await?;
+        self.note_children(&loaded, keep);
         self.end_rivals(&loaded).await;
         for name in loaded.connections.iter().filter(|name| self.is_a_keys(name)) {
             self.charon.change("unload-conn", Section::default().with("name", name)).await?;
@@ -335,6 +371,7 @@ impl Device for Ipsec {
         if !loaded.connections.contains(&self.guards_name()) {
             self.guard().await?;
         }
+        self.note_children(&loaded, keep);
         self.end_rivals(&loaded).await;
         Ok(match keep {
             Some(key) => self.is_up(&loaded, key),

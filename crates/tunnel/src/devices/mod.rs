@@ -1,6 +1,7 @@
 //! The programs that encrypt.
 
 pub(crate) mod charon;
+mod connections;
 pub(crate) mod firewall;
 pub mod ipsec;
 pub(crate) mod rules;

@@ -17,6 +17,18 @@ pub(crate) struct Rules {
     pub flows: Vec<Flow>,
     /// Parts of the far subnets that are reached outside the tunnel.
     pub except: Vec<IpNet>,
+    /// Whether another IPsec tunnel has a wider far subnet around one of these.
+    pub is_inside_another: bool,
+}
+
+impl Rules {
+    pub fn new(gate: Gate, flows: Vec<Flow>, except: Vec<IpNet>) -> Self {
+        Self { gate, flows, except, is_inside_another: false }
+    }
+
+    pub fn far_by_ipsec(&self) -> impl Iterator<Item = IpNet> {
+        self.flows.iter().filter(|_| self.gate == Gate::Ipsec).flat_map(|flow| flow.far.iter().copied())
+    }
 }
 
 /// An IPsec child's traffic, or a WireGuard peer's.

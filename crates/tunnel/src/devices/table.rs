@@ -14,19 +14,21 @@ use super::rules::{Flow, Gate, Rules};
 pub(super) const KEYED_GROUP: &str = "27490";
 
 /// Address translation can move a packet into a tunnel's subnets or out of them, so it is judged on both sides.
+/// One that the kernel has wrapped keeps its overlay as `iif`, and only before translation does its source show it to be ours.
 const HOOKS: &str = "
-    chain before_nat { type filter hook postrouting priority 0; policy accept; jump outward; }
+    chain before_nat { type filter hook postrouting priority 0; policy accept; jump outward;
+        iif != 0 fib saddr type local jump own; }
     chain after_nat { type filter hook postrouting priority 200; policy accept; jump outward; iif 0 jump own; }
     chain arriving { type filter hook prerouting priority -300; policy accept; jump inward; }
 ";
 const NEIGHBOURS: &str = "icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert }";
 /// With ESP in the kernel, and in user space.
 const BY_IPSEC: [&str; 2] = ["rt ipsec exists", r#"oifname "ipsec0""#];
+const FROM_IPSEC: [&str; 2] = ["meta ipsec exists", r#"iifname "ipsec0""#];
 /// WireGuard's initiations and responses.
 const HANDSHAKE: &str = "@th,64,32 { 0x01000000, 0x02000000 } fib daddr type local";
 /// What takes its source from no route: answers, and what the machine says on its own link.
 const NEVER_TUNNELLED: &str = "
-    tcp flags & (syn | ack) != syn return
     icmp type != echo-request return
     icmpv6 type != echo-request return
     fib daddr type { broadcast, multicast } return
@@ -46,12 +48,22 @@ pub(super) struct Moment<'a> {
     /// The agent's node and peers.
     pub called: BTreeSet<SocketAddr>,
     pub needs_dns: bool,
+    /// The ports of the machine's own connections to far subnets, whose packets are no answers.
+    pub dialled_from: BTreeSet<u16>,
+    /// Whether each tunnel has a key in use.
+    pub is_keyed: Vec<bool>,
 }
 
 /// Replaces every rule and lease of the table. Its hooks stay, since a packet could pass between old ones and new.
 pub(super) fn script(name: &str, tunnels: &[&Rules], moment: &Moment) -> String {
     let mut table = Table { today: moment.today, chains: BTreeMap::new(), leases: BTreeMap::new() };
     table.add("own", beneath_ipsec("oif", "saddr", "sport") + NEVER_TUNNELLED);
+    let unless_dialled = if moment.dialled_from.is_empty() {
+        String::new()
+    } else {
+        format!("tcp sport != {}", set(&moment.dialled_from))
+    };
+    table.add("own", format!("tcp flags & (syn | ack) != syn {unless_dialled} return"));
     if !moment.wireguard_ports.is_empty() {
         let ports = set(&moment.wireguard_ports);
         table.add("own", format!("udp sport {ports} return"));
@@ -64,6 +76,7 @@ pub(super) fn script(name: &str, tunnels: &[&Rules], moment: &Moment) -> String 
     }
     table.add("outward", format!("oifname \"lo\" accept\n{NEIGHBOURS} accept"));
     table.wireguard(tunnels);
+    table.keyless(tunnels, &moment.is_keyed);
     BY_IPSEC.iter().for_each(|taken| table.add("outward", format!("{taken} accept")));
     table.ipsec(tunnels, moment);
     for gate in moment.leases.keys() {
@@ -132,6 +145,35 @@ impl Table {
         self.add("outward", "jump wireguard");
     }
 
+    /// strongSwan ranks a guard below every session, so a wider tunnel's would take the traffic of one with no key.
+    fn keyless(&mut self, tunnels: &[&Rules], is_keyed: &[bool]) {
+        let (mut ways_out, mut drops) = (Vec::new(), Vec::new());
+        for (rules, &is_keyed) in tunnels.iter().zip(is_keyed).filter(|(rules, _)| rules.gate == Gate::Ipsec)
+        {
+            for Flow { near, far } in &rules.flows {
+                if is_keyed {
+                    ways_out.push((&far[..], "return".to_owned()));
+                } else if rules.is_inside_another {
+                    let chain = format!("keyless_{}", drops.len());
+                    self.add(&chain, closest_first("daddr", &[(&rules.except, "return")]));
+                    self.add(
+                        &chain,
+                        closest_first(
+                            "daddr",
+                            &[(far, format!("goto {chain}_from")), (near, "return".into())],
+                        ),
+                    );
+                    self.add(&format!("{chain}_from"), closest_first("saddr", &[(near, "drop")]));
+                    drops.push((&far[..], format!("jump {chain}")));
+                }
+            }
+        }
+        if !drops.is_empty() {
+            self.add("keyless", closest_first("daddr", &[ways_out, drops].concat()));
+            self.add("outward", "jump keyless");
+        }
+    }
+
     fn ipsec(&mut self, tunnels: &[&Rules], moment: &Moment) {
         self.add("outward", "jump ipsec_outward");
         self.add("ipsec_outward", beneath_ipsec("oif", "saddr", "sport"));
@@ -144,8 +186,14 @@ impl Table {
         let flows = ipsec.flat_map(|rules| rules.flows.iter().map(|flow| (flow, &rules.except)));
         let (mut afar, mut at_home) = (Vec::new(), Vec::new());
         for (nth, (Flow { near, far }, except)) in flows.enumerate() {
-            for (way, here, there) in [("outward", "saddr", "daddr"), ("inward", "daddr", "saddr")] {
+            for (way, here, there, signs) in
+                [("outward", "saddr", "daddr", BY_IPSEC), ("inward", "daddr", "saddr", FROM_IPSEC)]
+            {
                 let chain = format!("child_{nth}_{way}");
+                self.add(
+                    &chain,
+                    closest_first(there, &signs.map(|sign| (&except[..], format!("{sign} return")))),
+                );
                 // The site's own subnets may lie inside a far one, as they do in 0.0.0.0/0.
                 self.add(&chain, closest_first(there, &[(far, "drop"), (near, "return")]));
                 self.add(&format!("ipsec_{way}"), closest_first(here, &[(near, format!("jump {chain}"))]));
@@ -153,7 +201,9 @@ impl Table {
             // The machine's own packets have a source in `near` only by strongSwan's route, which goes with it.
             let chain = format!("child_{nth}_own");
             afar.push((&far[..], format!("jump {chain}")));
-            at_home.push((&near[..], "return".to_owned()));
+            // Any other part of `near` may lie beyond another tunnel, as at a hub.
+            let inside = near.iter().filter(|near| far.iter().any(|far| far.contains(*near)));
+            at_home.extend(inside.map(|near| (std::slice::from_ref(near), "return".to_owned())));
             self.add(&chain, closest_first("daddr", &[(except, "return")]));
             if moment.needs_dns && far.iter().any(|far| far.prefix_len() == 0) {
                 self.add(&chain, "meta l4proto { tcp, udp } th dport 53 return");

@@ -1,7 +1,8 @@
 //! WireGuard, in the kernel or not, by way of `wg`.
 //!
 //! A peer's pre-shared key enters only its next handshake. To end a session, or to force a handshake, the peer is
-//! removed and added again, in one call, so that no crash comes between.
+//! removed and added again, in one call, so that no crash comes between. Its allowed IPs wait with a stand-in
+//! meanwhile, or a peer with a wider subnet would get its packets. A list that does not fit in that call takes more.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
+use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use zeroize::Zeroizing;
@@ -26,6 +28,8 @@ const KEEPALIVE_S: &str = "25";
 /// A session is renewed after 120 s, with a try every 5 s, and ends after 180.
 const OVERDUE_S: u64 = 125;
 const NONE: &str = "(none)";
+/// Linux takes 128 KiB in one argument.
+const MAX_ARGUMENT_BYTES: usize = 100_000;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -53,11 +57,7 @@ impl Settings {
                 "{all} would cut this machine off. List its own subnets, its node and the other end in `except`"
             );
         }
-        Ok(Rules {
-            gate: Gate::WireGuard(self.interface.clone()),
-            flows: vec![Flow { near: Vec::new(), far }],
-            except,
-        })
+        Ok(Rules::new(Gate::WireGuard(self.interface.clone()), vec![Flow { near: Vec::new(), far }], except))
     }
 
     pub(crate) fn check(&self) -> Result<()> {
@@ -106,13 +106,20 @@ pub fn parse_dump(text: &str) -> Result<(u16, HashMap<String, Peer>)> {
 pub(crate) struct Interface {
     name: String,
     peers: SharedLook<HashMap<String, Peer>>,
+    is_marked: SharedLook<bool>,
     calls: Semaphore,
     firewall: Arc<Firewall>,
 }
 
 impl Interface {
     pub fn new(name: &str, firewall: Arc<Firewall>) -> Self {
-        Self { name: name.into(), peers: SharedLook::new(), calls: Semaphore::new(MAX_CALLS), firewall }
+        Self {
+            name: name.into(),
+            peers: SharedLook::new(),
+            is_marked: SharedLook::new(),
+            calls: Semaphore::new(MAX_CALLS),
+            firewall,
+        }
     }
 
     async fn list_peers(&self) -> Result<HashMap<String, Peer>> {
@@ -129,6 +136,22 @@ impl Interface {
         Ok(())
     }
 
+    async fn may_pass_traffic(&self) -> Result<bool> {
+        let look = async {
+            let link = run("ip", &["-Numeric", "link", "show", "dev", &self.name], "").await?;
+            Ok(link.contains(&format!(" group {KEYED_GROUP}")))
+        };
+        Ok(!self.firewall.guards(&self.name) || *self.is_marked.get(look).await?)
+    }
+
+    /// Takes them from whichever peer has them.
+    async fn allow_ips(&self, peer: &str, ips: &str) -> Result<()> {
+        let _turn = self.calls.acquire().await?;
+        self.wg("addconf", &["/dev/stdin"], &format!("[Peer]\nPublicKey = {peer}\nAllowedIPs = {ips}\n"))
+            .await
+            .map(drop)
+    }
+
     async fn wg(&self, verb: &str, words: &[&str], input: &str) -> Result<Zeroizing<String>> {
         run("wg", &[&[verb, &self.name], words].concat(), input).await
     }
@@ -142,12 +165,30 @@ pub(crate) struct WireGuard {
 
 impl WireGuard {
     async fn look<T>(&self, read: impl FnOnce(&Peer) -> T) -> Result<T> {
+        self.look_at_both(|peer, _| read(peer)).await
+    }
+
+    /// With its stand-in, if a reset was cut short.
+    async fn look_at_both<T>(&self, read: impl FnOnce(&Peer, Option<&Peer>) -> T) -> Result<T> {
         let Interface { name, peers, .. } = &*self.interface;
         let peers = peers.get(self.interface.list_peers()).await?;
-        peers
+        let peer = peers
             .get(&self.peer)
-            .map(read)
-            .ok_or_else(|| anyhow!(Absent(format!("{name} has no peer {}", self.peer))))
+            .ok_or_else(|| anyhow!(Absent(format!("{name} has no peer {}", self.peer))))?;
+        Ok(read(peer, peers.get(&self.stand_in())))
+    }
+
+    /// Nobody has its private key.
+    fn stand_in(&self) -> String {
+        BASE64_STANDARD.encode(Sha256::digest(&self.peer))
+    }
+
+    /// Ends the session, if the peer still has one of these keys.
+    pub async fn give_up(&self, keys: &[Key]) -> Result<()> {
+        match self.look(|peer| keys.iter().any(|key| peer.key == encoded(key))).await? {
+            true => self.settle(None, None).await,
+            false => Ok(()),
+        }
     }
 
     /// The session goes on.
@@ -158,14 +199,27 @@ impl WireGuard {
     }
 
     async fn reset(&self, key: &Key) -> Result<()> {
-        let settings = |peer: &Peer| [&peer.endpoint, &peer.allowed_ips, &peer.keepalive].map(String::clone);
-        let [endpoint, allowed_ips, keepalive] = self.look(settings).await?;
+        let settings = |peer: &Peer, stand_in: Option<&Peer>| {
+            let lists =
+                [peer].into_iter().chain(stand_in).map(|it| &*it.allowed_ips).filter(|it| !it.is_empty());
+            (peer.endpoint.clone(), Vec::from_iter(lists).join(","), peer.keepalive.clone())
+        };
+        let (endpoint, allowed_ips, keepalive) = self.look_at_both(settings).await?;
         let keepalive = if self.is_master && keepalive == "off" { KEEPALIVE_S } else { &keepalive };
-        let mut rest = vec!["allowed-ips", &allowed_ips, "persistent-keepalive", keepalive];
+        let (stand_in, remove) = (self.stand_in(), ["peer", &self.peer, "remove"]);
+        let (dismiss, mut rest) = (["peer", &stand_in, "remove"], vec!["persistent-keepalive", keepalive]);
         if endpoint != NONE {
             rest.extend(["endpoint", &endpoint]);
         }
-        self.change(&["peer", &self.peer, "remove"], key, &rest).await
+        if allowed_ips.len() <= MAX_ARGUMENT_BYTES {
+            let list = ["allowed-ips", &allowed_ips];
+            let first = [&["peer", &stand_in], &list[..], &remove].concat();
+            return self.change(&first, key, &[&rest, &list[..], &dismiss].concat()).await;
+        }
+        self.interface.allow_ips(&stand_in, &allowed_ips).await?;
+        self.change(&remove, key, &rest).await?;
+        self.interface.allow_ips(&self.peer, &allowed_ips).await?;
+        self.interface.wg("set", &dismiss, "").await.map(drop)
     }
 
     async fn change(&self, first: &[&str], key: &Key, rest: &[&str]) -> Result<()> {
@@ -206,9 +260,9 @@ impl Device for WireGuard {
             let unknown = Key::random(&mut rand::rng());
             return self.reset(&unknown).await;
         };
-        match self.look(|peer| peer.key.clone()).await? {
-            key if key == encoded(keep) => self.interface.mark_as_keyed().await,
-            key if Some(&key) == withdrawn.map(encoded).as_ref() => self.set(keep).await,
+        match self.look_at_both(|peer, stand_in| stand_in.is_none().then(|| peer.key.clone())).await? {
+            Some(key) if key == encoded(keep) => self.interface.mark_as_keyed().await,
+            Some(key) if Some(&key) == withdrawn.map(encoded).as_ref() => self.set(keep).await,
             _ => self.reset(keep).await,
         }
     }
@@ -218,11 +272,11 @@ impl Device for WireGuard {
     }
 
     async fn audit(&self, keep: Option<&Key>) -> Result<bool> {
-        self.look(|peer| match keep {
-            Some(key) => peer.key == encoded(key),
-            None => *peer.key != NONE && peer.handshake == 0,
-        })
-        .await
+        match keep {
+            Some(key) => Ok(self.look(|peer| peer.key == encoded(key)).await?
+                && self.interface.may_pass_traffic().await?),
+            None => self.look(|peer| *peer.key != NONE && peer.handshake == 0).await,
+        }
     }
 }
 

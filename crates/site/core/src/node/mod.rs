@@ -235,6 +235,10 @@ impl Node {
         }
     }
 
+    pub fn may_have_been_recovered(&self) -> bool {
+        self.env.tenure.may_have_been_recovered()
+    }
+
     /// What an operator sees.
     pub fn status(&self) -> NodeStatus {
         let short =

@@ -81,6 +81,9 @@ fn admit(env: &mut Env, stocks: &mut Stocks, caps: &mut Caps, order: &mut Order)
     if stocks.common.serials.is_leased_below(floor.ok_or(Lasting(Refusal::CatchingUp))?) {
         return Err(Passing(WaitingFor::Witnesses));
     }
+    if env.tenure.may_have_been_recovered() {
+        return unless(true, WaitingFor::Witnesses);
+    }
     match stocks.check_quota(env, order) {
         Quota::HasRoom => {}
         Quota::Recounting => return Err(Passing(WaitingFor::Answer)),

@@ -22,6 +22,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::{AlertDescription as Alert, Error as Tls};
 
 use crate::ApiError;
+pub use dial::Host;
 pub use reply::Reply;
 pub use request::Request;
 pub use site::Site;
@@ -103,8 +104,7 @@ pub struct Endpoint {
     authority: Arc<str>,
     /// The URL's path, for a server that has the API under a prefix.
     prefix: Arc<str>,
-    host: Arc<str>,
-    port: u16,
+    host: Host,
     server_name: ServerName<'static>,
     tls: Arc<ClientConfig>,
     resets: bool,
@@ -117,16 +117,15 @@ impl Endpoint {
         let uri: http::Uri = url.parse().map_err(|_| bad())?;
         let authority = uri.authority().filter(|_| uri.scheme_str() == Some("https")).ok_or_else(bad)?;
         let port = if authority.as_str() == authority.host() { Some(443) } else { authority.port_u16() };
-        let host = authority.host().trim_matches(['[', ']']);
+        let host = Host::new(authority.host(), port.ok_or_else(bad)?);
         // Manuals give a server's URL with any amount of the API's own path.
         let path = format!("{}/", uri.path());
         let prefix = path.split_once("/api/v1/").map_or(&*path, |(prefix, _)| prefix);
         Ok(Self {
             authority: authority.as_str().into(),
             prefix: prefix.trim_end_matches('/').into(),
-            host: host.into(),
-            port: port.ok_or_else(bad)?,
-            server_name: host.to_owned().try_into().map_err(|_| bad())?,
+            server_name: host.name().to_owned().try_into().map_err(|_| bad())?,
+            host,
             tls,
             resets: false,
             reply_limit: reply::MAX_REPLY_BYTES,
@@ -146,11 +145,11 @@ impl Endpoint {
 
     /// Those that [`connect`](Self::connect) would dial.
     pub async fn addresses(&self) -> std::io::Result<Vec<std::net::SocketAddr>> {
-        dial::addresses(&self.host, self.port).await
+        self.host.addresses().await
     }
 
     pub async fn connect(&self) -> Result<Connection, ClientError> {
-        let tcp = dial::dial(&self.host, self.port).await?;
+        let tcp = self.host.dial().await?;
         if self.resets {
             SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
         }

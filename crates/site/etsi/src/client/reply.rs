@@ -42,6 +42,12 @@ impl Reply {
         Err(ApiError { status: self.status, message: printable.take(MAX_MESSAGE_CHARS).collect(), reason })
     }
 
+    /// Whether this denial is of the call, by the site that serves its caller.
+    pub fn is_served_here(&self) -> bool {
+        serde_json::from_slice::<Value>(self.body())
+            .is_ok_and(|it| it["details"][0]["keybraid_served_here"] == true)
+    }
+
     /// How any server explains a refusal, even in HTML, as one short line that is safe to log.
     pub fn words(&self) -> String {
         super::words::words(self.body())

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keybraid_core::{KeyId, ShortFingerprint};
+use keybraid_core::{AppName, KeyId, ShortFingerprint};
 use keybraid_etsi::{Action, ApiError, ContainerExtension, KeyLimits, Status, extension, response};
 use keybraid_https::{HttpRequest, Response};
 use keybraid_tls::Identity;
@@ -13,16 +13,19 @@ use crate::key_service::{Answer, Ask, Call, KeyService, Supply};
 const LIMITS: KeyLimits = KeyLimits::NODE;
 
 pub async fn serve(keys: &Arc<KeyService>, caller: &Identity, request: HttpRequest) -> Response {
-    answer(keys, caller, request).await.unwrap_or_else(response::error)
+    let certificate = ShortFingerprint::of(&caller.fingerprint);
+    match keys.admit(caller, request.turn.waited).await {
+        Ok(caller) => answer(keys, caller, certificate, request).await.unwrap_or_else(response::error_to_own),
+        Err(rejection) => response::error(api_error(rejection)),
+    }
 }
 
 async fn answer(
     keys: &Arc<KeyService>,
-    caller: &Identity,
+    caller: AppName,
+    certificate: Option<ShortFingerprint>,
     request: HttpRequest,
 ) -> Result<Response, ApiError> {
-    let certificate = ShortFingerprint::of(&caller.fingerprint);
-    let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
     let keybraid_etsi::Call { peer, action } = keybraid_etsi::Call::of(&request, &LIMITS)?;
     let ask = match action {
         Action::Status => Ask::Supply,

@@ -12,6 +12,7 @@ use rand::TryRngCore;
 use rand::rngs::OsRng;
 use serde_json::json;
 use std::sync::Arc;
+use std::time::Instant;
 
 use super::adapter::{api_error, retry_name, with_receipt};
 use crate::key_service::{Answer, Ask, Call, KeyService};
@@ -31,25 +32,24 @@ async fn answer(
 ) -> Result<Response, ApiError> {
     let certificate = ShortFingerprint::of(&caller.fingerprint);
     let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
+    let came = Instant::now() - request.turn.waited;
+    keys.note_blind(&caller, came).await.map_err(|denied| api_error(denied.into()))?;
     let (peer, ask) = match Request::parse(request.path(), request.query())? {
-        Request::Capabilities => {
-            keys.note_blind(&caller, std::time::Instant::now() - request.turn.waited)
-                .await
-                .map_err(|denied| api_error(denied.into()))?;
-            return Ok(capabilities(&caller, keys.peers(&caller)));
-        }
+        Request::Capabilities => return Ok(capabilities(&caller, keys.peers(&caller))),
         Request::Entropy { bytes } => return entropy(bytes),
         Request::NewKey { remote, bytes } => {
             (remote, Ask::NewKeys { count: 1, key_bytes: bytes, shielded: false })
         }
         Request::Collect { remote, id } => (remote, Ask::Collect(vec![id])),
     };
+    let mut turn = request.turn.clone();
+    turn.waited = came.elapsed();
     let call = Call {
         caller,
         peer: peer.into(),
         certificate,
         ask,
-        turn: request.turn.clone(),
+        turn,
         retry: retry_name(request),
         shows_marks: false,
     };

@@ -1,6 +1,6 @@
 //! A call and its answer. All of it is plain data, so that one machine can answer for another.
 
-use keybraid_core::{AppName, KeyId, Refusal, RetryToken, Served, ShortFingerprint};
+use keybraid_core::{AppName, KeyId, Refusal, RetryToken, Served, ShortFingerprint, Topology, slaves_token};
 use keybraid_https::Turn;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -72,15 +72,23 @@ pub enum Rejection {
 impl Call {
     /// It covers what the call means and not how it was written, so a retry may be worded otherwise.
     /// Tokens are stored, so what goes into one cannot change.
-    pub(super) fn retry_token(&self) -> Option<RetryToken> {
-        let name = self.retry.as_deref()?;
-        let asked = match &self.ask {
-            Ask::Supply => return None,
+    pub(super) fn retry_token(&self, topology: &Topology) -> Option<RetryToken> {
+        match &self.ask {
+            Ask::Supply => None,
             Ask::NewKeys { count, key_bytes, shielded } => {
-                format!("{count} of {key_bytes} [{}]", if *shielded { "\"keybraid_shielded\"" } else { "" })
+                let terms = if *shielded { "\"keybraid_shielded\"" } else { "" };
+                self.digest(&format!("{count} of {key_bytes} [{terms}]"))
             }
-            Ask::Collect(ids) => format!("{:?}", Vec::from_iter(ids.iter().map(|id| id.0))),
-        };
+            Ask::Collect(ids) => {
+                let of_these_ids =
+                    self.digest(&format!("{:?}", Vec::from_iter(ids.iter().map(|id| id.0))))?;
+                Some(slaves_token(topology, self.digest("")?, of_these_ids))
+            }
+        }
+    }
+
+    fn digest(&self, asked: &str) -> Option<RetryToken> {
+        let name = self.retry.as_deref()?;
         let mut digest = Sha256::new();
         for part in [name, self.caller.as_bytes(), self.peer.as_bytes(), asked.as_bytes()] {
             digest.update((part.len() as u64).to_le_bytes());

@@ -227,7 +227,7 @@ impl KeyService {
     }
 
     async fn decide(&self, config: &Loaded, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
-        let retry = call.retry_token();
+        let retry = call.retry_token(&config.core.topology);
         let Call { caller, certificate, peer, ask, shows_marks, mut turn, .. } = call;
         let came = Instant::now() - turn.waited;
         let own = self.find(config, &caller).filter(|own| own.node == config.core.id);
@@ -340,11 +340,6 @@ impl KeyService {
             if room.is_none() || !is_slave && shedding::is_shed(backlogs(&turn), priority, has_partner) {
                 self.shed.fetch_add(1, Ordering::Relaxed);
                 Err(Denied::Refused(Refusal::Overloaded))
-            } else if !is_slave
-                && would_be_misled
-                && let Err(denied) = self.note_blind(&asker.pair[0], came).await
-            {
-                Err(denied)
             } else {
                 // With a partner it gained nothing, and more critical calls were refused.
                 if !has_partner {

@@ -8,6 +8,7 @@
 //! | `HandedOver` | `Read`       | That has been read under a token                              |
 
 use crate::RetryToken;
+use crate::slaves_token::is_same_call;
 
 /// Several replies with one key can be on their way at once, but hardly this many.
 const MAX_TOKENS: usize = 16;
@@ -53,7 +54,7 @@ impl Stage {
 
     /// Whether it has been read, by another call than one with this token.
     pub fn is_closed_to(&self, retry: Option<RetryToken>) -> bool {
-        self.is_read() && retry.is_none_or(|token| !self.tokens().contains(&token))
+        self.is_read() && retry.is_none_or(|token| !self.tokens().iter().any(|it| is_same_call(it, &token)))
     }
 
     /// Returns whether that is news, as the next three do.
