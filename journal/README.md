@@ -148,6 +148,5 @@ These patches there have not passed CI, and no other model has tried to break th
 | `L781-commands` | L781, L680, L700, S766, S690, A700, A701 |
 | `S797-takeovers` | S797, A787, and a test of S798 |
 | `K611-recovery` | K611, L607, L623, W606, W624, and fuller pages for the recovery node's fixes |
-| `L971-gateway-finds` | Scripts for new bugs at gateways |
 
 The scripts of W682 and W695 there need a build of release 0.2.0.
