@@ -47,7 +47,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K602](K602.md) (**open**): a key that was read under a token is not finished, if its home learnt of that from another node
 - [K609](K609.md) (**open**): a key within one node comes back over one path, and has no mark
 - [K611](K611.md) (**open**): replacing a lost site brings its finished keys back to life
-- [K612](K612.md) (**open**): one key goes to two pairs, by a retry at the recovery node and then by the standby
+- [K612](K612.md): one key goes to two pairs, by a retry at the recovery node and then by the standby
 - [K642](K642.md): an IPsec gateway's own traffic left in clear while strongSwan was down
 - [K643](K643.md): an IPsec session from before the agent goes on carrying the tunnel, with no PPK
 - [K654](K654.md): saved firewall rules bring an old table back, and neither the guard nor the agent replaces it
@@ -61,10 +61,16 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K744](K744.md): with over 40 local subnets, a valid tunnel.toml got no firewall
 - [K789](K789.md): a keeper or a former home can choose the key for a token that it guesses
 - [K793](K793.md): a node that restarts within every 6 hours never renews its mask, with no alarm
-- [K794](K794.md) (**open**): a tunnel is no longer guarded once its file is bad, or has dropped it
+- [K794](K794.md): a tunnel is no longer guarded once its file is bad, or has dropped it
 - [K795](K795.md): a collected key is never erased, within the fault budget
 - [K820](K820.md): a false `rolled-back`, and perhaps a key issued twice
 - [K912](K912.md): a gateway's ready key outlives `replace --force` of a relay that saw it
+- [K940](K940.md): an IPsec gateway's connection from before the guard goes on in clear
+- [K941](K941.md): an overlay on an IPsec gateway leaves in clear while strongSwan is down
+- [K942](K942.md): two agents in containers overwrite each other's firewall
+- [K944](K944.md): an IPsec hub's own traffic to a part of a spoke leaves in clear
+- [K947](K947.md): an IPsec tunnel with no session sends its traffic to another tunnel's peer
+- [K948](K948.md) (**open**): a WireGuard rekey hands a tunnel's packets to another peer
 - [K960](K960.md) (**open**): an IPsec session that starts between two looks carries a tunnel's traffic
 - [K961](K961.md): a WireGuard tunnel's traffic left by another tunnel
 
@@ -180,18 +186,18 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L520](L520.md): a backup left out the masks
 - [L560](L560.md): an evacuation made a recovery node give up a lost site's wraps
 - [L561](L561.md): a master got keys that a change of devices had just erased
-- [L600](L600.md) (**open**): a site that returns erases the key that a retry got at its recovery node
+- [L600](L600.md): a site that returns erases the key that a retry got at its recovery node
 - [L604](L604.md): a key within a site is acknowledged before the recovery node has its mask
 - [L605](L605.md) (**open**): retiring a slave's former home leaves its waiting keys on one disk, with no warning
 - [L607](L607.md) (**open**): a key within a site rests on keepers that the site's loss cuts off
-- [L613](L613.md) (**open**): a site with a standby returns without the deeds that its recovery node has used
+- [L613](L613.md): a site with a standby returns without the deeds that its recovery node has used
 - [L620](L620.md): a home that comes back erases the key that a retry got at its recovery node
 - [L621](L621.md): across a gateway, a master gets a dead key after its slave has been enrolled again
 - [L623](L623.md) (**open**): a recovery node gives a retry a key that has expired
-- [L628](L628.md) (**open**): after `take-over`, an old disk erases a key between two nodes that a retry has had
+- [L628](L628.md): after `take-over`, an old disk erases a key between two nodes that a retry has had
 - [L629](L629.md): after a pause, a book's clock races, and ends new keys at once
-- [L648](L648.md) (**open**): `/entropy` does not count as a first SKIP call
-- [L653](L653.md) (**open**): a retry under the same token gets 400 if its IDs are in another order
+- [L648](L648.md): `/entropy` does not count as a first SKIP call
+- [L653](L653.md): a retry under the same token gets 400 if its IDs are in another order
 - [L660](L660.md): after one lost site, a relayed key gets 503 until it expires
 - [L666](L666.md) (**open**): a covered gateway that loses one disk loses the trail of its crossings
 - [L673](L673.md): across a gateway, a master gets keys that its SKIP slave is refused
@@ -224,6 +230,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L915](L915.md): a signal during a blocking Python collection loses its keys
 - [L921](L921.md) (**open**): an open `batch` pipe spreads an unchecked removal
 - [L922](L922.md) (**open**): a recorder is replaced with a lost site's only wraps
+- [L971](L971.md): a void that fails still ends a slave's retry
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -309,11 +316,15 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A706](A706.md) (**open**): if the edition that turns approvals on loses a race, the machines that took it obey nobody again
 - [A746](A746.md): `trust-ca` silently drops a part of a joined file, so a revoked certificate gets keys
 - [A753](A753.md) (**open**): after a CA changes its key, its CRL revokes nothing that the old key signed
-- [A787](A787.md): any two nodes can feign a recovery, and choose an `up_to` that no true one outranks
+- [A787](A787.md) (**open**): any two nodes can feign a recovery, and choose an `up_to` that no true one outranks
 - [A788](A788.md): with a read-only configuration, one lost disk undoes a node's revocations until it catches up (A58's remainder)
 - [A791](A791.md): a CA that is constrained only by IP address or directory name can certify any application
 - [A792](A792.md): under approvals, one operator can crowd out another's revocation, and one is refused while a race is unsettled and a machine is down
 - [A920](A920.md) (**open**): `apply` does not take a revoked name out of `peers`
+- [A945](A945.md): `revoke-cert` on a holder's chain lifts its CA's name constraints
+- [A950](A950.md) (**open**): after a gateway has gone back to 0.3.0, a revocation leaves its earlier keys alive abroad
+- [A953](A953.md) (**open**): the upgrade swaps a renewed CA's name constraints for its earlier ones
+- [A972](A972.md): a revocation while the gateway's disk is lost voids nothing
 
 ## Wrong answers
 
@@ -434,15 +445,15 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W570](W570.md): recovered applications were listed as going without
 - [W571](W571.md): a site that had run out of key was forecast to last 10 s
 - [W580](W580.md): a site that came back from a recovery gave a retry a second key
-- [W603](W603.md) (**open**): a retry gets a final 400 if the recorder had only part of its batch
+- [W603](W603.md): a retry gets a final 400 if the recorder had only part of its batch
 - [W606](W606.md) (**open**): a finished key is given out again at its slave's next home
 - [W610](W610.md): a site with an empty disk tells its recovery node that a live key is gone
 - [W615](W615.md): `move` to the home of a recovered application exits with 0, and does nothing
 - [W624](W624.md) (**open**): a moved slave's shielded key is marked as single-path
 - [W625](W625.md): a home that returns on an empty disk disowns a live key, so a retry gets a second one
 - [W626](W626.md): a retry gets a final 400 if the recorder has only part of its batch
-- [W640](W640.md) (**open**): with a recovery site in its URL, our client turns a 401 into `catching_up`
-- [W652](W652.md) (**open**): after one slow call, `close` leaves collected keys for another caller
+- [W640](W640.md): with a recovery site in its URL, our client turns a 401 into `catching_up`
+- [W652](W652.md): after one slow call, `close` leaves collected keys for another caller
 - [W663](W663.md): `relayed` for a key whose pad a revocation has erased
 - [W665](W665.md): a void leaves alive a key that its application never had
 - [W669](W669.md): an ID falls across a gateway after a standby has come and gone
@@ -486,6 +497,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W923](W923.md) (**open**): `--offline` skips the checks on retiring a lost site
 - [W924](W924.md) (**open**): the trail omits changes to two-person control
 - [W925](W925.md) (**open**): a machine's trail lacks approvers and lost races
+- [W931](W931.md): a node that recalls half a batch answers its retry with 400
+- [W932](W932.md) (**open**): a key that has only lapsed frees its token at the recovery node
+- [W951](W951.md) (**open**): under approvals, `finalise` takes effect with no check of the machines' releases
+- [W970](W970.md): `relayed` for a key that a refused call had named, and that has been dropped
 
 ## Limits of the design
 
@@ -608,14 +623,14 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S608](S608.md): a dead former recorder stops every call with a token at the recovery node
 - [S614](S614.md) (**open**): a node waits for ever for a recorder that `remove-standby` has taken away
 - [S627](S627.md): calls that a slow peer refused fill the quota beyond a gateway, and stop the pair for an hour
-- [S641](S641.md) (**open**): our client stays with a cut-off home, although its recovery site serves it
-- [S644](S644.md) (**open**): WireGuard that restarts with its saved key passes nothing until the next rekey
-- [S645](S645.md) (**open**): adding a child to an IPsec tunnel stops the whole tunnel
+- [S641](S641.md): our client stays with a cut-off home, although its recovery site serves it
+- [S644](S644.md): WireGuard that restarts with its saved key passes nothing until the next rekey
+- [S645](S645.md): adding a child to an IPsec tunnel stops the whole tunnel
 - [S646](S646.md): an agent that got another identity was blocked for good by its old table
 - [S647](S647.md): the guard of a route-based IPsec tunnel cut the gateway off the network
-- [S649](S649.md) (**open**): the settlement stream never starts if the receiver's site is far away
-- [S650](S650.md) (**open**): with one of two name servers down, our client never connects
-- [S651](S651.md) (**open**): a tunnel agent never tries the second address of its peer
+- [S649](S649.md): the settlement stream never starts if the receiver's site is far away
+- [S650](S650.md): with one of two name servers down, our client never connects
+- [S651](S651.md): a tunnel agent never tries the second address of its peer
 - [S661](S661.md): pads that nobody can collect fill the quota, and stop a pair for `key_lifetime_s`
 - [S668](S668.md): pairs whose far node is down starve healthy pairs across the gateway
 - [S675](S675.md) (**open**): with a slow peer, a pair gets no key at all
@@ -634,16 +649,20 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S735](S735.md) (**open**): an export that is cut within a character makes the collector's whole file unreadable
 - [S742](S742.md): an agent that gets a new SAE ID is blocked for good by its own old table
 - [S743](S743.md): a large set in the machine's own firewall stopped every tunnel
-- [S745](S745.md) (**open**): a WireGuard peer with thousands of `AllowedIPs` gets no key
+- [S745](S745.md): a WireGuard peer with thousands of `AllowedIPs` gets no key
 - [S748](S748.md): WireGuard that restarts with its saved key passes nothing until the next rekey
 - [S749](S749.md): adding a child to an IPsec tunnel stops the children that were up
-- [S750](S750.md) (**open**): a forked Python process's own client never connects, if its parent was waiting for DNS
+- [S750](S750.md): a forked Python process's own client never connects, if its parent was waiting for DNS
 - [S766](S766.md) (**open**): the runbook for a lost site stops the streams that were recovered
-- [S796](S796.md): fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
+- [S796](S796.md) (**open**): fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
 - [S797](S797.md): takeovers are worse than in 0.2.0
-- [S798](S798.md): a site that can serve nobody is never recovered if its lines lose 40% to 60%
+- [S798](S798.md) (**open**): a site that can serve nobody is never recovered if its lines lose 40% to 60%
 - [S911](S911.md): across a gateway, our client stays with a cut-off machine although its partner serves
-- [S916](S916.md) (**open**): one odd member spoils a device's whole reply
+- [S916](S916.md): one odd member spoils a device's whole reply
+- [S943](S943.md): an IPsec session to an excepted subnet stops whenever the tunnel has no key
+- [S946](S946.md) (**open**): `revoke-cert` on a trusted CA's chain with a missing link revokes the root
+- [S952](S952.md) (**open**): a peer's key from before an upgrade cannot be collected after a lost site
+- [S954](S954.md) (**open**): a gateway's upgraded standby relays no key, which stops the peer's streams
 - [S962](S962.md): with two IPsec children, a gateway cannot send to its own subnets
 - [S964](S964.md): `revoke-cert` on a CA's chain with a missing link revokes the root
 
@@ -729,7 +748,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P531](P531.md) (**open**): slow disks and long lines together use up a call's time
 - [P550](P550.md) (**open**): a narrower band for bulk lengthens everyone's paths
 - [P560](P560.md) (**open**): a backlog that comes back makes one long commit
-- [P561](P561.md) (**open**): a call is refused early when both of its sites change machine
+- [P561](P561.md): a call is refused early when both of its sites change machine
 - [P667](P667.md): when one of a gateway's two machines stops, every pair misses a rekey
 - [P678](P678.md): on a 50 ms line to its gateway, a pair misses a rekey every minute
 - [P738](P738.md) (**open**): over a line of 10 Mbit/s, `audit query` gets nothing from ten healthy nodes
@@ -741,6 +760,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P799](P799.md): p48 is not mended
 - [P800](P800.md) (**open**): very slow links elsewhere make an ample link refuse its only pair
 - [P913](P913.md): one revoked pair spoils a peer's whole acknowledgement
+- [P930](P930.md) (**open**): with two witnesses, a recovery node lets one other node stop the site
+- [P933](P933.md) (**open**): a site that has lost its disk waits for its recovery node
+- [P973](P973.md): a repeat gets 503 while the slave's node runs release 0.3.0
 
 ## Checks that judge wrongly
 
