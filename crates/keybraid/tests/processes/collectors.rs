@@ -83,6 +83,12 @@ async fn an_export_that_crashes_in_the_middle_of_a_line_resumes_to_a_file_that_v
         keybraid(&["audit", "query", "--json", "--ca", ca.to_str().unwrap(), "--export", file]).stdout;
     assert!(ids.iter().all(|id| found.matches(id).count() == 1), "{found}");
 
+    // S735. It may be torn within a character, or by a power cut.
+    for torn in [&b"{\"node\":\"b\xc3"[..], b"{\"node\0\0\0"] {
+        fs::write(&out, [torn, b"\n", whole.as_bytes()].concat()).unwrap();
+        verify().succeeds();
+    }
+
     // A torn line that is not written again is still a gap.
     let tear = |(number, line): (usize, &str)| format!("{}\n", if number == 1 { &line[..100] } else { line });
     fs::write(&out, String::from_iter(whole.lines().enumerate().map(tear))).unwrap();

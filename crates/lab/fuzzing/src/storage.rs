@@ -109,7 +109,9 @@ static FOLDER: LazyLock<Folder> = LazyLock::new(|| {
     files.sort();
     let authority = Authority::create("fuzz").expect("a CA");
     let node = authority.issue(Role::Node, "west", &[]).and_then(|pem| pem.credentials()).expect("a node");
-    export.attest(None, vec!["west".into(), "east".into()], None, &node).expect("a signature");
+    export
+        .attest(&ExportQuery::default(), true, vec!["west".into(), "east".into()], None, &node)
+        .expect("a signature");
     Folder { files, export: export.blocks, trust: authority.trust().expect("a CA") }
 });
 

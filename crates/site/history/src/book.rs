@@ -10,11 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::sheet::*;
 
-const KEPT_HOURS: u32 = 400 * 24;
+/// Only hours that have a sheet count, so a clock that jumps ahead adds one and ages none. A day is spare for those.
+const KEPT_HOURS: u32 = 401 * 24;
 /// Past this, the oldest sheets go early.
 const MAX_BYTES: i64 = 256 << 20;
-/// Of sheets that are too old, each new one removes so many. So a clock that jumps ahead cannot empty the book.
-const REMOVED_AT_ONCE: u32 = 2;
 /// An answer is made in a serving node's memory. Past so many refusals and conditions, it has only totals and time up.
 const MAX_LISTED: usize = 100_000;
 
@@ -97,13 +96,14 @@ impl Book {
             "INSERT OR REPLACE INTO sheets (hour, run, version, bytes) VALUES (?, ?, ?, ?)",
             params![head.hour, head.run, head.version, bytes],
         )?;
-        let remove = "DELETE FROM sheets WHERE change IN (SELECT change FROM sheets WHERE hour < ? ORDER BY hour LIMIT ?)";
+        let age = "DELETE FROM sheets WHERE hour <= (SELECT DISTINCT hour FROM sheets ORDER BY hour DESC LIMIT 1 OFFSET ?)";
         if held.is_none() {
-            db.execute(remove, [head.hour.saturating_sub(KEPT_HOURS), REMOVED_AT_ONCE])?;
+            db.execute(age, [KEPT_HOURS])?;
         }
+        let remove = "DELETE FROM sheets WHERE change = (SELECT change FROM sheets ORDER BY hour LIMIT 1)";
         let used = "SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, pragma_page_size";
         while db.query_row(used, [], |row| row.get::<_, i64>(0))? > self.max_bytes
-            && db.execute(remove, [u32::MAX, 1])? > 0
+            && db.execute(remove, [])? > 0
         {}
         Ok(db.commit()?)
     }
@@ -245,13 +245,15 @@ mod tests {
         assert_eq!((answer.damaged, answer.runs[&1].versions), (1, 7));
     }
 
+    /// L729.
     #[test]
-    fn old_hours_go_but_a_clock_that_jumps_ahead_takes_only_two() {
-        let mut book = book();
-        (0..5).chain([KEPT_HOURS + 1]).for_each(|hour| book.put(&page(hour, 1, 1)).unwrap());
-        assert_eq!(hours(&book), [1, 2, 3, 4, KEPT_HOURS + 1]);
-        (1..9).for_each(|version| book.put(&page(999_999, version, 1)).unwrap());
-        assert_eq!(hours(&book), [3, 4, KEPT_HOURS + 1, 999_999]);
+    fn old_hours_go_but_a_clock_that_jumps_ahead_takes_none() {
+        let (mut book, sheet) = (book(), page(0, 1, 1));
+        let mut put = |hour| book.put(&Page { head: Head { hour, ..sheet.head }, ..sheet.clone() }).unwrap();
+        (0..400 * 24).chain(999_990..999_999).for_each(&mut put);
+        assert_eq!(hours(&book)[0], 0);
+        (400 * 24..KEPT_HOURS).for_each(|hour| book.put(&page(hour, 1, 1)).unwrap());
+        assert_eq!((hours(&book)[0], hours(&book).len()), (9, KEPT_HOURS as usize));
     }
 
     #[test]

@@ -16,8 +16,6 @@ const MAX_CONDITIONS: usize = 10_000;
 const STAYS_SCARCE: Millis = 30_000;
 /// A sheet that has only grown older is saved this often.
 const IDLE_SAVE_EVERY: Millis = 30_000;
-/// A save writes the whole sheet, so a long one is saved less often.
-const ROWS_SAVED_PER_SAMPLE: usize = 2000;
 /// Past hours wait for the disk, up to so many.
 const MAX_UNSAVED: usize = 48;
 
@@ -166,9 +164,7 @@ impl Tally {
 
     /// Whether to save now.
     pub fn is_due(&self) -> bool {
-        let Sheet { totals, refusals, conditions, .. } = &self.sheet;
-        let pause = ((totals.len() + refusals.len() + conditions.len()) / ROWS_SAVED_PER_SAMPLE) as Millis;
-        self.samples > pause && (self.has_news || self.samples * SAMPLE_EVERY >= IDLE_SAVE_EVERY)
+        self.has_news || self.samples * SAMPLE_EVERY >= IDLE_SAVE_EVERY
     }
 
     /// The sheets to save. Past hours' come again until they are [`saved`](Self::saved).
@@ -297,8 +293,9 @@ mod tests {
         );
     }
 
+    /// L737.
     #[test]
-    fn news_is_saved_at_once_but_an_idle_or_long_sheet_seldom() {
+    fn news_is_saved_at_once_however_long_the_sheet_but_an_idle_one_seldom() {
         let saves_in_a_minute = |pairs: u32| {
             let mut tally = Tally::new("west".into(), 1, 0);
             let is_saved = |now: &Millis| {
@@ -308,7 +305,7 @@ mod tests {
             };
             (0..60_000).step_by(1000).filter(is_saved).count()
         };
-        assert_eq!([0, 500, 5000].map(saves_in_a_minute), [2, 60, 10]);
+        assert_eq!([0, 500, 5000].map(saves_in_a_minute), [2, 60, 60]);
     }
 
     #[test]

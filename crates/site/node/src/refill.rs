@@ -1,5 +1,7 @@
 //! Keeps every entry about a key in the audit trails of both of a node's machines. While they are in
 //! step, entries come with each commit. Those that one has missed, it copies from the other afterwards.
+//!
+//! Events stay on one machine. So each also remembers where the other's trail ended, which shows when that has lost some.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -10,8 +12,9 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 use keybraid_core::{AuditEntry, MachineId, Role};
 use keybraid_store::AuditReader;
-use keybraid_store::audit::Event;
+use keybraid_store::audit::{Event, Tip};
 use keybraid_tls::Identity;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -26,6 +29,9 @@ use crate::refused::Refused;
 /// Holds a [`Whole`]. It is in the data folder, so that it is as old as the
 /// trail is. If it lags or is lost, more is compared.
 const WHOLE_FILE: &str = "trail-whole-until.txt";
+/// Holds the partner's [`Tip`], as JSON.
+const TIP_FILE: &str = "partners-trail.json";
+const TIP_EVERY: Duration = Duration::from_secs(2);
 const NOTE_EVERY: Duration = Duration::from_secs(10);
 /// Entries are dated by whichever machine was active, and the two clocks may differ by this much.
 const CLOCK_SLACK_MS: u64 = 60_000;
@@ -34,13 +40,23 @@ const CLOCK_SLACK_MS: u64 = 60_000;
 const SETTLE: Duration = Duration::from_millis(300);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 const PAGE_LIMIT: Duration = Duration::from_secs(60);
-const MAX_ASK_BYTES: u32 = 256;
+const MAX_ASK_BYTES: u32 = 1024;
 const MAX_PAGE_BYTES: u32 = 64 << 20;
 
 /// A time, and the number of the first entry to consider.
 type Ask = (Range<u64>, u64);
 /// With where the next page starts, and where the trail ended.
 type Page = (Vec<AuditEntry>, Option<u64>, u64);
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Question {
+    Page(Ask),
+    /// With the last answer.
+    Tip {
+        earlier: Option<Tip>,
+    },
+}
 
 /// How far the trail has all of the partner's entries. A clock can go back, and so can a restored trail's numbers, so
 /// whatever is later by either is compared.
@@ -114,12 +130,18 @@ impl Refill {
         // Entries that are still queued for this disk would be in no page, and the partner does not ask twice.
         self.engine.wait_for_the_disk().await.context("the node is stopping")?;
         loop {
-            let ((time_ms, from), audit): (Ask, _) =
-                (receive(&mut stream, MAX_ASK_BYTES).await?, self.audit.clone());
+            let (question, audit) = (receive(&mut stream, MAX_ASK_BYTES).await?, self.audit.clone());
             // The connection may outlast the caller's certificate, or its place in the map.
             let config = self.config.borrow().clone();
             config.admit_node(&caller)?;
             config.trust.check(&caller)?;
+            let (time_ms, from) = match question {
+                Question::Page(ask) => ask,
+                Question::Tip { earlier } => {
+                    send(&mut stream, &spawn_blocking(move || audit.tip(earlier)).await??).await?;
+                    continue;
+                }
+            };
             let read = move || {
                 let (keys, next) =
                     if time_ms.is_empty() { Default::default() } else { audit.keys(time_ms, from)? };
@@ -153,6 +175,7 @@ impl Refill {
         }
         let until_ms = unix_ms();
         let mut whole = loop {
+            self.note_tip(&mut None).await;
             match self.take().await {
                 Ok(partners_end) => break Whole { until_ms, partners_end },
                 Err(cause) => tracing::debug!("cannot compare audit trails: {}", explain(&cause)),
@@ -165,12 +188,44 @@ impl Refill {
         self.is_copying.store(false, Ordering::SeqCst);
         // It notes a time only well after it, since a machine that was paused learns late that it is behind.
         while self.has_partner() {
-            sleep(NOTE_EVERY).await;
+            let mut stream = None;
+            for _ in 0..NOTE_EVERY.as_secs() / TIP_EVERY.as_secs() {
+                sleep(TIP_EVERY).await;
+                self.note_tip(&mut stream).await;
+            }
             let path = self.path.clone();
             let _ = spawn_blocking(move || whole.write(&path)).await;
             whole.until_ms = unix_ms();
             let asked = async { ask(&mut self.dial().await?, (0..0, 0)).await };
             whole.partners_end = asked.await.map_or(whole.partners_end, |(_, _, end)| end);
+        }
+    }
+
+    /// It forgets the last tip only once the partner has checked its trail against that.
+    async fn note_tip(&self, kept: &mut Option<Stream>) {
+        let path = self.path.with_file_name(TIP_FILE);
+        let exchange = async {
+            let file = path.clone();
+            let text = spawn_blocking(move || std::fs::read(file)).await?;
+            let earlier = text.ok().and_then(|text| serde_json::from_slice(&text).ok());
+            let mut stream = match kept.take() {
+                Some(stream) => stream,
+                None => self.dial().await?,
+            };
+            send(&mut stream, &Question::Tip { earlier }).await?;
+            let tip: Tip = within(NOTE_EVERY, receive(&mut stream, MAX_ASK_BYTES)).await?;
+            *kept = Some(stream);
+            if Some(tip) != earlier {
+                let (draft, text) = (path.with_extension("new"), serde_json::to_vec(&tip)?);
+                spawn_blocking(move || {
+                    std::fs::write(&draft, text).and_then(|()| std::fs::rename(draft, path))
+                })
+                .await??;
+            }
+            anyhow::Ok(())
+        };
+        if let Err(cause) = exchange.await {
+            tracing::debug!("cannot note where the partner's audit trail ends: {}", explain(&cause));
         }
     }
 

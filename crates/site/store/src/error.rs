@@ -53,6 +53,11 @@ impl StoreError {
     }
 }
 
+/// Whether a page of the file is not one that SQLite wrote.
+pub fn is_bad_page(error: &rusqlite::Error) -> bool {
+    error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
+}
+
 /// A [`StoreError`] that does not yet name its file.
 pub enum Failure {
     Sqlite(rusqlite::Error),

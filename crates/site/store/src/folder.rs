@@ -42,7 +42,7 @@ const MAX_JOURNAL_BYTES: u64 = 128 << 20;
 
 pub struct Folder {
     dir: PathBuf,
-    sealer: Sealer,
+    pub(crate) sealer: Sealer,
     pub(crate) front: Mutex<Front>,
     /// Wakes the thread that folds, when `front` is full or closing.
     due: Condvar,
@@ -97,6 +97,8 @@ impl Folder {
 
         let [journal, spare] = JOURNALS.map(|name| Journal::open(dir, name, false));
         let (mut journal, mut spare) = (journal?, spare?);
+        // A killed process may have left its last commits unsynced, and a fold may store only a part of one.
+        journal.sync().and_then(|()| spare.sync())?;
         let is_upgrade = database.format() < SEALED_FORMAT;
         if is_upgrade {
             replay(dir, &sealer, &[journal.read_whole()?, spare.read_whole()?], 0, &mut database)?;
@@ -323,7 +325,7 @@ fn create_and_lock(dir: &Path) -> Result<Lock, StoreError> {
 }
 
 /// Syncing a file does not make its name durable.
-fn sync_dir(dir: &Path) -> Result<(), StoreError> {
+pub fn sync_dir(dir: &Path) -> Result<(), StoreError> {
     File::open(dir).and_then(|handle| handle.sync_all()).map_err(StoreError::io("sync", dir))
 }
 

@@ -202,7 +202,7 @@ impl Journal {
         Unsynced { file: idle.expect("each commit in flight has a file").clone(), path: self.path.clone() }
     }
 
-    fn sync(&self) -> Result<(), StoreError> {
+    pub fn sync(&self) -> Result<(), StoreError> {
         self.unsynced().sync()
     }
 }

@@ -81,6 +81,26 @@ impl Packs {
         self.insert(connection, &fresh)
     }
 
+    /// Into parts that each write or delete about `bytes`. Those that free space come first.
+    pub fn split<'a>(&self, changes: Changes<'a>, bytes: usize) -> Vec<Changes<'a>> {
+        let mut placed = Vec::from_iter(changes.into_iter().map(|it| (self.places.get(&it.0[..]), it)));
+        placed.sort_unstable_by_key(|(pack, (key, _))| (pack.is_none(), *pack, *key));
+        let (mut parts, mut part, mut size) = (Vec::new(), Changes::new(), 0);
+        for together in placed.chunk_by(|(first, _), (next, _)| first.is_some() && first == next) {
+            size += together[0].0.map_or(0, |_| PACK_BYTES);
+            for &(_, (key, value)) in together {
+                size += value.map_or(0, |value| key.len() + value.len());
+                part.insert(key, value);
+            }
+            if size >= bytes {
+                size = 0;
+                parts.push(std::mem::take(&mut part));
+            }
+        }
+        parts.push(part);
+        parts
+    }
+
     fn insert(&mut self, connection: &Connection, records: &[Record]) -> Result<(), Failure> {
         let mut insert = connection.prepare_cached("INSERT INTO packs VALUES (NULL, ?)")?;
         let mut size = 0;

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, NodeId, ShortFingerprint};
 use keybraid_store::audit::{Block, Entry, Event, Finding, GapCause, Signatures, Verifier};
 use keybraid_store::{AuditQuery, ExportQuery, Retention, Store};
-use keybraid_tls::{Authority, Role, Trust};
+use keybraid_tls::{Authority, Credentials, Role, Trust};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
@@ -303,13 +303,25 @@ fn events_are_found_by_kind_and_apart_from_keys() {
 
 fn signed_export(store: &Store, authority: &Authority, role: Role) -> Vec<Block> {
     let node = authority.issue(role, "west", &[]).unwrap().credentials().unwrap();
+    export_in_parts(store, &node, false, || ())
+}
+
+fn export_in_parts(
+    store: &Store,
+    node: &Credentials,
+    in_parts: bool,
+    between_pages: impl Fn(),
+) -> Vec<Block> {
     let (mut blocks, mut next) = (Vec::<Block>::new(), Some(0));
     while let Some(from) = next {
-        let start = blocks.first().map(|block| block.first);
-        let mut page = store.audit().export(&ExportQuery { from, start, since_ms: None }).unwrap();
-        page.attest(start, vec!["west".into()], None, &node).unwrap();
+        let signed = blocks.last().and_then(|block| block.attestation.as_ref());
+        let start = signed.map(|it| it.start).or(blocks.first().map(|block| block.first));
+        let query = ExportQuery { from, start, since_ms: None };
+        let mut page = store.audit().export(&query).unwrap();
+        page.attest(&query, in_parts, vec!["west".into()], None, node).unwrap();
         blocks.extend(page.blocks);
         next = page.next;
+        between_pages();
     }
     blocks
 }
@@ -412,4 +424,67 @@ fn a_signed_export_cannot_be_rewritten_or_shortened() {
     for (authority, role) in [(&stranger, Role::Node), (&authority, Role::Operator)] {
         assert!(is_badly_signed(forgeries(&signed_export(&store, authority, role), &trust)));
     }
+}
+
+/// W724.
+#[test]
+fn an_export_that_retention_overtakes_has_a_gap_and_still_cannot_be_shortened() {
+    let (dir, authority) = (tempdir().unwrap(), Authority::create("test").unwrap());
+    let (store, trust) =
+        (open(dir.path(), Retention { megabytes: 1, ..Retention::default() }), authority.trust().unwrap());
+    let (node, once) =
+        (authority.issue(Role::Node, "west", &[]).unwrap().credentials().unwrap(), std::sync::Once::new());
+    record(&store, 0..30_000, now_ms());
+    let overtake = || once.call_once(|| record(&store, 30_000..95_000, now_ms()));
+    let blocks = export_in_parts(&store, &node, true, overtake);
+    assert!(matches!(findings(&[&blocks])[..], [Finding::Missing { .. }]));
+    assert_eq!(forgeries(&blocks, &trust), []);
+
+    let ends = Vec::from_iter((1..=blocks.len()).filter(|end| blocks[end - 1].attestation.is_some()));
+    let keeping = |parts: &[&[Block]]| forgeries(&parts.concat(), &trust);
+    assert_eq!(keeping(&[&blocks[..ends[2]]]), [Finding::CutShort]);
+    assert_eq!(keeping(&[&blocks[ends[1]..]])[0], Finding::NotAsSigned);
+    assert_eq!(keeping(&[&blocks[..ends[1]], &blocks[ends[2]..]])[0], Finding::NotAsSigned);
+    assert_eq!(keeping(&[&blocks[..ends[2]], &blocks[ends[1]..]]), [], "a page is written twice");
+    assert_eq!(keeping(&[&blocks[..ends[1] + 2], &blocks[ends[1]..]]), [], "or a part of one");
+    let mut ended = blocks[..ends[2]].to_vec();
+    ended.last_mut().unwrap().attestation.as_mut().unwrap().more = false;
+    assert!(matches!(forgeries(&ended, &trust)[0], Finding::BadSignature { .. }));
+}
+
+/// W732.
+#[test]
+fn a_name_is_found_in_either_spelling() {
+    let spellings = [["zo\u{eb}", "zoe\u{308}"], ["Kim", "\u{212a}im"]];
+    for [stored, asked] in spellings.into_iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
+        let dir = tempdir().unwrap();
+        let store = open(dir.path(), Retention::default());
+        export(&store);
+        let key = AuditEntry { slave: stored.into(), ..entry(0, now_ms()) };
+        store.commit(&Batch { writes: vec![], audit: vec![key.clone()] }).unwrap();
+        assert_eq!(search(&store, AuditQuery { slave: Some(asked.into()), ..AuditQuery::default() }), [key]);
+    }
+}
+
+/// W720.
+#[test]
+fn a_trail_that_has_lost_its_tip_says_so_unless_its_machine_was_replaced() {
+    let [dir, old, empty, replaced] = [(); 4].map(|()| tempdir().unwrap());
+    record(&open(dir.path(), Retention::default()), 0..10, now_ms());
+    for file in fs::read_dir(dir.path()).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), old.path().join(file.file_name())).unwrap();
+    }
+    let store = open(dir.path(), Retention::default());
+    record(&store, 10..20, now_ms());
+    export(&store);
+    let tip = store.audit().tip(None).unwrap();
+    let has_lost = |store: Store| {
+        record(&store, 20..90, now_ms());
+        export(&store);
+        store.audit().tip(Some(tip)).unwrap();
+        gaps(&store, AuditQuery::default()).contains(&GapCause::OldDisk)
+    };
+    let successor = Store::open(replaced.path(), &[8; 32], Retention::default()).unwrap().0;
+    let [old, empty] = [&old, &empty].map(|dir| open(dir.path(), Retention::default()));
+    assert_eq!([store, old, empty, successor].map(has_lost), [false, true, true, false]);
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, Secret};
-use keybraid_store::audit::{Finding, GapCause, Verifier};
+use keybraid_store::audit::GapCause;
 use keybraid_store::{AuditQuery, ExportQuery, Retention, Store, StoreError};
 use tempfile::tempdir;
 use uuid::Uuid;
@@ -114,8 +114,51 @@ fn damage_to_the_trail_is_reported_and_never_copied() {
         assert_eq!(Vec::from_iter(page.entries.into_iter().map(|(_, entry)| entry)), sound, "{sql}");
         assert_eq!(store.audit().keys(0..u64::MAX, 0).unwrap().0, sound, "{sql}");
         let export = store.audit().export(&ExportQuery { since_ms, ..ExportQuery::default() }).unwrap();
-        let mut verifier = Verifier::default();
-        let findings = Vec::from_iter(export.blocks.iter().flat_map(|block| verifier.check(block)));
-        assert!(findings.contains(&Finding::Altered { first: first as u64 }), "{sql}: {findings:?}");
+        assert_eq!(
+            Vec::from_iter(export.damaged.iter().map(|it| (it.start, it.end - it.start))),
+            [(first as u64, 10)],
+            "{sql}"
+        );
+        assert!(export.blocks.iter().all(|block| block.first != first as u64), "{sql}");
+    }
+}
+
+/// L727.
+#[test]
+fn a_bad_page_anywhere_in_the_trail_hides_only_its_own_entries_and_stops_no_fold() {
+    const PAGE: usize = 4096;
+    let (dir, start_ms) = (tempdir().unwrap(), now_ms() - 60_000);
+    let (store, record) = (open(dir.path()).unwrap(), (b"key".to_vec(), Some(Secret::copy_of(b"value"))));
+    store.commit(&Batch { writes: vec![record], audit: vec![] }).unwrap();
+    let mut entries = fill(&store, 150, start_ms);
+    // A block that spills into further pages.
+    let long = entries[..900].iter().map(|it| AuditEntry { event: AuditEvent::Delivered, ..it.clone() });
+    let long = Batch { writes: vec![], audit: long.collect() };
+    store.records().and_then(|_| store.commit(&long)).unwrap();
+    entries.extend(long.audit);
+    drop(store);
+    let database = rusqlite::Connection::open(dir.path().join("store.db")).unwrap();
+    let mut pages = database.prepare("SELECT pageno, pagetype FROM dbstat WHERE name LIKE 'audit%'").unwrap();
+    let pages = pages.query_map([], |row| <(u32, String)>::try_from(row)).unwrap();
+    for (number, kind) in pages.map(Result::unwrap) {
+        let damaged = tempdir().unwrap();
+        copy(dir.path(), damaged.path());
+        let mut bytes = fs::read(damaged.path().join("store.db")).unwrap();
+        bytes[(number as usize - 1) * PAGE..][..PAGE].fill(0);
+        fs::write(damaged.path().join("store.db"), bytes).unwrap();
+
+        let store = open(damaged.path()).unwrap();
+        let later = fill(&store, 1, now_ms());
+        let page = store.audit().query(&AuditQuery::default()).unwrap();
+        let lost = page.damaged.iter().map(|it| it.end - it.start).sum::<u64>() as usize;
+        assert!(page.entries.len() + lost >= entries.len() + 10, "page {number}: a loss is not reported");
+        assert!(kind == "internal" || (1..1200).contains(&lost), "page {number} hides {lost}");
+        assert_eq!(page.entries.last().map(|it| &it.1), later.last(), "page {number}");
+        drop(store);
+
+        let keep_nothing = Retention { megabytes: 0, ..Retention::default() };
+        let (store, _) = Store::open(damaged.path(), &[7; 32], keep_nothing).unwrap();
+        (0..12).for_each(|_| assert_eq!(store.records().unwrap().len(), 1, "page {number}"));
+        assert_eq!(store.audit().keys(0..u64::MAX, 0).unwrap().0, [], "retention passes page {number}");
     }
 }

@@ -17,6 +17,8 @@ pub struct Answer<Out> {
     json: bool,
     /// Otherwise a key that seems lost may have been delivered, by a machine whose trail was not searched.
     pub has_every_trail: bool,
+    /// Those under which the trails have the key that is asked for, if it crossed a gateway.
+    pub own_ids: BTreeSet<KeyId>,
     /// How many there were of each cause at each node, and the time of the last.
     gaps: BTreeMap<(GapCause, String), (usize, u64)>,
     /// The entries printed so far, if one may come from both of a node's machines, or from two exports.
@@ -31,8 +33,13 @@ pub struct Answer<Out> {
 
 impl<Out: Write> Answer<Out> {
     pub fn new(out: Out, json: bool) -> Self {
-        let (gaps, printed, printed_events, lost, settled) = Default::default();
-        Self { out, json, has_every_trail: false, gaps, printed, printed_events, lost, settled }
+        let (own_ids, gaps, printed, printed_events, lost, settled) = Default::default();
+        Self { out, json, has_every_trail: false, own_ids, gaps, printed, printed_events, lost, settled }
+    }
+
+    /// The same trails are to be searched for another ID, which meets their gaps again.
+    pub fn search_again(&mut self) {
+        self.gaps.clear();
     }
 
     /// Whether the entries that follow may repeat one another. Each is printed once.
@@ -65,6 +72,13 @@ impl<Out: Write> Answer<Out> {
             if self.printed.is_none() || self.printed_events.insert((node.into(), event.clone())) {
                 self.print_event(node, number, event)?;
             }
+        }
+        for lost in page.damaged {
+            eprintln!(
+                "warning: entries {} to {} of {node:?} are damaged",
+                lost.start,
+                lost.end.saturating_sub(1)
+            );
         }
         for Gap { cause, before_ms } in page.gaps {
             let (count, last_ms) = self.gaps.entry((cause, node.into())).or_default();

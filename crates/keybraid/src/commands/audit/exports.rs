@@ -103,16 +103,17 @@ impl<'a> Export<'a> {
         let (mut file, mut is_empty) = (BufReader::new(&self.file), true);
         let mut torn = Ok(());
         for number in 1.. {
-            let (place, mut line) = (format!("{}, line {number}", self.path.display()), String::new());
-            match file.by_ref().take(MAX_LINE_BYTES).read_line(&mut line).context(place.clone())? {
+            let (place, mut line) = (format!("{}, line {number}", self.path.display()), Vec::new());
+            match file.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line).context(place.clone())? {
                 0 => break,
                 length => ensure!((length as u64) < MAX_LINE_BYTES, "{place} is over 16 MiB"),
             }
-            let line = line.trim_start_matches('\u{feff}').trim();
-            match serde_json::from_str(line) {
+            let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line).trim_ascii();
+            match serde_json::from_slice(line) {
                 _ if line.is_empty() => {}
-                // A crash of the export leaves one, and the next run writes it again. Signatures show if it did not.
-                Err(cause) if cause.is_eof() => torn = Err(cause).context(place),
+                // A crash of the export cuts a line short, and a power cut leaves zeros. The next run writes it again,
+                // and signatures show if it did not.
+                Err(cause) if cause.is_eof() || line.contains(&0) => torn = Err(cause).context(place),
                 block => {
                     let block: Block = block.context(place.clone())?;
                     std::mem::replace(&mut torn, Ok(()))

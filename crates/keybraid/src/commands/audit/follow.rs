@@ -1,6 +1,8 @@
 //! `audit export`: one signed export, or one after another as the trail grows.
 
-use std::io::{ErrorKind, Write};
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,7 +13,7 @@ use keybraid_store::audit::{Block, Hash};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::fetch_page;
+use super::{fetch_page, report_holes, start_after};
 use crate::commands::interrupt::interruption;
 
 /// Each call makes the node fold its journal, which it does about this often anyway.
@@ -43,12 +45,13 @@ struct Cursor {
     trail: Uuid,
     first: u64,
     hash: Hash,
-    /// The first entry that no signature covers yet.
+    /// The first entry of the export that is under way, or else of the next.
     unsigned_from: u64,
 }
 
 impl Follow {
-    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+    /// `out` leads to standard output. Returns whether what it wrote has no hole.
+    pub async fn run(self, out: &mut impl Write) -> Result<bool> {
         let mut cursor = self.cursor.as_deref().map_or(Ok(None), Cursor::read)?;
         let mut operator = Operator::open(&self.dir)?;
         if self.cursor.as_deref().is_some_and(|path| draft_of(path).exists()) {
@@ -74,17 +77,18 @@ impl Follow {
                 tokio::time::sleep(ASK_EVERY).await;
             }
         };
-        tokio::select! { failure = follow => failure, _ = stop => Ok(()) }
+        tokio::select! { failure = follow => failure, _ = stop => Ok(true) }
     }
 
-    /// The inner error is the machine's.
+    /// Returns whether it met no hole. The inner error is the machine's.
     async fn catch_up(
         &self,
         operator: &Operator,
         cursor: &mut Option<Cursor>,
         out: &mut impl Write,
-    ) -> Result<Result<()>> {
+    ) -> Result<Result<bool>> {
         let (machine, mut from) = (operator.map.machine_named(&self.node)?, self.from);
+        let (mut is_whole, mut has_written) = (true, false);
         loop {
             // The last block is fetched again, which shows that the trail is still the same one.
             let start = cursor.map(|last| last.unsigned_from);
@@ -101,12 +105,16 @@ impl Follow {
                     self.node,
                     lost.first
                 );
-                from = 0;
+                (from, is_whole) = (0, is_whole && !has_written);
                 continue;
             }
+            is_whole &= report_holes(&self.node, None, &page);
+            has_written |= blocks.len() > 0;
             let path = self.cursor.as_deref().filter(|_| blocks.len() > 0);
             if let Some(draft) = path.map(draft_of) {
-                std::fs::write(&draft, "").with_context(|| format!("cannot write {}", draft.display()))?;
+                File::create(&draft)
+                    .and_then(|_| sync_name(&draft))
+                    .with_context(|| format!("cannot write {}", draft.display()))?;
             }
             for block in blocks {
                 writeln!(out, "{}", serde_json::to_string(block)?)?;
@@ -114,10 +122,11 @@ impl Follow {
             }
             out.flush()?;
             if let (Some(path), Some(cursor)) = (path, &cursor) {
+                sync_output().context("cannot sync the output")?;
                 cursor.write(path).with_context(|| format!("cannot write {}", path.display()))?;
             }
             if page.next.is_none() {
-                return Ok(Ok(()));
+                return Ok(Ok(is_whole));
             }
         }
     }
@@ -125,11 +134,7 @@ impl Follow {
 
 impl Cursor {
     fn after(earlier: Option<Self>, block @ &Block { trail, first, hash, .. }: &Block) -> Self {
-        let unsigned_from = match block.attestation {
-            Some(_) => block.end(),
-            None => earlier.map_or(first, |earlier| earlier.unsigned_from),
-        };
-        Self { trail, first, hash, unsigned_from }
+        Self { trail, first, hash, unsigned_from: start_after(earlier.map(|it| it.unsigned_from), block) }
     }
 
     fn is_at(&self, block: &Block) -> bool {
@@ -147,7 +152,9 @@ impl Cursor {
     }
 
     fn write(&self, path: &Path) -> Result<()> {
-        std::fs::write(draft_of(path), serde_json::to_string(self)? + "\n")?;
+        let mut draft = File::create(draft_of(path))?;
+        writeln!(draft, "{}", serde_json::to_string(self)?)?;
+        draft.sync_all()?;
         Ok(std::fs::rename(draft_of(path), path)?)
     }
 }
@@ -157,4 +164,14 @@ fn draft_of(cursor: &Path) -> PathBuf {
     let mut name = cursor.as_os_str().to_owned();
     name.push(".keybraid-draft");
     name.into()
+}
+
+fn sync_name(file: &Path) -> io::Result<()> {
+    std::path::absolute(file)?.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}
+
+/// Or a power cut could leave the cursor ahead of it.
+fn sync_output() -> io::Result<()> {
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if output.metadata()?.is_file() { output.sync_data() } else { Ok(()) }
 }

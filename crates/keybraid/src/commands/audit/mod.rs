@@ -13,7 +13,7 @@ use keybraid_cluster::{Operator, check_folder};
 use keybraid_config::admin_api::AUDIT_EXPORT_PATH;
 use keybraid_core::MachineId;
 use keybraid_etsi::Request;
-use keybraid_store::audit::Block;
+use keybraid_store::audit::{Block, IN_PARTS};
 use keybraid_store::{ExportPage, ExportQuery};
 
 use follow::Follow;
@@ -31,7 +31,7 @@ pub struct Args {
 enum Action {
     /// List the entries that match every filter, node by node. Exits with 1 if a node does not answer
     Query(Box<Query>),
-    /// Write one node's trail to standard output, signed by that node, as lines of JSON
+    /// Write one node's trail to standard output, signed by that node, as lines of JSON. Exits with 1 if it has a hole
     Export(Follow),
     /// Check that no ID went to two pairs, and list the IDs in doubt and any gap or forgery in the trails.
     /// Exits with 1 for anything but doubt
@@ -53,7 +53,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let mut out = BufWriter::new(stdout().lock());
     let outcome = match args.action {
         Action::Query(query) => query.run(&mut out).await,
-        Action::Export(export) => export.run(&mut out).await.map(|()| true),
+        Action::Export(export) => export.run(&mut out).await,
         Action::Verify(verify) => verify.run(&mut out).await,
     };
     let is_whole = outcome.and_then(|is_whole| Ok(out.flush().map(|()| is_whole)?));
@@ -75,30 +75,59 @@ pub async fn write_export(
     out: &mut impl Write,
 ) -> Result<()> {
     let print = |block| Ok(writeln!(out, "{}", serde_json::to_string(&block)?)?);
-    fetch_export(operator, machine, ExportQuery { from, ..ExportQuery::default() }, print).await?
+    fetch_export(operator, machine, ExportQuery { from, ..ExportQuery::default() }, print).await?.map(drop)
 }
 
-/// The outer error is `visit`'s, and the inner one the machine's.
+/// Returns whether it had no hole. The outer error is `visit`'s, and the inner one the machine's.
 async fn fetch_export(
     operator: &Operator,
     machine: MachineId,
     mut query: ExportQuery,
     mut visit: impl FnMut(Block) -> Result<()>,
-) -> Result<Result<()>> {
+) -> Result<Result<bool>> {
+    let (mut is_whole, mut end) = (true, None);
     loop {
         let page = match fetch_page(operator, machine, &query).await {
             Ok(page) => page,
             Err(cause) => return Ok(Err(cause)),
         };
-        let start = query.start.or(page.blocks.first().map(|block| block.first));
-        page.blocks.into_iter().try_for_each(&mut visit)?;
-        let Some(from) = page.next else { return Ok(Ok(())) };
-        query = ExportQuery { from, start, since_ms: None };
+        is_whole &= report_holes(&operator.map.machine_name(machine), end, &page);
+        for block in page.blocks {
+            (query.start, end) = (Some(start_after(query.start, &block)), Some(block.end()));
+            visit(block)?;
+        }
+        let Some(from) = page.next else { return Ok(Ok(is_whole)) };
+        query = ExportQuery { from, since_ms: None, ..query };
     }
 }
 
+/// The first entry of the export that the next block belongs to. `start` is that of this block's.
+fn start_after(start: Option<u64>, block: &Block) -> u64 {
+    match &block.attestation {
+        Some(signed) if signed.more => signed.start,
+        Some(_) => block.end(),
+        None => start.unwrap_or(block.first),
+    }
+}
+
+/// Returns whether the page is whole, and leaves no gap after the `end` of the one before.
+fn report_holes(machine: &str, end: Option<u64>, page: &ExportPage) -> bool {
+    let first =
+        page.blocks.iter().map(|block| block.first).chain(page.damaged.iter().map(|it| it.start)).min();
+    let dropped = end.zip(first).map(|(end, first)| end..first).filter(|it| !it.is_empty());
+    let holes = dropped.iter().map(|it| (it, "passed their retention before they were read"));
+    for (numbers, why) in holes.chain(page.damaged.iter().map(|it| (it, "are damaged"))) {
+        eprintln!(
+            "warning: entries {} to {} of {machine:?} {why}",
+            numbers.start,
+            numbers.end.saturating_sub(1)
+        );
+    }
+    dropped.is_none() && page.damaged.is_empty()
+}
+
 async fn fetch_page(operator: &Operator, machine: MachineId, query: &ExportQuery) -> Result<ExportPage> {
-    let request = Request::post(AUDIT_EXPORT_PATH, serde_json::to_vec(query)?);
+    let request = Request::post(&format!("{AUDIT_EXPORT_PATH}?{IN_PARTS}"), serde_json::to_vec(query)?);
     Ok(operator.call_machine(machine, &request).await?.json()?)
 }
 

@@ -38,7 +38,7 @@ pub struct Query {
     /// List changes, refused callers, starts and stops in place of keys: all, or these kinds
     #[arg(long, value_name = "KIND", value_parser = PossibleValuesParser::new(Event::KINDS), num_args = 0.., conflicts_with_all = ["id", "master", "slave"])]
     events: Option<Vec<String>>,
-    /// A key's ID
+    /// A key's ID, as its applications know it
     #[arg(long)]
     id: Option<uuid::Uuid>,
     /// The application that called enc_keys
@@ -56,14 +56,35 @@ pub struct Query {
 
 impl Query {
     /// Returns whether every node answered, or every export was unbroken.
-    pub async fn run(&self, out: &mut impl Write) -> Result<bool> {
+    pub async fn run(mut self, out: &mut impl Write) -> Result<bool> {
         let operator = self.dir.as_deref().map(Operator::open).transpose()?;
         let mut answer = Answer::new(out, self.json);
-        let is_whole = match &operator {
-            Some(operator) if self.export.is_empty() => self.ask_nodes(operator, &mut answer).await?,
-            _ => self.read_exports(operator.as_ref(), &mut answer)?,
-        };
+        let mut is_whole = self.search(operator.as_ref(), &mut answer).await?;
+        for own in std::mem::take(&mut answer.own_ids) {
+            answer.search_again();
+            self.id = Some(own.0);
+            is_whole &= self.search(operator.as_ref(), &mut answer).await?;
+        }
         answer.finish().map(|()| is_whole)
+    }
+
+    async fn search(&self, operator: Option<&Operator>, answer: &mut Answer<impl Write>) -> Result<bool> {
+        match operator {
+            Some(operator) if self.export.is_empty() => self.ask_nodes(operator, answer).await,
+            _ => self.read_exports(operator, answer),
+        }
+    }
+
+    fn add(
+        &self,
+        answer: &mut Answer<impl Write>,
+        machine: &str,
+        names: &[String],
+        page: AuditPage,
+    ) -> Result<()> {
+        let aliases = page.events.iter().filter(|_| self.id.is_some()).filter_map(|(_, event)| event.alias());
+        answer.own_ids.extend(aliases.map(|(_, own)| own));
+        answer.add(machine, names, page)
     }
 
     fn filters(&self, from: u64) -> AuditQuery {
@@ -105,7 +126,7 @@ impl Query {
                             outdated = outdated.or(check_folder(operator, machine, nodes, has_partner).err());
                             next = page.next;
                             searched.extend(next.is_none().then_some(machine));
-                            answer.add(&name, &names, page)?;
+                            self.add(answer, &name, &names, page)?;
                         }
                         Err(error) => {
                             eprintln!("warning: entries may be missing: {error:#}");
@@ -201,7 +222,7 @@ impl Query {
                     filters.search(block, previous_ms, &mut page);
                 }
                 previous_ms = latest_ms;
-                answer.add(&node, &names, page)
+                self.add(answer, &node, &names, page)
             })?;
         }
         if !answer.slaves_of_lost_keys().is_empty() {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use keybraid_cluster::Operator;
 use keybraid_config::STANDBY_SUFFIX;
 use keybraid_core::{KeyId, MachineId, NodeId};
@@ -100,16 +100,19 @@ impl Verify {
         let (name, mut signatures) = (operator.map.machine_name(machine), policy.signatures());
         let since_ms = self.period.since.map(|since| since.saturating_sub(LOOK_BACK_MS));
         let query = ExportQuery { since_ms, ..ExportQuery::default() };
-        if let Err(cause) =
-            fetch_export(operator, machine, query, |block| audit.add(block, &name, &mut signatures)).await?
-        {
-            return Ok(Some(cause));
-        }
+        let add = |block| audit.add(block, &name, &mut signatures);
+        let is_whole = match fetch_export(operator, machine, query, add).await? {
+            Ok(is_whole) => is_whole,
+            Err(cause) => return Ok(Some(cause)),
+        };
+        // The chain shows no hole at either end.
+        let holed = audit.machines.iter_mut().filter(|it| !is_whole && it.name.as_ref() == Some(&name));
+        holed.for_each(|trails| trails.breaks += 1);
         let said = signatures.signed.last().map(|signed| &signed.attestation);
         let lacks =
             said.and_then(|it| check_folder(operator, machine, it.names.len(), it.partner.is_some()).err());
         audit.end_export(&name, signatures, policy)?;
-        Ok(lacks)
+        Ok(lacks.or_else(|| (!is_whole).then(|| anyhow!("the trail of {name:?} has a hole"))))
     }
 }
 
@@ -157,7 +160,7 @@ impl<Out: Write> Audit<Out> {
     fn end_export(&mut self, name: &str, mut signatures: Signatures, policy: &Policy) -> Result<()> {
         signatures.finish().map(|finding| self.report(finding, name)).transpose()?;
         let Vouched { signed, doubt } = policy.vouch(name, signatures);
-        for Signed { by, attestation } in signed {
+        for Signed { by, attestation } in signed.into_iter().filter(|it| !it.attestation.more) {
             let claim = if policy.has_ca() { "signed" } else { "claims to be signed" };
             self.say(format!("{name}: {claim} by {by} at {}", time_of(attestation.unix_ms)))?;
             let trails = self.machines.iter_mut().find(|trails| trails.name.as_deref() == Some(&*by.name));

@@ -72,12 +72,13 @@ impl Api {
             (&Method::POST, AUDIT_EXPORT_PATH) => {
                 // The last entries of a machine that has just stopped serving may still be on their way there.
                 self.engine.wait_for_the_disk().await.ok_or_else(|| failed("the node is stopping"))?;
+                let takes_parts = request.query() == audit::IN_PARTS;
                 let export = move |audit: &AuditReader, query: &ExportQuery| {
                     let mut page = audit.export(query)?;
                     let own = MachineId { node: config.core.id, side: config.machines.side };
                     let partner = config.machines.paired.contains(&own.node).then(|| own.partner());
                     let partner = partner.map(|machine| config.machine_name(machine));
-                    page.attest(query.start, config.names(), partner, &config.credentials)?;
+                    page.attest(query, takes_parts, config.names(), partner, &config.credentials)?;
                     Ok(page)
                 };
                 self.read_audit(request, export).await

@@ -1,7 +1,8 @@
 //! A node's signature on an export, and the check that a file holds only whole, signed exports.
 //!
-//! Each block's hash covers the block before, so one signature on the last line covers them all. Every
-//! line names the node, so an export that has lost its last line is still known to have had one.
+//! Each block's hash covers the block before, so one signature covers all before it. Every line names the node, so an export
+//! that has lost its last line is still known to have had one. Each page is signed, since the node may have dropped it by
+//! the time of the next. A hole in the trail is then a gap between two exports.
 
 use std::collections::HashSet;
 
@@ -9,9 +10,14 @@ use keybraid_tls::{Credentials, Identity, Role, Signature, Trust};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{Block, Entry, ExportPage, Finding};
+use super::{Block, Entry, ExportPage, ExportQuery, Finding};
 
-const PURPOSE: &str = "audit export";
+/// The query of a URL whose caller takes an export in signed parts.
+pub const IN_PARTS: &str = "in-parts";
+
+fn purpose(more: bool) -> &'static str {
+    if more { "part of an audit export" } else { "audit export" }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +29,9 @@ pub struct Attestation {
     pub names: Vec<String>,
     /// The node's other machine. Each has a trail, which lacks what the other did while it was away.
     pub partner: Option<String>,
+    /// The export goes on after this line.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub more: bool,
     pub signature: Signature,
 }
 
@@ -32,21 +41,29 @@ fn document(last: &Block, start: u64, unix_ms: u64, names: &[String], partner: &
 }
 
 impl ExportPage {
-    /// Names the node in each block, and signs the export if this is its last page. `start` is from
-    /// the [query](super::ExportQuery::start).
+    /// Names the node in each block, and signs the page and what precedes any hole in it. Unless the caller
+    /// `takes_parts`, only an export's last line is signed.
     pub fn attest(
         &mut self,
-        start: Option<u64>,
+        query: &ExportQuery,
+        takes_parts: bool,
         names: Vec<String>,
         partner: Option<String>,
         node: &Credentials,
     ) -> Result<(), keybraid_tls::Error> {
         self.blocks.iter_mut().for_each(|block| block.node = Some(node.identity.name.to_string()));
-        let start = start.or(self.blocks.first().map(|block| block.first));
-        if let (None, Some(start), Some(last)) = (self.next, start, self.blocks.last_mut()) {
-            let unix_ms = crate::unix_ms();
-            let signature = node.sign(PURPOSE, &document(last, start, unix_ms, &names, &partner))?;
-            last.attestation = Some(Attestation { start, unix_ms, names, partner, signature });
+        let end = self.blocks.last().map(Block::end).filter(|_| self.next.is_none());
+        for unbroken in self.blocks.chunk_by_mut(|block, next| block.end() == next.first) {
+            let first = unbroken[0].first;
+            let start = query.start.filter(|_| first <= query.from).unwrap_or(first);
+            let last = unbroken.last_mut().expect("no chunk is empty");
+            let (more, unix_ms) = (Some(last.end()) != end, crate::unix_ms());
+            if takes_parts || !more {
+                let signature =
+                    node.sign(purpose(more), &document(last, start, unix_ms, &names, &partner))?;
+                let (names, partner) = (names.clone(), partner.clone());
+                last.attestation = Some(Attestation { start, unix_ms, names, partner, more, signature });
+            }
         }
         Ok(())
     }
@@ -81,6 +98,8 @@ pub struct Signatures<'a> {
     allow_unsigned: bool,
     run: Option<Run>,
     last_signed: Option<Run>,
+    /// The last signature says that more follows.
+    is_continued: bool,
     is_reported: bool,
     pub signed: Vec<Signed>,
     /// Some lines were taken for those of release 0.1.0, which did not sign.
@@ -115,6 +134,10 @@ impl<'a> Signatures<'a> {
                 Some(Finding::NotAsSigned)
             }
             Ok(by) => {
+                self.is_continued = attestation.more;
+                if attestation.more {
+                    run.passed.insert(run.tip.clone());
+                }
                 self.signed.push(Signed { by, attestation: attestation.clone() });
                 self.last_signed = Some(Run { start, ..run });
                 None
@@ -124,7 +147,7 @@ impl<'a> Signatures<'a> {
 
     /// At the end of the file.
     pub fn finish(&mut self) -> Option<Finding> {
-        self.run.take().map(|_| Finding::CutShort)
+        (self.run.take().is_some() | std::mem::take(&mut self.is_continued)).then_some(Finding::CutShort)
     }
 
     fn check_unsigned(&mut self, block: &Block) -> Option<Finding> {
@@ -137,8 +160,8 @@ impl<'a> Signatures<'a> {
     }
 
     fn signer(&self, last: &Block, attestation: &Attestation) -> Result<Identity, String> {
-        let Attestation { start, unix_ms, names, partner, signature } = attestation;
-        let signer = signature.verify(PURPOSE, &document(last, *start, *unix_ms, names, partner));
+        let Attestation { start, unix_ms, names, partner, more, signature } = attestation;
+        let signer = signature.verify(purpose(*more), &document(last, *start, *unix_ms, names, partner));
         let signer = signer.map_err(|cause| cause.to_string())?;
         if signer.role != Role::Node || Some(&*signer.name) != last.node.as_deref() {
             return Err(format!("{signer} signed it, and only the node itself may"));

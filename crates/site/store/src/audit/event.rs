@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
+use keybraid_core::KeyId;
 use serde::{Deserialize, Serialize};
 
 /// Longer texts are cut, since a refused caller chooses some of them.
@@ -59,6 +60,12 @@ impl Event {
 
     pub(crate) fn by_the_node(kind: &str) -> Self {
         Self::new(kind, "the node")
+    }
+
+    /// For a key that crossed a gateway under another ID: the one that its applications know, and that of its entries.
+    pub fn alias(&self) -> Option<(KeyId, KeyId)> {
+        let id = |name| self.details.get(name)?.parse().ok().map(KeyId);
+        id("id").zip(id("own_id")).filter(|(known_as, own)| known_as != own)
     }
 
     pub fn with(mut self, name: &str, value: impl Display) -> Self {

@@ -13,6 +13,7 @@ pub(crate) mod rows;
 mod search;
 mod stored;
 pub(crate) mod table;
+mod tip;
 mod verify;
 
 use aws_lc_rs::digest;
@@ -20,7 +21,7 @@ use keybraid_core::AuditEntry;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-pub use attest::{Attestation, Signatures, Signed};
+pub use attest::{Attestation, IN_PARTS, Signatures, Signed};
 pub use census::{Census, Doubt};
 pub use event::Event;
 pub use reader::{AuditReader, ExportPage, ExportQuery};
@@ -29,6 +30,7 @@ pub(crate) use refusals::Refusals;
 pub use search::{AuditPage, AuditQuery, Gap, GapCause};
 pub(crate) use stored::Encoded;
 pub use stored::Stored;
+pub use tip::Tip;
 pub use verify::{Finding, Verifier};
 
 /// The oldest entries are dropped as soon as either limit is passed.
@@ -117,7 +119,7 @@ pub struct Block {
     /// The node that made the export. Release 0.1.0 wrote neither this nor the next.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub node: Option<String>,
-    /// On an export's last line.
+    /// On the last line of each part of an export.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attestation: Option<Attestation>,
 }

@@ -43,6 +43,9 @@ pub struct ExportQuery {
 pub struct ExportPage {
     pub blocks: Vec<Block>,
     pub next: Option<u64>,
+    /// The entries that it leaves out, since they cannot be read.
+    #[serde(default)]
+    pub damaged: Vec<Range<u64>>,
 }
 
 /// Its calls block. They see every commit that has returned.
@@ -65,8 +68,9 @@ impl AuditReader {
         page.next = self.scan(query, |found| {
             match found {
                 Found::Block(block, previous_ms) => query.search(*block, previous_ms, &mut page),
-                Found::Damage(_) => {
-                    page.gaps.push(Gap { cause: GapCause::Damage, before_ms: crate::unix_ms() })
+                Found::Damage(lost) => {
+                    page.gaps.push(Gap { cause: GapCause::Damage, before_ms: crate::unix_ms() });
+                    page.damaged.push(lost);
                 }
             }
             page.len()
@@ -124,21 +128,21 @@ impl AuditReader {
         Ok(keys.len())
     }
 
-    /// The page has yet to be [attested](ExportPage::attest). Damage becomes a block that fails its hash.
+    /// The page has yet to be [attested](ExportPage::attest).
     pub fn export(&self, query: &ExportQuery) -> Result<ExportPage, StoreError> {
-        let (mut blocks, mut entries) = (Vec::new(), 0);
+        let (mut page, mut entries) = (ExportPage::default(), 0);
         let from = query.since_ms.map_or(Ok(0), |since_ms| self.first_since(since_ms))?.max(query.from);
-        let trail = self.0.back.lock().database.trail().head.id;
-        let next = self.scan(&AuditQuery { from, ..AuditQuery::default() }, |found| {
-            let block = match found {
-                Found::Block(block, _) => *block,
-                Found::Damage(lost) => Block { trail, first: lost.start, ..Block::default() },
-            };
-            entries += block.entries.len();
-            blocks.push(block);
+        page.next = self.scan(&AuditQuery { from, ..AuditQuery::default() }, |found| {
+            match found {
+                Found::Block(block, _) => {
+                    entries += block.entries.len();
+                    page.blocks.push(*block);
+                }
+                Found::Damage(lost) => page.damaged.push(lost),
+            }
             entries
         })?;
-        Ok(ExportPage { blocks, next })
+        Ok(page)
     }
 
     /// Where the first block that may have an entry this late starts, or else the last block.
@@ -147,7 +151,7 @@ impl AuditReader {
         loop {
             let mut first = None;
             let next = self.scan(&query, |found| {
-                first = Some(match found {
+                first.get_or_insert(match found {
                     Found::Block(block, _) => block.first,
                     Found::Damage(lost) => lost.start,
                 });
@@ -180,8 +184,7 @@ impl AuditReader {
             }
             let Some(body) = rows.body(&row)? else { return Ok(Some(Found::Damage(row.first..row.end))) };
             let has_gap = row.min_ms == 0;
-            if !has_gap && query.needle().is_some_and(|needle| memchr::memmem::find(&body, needle).is_none())
-            {
+            if !has_gap && !query.may_match(&body) {
                 return Ok(None);
             }
             let before =
@@ -195,12 +198,15 @@ impl AuditReader {
             checked += 1;
             let is_far = checked >= SCAN_ROWS || matches!(&piece, Piece::Row(row) if row.end >= stop);
             let found = read(piece)?;
-            if let Some(Found::Damage(Range { start, end })) = &found {
+            if let Some(Found::Damage(Range { start, end })) = found {
                 tracing::error!(
                     "{}: audit entries {start} to {} are damaged",
                     database.path.display(),
                     end - 1
                 );
+                // No page ends here, so the next one's reader knows whether it follows a hole.
+                take(Found::Damage(start..end));
+                return Ok(ControlFlow::Continue(()));
             }
             let is_full = found.map(&mut take).is_some_and(|entries| entries >= PAGE_ENTRIES);
             Ok(if is_full || is_far { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })

@@ -11,6 +11,7 @@ use uuid::Uuid;
 
 use super::table::{Head, clamp, decode, decompress};
 use super::{Entry, Event, Hash};
+use crate::error::is_bad_page;
 use crate::seal::{Sealer, TAG_BYTES};
 
 /// A table of its own, so that a migration need not rewrite the blocks.
@@ -24,6 +25,9 @@ const SELECT: &str = "
     FROM audit CROSS JOIN audit_seals USING (first)
     WHERE audit.first >= coalesce((SELECT max(first) FROM audit WHERE first <= ?), 0)
     ORDER BY audit.first";
+
+/// In entries. A search for the end of one bad page passes over no more sound ones than this, if another follows.
+const LONGEST_STRIDE: u64 = 256;
 
 /// All that is stored about a block but its entries.
 #[derive(Clone, Copy, Serialize)]
@@ -58,6 +62,13 @@ impl Row {
         })
     }
 
+    pub fn insert(&self, connection: &Connection, body: &[u8]) -> rusqlite::Result<()> {
+        let [first, position, min_ms, max_ms] =
+            [self.first, self.position, self.min_ms, self.max_ms].map(clamp);
+        let mut insert = connection.prepare_cached("INSERT INTO audit VALUES (?, ?, ?, ?, ?, ?, ?)")?;
+        insert.execute((first, position, min_ms, max_ms, self.previous.0, self.hash.0, body)).map(drop)
+    }
+
     pub fn seal(&self, connection: &Connection, sealer: &Sealer, trail: Uuid) -> rusqlite::Result<()> {
         let seal = (clamp(self.first), clamp(self.end), clamp(self.stored_ms), sealer.tag(&(trail, self)));
         connection.prepare_cached("INSERT INTO audit_seals VALUES (?, ?, ?, ?)")?.execute(seal).map(drop)
@@ -90,24 +101,67 @@ impl Rows<'_> {
         mut visit: impl FnMut(Piece) -> rusqlite::Result<ControlFlow<()>>,
     ) -> rusqlite::Result<u64> {
         let mut next = from.max(self.head.start);
-        let mut select = self.connection.prepare_cached(SELECT)?;
-        let mut found = select.query([clamp(next)])?;
-        while let Some(columns) = found.next()? {
-            let tag = columns.get::<_, [u8; TAG_BYTES]>(8).ok();
-            let is_next = |row: &Row| row.end > next && tag == Some(self.sealer.tag(&(self.head.id, row)));
-            let Some(row) = Row::parse(columns).ok().filter(is_next) else { continue };
-            if row.first > next && visit(Piece::Damage(next..row.first))?.is_break() {
-                return Ok(row.first);
-            }
-            next = row.end;
-            if visit(Piece::Row(row))?.is_break() {
-                return Ok(next);
+        let mut seek = next;
+        loop {
+            match self.walk_from(seek, &mut next, &mut visit) {
+                Ok(ControlFlow::Break(())) => return Ok(next),
+                Ok(ControlFlow::Continue(())) => break,
+                Err(error) if is_bad_page(&error) => match self.readable_after(seek.max(next))? {
+                    Some(later) => seek = later,
+                    None => break,
+                },
+                Err(error) => return Err(error),
             }
         }
         if next < self.head.end {
             let _ = visit(Piece::Damage(next..self.head.end))?;
         }
         Ok(self.head.end)
+    }
+
+    /// `next` is the first entry that has not been accounted for.
+    fn walk_from(
+        &self,
+        seek: u64,
+        next: &mut u64,
+        visit: &mut impl FnMut(Piece) -> rusqlite::Result<ControlFlow<()>>,
+    ) -> rusqlite::Result<ControlFlow<()>> {
+        let mut select = self.connection.prepare_cached(SELECT)?;
+        let mut found = select.query([clamp(seek)])?;
+        while let Some(columns) = found.next()? {
+            let tag = columns.get::<_, [u8; TAG_BYTES]>(8).ok();
+            let is_next = |row: &Row| row.end > *next && tag == Some(self.sealer.tag(&(self.head.id, row)));
+            let Some(row) = Row::parse(columns).ok().filter(is_next) else { continue };
+            let lost = std::mem::replace(next, row.first)..row.first;
+            if !lost.is_empty() && visit(Piece::Damage(lost))?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+            *next = row.end;
+            if visit(Piece::Row(row))?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// The first entry number past a bad page.
+    fn readable_after(&self, mut bad: u64) -> rusqlite::Result<Option<u64>> {
+        let can_read = |number| match self.connection.prepare_cached(SELECT)?.exists([clamp(number)]) {
+            Err(error) if is_bad_page(&error) => Ok(false),
+            found => found.map(|_| true),
+        };
+        let mut stride = 1;
+        while bad < self.head.end && !can_read(bad + stride)? {
+            (bad, stride) = (bad + stride, (2 * stride).min(LONGEST_STRIDE));
+        }
+        if bad >= self.head.end {
+            return Ok(None);
+        }
+        while stride > 1 {
+            stride /= 2;
+            bad += if can_read(bad + stride)? { 0 } else { stride };
+        }
+        Ok(Some(bad + 1))
     }
 
     /// The row that holds this entry, unless it is damaged or dropped.
@@ -124,9 +178,16 @@ impl Rows<'_> {
 
     /// The row's entries in postcard form, unless they are damaged.
     pub fn body(&self, row: &Row) -> rusqlite::Result<Option<Vec<u8>>> {
+        Ok(self.stored_body(row)?.and_then(|body| row.open(self.head.id, &body)))
+    }
+
+    /// Unchecked, and still compressed.
+    pub fn stored_body(&self, row: &Row) -> rusqlite::Result<Option<Vec<u8>>> {
         let mut select = self.connection.prepare_cached("SELECT body FROM audit WHERE first = ?")?;
-        let body = select.query_row([clamp(row.first)], |columns| Ok(columns.get::<_, Vec<u8>>(0).ok()));
-        Ok(body.optional()?.flatten().and_then(|body| row.open(self.head.id, &body)))
+        match select.query_row([clamp(row.first)], |columns| Ok(columns.get(0).ok())).optional() {
+            Err(error) if is_bad_page(&error) => Ok(None),
+            body => Ok(body?.flatten()),
+        }
     }
 
     pub fn last(&self) -> rusqlite::Result<Option<Row>> {

@@ -1,7 +1,10 @@
 //! What a search finds in a block, whether that comes from a node's disk or from an export.
 
+use std::ops::Range;
+
 use keybraid_core::{AppName, AuditEntry, AuditEvent, KeyId};
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 
 use super::{Block, Entry, Event};
 
@@ -15,7 +18,8 @@ pub struct AuditQuery {
     pub id: Option<KeyId>,
     pub master: Option<AppName>,
     pub slave: Option<AppName>,
-    /// Find events of these kinds in place of keys. An empty list means every kind.
+    /// Find events of these kinds in place of keys. An empty list means every kind. With none, it finds only those that
+    /// give `id` as an [alias](Event::alias).
     pub events: Option<Vec<String>>,
     pub since_ms: Option<u64>,
     /// Exclusive.
@@ -31,6 +35,9 @@ pub struct AuditPage {
     pub events: Vec<(u64, Event)>,
     /// Where entries that would have matched may be missing.
     pub gaps: Vec<Gap>,
+    /// The numbers of the entries in each gap that is [damage](GapCause::Damage).
+    #[serde(default)]
+    pub damaged: Vec<Range<u64>>,
     /// The `from` of the next page, if there is one.
     pub next: Option<u64>,
 }
@@ -96,21 +103,34 @@ impl AuditQuery {
         self.events.is_none()
             && (self.id.is_some() || !has_no_pair)
             && self.id.is_none_or(|id| id == entry.id || (has_no_pair && id.untagged() == entry.id))
-            && self.master.as_ref().is_none_or(|master| *master == entry.master)
-            && self.slave.as_ref().is_none_or(|slave| *slave == entry.slave)
+            && self.master.as_ref().is_none_or(|master| is_one_name(master, &entry.master))
+            && self.slave.as_ref().is_none_or(|slave| is_one_name(slave, &entry.slave))
     }
 
     fn wants_event(&self, event: &Event) -> bool {
-        self.events.as_ref().is_some_and(|kinds| kinds.is_empty() || kinds.contains(&event.kind))
+        match &self.events {
+            Some(kinds) => kinds.is_empty() || kinds.contains(&event.kind),
+            None => event.alias().is_some_and(|(known_as, _)| Some(known_as) == self.id),
+        }
     }
 
-    /// Bytes that a block with a matching key must contain, which saves decoding the others.
-    pub(super) fn needle(&self) -> Option<&[u8]> {
-        let name = self.master.as_ref().or(self.slave.as_ref()).map(|name| name.as_bytes());
-        self.id
-            .as_ref()
-            .map(|id| &id.0.as_bytes()[..UNTAGGED_BYTES])
-            .or(name)
-            .filter(|_| self.events.is_none())
+    /// Whether a block in postcard form is worth decoding.
+    pub(super) fn may_match(&self, body: &[u8]) -> bool {
+        let has = |bytes: &[u8]| memchr::memmem::find(body, bytes).is_some();
+        let mut names = self.master.iter().chain(&self.slave).filter(|name| has_one_spelling(name));
+        match self.id {
+            _ if self.events.is_some() => true,
+            Some(id) => has(&id.0.as_bytes()[..UNTAGGED_BYTES]) || has(id.0.to_string().as_bytes()),
+            None => names.all(|name| has(name.as_bytes())),
+        }
     }
+}
+
+fn is_one_name(first: &str, second: &str) -> bool {
+    first == second || !(first.is_ascii() && second.is_ascii()) && first.nfc().eq(second.nfc())
+}
+
+/// Three ASCII characters have a twin outside it, such as the Kelvin sign.
+fn has_one_spelling(name: &str) -> bool {
+    name.is_ascii() && !name.contains(['K', ';', '`'])
 }

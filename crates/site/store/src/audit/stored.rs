@@ -105,6 +105,7 @@ impl From<Stored<'_>> for Entry {
 }
 
 /// An entry that is still in its stored form, which is all that a fold needs.
+#[derive(Clone, Copy)]
 pub struct Encoded<'a> {
     pub bytes: &'a [u8],
     pub unix_ms: u64,

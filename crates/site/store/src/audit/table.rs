@@ -32,7 +32,7 @@ pub struct Head {
     pub id: Uuid,
     /// The number of the next entry.
     pub end: u64,
-    hash: Hash,
+    pub hash: Hash,
     /// The size of all blocks, dropped or not.
     pub bytes: u64,
     /// The number of the first entry that retention has not dropped.
@@ -56,7 +56,6 @@ impl Head {
         entries: &[Encoded],
         least_ms: u64,
     ) -> rusqlite::Result<Vec<Row>> {
-        let mut insert = connection.prepare_cached("INSERT INTO audit VALUES (?, ?, ?, ?, ?, ?, ?)")?;
         let add = |block: &[Encoded]| {
             let mut body = postcard::to_stdvec(&block.len()).expect("a number serialises");
             block.iter().for_each(|entry| body.extend_from_slice(entry.bytes));
@@ -73,8 +72,7 @@ impl Head {
                 hash: Hash::of_block(self.id, self.end, self.hash, &body),
             };
             let body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("any bytes can be compressed");
-            let [first, position, min_ms, max_ms] = [row.first, row.position, min_ms, max_ms].map(clamp);
-            insert.execute((first, position, min_ms, max_ms, row.previous.0, row.hash.0, &body))?;
+            row.insert(connection, &body)?;
             (self.end, self.hash) = (row.end, row.hash);
             self.bytes += body.len() as u64 + ROW_BYTES;
             Ok(row)

@@ -1,5 +1,7 @@
 //! The SQLite database, which holds what has outlived the journal.
 
+mod rewrite;
+
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -10,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::rows::{self, Rows};
 use crate::audit::{Encoded, Retention, table};
-use crate::error::Failure;
+use crate::error::{Failure, is_bad_page};
 use crate::journal::Commit;
 use crate::migrate::{OLDEST_FORMAT, SEALED_FORMAT, Step, latest_format};
 use crate::packs::{self, Packs};
@@ -19,8 +21,8 @@ use crate::{Records, StoreError};
 
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"KBst");
 pub const PAGE_BYTES: usize = 4096;
-/// How much of the trail is dropped at once on a full disk. Deleting needs as much room again.
-const BACKLOG_STEP_BYTES: u64 = 256 << 10;
+/// How much is changed at once on a full disk. Even deleting needs as much room again.
+const STEP_BYTES: u64 = 256 << 10;
 
 /// A rollback journal, cut to nothing after each transaction, leaves no old pages behind.
 const SETTINGS: &str = "
@@ -41,6 +43,43 @@ impl Summary {
     fn write(&self, connection: &Connection, sealer: &Sealer) -> rusqlite::Result<()> {
         let sealed = sealer.seal(Context::Summary, self);
         connection.prepare_cached("UPDATE summary SET sealed = ?")?.execute([sealed]).map(drop)
+    }
+}
+
+/// What a [`Database`] keeps in memory.
+fn read_state(connection: &Connection, sealer: &Sealer, path: &Path) -> Result<(Summary, Packs), StoreError> {
+    let row = connection.query_row("SELECT identity, sealed FROM summary", [], |row| row.try_into());
+    let (identity, sealed): (Vec<u8>, Vec<u8>) = row.map_err(StoreError::sqlite(path))?;
+    // An earlier format lacks up to three of the trail's last numbers, which its migration sets.
+    let lacking: &[u8] = &[0; 3];
+    let summary = sealer.open(Context::Summary, &sealed);
+    let summary = summary.and_then(|text| postcard::from_bytes(&[&text, lacking].concat()).ok());
+    let summary: Summary = summary.ok_or_else(|| match identity == sealer.fingerprint().as_ref() {
+        true => StoreError::damaged(path, "its summary fails authentication"),
+        false => StoreError::WrongIdentity(path.into()),
+    })?;
+    let packs = Packs::load(connection, sealer.clone()).map_err(|failure| failure.at(path))?;
+    if packs.digest != summary.packs_digest {
+        return Err(StoreError::damaged(path, "records are missing or out of date"));
+    }
+    Ok((summary, packs))
+}
+
+/// What one transaction adds.
+#[derive(Default)]
+struct Work<'a> {
+    changes: packs::Changes<'a>,
+    entries: Vec<Encoded<'a>>,
+    /// The last commit that it completes.
+    folded: Option<u64>,
+    /// How much more of the trail it may drop than it adds.
+    drop_bytes: u64,
+}
+
+impl<'a> Work<'a> {
+    fn entries_of(commits: &[Commit<'a, Encoded<'a>>]) -> Self {
+        let entries = commits.iter().flat_map(|commit| &commit.audit).copied().collect();
+        Self { entries, folded: commits.last().map(|last| last.number), ..Self::default() }
     }
 }
 
@@ -86,6 +125,7 @@ impl Database {
                 .and_then(|file| file.sync_all())
                 .map_err(StoreError::io("sync", &rollback))?;
         }
+        rewrite::erase_leftover(path)?;
         let failed = StoreError::sqlite(path);
         let connection = Connection::open(path).map_err(&failed)?;
         let number = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i32>(0));
@@ -98,20 +138,7 @@ impl Database {
         }
         connection.execute_batch(SETTINGS).map_err(&failed)?;
 
-        let row = connection.query_row("SELECT identity, sealed FROM summary", [], |row| row.try_into());
-        let (identity, sealed): (Vec<u8>, Vec<u8>) = row.map_err(&failed)?;
-        // An earlier format lacks up to three of the trail's last numbers, which its migration sets.
-        let lacking: &[u8] = &[0; 3];
-        let summary = sealer.open(Context::Summary, &sealed);
-        let summary = summary.and_then(|text| postcard::from_bytes(&[&text, lacking].concat()).ok());
-        let summary: Summary = summary.ok_or_else(|| match identity == sealer.fingerprint().as_ref() {
-            true => StoreError::damaged(path, "its summary fails authentication"),
-            false => StoreError::WrongIdentity(path.into()),
-        })?;
-        let packs = Packs::load(&connection, sealer.clone()).map_err(|failure| failure.at(path))?;
-        if packs.digest != summary.packs_digest {
-            return Err(StoreError::damaged(path, "records are missing or out of date"));
-        }
+        let (summary, packs) = read_state(&connection, &sealer, path)?;
         Ok(Self {
             connection,
             path: path.into(),
@@ -168,8 +195,43 @@ impl Database {
 
     /// Applies the commits that follow [`folded`](Self::folded) in one synced transaction, and
     /// drops audit entries that are past their retention. With nothing to do, it writes nothing.
+    ///
+    /// The commits must be durable, since on a nearly full disk it takes several transactions.
     pub fn apply(&mut self, commits: Vec<Commit<Encoded>>) -> Result<(), StoreError> {
-        self.transact(commits, 0).map(drop).map_err(|failure| failure.at(&self.path))
+        let changes = commits.iter().flat_map(|commit| commit.writes.iter().copied()).collect();
+        let work = Work { changes, ..Work::entries_of(&commits) };
+        match self.transact(&work) {
+            Err(StoreError::DiskFull(_)) => self.apply_in_steps(work.changes, &commits),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    /// All writes go first, and no commit counts as folded until they have. After a crash they are made again.
+    fn apply_in_steps(
+        &mut self,
+        changes: packs::Changes,
+        commits: &[Commit<Encoded>],
+    ) -> Result<(), StoreError> {
+        self.reload()?;
+        self.drop_backlog()?;
+        for changes in self.packs.split(changes, STEP_BYTES as usize) {
+            self.transact(&Work { changes, ..Work::default() })?;
+        }
+        let mut bytes = 0;
+        let ends_step = |commit: &Commit<Encoded>| {
+            bytes = if bytes >= STEP_BYTES { 0 } else { bytes };
+            bytes += commit.audit.iter().map(|entry| entry.bytes.len() as u64).sum::<u64>();
+            bytes >= STEP_BYTES
+        };
+        commits
+            .split_inclusive(ends_step)
+            .try_for_each(|step| self.transact(&Work::entries_of(step)).map(drop))
+    }
+
+    /// After a transaction that failed.
+    fn reload(&mut self) -> Result<(), StoreError> {
+        (self.summary, self.packs) = read_state(&self.connection, &self.sealer, &self.path)?;
+        Ok(())
     }
 
     /// Stores that about the next `count` entries are copies.
@@ -180,7 +242,7 @@ impl Database {
 
     /// Drops all that is past its retention, in transactions that a nearly full disk has room for.
     pub fn drop_backlog(&mut self) -> Result<(), StoreError> {
-        while self.transact(Vec::new(), BACKLOG_STEP_BYTES).map_err(|failure| failure.at(&self.path))? {}
+        while self.transact(&Work { drop_bytes: STEP_BYTES, ..Work::default() })? {}
         Ok(())
     }
 
@@ -193,23 +255,31 @@ impl Database {
             .map_err(StoreError::sqlite(&self.path))
     }
 
-    /// Returns whether it dropped any of the trail. That keeps pace with what is added, plus `drop_bytes`.
-    fn transact(&mut self, commits: Vec<Commit<Encoded>>, drop_bytes: u64) -> Result<bool, Failure> {
+    /// Returns whether it dropped any of the trail.
+    fn transact(&mut self, work: &Work) -> Result<bool, StoreError> {
+        let outcome = match self.try_to_transact(work) {
+            Err(Failure::Sqlite(error)) if is_bad_page(&error) && self.format >= SEALED_FORMAT => {
+                self.reload()?;
+                self.rewrite()?;
+                self.try_to_transact(work)
+            }
+            outcome => outcome,
+        };
+        outcome.map_err(|failure| failure.at(&self.path))
+    }
+
+    fn try_to_transact(&mut self, work: &Work) -> Result<bool, Failure> {
+        let &Work { ref changes, ref entries, folded, drop_bytes } = work;
         let (transaction, summary, sealer) =
             (self.connection.transaction()?, &mut self.summary, &self.sealer);
         let elapsed = self.counted_until.elapsed();
         self.counted_until += elapsed;
         summary.trail.running_ms += elapsed.as_millis() as u64;
-        let (has_commits, bytes_before, mut added) = (!commits.is_empty(), summary.trail.bytes, Vec::new());
-        if let Some(last) = commits.last() {
-            summary.folded = last.number;
-            let mut changes = packs::Changes::new();
-            changes.extend(commits.iter().flat_map(|commit| commit.writes.iter().copied()));
-            self.packs.apply(&transaction, &changes)?;
-            summary.packs_digest = self.packs.digest;
-            let entries: Vec<_> = commits.into_iter().flat_map(|commit| commit.audit).collect();
-            added = summary.trail.append(&transaction, &entries, 0)?;
-        }
+        let bytes_before = summary.trail.bytes;
+        summary.folded = folded.unwrap_or(summary.folded);
+        self.packs.apply(&transaction, changes)?;
+        summary.packs_digest = self.packs.digest;
+        let added = summary.trail.append(&transaction, entries, 0)?;
         let mut has_dropped = false;
         // Otherwise the migration, which comes next, seals every row.
         if self.format >= SEALED_FORMAT {
@@ -219,7 +289,7 @@ impl Database {
             has_dropped =
                 summary.trail.trim(&transaction, sealer, self.retention, now_ms, pace, needs_room)?;
         }
-        if has_commits || has_dropped {
+        if folded.is_some() || !changes.is_empty() || has_dropped {
             summary.write(&transaction, sealer)?;
         }
         transaction.commit()?;
