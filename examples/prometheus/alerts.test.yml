@@ -111,3 +111,36 @@ tests:
       - expr: count by (alertname) (max_over_time(ALERTS{severity="page", alertstate="firing"}[1h]))
         eval_time: 4m
         exp_samples: []
+  - name: A site that is down hides nothing elsewhere (W767)
+    interval: 15s
+    input_series:
+      - { series: 'up{job="keybraid",instance="a:1"}', values: 1x24 }
+      - { series: 'keybraid_info{instance="a:1",node="a",machine="a"}', values: 1x24 }
+      - { series: 'keybraid_ready{instance="a:1"}', values: 0x24 }
+      - { series: 'up{job="keybraid",instance="b:1"}', values: 1x24 }
+      - { series: 'keybraid_info{instance="b:1",node="b",machine="b"}', values: 1x24 }
+      - { series: 'keybraid_ready{instance="b:1"}', values: 1x24 }
+      - { series: 'up{job="keybraid",instance="b:2"}', values: 1x24 }
+      - { series: 'keybraid_info{instance="b:2",node="b",machine="b.standby"}', values: 1x24 }
+      - { series: 'keybraid_ready{instance="b:2"}', values: 0x24 }
+      - { series: 'up{job="keybraid",instance="c:1"}', values: 1x24 }
+      - { series: 'keybraid_info{instance="c:1",node="c",machine="c"}', values: 1x24 }
+      - { series: 'keybraid_ready{instance="c:1"}', values: 1x24 }
+      - { series: 'up{job="keybraid",instance="c:2"}', values: 1x24 }
+      - { series: 'keybraid_info{instance="c:2",node="c",machine="c.standby"}', values: 1x24 }
+      - { series: 'keybraid_ready{instance="c:2"}', values: 1x14 0x9 }
+      - { series: 'keybraid_covered{instance="c:1"}', values: 0x24 }
+      - { series: 'keybraid_takeovers_total{instance="c:1"}', values: 0x4 1x19 }
+    promql_expr_test:
+      - expr: count by (alertname, machine) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="KeybraidNodeDown"}', value: 1 }
+          - { labels: '{alertname="KeybraidMachineDown", machine="b.standby"}', value: 1 }
+          - { labels: '{alertname="KeybraidCoverLost"}', value: 1 }
+          - { labels: '{alertname="KeybraidTakeover"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="KeybraidNodeDown"}', value: 1 }
+          - { labels: '{alertname="KeybraidMachinesDown"}', value: 1 }

@@ -20,6 +20,11 @@ groups:
         expr: |
           group by (node) (keybraid:machine_out unless on (instance) keybraid:has_applications == 0)
           unless on (node) (keybraid:machine unless keybraid:machine_out)
+      # The machines that no page for a whole site names.
+      - record: keybraid:machine_out_alone
+        expr: keybraid:machine_out unless on (node) keybraid:site_out
+      - record: keybraid:machine_of_whole_node
+        expr: keybraid:machine unless on (node) keybraid:machine_out
       # One of a link's devices may fail while another yields, in the last 45 s or between the last two scrapes.
       # A dead site has a page of its own.
       - record: keybraid:link_without_key
@@ -61,13 +66,13 @@ groups:
             No machine serves at{{ range query "keybraid:site_out" | sortByLabel "node" }} {{ .Labels.node }}{{ end }}
           runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#a-site-is-down
       - alert: KeybraidMachinesDown
-        expr: count(group by (node) (keybraid:machine_out)) > 1 unless count(keybraid:site_out)
+        expr: count(group by (node) (keybraid:machine_out_alone)) > 1
         for: 30s
         labels: { severity: page }
         annotations:
           summary: >-
             {{ $value }} nodes have each lost a machine, as if by one power feed or
-            switch:{{ range query "keybraid:machine_out" | sortByLabel "machine" }} {{ .Labels.machine }}{{ end }}
+            switch:{{ range query "keybraid:machine_out_alone" | sortByLabel "machine" }} {{ .Labels.machine }}{{ end }}
           runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#many-machines-are-down
       - alert: KeybraidNoSupply
         expr: |
@@ -116,29 +121,29 @@ groups:
           runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#answering-an-alarm
 
       - alert: KeybraidMachineDown
-        expr: keybraid:machine_out and on () count(group by (node) (keybraid:machine_out)) == 1 unless on (node) keybraid:site_out
+        expr: keybraid:machine_out_alone and on () count(group by (node) (keybraid:machine_out_alone)) == 1
         for: 30s
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.machine }} is out of service, and no application has lost its node"
           runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#tickets
       - alert: KeybraidCoverLost
-        expr: count(keybraid_covered == 0) unless count(keybraid:machine_out)
+        expr: count(keybraid:machine_of_whole_node and on (instance) keybraid_covered == 0)
         for: 1m
         labels: { severity: ticket }
         annotations:
           summary: >-
             These would not survive the loss of a
-            machine:{{ range query "group by (node) (keybraid:machine and on (instance) keybraid_covered == 0)" | sortByLabel "node" }} {{ .Labels.node }}{{ end }}
+            machine:{{ range query "group by (node) (keybraid:machine_of_whole_node and on (instance) keybraid_covered == 0)" | sortByLabel "node" }} {{ .Labels.node }}{{ end }}
           runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#tickets
       - alert: KeybraidTakeover
-        expr: count(increase(keybraid_takeovers_total[10m]) > 0) unless count(keybraid:machine_out)
+        expr: count(keybraid:machine_of_whole_node and on (instance) increase(keybraid_takeovers_total[10m]) > 0)
         for: 30s
         labels: { severity: ticket }
         annotations:
           summary: >-
             These have become the active
-            machine:{{ range query "keybraid:machine and on (instance) increase(keybraid_takeovers_total[10m]) > 0" | sortByLabel "machine" }} {{ .Labels.machine }}{{ end }}
+            machine:{{ range query "keybraid:machine_of_whole_node and on (instance) increase(keybraid_takeovers_total[10m]) > 0" | sortByLabel "machine" }} {{ .Labels.machine }}{{ end }}
           runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#tickets
       - alert: KeybraidAlarm
         expr: count by (kind) (keybraid_alarm{kind!~"eavesdropping|divergence|bad-frame|second-copy|no-cover|no-active|shortage"})

@@ -1,7 +1,5 @@
 # L727: one bad disk block makes a running node's whole trail unreadable, old and new
 
-**Known issue.** One bad disk block makes a running node's whole trail unreadable, old and new.
-
 **Found by** a model testing storage.
 
 **What happens.** One 4 KiB page in the middle of the trail is zeroed. The node starts, serves and raises no alarm. Every query of it then fails with status 500 and exit 1: it prints 0 of 3,000 keys, and cannot find even a key that was issued afterwards, with `--id` and `--since 1m`.
@@ -18,6 +16,10 @@ Every query walks from the first row, whatever its period. `refill.rs` tries aga
 
 **The same elsewhere (by reading).** `Rows::body` for a bad overflow page, and any page of `audit_seals`. When retention reaches the page, `trim` fails within a fold, so the node stops, days later, and will not start.
 
-**Fix to try.** On `SQLITE_CORRUPT`, seek to later entry numbers, by doubling, until a row can be read, and report the range as damage. Raise an alarm. Let retention pass such a range, for instance by moving the sound rows to a new table.
-
 **Runs.** 2 of 2, and once by hand with a standby. The control held.
+
+**Fix.** `Rows::walk` seeks past a page that SQLite calls corrupt, and gives its entries as a range of damage. Queries and exports name that range and read on. An export leaves it out, where it used to write a block that failed its hash and spoilt the file. SQLite can neither delete such a page nor commit a transaction that has read one, so a fold that meets one moves all that is sound to a new file (`database/rewrite.rs`).
+
+**Test.** `a_bad_page_anywhere_in_the_trail_hides_only_its_own_entries_and_stops_no_fold` zeroes each page of both tables in turn.
+
+**Cost.** The move needs free space for a second copy, and erasure waits for it. Damage is logged as an error and fails `audit`, but has no alarm of its own.

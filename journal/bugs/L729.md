@@ -1,7 +1,5 @@
 # L729: a clock that is far ahead for a moment erases history, and the report does not say so
 
-**Known issue.** A clock that is far ahead for a moment erases history, and the report does not say so.
-
 **Found by** a model testing storage.
 
 **What happens.** A machine's clock is 500 days ahead for 3 s, and is then right again. Its two oldest sheets have gone for good. In the script that is the present hour, so the report has 0 of 20 keys, and exits with 0.
@@ -15,6 +13,8 @@ An older network loses its two oldest hours, and two more for each hour or resta
 
 **The same elsewhere.** The partner takes that sheet through the same `put`, so one wrong clock erases both copies (by reading). A clock that is behind for a moment makes the record seem to begin earlier, so every other site "begins only at ..." and the report exits with 1 (seen).
 
-**Fix to try.** As for the trail: remove a sheet only when running time agrees, or simply keep the newest 9,600 distinct hours.
-
 **Runs.** 2 of 2, and twice by hand. The control, with 300 days, held.
+
+**Fix.** The book keeps the newest 401 days' worth of hours that have a sheet. A wrong clock adds an hour, and ages none. The clock that is behind is [W900](W900.md).
+
+**Test.** `old_hours_go_but_a_clock_that_jumps_ahead_takes_none`, which replaces a test that allowed two to go.

@@ -1,7 +1,5 @@
 # L737: with many pairs, a kill costs the history far more than a second
 
-**Known issue.** With many pairs, a kill costs the history far more than a second.
-
 **Found by** a model testing storage.
 
 **What happens.** At a machine that has served 22,350 pairs this hour, a kill lost all 6 s of counts since the last save. By the code, it loses up to 12 s there, and 26 s at the stated limit of 50,000 pairs. The report exits with 0.
@@ -14,6 +12,10 @@
 
 **The same elsewhere (by reading).** That time also reads as time down.
 
-**Fix to try.** Begin a new sheet for the same hour when one has grown large, or save only the rows that changed. Or count `keys` and `collected` again from the trail at a start, which makes them exact. At the least, state the cost.
-
 **Runs.** 2 of 2. The control, with 380 pairs, held.
+
+**Fix.** A sheet with news is saved every second, however long it is. Splitting a long sheet was not built: with all pairs active, each second would add a sheet.
+
+**Test.** `news_is_saved_at_once_however_long_the_sheet_but_an_idle_one_seldom`, which used to demand the pause.
+
+**Cost.** A machine with over 2,000 rows in the hour encodes and writes them each second, up to 26 times as often as before.

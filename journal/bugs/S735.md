@@ -1,7 +1,5 @@
 # S735: an export that is cut within a character makes the collector's whole file unreadable
 
-**Known issue.** An export that is cut within a character makes the collector's whole file unreadable.
-
 **Found by** a model testing storage.
 
 **What happens.** `audit export --cursor` is cut short by a full file, in the middle of the `ö` of an application's name. The next run resumes and exits with 0. `audit query --export` then refuses the whole file: `stream did not contain valid UTF-8`. `audit verify` reads it with the same code.
@@ -15,6 +13,8 @@ Cut one byte earlier, the file is read as it should be.
 
 **The same elsewhere (by reading).** A torn line that ends in zeros, as after a power cut, is no `is_eof` error either. Neither the output nor the cursor is synced (`follow.rs`), so a power cut at the collector can also leave the cursor ahead of the file.
 
-**Fix to try.** Read bytes, and parse with `from_slice`. Pass over any line that cannot be parsed if the signatures show that nothing is missing. Sync the output, if it is a file, before the cursor moves.
-
 **Runs.** 2 of 2. The control held.
+
+**Fix.** Lines are read as bytes, and one with zeros in it counts as torn too. The output, the cursor and its draft are synced in order.
+
+**Test.** `an_export_that_crashes_in_the_middle_of_a_line_resumes_to_a_file_that_verifies`. No test cuts the power.

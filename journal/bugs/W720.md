@@ -1,7 +1,5 @@
 # W720: an old or empty disk goes unnoticed by `audit` if its machine has a partner
 
-**Known issue.** An old or empty disk goes unnoticed by `audit` if its machine has a partner.
-
 **Found by** a model testing storage.
 
 **What happens.** One machine of a site with a standby comes back on a restored disk. The entries that only it had, such as `refused`, operators' orders, `role`, `started` and changes of its settings, are gone.
@@ -17,7 +15,10 @@ A machine that returns as the standby just takes a copy (`core/src/machine/follo
 
 **The same elsewhere.** No `rolled-back` alarm shows for that machine, so nothing tells the operator at all. (By reading: a lone machine that is restored by under 4 s is the documented case.)
 
-**Fix to try.** Have each machine store, as a record of its own, its partner's trail ID and the durable end and hash that it last heard; `refill.rs` asks for the end every 10 s already. When they compare trails, a machine whose trail is another,
-or is shorter or forked, writes `rolled-back` before it counts as covered. After `replace`, the new machine must start clean.
-
 **Runs.** `restored` and `emptied` each showed in 2 of 2, and once more by hand at the standby. Both controls held.
+
+**Fix.** Every 2 s each machine asks for its partner's durable tip, and sends the last one that it had. A trail that lacks that tip records `rolled-back` before it answers. A tip names its storage key, so a replacement starts clean.
+
+**Test.** `a_trail_that_has_lost_its_tip_says_so_unless_its_machine_was_replaced`, and the script.
+
+**Limit.** As at a lone machine, a disk that goes back by under 4 s can pass. The machine logs a warning, and raises no alarm, since its keys and reserves come from its partner.

@@ -1,7 +1,5 @@
 # W724: retention overtakes an export, which exits with 0 and is then called a forgery
 
-**Known issue.** Retention overtakes an export, which exits with 0 and is then called a forgery.
-
 **Found by** a model testing storage.
 
 **What happens.** `[audit] megabytes` is lowered, the node is restarted, and `audit export` is run. It warns that entries are past retention, says "Exporting all that it has", and exits with 0. But
@@ -18,6 +16,10 @@ The command then drops its cursor and starts over (`commands/audit/follow.rs:97-
 **The same elsewhere (by reading).** `export --follow` leaves the same unsigned lines if a disk is lost or restored between two pages, or if a collector that stopped between two pages comes back after retention has passed it. That spoils the collector's whole file.
 `fetch_export` (`commands/audit/mod.rs`) does not look for the hole at all, since `Rows::walk` skips to the new start in silence (`rows.rs:92`). It serves `audit verify --dir`, and the trail that `retire-node`, `replace` and `remove-standby` keep, which is then the only copy.
 
-**Fix to try.** Sign every page, so that a hole is a gap between two exports. Also let only the timed fold drop the backlog, and not a reader's.
-
 **Runs.** 2 of 2. The control, with the limit unchanged, held.
+
+**Fix.** The node signs each page, with the export's start and whether more follows, so a hole is a gap between two signed parts, and dropping a part still shows. `audit export`, `verify` and the trails that departing machines leave all name a hole, and the first two exit with 1. A caller that does not ask for parts gets the earlier form.
+
+**Test.** `an_export_that_retention_overtakes_has_a_gap_and_still_cannot_be_shortened`, and the script, which now wants the newest key found whatever the exit code.
+
+**Limit.** If the collector crashes within a page and the node has lost that page before it returns, those lines have no signature and never can. `audit` names the place, and they must be removed by hand.

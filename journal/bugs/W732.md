@@ -1,7 +1,5 @@
 # W732: `audit query` finds nothing for a key that is in the trail, and exits with 0
 
-**Known issue.** `audit query` finds nothing for a key that is in the trail, and exits with 0.
-
 **Found by** a model testing storage.
 
 **What happens.**
@@ -18,6 +16,8 @@
 
 **The same elsewhere (by reading).** With `version_4_ids`, our own masters' IDs differ by a digit from the trail's, so no key across that gateway is found. Only a comment in `gateway/src/settings.rs` says so.
 
-**Fix to try.** Have `--id` match a crossing's `id` too, and then search for its `own_id`. Compare names in their normal form, as the directory does.
-
 **Runs.** Each function showed in 2 of 2. Both controls held.
+
+**Fix.** Names are compared in their normal form. For the ID, see [W676](W676.md).
+
+**Test.** `a_name_is_found_in_either_spelling`, and the script.

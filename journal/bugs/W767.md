@@ -1,7 +1,5 @@
 # W767: while one site is down, no alert tells of a dead machine at any other
 
-**Known issue.** While one site is down, no alert tells of a dead machine at any other.
-
 **Found by** a model doing a bank's daily work.
 
 **What happens.** `annex` is lost, and `KeybraidNodeDown` pages for it. Then `east` loses its standby. No page or ticket names `east`, for as long as `annex` is down. In a fire drill on 11 nodes, one site's active machine and another's standby were killed together: there was a takeover, two sites had no cover, and no alert was even pending after 100 s. A burnt site is down for days, during which its recovery site can lose its cover unseen.
@@ -19,6 +17,8 @@
 
 **The same elsewhere (by reading).** One dead relay or standby, anywhere, hides every `KeybraidCoverLost` and `KeybraidTakeover`. `KeybraidNodeDown` and `KeybraidNoSupply` have no label for the site, so a second lost site only changes the text of an alert that is already firing, and probably silenced.
 
-**Fix to try.** Record `machine_out unless on (node) site_out`, and count that in lines 64 and 119. Make the other two exclusions `on (node)`.
-
 **Runs.** 2 of 2, and once by hand. The control, with no lost site, held. The script needs `prometheus`.
+
+**Fix.** An alert gives way only to one about the same node. `KeybraidNodeDown` stays one page for all lost sites, whose text names them.
+
+**Test.** "A site that is down hides nothing elsewhere" in `alerts.test.yml`.
