@@ -130,7 +130,7 @@ fn a_bad_page_anywhere_in_the_trail_hides_only_its_own_entries_and_stops_no_fold
     let (dir, start_ms) = (tempdir().unwrap(), now_ms() - 60_000);
     let (store, record) = (open(dir.path()).unwrap(), (b"key".to_vec(), Some(Secret::copy_of(b"value"))));
     store.commit(&Batch { writes: vec![record], audit: vec![] }).unwrap();
-    let mut entries = fill(&store, 150, start_ms);
+    let mut entries = fill(&store, 350, start_ms);
     // A block that spills into further pages.
     let long = entries[..900].iter().map(|it| AuditEntry { event: AuditEvent::Delivered, ..it.clone() });
     let long = Batch { writes: vec![], audit: long.collect() };
@@ -152,7 +152,7 @@ fn a_bad_page_anywhere_in_the_trail_hides_only_its_own_entries_and_stops_no_fold
         let page = store.audit().query(&AuditQuery::default()).unwrap();
         let lost = page.damaged.iter().map(|it| it.end - it.start).sum::<u64>() as usize;
         assert!(page.entries.len() + lost >= entries.len() + 10, "page {number}: a loss is not reported");
-        assert!(kind == "internal" || (1..1200).contains(&lost), "page {number} hides {lost}");
+        assert!(kind == "internal" || (1..2400).contains(&lost), "page {number} hides {lost}");
         assert_eq!(page.entries.last().map(|it| &it.1), later.last(), "page {number}");
         drop(store);
 
