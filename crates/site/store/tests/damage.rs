@@ -158,7 +158,7 @@ fn a_bad_page_anywhere_in_the_trail_hides_only_its_own_entries_and_stops_no_fold
 
         let keep_nothing = Retention { megabytes: 0, ..Retention::default() };
         let (store, _) = Store::open(damaged.path(), &[7; 32], keep_nothing).unwrap();
-        (0..12).for_each(|_| assert_eq!(store.records().unwrap().len(), 1, "page {number}"));
-        assert_eq!(store.audit().keys(0..u64::MAX, 0).unwrap().0, [], "retention passes page {number}");
+        (0..25).for_each(|_| assert_eq!(store.records().unwrap().len(), 1, "page {number}"));
+        assert_eq!(store.audit().keys(0..u64::MAX, 0).unwrap().0.len(), 0, "retention passes page {number}");
     }
 }
