@@ -1,0 +1,13 @@
+# K957: a new IPsec child's traffic takes a wider tunnel
+
+**Known issue.** If a child is added to an IPsec tunnel at one end, and another tunnel has a wider subnet, that one carries the child's traffic until both ends have it.
+
+**Found by** a model testing the fixes to the clients and tunnels.
+
+**Promise.** The [firewall](../../docs/tunnels.md#the-firewall) lets a tunnel's traffic take no other tunnel, unless that names the destination as closely.
+
+**How it showed.** West added a child for 10.2.7.0/24 to one tunnel, while another had 10.2.0.0/16. Ten seconds and three keys after the restart, 5 of 5 packets went by the other, in 3 of 3 runs. With the child in the file from the start, none did.
+
+**Cause.** The fixes of [S645](S645.md) and [K947](K947.md) meet. A tunnel counts as keyed while a child is awaited, and `Table::keyless` (`crates/tunnel/src/devices/table.rs`) judges by tunnel. Unlike in [K960](K960.md), no later look ends it.
+
+**Fix to try.** Tell the firewall which children are awaited, and treat each as having no key.
