@@ -1,0 +1,15 @@
+# W907: after an old disk, a half-collected batch gets a second set of keys
+
+**Known issue.** If a node starts on a disk from before part of a batch was collected, and later restarts, a retry can get new keys while the rest of the first are still valid.
+
+**Found by** a model testing the fix of [W603](W603.md).
+
+**Promise broken.** A retry gets no second set of keys, and a token holds through a restart or a lost disk (`CHANGELOG.md`, `docs/api.md#lost-replies`).
+
+**Trigger.** Alice gets four keys under a token, west's disk is copied, and Bob collects two. West starts on the copy, and Bob's node 3 s later. A retry gets 400. After one more restart it gets four new keys. With Bob's node up throughout it showed only now and then, once with a lost disk in place of the restart. Keys within a node held. No key is lost.
+
+**Cause** (read, not traced). In `crates/site/core/src/stock/ledger/`, `review_deed` (`deeds.rs`) discards the recorder's ended deed, since the old disk holds that key and the deed has no seal. `on_unlisted` (`reconcile.rs`) then has `on_outdated` take the token from each collected key, so `Retries::finish` leaves no ended deed. The next run finds a short batch with none, and `untie_if_partial` frees the token.
+
+**Fix to try.** Keep an ended deed for an outdated key while others of its batch remain. See also [W906](W906.md).
+
+**Test.** `w907_old_disk_unties_a_half_collected_batch.py`.
