@@ -87,7 +87,7 @@ fn has_only_folders(path: &Path) -> bool {
         })
 }
 
-/// Recreates a network's directory. Its bundles get new storage keys, so they suit empty disks.
+/// Recreates a network's directory, and signs nothing. Its bundles get new storage keys, so they suit empty disks.
 pub fn restore(from: &Path, dir: &Path) -> Result<Deployment> {
     let layout = Layout::new(dir)?;
     let (root, restoring) = (layout.root(), layout.root().join(RESTORING));
@@ -109,8 +109,8 @@ pub fn restore(from: &Path, dir: &Path) -> Result<Deployment> {
     let restored = unpack(backup, &restoring).and_then(|()| open_whole(&restoring));
     let restored = restored.with_context(|| format!("{} is not a whole backup", from.display()));
     let moved = restored.and_then(|mut deployment| {
-        deployment.expect_empty_disks();
-        deployment.save()?;
+        deployment.expect_empty_disks()?;
+        deployment.complete()?;
         // The directory that was backed up may still be in use.
         let mut mark = Transaction::default();
         deployment.mark_key_if_shared(&mut mark, |_| true)?;

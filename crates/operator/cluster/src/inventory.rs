@@ -67,6 +67,7 @@ pub(crate) struct Inventory {
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct KeyRecord {
     /// By name, how each key's ID begins, and how often the name had been revoked when it got that key.
+    /// If several are not revoked, the latest is also listed by its whole ID. After a race, each side's is.
     pub applications: BTreeMap<String, BTreeMap<String, u32>>,
     /// By name, oldest first.
     pub auditors: BTreeMap<String, Vec<Fingerprint>>,

@@ -12,6 +12,7 @@ use keybraid_config::{Application, EDITION_FILE};
 use keybraid_model::normal_name;
 use rayon::prelude::*;
 
+use crate::deployment::last_stamp;
 use crate::entry::Entry;
 use crate::files::Stamp;
 use crate::inventory::Inventory;
@@ -23,6 +24,8 @@ pub(crate) const LARGE: usize = 10_000;
 pub(crate) struct Lookup {
     /// Without any application's notes.
     pub inventory: Inventory,
+    /// The highest `recovery_since`.
+    pub last_stamp: u64,
     file: BufReader<File>,
     /// Of the first entry, and of the end.
     offsets: std::ops::Range<u64>,
@@ -54,15 +57,19 @@ impl Lookup {
         let line = |entry: (&Application, _)| Ok(key(&entry.0.name) + &serde_json::to_string(&entry)? + "\n");
         let mut lines: Vec<String> = entries.into_par_iter().map(line).collect::<Result<_>>()?;
         lines.par_sort_unstable();
-        lines.insert(0, serde_json::to_string(&(sources(layout), inventory))? + "\n");
+        lines.insert(
+            0,
+            serde_json::to_string(&(sources(layout), inventory, last_stamp(applications)))? + "\n",
+        );
         files::replace(&path(layout), lines.concat())
     }
 
     pub fn open(layout: &Layout) -> Option<Self> {
         let (mut file, mut first) = (BufReader::new(File::open(path(layout)).ok()?), String::new());
         let offsets = file.read_line(&mut first).ok()? as u64..file.get_ref().metadata().ok()?.len();
-        let (made_from, inventory): ([Option<Stamp>; 5], _) = serde_json::from_str(&first).ok()?;
-        (made_from == sources(layout)).then_some(Self { inventory, file, offsets })
+        let (made_from, inventory, last_stamp): ([Option<Stamp>; 5], _, _) =
+            serde_json::from_str(&first).ok()?;
+        (made_from == sources(layout)).then_some(Self { inventory, last_stamp, file, offsets })
     }
 
     /// Those whose names read the same as this.

@@ -143,6 +143,7 @@ fn check_follows(edition: &Edition, files: &Files, deployment: &Deployment, surv
             && edition.number() <= last + 1,
         "{edition} does more than its files show"
     );
+    deployment.check_strands_no_revocation(edition, &new, survey)?;
     deployment.check_all_can_take(&new.map, survey)
 }
 

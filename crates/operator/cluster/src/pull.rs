@@ -8,7 +8,7 @@ use keybraid_config::{
     ASIDE_FILE, Change, DELTAS_FILE, EDITION_FILE, Edition, Editions, NetworkMap, Revocations, SharedFile,
     Vouched, deltas_text,
 };
-use keybraid_core::NodeId;
+use keybraid_core::{MachineId, NodeId};
 use keybraid_model::{first_few, first_lines};
 use keybraid_tls::{Pem, is_from_a_crl};
 use zeroize::Zeroizing;
@@ -17,7 +17,7 @@ use crate::deployment::{Loser, Race, Records};
 use crate::race::{self, Side};
 use crate::snapshot::{Files, Snapshot};
 use crate::transaction::Transaction;
-use crate::{Begun, Deployment, Layout, Operator, Survey, files};
+use crate::{Begun, Deployment, Layout, Operator, Staged, Survey, files};
 
 const NAMES_SHOWN: usize = 8;
 
@@ -94,9 +94,12 @@ pub async fn pull(
         });
     }
     let maps = Vec::from_iter(won.iter().chain(held.iter().flatten()).map(|side| &side.map));
-    let silent = silent_nodes(&operator, &survey, &maps);
+    let unheard = silent_machines(&operator, &survey, &maps);
     if let Some((winner, second)) = winner.as_ref().zip(rivals.last()).filter(|_| !force) {
-        let names = first_few(&silent, NAMES_SHOWN);
+        let has_answered = |node: &NodeId| operator.machines_of(*node).any(|it| survey.has_heard(it));
+        let silent = BTreeSet::from_iter(unheard.iter().map(|it| it.node).filter(|it| !has_answered(it)));
+        let names =
+            first_few(&Vec::from_iter(unheard.iter().map(|it| operator.map.machine_name(*it))), NAMES_SHOWN);
         let remedy = "Bring them back, or if they are dead, add --force";
         ensure!(
             second.nodes.len() + silent.len() <= winner.nodes.len(),
@@ -105,15 +108,18 @@ pub async fn pull(
             winner.nodes.len(),
             second.nodes.len()
         );
+        // Each machine has an edition of its own, and a silent one may have issued keys under a side's last.
+        let is_whole = |side: &Side| is_own(&side.tip) || side.held.as_deref() == Some(side.tip.id());
         ensure!(
-            silent.is_empty() || held.iter().all(Option::is_some),
-            "nothing was changed, since only nodes that do not answer can have one side of the race: {names}. {remedy}"
+            unheard.is_empty() || rivals.iter().all(is_whole),
+            "nothing was changed, since only machines that do not answer can have all of one side of the race: \
+             {names}. {remedy}"
         );
     }
     let Race { mut losers, mut overruled } = deployment.race()?;
     overruled.extend(survey.overruled.iter().map(|edition| edition.id().into()));
     for (rival, held) in rivals.iter().zip(held) {
-        let was_in_force = !rival.nodes.is_empty() || !silent.is_empty();
+        let was_in_force = !rival.nodes.is_empty() || !unheard.is_empty();
         losers.extend(held.map(|held| Loser { held, was_in_force, is_own: is_own(&rival.tip) }));
     }
 
@@ -131,14 +137,16 @@ pub async fn pull(
     }
 
     let (winner, mut rivals) = (winner.map(|it| it.tip), Vec::from_iter(rivals.into_iter().map(|it| it.tip)));
+    let news = changes_beyond(&[&bare, winner.as_slice()].concat(), own.as_ref());
     let mut pulled = Pulled {
-        taken: changes_beyond(&[&bare, winner.as_slice()].concat(), own.as_ref()),
-        lost: changes_beyond(&rivals, winner.as_ref()),
+        taken: news.iter().filter(|change| !change.lost).cloned().collect(),
+        lost: [lost_earlier(winner.as_ref(), own.as_ref()), changes_beyond(&rivals, winner.as_ref())]
+            .concat(),
         overruled: changes_beyond(&survey.overruled, winner.as_ref()),
         ..Pulled::default()
     };
     let mut change = Transaction::default();
-    let by_others = [changes_beyond(&rivals, own.as_ref()), pulled.taken.clone()].concat();
+    let by_others = [changes_beyond(&rivals, own.as_ref()), news].concat();
     deployment.mark_key_if_shared(&mut change, |key| {
         by_others.iter().filter_map(Change::signer).any(|(_, signer)| key.starts_with(signer))
     })?;
@@ -236,20 +244,14 @@ fn judge(deployment: &Deployment, survey: &mut Survey, verdict: Option<Verdict>)
     Ok(tips.aside)
 }
 
-/// Their names. One that only some sides have added has no say, since the others' are not asked.
-fn silent_nodes(operator: &Operator, survey: &Survey, maps: &[&NetworkMap]) -> Vec<String> {
-    let answered = BTreeSet::from_iter(survey.certificates.keys().map(|machine| machine.node));
-    let name = |node: NodeId| &operator.map.nodes[node.index()].name;
-    let is_in_all = |node: &NodeId| {
-        maps.iter()
-            .all(|map| map.nodes.get(node.index()).is_some_and(|it| it.name == *name(*node) && !it.is_gone()))
+/// One that only some sides have added has no say, since the others' are not asked.
+fn silent_machines(operator: &Operator, survey: &Survey, maps: &[&NetworkMap]) -> Vec<MachineId> {
+    let is_in_all = |&MachineId { node, side }: &MachineId| {
+        let name = &operator.map.nodes[node.index()].name;
+        let mut all = maps.iter().map(|map| map.nodes.get(node.index()));
+        all.all(|it| it.is_some_and(|it| it.name == *name && !it.is_gone() && it.url_of(side).is_some()))
     };
-    operator
-        .node_ids()
-        .filter(|node| !answered.contains(node))
-        .filter(is_in_all)
-        .map(|node| name(node).clone())
-        .collect()
+    operator.map.machines().filter(|it| !survey.has_heard(*it)).filter(is_in_all).collect()
 }
 
 /// Those of the machines that another directory has replaced. Copied to the new one, such a key would lock its disk.
@@ -299,20 +301,20 @@ pub fn adopt_edition(deployment: Deployment, edition: &Edition, files: &Files) -
     deployment.reopen()
 }
 
-/// The same for one that has just been approved, and that follows all of the directory's.
-pub fn adopt_approved(
-    deployment: Deployment,
-    edition: &Edition,
+/// Stages one that has just been approved, and that follows all of the directory's, as an edit would be.
+pub fn stage_approved(
+    deployment: &mut Deployment,
+    edition: Edition,
     files: &Files,
-) -> Result<(Deployment, Pulled)> {
-    let (layout, mut change) = (&deployment.layout, Transaction::default());
-    let unsigned_edits = keep_unsigned_edits(&deployment, files, &mut change)?;
-    let mut superseded_keys = adopt(layout, edition, files, &[], &mut change)?;
-    superseded_keys.extend(set_storage_keys_aside(&deployment, &Snapshot::of(files)?, &mut change));
+) -> Result<(Staged, Pulled)> {
+    let (layout, mut change, new) = (&deployment.layout, Transaction::default(), Snapshot::of(files)?);
+    let unsigned_edits = keep_unsigned_edits(deployment, files, &mut change)?;
+    let mut superseded_keys = adopt(layout, &edition, files, &[], &mut change)?;
+    superseded_keys.extend(set_storage_keys_aside(deployment, &new, &mut change));
     change.remove(layout.edition_folder().join(ASIDE_FILE));
     change.remove(layout.losers());
-    change.commit(layout.root())?;
-    Ok((deployment.reopen().context(Begun)?, Pulled { unsigned_edits, superseded_keys, ..Pulled::default() }))
+    let staged = deployment.stage_signed(change, edition, new)?;
+    Ok((staged, Pulled { unsigned_edits, superseded_keys, ..Pulled::default() }))
 }
 
 /// The changes that led to `editions` but not to `other`.
@@ -322,6 +324,16 @@ pub fn changes_beyond(editions: &[Edition], other: Option<&Edition>) -> Vec<Chan
     let mut changes: Vec<Change> = beyond.map(|(_, change)| change.clone()).collect();
     changes.sort_by_key(|change| change.number);
     changes
+}
+
+/// The changes that lost a race which another directory has settled since `own`.
+fn lost_earlier(winner: Option<&Edition>, own: Option<&Edition>) -> Vec<Change> {
+    let [all, known] =
+        [winner, own].map(|it| it.into_iter().flat_map(Edition::changes).filter(|it| it.1.lost));
+    let known = HashSet::<&str>::from_iter(known.map(|(id, _)| id));
+    let mut lost = Vec::from_iter(all.filter(|(id, _)| !known.contains(id)).map(|(_, it)| it.clone()));
+    lost.reverse();
+    lost
 }
 
 /// Stages the edition's files in place of the directory's. Returns the keys that it sets aside. Those in `kept`

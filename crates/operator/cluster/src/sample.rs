@@ -40,6 +40,7 @@ impl Operator {
                 return Ok(None);
             }
             survey.holders.entry(id.clone()).or_default().push(machine);
+            survey.recoveries.hear(machine.node, &report.status.recoveries);
             survey.certificates.insert(machine, report.revision.certificate);
         }
         Ok((!survey.certificates.is_empty()).then_some(survey))

@@ -1,21 +1,19 @@
 //! Finds the editions that a directory has missed. It believes no node's word without a signature.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
 use keybraid_config::admin_api::{AWAITED_PATH, EDITIONS_PATH};
-use keybraid_config::{EDITION_FILE, Edition, Editions, Head, Revocations, Vouched};
-use keybraid_core::MachineId;
+use keybraid_config::{EDITION_FILE, Edition, Editions, Head, MAX_EDITIONS, Revocations, Vouched};
+use keybraid_core::{MachineId, NodeId};
 use keybraid_etsi::{Endpoint, Request};
 use keybraid_tls::{Trust, api_client_of_strangers};
 
 use crate::Operator;
 use crate::operator::{CALL_LIMIT, NODES_AT_ONCE};
+use crate::recoveries::Recoveries;
 use crate::transaction::is_same_file;
-
-/// A node holds one edition for each side in a race.
-const MAX_FROM_A_NODE: usize = 16;
 
 #[derive(Default)]
 pub struct Survey {
@@ -35,6 +33,11 @@ pub struct Survey {
     pub(crate) certificates: BTreeMap<MachineId, String>,
     /// The digest of the settings of each.
     pub(crate) settings: BTreeMap<MachineId, String>,
+    pub(crate) recoveries: Recoveries,
+    /// The nodes that are ready to serve.
+    pub ready: BTreeSet<NodeId>,
+    /// By a gateway's machine, those that have yet to copy other operators' keys from it.
+    pub(crate) awaited_books: BTreeMap<String, Vec<MachineId>>,
     pub(crate) nodes_asked: usize,
     /// Why each node that did not answer did not.
     pub silent: Vec<anyhow::Error>,
@@ -96,7 +99,7 @@ impl Operator {
         let lost = awaited
             .into_iter()
             .flatten()
-            .flat_map(|heads| heads.into_iter().take(MAX_FROM_A_NODE))
+            .flat_map(|heads| heads.into_iter().take(MAX_EDITIONS))
             .filter(is_lost);
         BTreeMap::from_iter(lost.map(|head| (head.id.clone(), head))).into_values().collect()
     }
@@ -107,8 +110,12 @@ impl Operator {
         let mut revoked = Revocations::of(&self.map, &[]);
         let (cas, listed) = (Trust::load([self.layout.ca()])?, revoked.clone());
         let trust = cas.without(&self.map.revoked_certs)?;
+        // Its signer may have expired or left the list since. Each approver is shown what it revokes.
+        let is_alone =
+            |edition: &Edition| self.map.approvals.is_some() && edition.only_revokes_applications();
         let is_trusted = |edition: &Edition| {
             edition.is_signed_under(&trust)
+                || is_alone(edition) && edition.was_signed_under(&trust)
                 || edition.is_signed_under(&edition.leads_on_from(own.network(), &trust, &listed))
         };
         let mut found = Vec::new();
@@ -126,6 +133,19 @@ impl Operator {
         let mut is_own_held = false;
         for (machine, report) in reports {
             let Ok(report) = report.map_err(|cause| survey.silent.push(cause)) else { continue };
+            let mut held: Vec<Edition> = Vec::new();
+            if !report.revision.editions.iter().all(|id| known.contains(id)) {
+                let reply = self.call_machine(machine, &Request::get(EDITIONS_PATH)).await;
+                // It has something that this directory lacks, so it counts as silent unless it says what.
+                let said = reply.and_then(|reply| Ok(reply.json()?));
+                let Ok(said) = said.map_err(|cause| survey.silent.push(cause)) else { continue };
+                held = said;
+            }
+            for name in report.gateway.awaited_books {
+                survey.awaited_books.entry(name).or_default().push(machine);
+            }
+            survey.ready.extend(report.status.ready.then_some(machine.node));
+            survey.recoveries.hear(machine.node, &report.status.recoveries);
             survey.certificates.insert(machine, report.revision.certificate);
             survey.settings.insert(machine, report.revision.settings);
             let ids = report.revision.editions;
@@ -133,18 +153,13 @@ impl Operator {
                 survey.holders.entry(in_force.clone()).or_default().push(machine);
             }
             is_own_held |= own.in_force.iter().any(|own| ids.iter().any(|id| id == own.id()));
-            if !ids.iter().all(|id| known.contains(id)) {
-                let reply = self.call_machine(machine, &Request::get(EDITIONS_PATH)).await;
-                let mut held: Vec<Edition> =
-                    reply.ok().and_then(|reply| reply.json().ok()).unwrap_or_default();
-                held.truncate(MAX_FROM_A_NODE);
-                for edition in held.iter().filter(|it| history.contains(it.id()) || is_trusted(it)) {
-                    survey.enforced.add(&edition.revocations);
-                }
-                // Or one node could hide an edition, by offering it first with a spoilt certificate.
-                known.extend(held.iter().filter(|it| is_trusted(it)).map(|it| it.id().into()));
-                found.extend(held);
+            held.truncate(MAX_EDITIONS);
+            for edition in held.iter().filter(|it| history.contains(it.id()) || is_trusted(it)) {
+                survey.enforced.add(&edition.revocations);
             }
+            // Or one node could hide an edition, by offering it first with a spoilt certificate.
+            known.extend(held.iter().filter(|it| is_trusted(it)).map(|it| it.id().into()));
+            found.extend(held);
         }
         own.in_force.iter().filter(|_| is_own_held).for_each(|own| survey.enforced.add(&own.revocations));
 
@@ -155,7 +170,8 @@ impl Operator {
         let is_signed_under = |edition: &Edition, trust: &Trust, revoked: &Revocations| {
             edition.is_signed_under(trust) || {
                 let trust = edition.leads_on_from(own.network(), trust, revoked);
-                edition.is_signed_under(&trust) || is_widely_held(edition) && edition.was_signed_under(&trust)
+                edition.is_signed_under(&trust)
+                    || (is_widely_held(edition) || is_alone(edition)) && edition.was_signed_under(&trust)
             }
         };
         // As it would be had nobody been revoked, by a key, a CRL or the loss of a CA's role.
@@ -201,8 +217,6 @@ impl Operator {
         }
         // A pull that was interrupted has already taken these.
         news.aside.retain(|edition| !own.aside.iter().any(|taken| taken.id() == edition.id()));
-        let is_alone =
-            |edition: &Edition| self.map.approvals.is_some() && edition.only_revokes_applications();
         let (revoked_alone, missed) = news.aside.into_iter().partition(is_alone);
         Ok(Survey { missed, revoked_alone, genuine, ..survey })
     }

@@ -32,6 +32,8 @@ struct Shared {
     edition: Option<Edition>,
     files: SharedTexts,
     inventory: Inventory,
+    /// What single operators have revoked since that edition.
+    revoked_alone: Vec<Edition>,
 }
 
 impl Shared {
@@ -44,7 +46,7 @@ impl Shared {
             let text = text.with_context(|| format!("the directory has no sound copy of {}", file.name()))?;
             files.insert(file, (sha256_hex(&text), text));
         }
-        Ok(Self { edition, files, inventory: Inventory::of_machines(layout)? })
+        Ok(Self { edition, files, inventory: Inventory::of_machines(layout)?, revoked_alone: Vec::new() })
     }
 }
 
@@ -54,7 +56,9 @@ impl Operator {
         // A simulator knows no edition, so the nodes must show that this directory has missed none.
         let answered = BTreeSet::from_iter(survey.certificates.keys().map(|machine| machine.node));
         let is_current = 2 * answered.len() >= survey.nodes_asked && survey.genuine.is_empty();
-        let shared = Shared::read(&self.layout)?;
+        let mut shared = Shared::read(&self.layout)?;
+        let is_news = |alone: &&Edition| !shared.edition.iter().any(|own| own.supersedes(alone));
+        shared.revoked_alone = survey.revoked_alone.iter().filter(is_news).cloned().collect();
         let (_, ca) = &shared.files[&SharedFile::Ca];
         let simulators =
             stream::iter(&self.simulators).map(|simulator| self.update_simulator(simulator, ca, is_current));
@@ -202,6 +206,11 @@ impl Operator {
             own.mask = self.mask_of(machine)?;
         }
         deliver(&mut send, (shared.edition.as_ref(), &shared.files), own, &report.revision).await?;
+        for alone in
+            shared.revoked_alone.iter().filter(|it| !report.revision.editions.iter().any(|id| id == it.id()))
+        {
+            self.tell_revocations(machine, alone).await.with_context(|| format!("it lacks {alone}"))?;
+        }
         // The change may have ended the connection, by revoking the certificate that made it.
         if report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::ConfigBehind)
             && let Ok(reply) = send(Request::get(AWAITED_PATH)).await

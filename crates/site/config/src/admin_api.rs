@@ -107,6 +107,8 @@ pub struct Holdings {
     pub is_leaving: bool,
     /// It has calls to answer still.
     pub has_calls: bool,
+    /// `None` from release 0.3.0, which cannot say.
+    pub custody: Option<keybraid_core::Custody>,
 }
 
 /// What a change of certificates or CAs must take into account. Keys are named by their SHA-256.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_tls::{Identity, Pins, Role, Signature};
+use keybraid_tls::{Identity, Pins, Role, Signature, Trust};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -15,6 +15,7 @@ use super::map::STANDBY_SUFFIX;
 use super::settings::NodeSettings;
 use super::text::Fingerprint;
 use super::update::Update;
+use super::vouched::Vouched;
 
 /// Bounds the signatures that one document makes a node check.
 pub const MAX_APPROVALS: usize = 8;
@@ -40,6 +41,15 @@ impl Approvals {
             // Neither can ask a node for a key, or change it.
             Role::Auditor | Role::Device => true,
         }
+    }
+
+    /// Whether it is a listed operator's revocation of applications. That holds once their certificate has expired, since
+    /// only the nodes have it, and the rule knows its signer by key.
+    pub fn outlasts_its_signer(&self, edition: &impl Vouched, trust: &Trust) -> bool {
+        let signer = edition.signer();
+        edition.only_revokes_applications()
+            && self.knows(signer, &signer.name)
+            && edition.was_signed_under(trust)
     }
 
     /// How many more operators must sign what these have.

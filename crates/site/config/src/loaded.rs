@@ -341,7 +341,9 @@ impl Loaded {
         };
         self.check_approved(edition).is_ok()
             && !edition.has_signer_in(&self.revoked)
-            && (edition.is_signed_under(&self.trust) || is_introduced())
+            && (edition.is_signed_under(&self.trust)
+                || self.approvals.as_ref().is_some_and(|rule| rule.outlasts_its_signer(edition, &self.trust))
+                || is_introduced())
     }
 
     /// Whether the CA of an edition that was believed has not been revoked since, and its approvals still suffice.

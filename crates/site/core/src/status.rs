@@ -176,6 +176,35 @@ pub struct Holding {
     pub in_step: Option<[u64; 2]>,
 }
 
+/// What a machine stores for other nodes, as their recorder, keeper or recovery node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Custody {
+    pub deeds: Vec<(Entrusted, Tally)>,
+    /// Those whose every fact it has fetched, as a recovery node with that site's mask.
+    pub inherited: Vec<crate::Recovery>,
+    /// Those for which it has all that it recorded, and whose site has had no view since.
+    pub closed: Vec<crate::Recovery>,
+}
+
+/// One kind of deed. Each has a token or is of a key within its source, and its pair has not been revoked since.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Entrusted {
+    pub source: NodeId,
+    /// Its key is between two of the source's own applications, and was unfinished when the source last spoke of it.
+    pub is_within: bool,
+    /// If not, it is a deposit.
+    pub is_recorded: bool,
+    pub keepers: Vec<NodeId>,
+    /// The recovery node that its key is wrapped for.
+    pub heir: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub count: u64,
+    pub highest_serial: u64,
+}
+
 /// Totals since the node started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counters {

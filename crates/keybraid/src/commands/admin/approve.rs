@@ -3,8 +3,8 @@
 use std::io::{IsTerminal, Write, stdin, stdout};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use keybraid_cluster::{Begun, Deployment, Operator, Proposal, adopt_approved};
+use anyhow::{Result, ensure};
+use keybraid_cluster::{Deployment, Operator, Proposal, stage_approved};
 use keybraid_dashboard::printable;
 
 use super::Manner;
@@ -25,7 +25,7 @@ pub struct Args {
 
 /// Returns whether it is in force everywhere.
 pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
-    let (proposal, deployment) = (Proposal::read(&args.proposal)?, Deployment::open(dir)?);
+    let (proposal, mut deployment) = (Proposal::read(&args.proposal)?, Deployment::open(dir)?);
     let survey = pull::check_is_current(&deployment, manner.offline).await?;
     let effects = proposal.effects(&deployment, &survey)?;
     for signer in proposal.signers()? {
@@ -57,9 +57,12 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
         Proposal::Change { edition, files } => {
             let mut publication = Publication::begin(&deployment, manner);
             publication.is_about_removals = true;
-            let (mut deployment, pulled) = adopt_approved(deployment, &edition, &files)?;
-            pull::mention_files_set_aside(&pulled);
-            publication.publish(&mut deployment, &survey, |_| Ok(())).await.context(Begun)
+            let (staged, pulled) = stage_approved(&mut deployment, edition, &files)?;
+            let announce = |_: &Deployment| {
+                pull::mention_files_set_aside(&pulled);
+                Ok(())
+            };
+            publication.put_in_force(&mut deployment, staged, &survey, announce).await
         }
     }
 }

@@ -1,10 +1,10 @@
 //! `admin evacuate`: moves all of a node's applications in one change, and brings them back in another.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use keybraid_cluster::{Deployment, Operator, Survey};
-use keybraid_core::{NodeId, NodeStatus};
+use keybraid_cluster::{Deployment, Operator};
 
 use super::Manner;
 use super::change::check_keeps_operator_in;
@@ -16,7 +16,7 @@ use crate::commands::pull;
 pub struct Args {
     /// The applications' home
     node: String,
-    /// The node that they are to call meanwhile
+    /// The node that they are to call meanwhile. Those of a lost site that have a recovery node go there instead
     #[arg(long, value_name = "NODE", required_unless_present = "back")]
     to: Option<String>,
     /// Vouch that the node's machines that do not answer have stopped. If one still serves, IDs can go back
@@ -34,37 +34,31 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
     let destination = args.to.as_ref().unwrap_or(&args.node);
     let (home, to) = (deployment.node_id(&args.node)?, deployment.node_id(destination)?);
     let survey = pull::check_is_current(&deployment, false).await?;
+    deployment.take_revocations(&survey)?;
     let notes = deployment.take_renewals(&survey).await?;
     let mut publication = Publication::begin(&deployment, manner);
     if args.stopped {
         let silent = operator.machines_of(home).filter(|it| !survey.has_heard(*it));
         (publication.stopped.node, publication.stopped.machines) = (Some(home), silent.collect());
     }
-    let ready = ready_status(&operator, &survey, to).await;
+    let is_lost = args.stopped && !operator.machines_of(home).any(|it| survey.has_heard(it));
+    let standing_in = if is_lost { survey.ready.clone() } else { BTreeSet::new() };
+    let mut lodged =
+        if args.back { deployment.bring_back(home) } else { deployment.evacuate(home, to, &standing_in) }?;
+    let count = lodged.remove(&operator.map.nodes[to.index()].name).unwrap_or(0);
     // A node knows of its own recovery before it is ready.
-    let recovery = ready.iter().flat_map(|status| &status.recoveries).find(|it| it.node == home);
-    let count =
-        if args.back { deployment.bring_back(home, recovery) } else { deployment.evacuate(home, to) }?;
     ensure!(
-        ready.is_some() || count == 0 && !args.back,
+        survey.ready.contains(&to) || count == 0 && !args.back,
         "nothing was changed, since {destination:?} is not ready to serve. `keybraid status` says why"
     );
     check_keeps_operator_in(&deployment, deployment.edition().is_some_and(|it| survey.lacks(it)), manner)?;
     let announce = |_: &Deployment| {
         notes.iter().for_each(|note| println!("{note}"));
         println!("Applications to move to {destination:?}: {count}.");
+        for (node, count) in &lodged {
+            println!("Applications to be served at their recovery node, {node:?}: {count}.");
+        }
         Ok(())
     };
     publication.publish(&mut deployment, &survey, announce).await
-}
-
-async fn ready_status(operator: &Operator, survey: &Survey, node: NodeId) -> Option<NodeStatus> {
-    for machine in operator.machines_of(node).filter(|it| survey.has_heard(*it)) {
-        if let Ok(report) = operator.machine_status(machine).await
-            && report.status.ready
-        {
-            return Some(report.status);
-        }
-    }
-    None
 }

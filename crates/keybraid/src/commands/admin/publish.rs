@@ -41,16 +41,12 @@ impl Publication {
 
     /// Fails if [`publish`](Self::publish) would refuse the edit as things stand. It changes nothing.
     pub async fn rehearse(&self, deployment: &mut Deployment, survey: &Survey) -> Result<()> {
-        let (_, _, departures) = self.prepare(deployment, survey).await?;
-        departures.check(deployment, self.manner.force).await
+        let (_, staged) = self.prepare(deployment, survey).await?;
+        self.departures(deployment, &staged, survey).await?.check(deployment, self.manner.force).await
     }
 
     /// The first is a line for each change of witnesses.
-    async fn prepare(
-        &self,
-        deployment: &mut Deployment,
-        survey: &Survey,
-    ) -> Result<(Vec<String>, Staged, Departures)> {
+    async fn prepare(&self, deployment: &mut Deployment, survey: &Survey) -> Result<(Vec<String>, Staged)> {
         deployment.check_rule_reaches_all(survey)?;
         let witnesses = deployment.review_witnesses()?;
         // A note would make a proposal of what only sends an approved edition.
@@ -62,12 +58,19 @@ impl Publication {
             // A revocation does not wait a second time for a machine that is silent.
             deployment.ask_what_is_in_use(Some(survey)).await?;
         }
-        let staged = deployment.stage()?;
-        let departures = match self.manner.offline {
-            true => Departures::default(),
-            false => Departures::find(deployment, Some(&staged), survey).await?,
-        };
-        Ok((witnesses, staged, departures))
+        Ok((witnesses, deployment.stage()?))
+    }
+
+    async fn departures(
+        &self,
+        deployment: &Deployment,
+        staged: &Staged,
+        survey: &Survey,
+    ) -> Result<Departures> {
+        match self.manner.offline {
+            true => Ok(Departures::default()),
+            false => Departures::find(deployment, Some(staged), survey).await,
+        }
     }
 
     /// Returns whether the change is whole, and in force everywhere. `announce` runs once it is saved.
@@ -80,11 +83,30 @@ impl Publication {
         if deployment.saves_deltas() {
             return self.publish_delta(deployment, survey, announce).await;
         }
+        let (witnesses, staged) = self.prepare(deployment, survey).await?;
+        let announce = |deployment: &Deployment| {
+            witnesses.iter().for_each(|line| println!("{line}"));
+            announce(deployment)
+        };
+        self.put_in_force(deployment, staged, survey, announce).await
+    }
+
+    /// The same for a whole edition that is staged. One that needs approval is only proposed.
+    pub async fn put_in_force(
+        &self,
+        deployment: &mut Deployment,
+        staged: Staged,
+        survey: &Survey,
+        announce: impl FnOnce(&Deployment) -> Result<()>,
+    ) -> Result<bool> {
         let (offline, force) = (self.manner.offline, self.manner.force && self.is_about_removals);
         let own = deployment.layout().operator().cert;
         let asked_as = std::fs::read(&own).ok();
-        let (witnesses, staged, departures) = self.prepare(deployment, survey).await?;
+        let departures = self.departures(deployment, &staged, survey).await?;
         if let Some(proposal) = &staged.proposal {
+            if departures.are_all_among(&self.machines) {
+                departures.check(deployment, force).await?;
+            }
             announce(deployment)?;
             for key in deployment.keys_left_out() {
                 println!(
@@ -126,7 +148,6 @@ impl Publication {
         for change in deployment.guarantee_changes(&self.guarantees) {
             println!("Guarantees: {}", change.text);
         }
-        witnesses.iter().for_each(|line| println!("{line}"));
         // Nodes that refused the old certificate have shown nothing, so no check has seen what they would be sent.
         if survey.is_unanswered() && std::fs::read(&own).ok() != asked_as {
             let again = async {

@@ -143,12 +143,21 @@ async fn lose_a_site() -> (Net, [Client; 2], Vec<keybraid_client::Key>) {
     (net, [recovered, dave], waiting)
 }
 
+fn evacuate_beyond_the_recovery_node(net: &Net) {
+    let said = net.run("admin evacuate n0 --to n2 --stopped").succeeds().stdout;
+    assert!(said.contains("to \"n2\": 1.") && said.contains("recovery node, \"n3\": 2."), "{said}");
+    net.run("admin evacuate n3 --to n2").fails(1, "not updated: node \"n0\"");
+}
+
 #[tokio::test]
 async fn keys_within_a_lost_site_are_collected_beyond_its_recovery_node_after_it_is_retired() {
     let (net, [recovered, dave], waiting) = lose_a_site().await;
     recovered.new_key("dave").await.unwrap();
-    for (words, keys) in ["evacuate n0 --to n2 --stopped", "retire-node n0"].iter().zip(waiting.chunks(20)) {
-        net.run(&format!("admin {words}")).succeeds();
+    evacuate_beyond_the_recovery_node(&net);
+    for (is_retired, keys) in [false, true].into_iter().zip(waiting.chunks(20)) {
+        if is_retired {
+            net.run("admin retire-node n0").succeeds();
+        }
         for key in keys {
             assert_eq!(dave.collect_key("carol", key.id).await.unwrap().bytes, key.bytes);
         }
@@ -159,7 +168,7 @@ async fn keys_within_a_lost_site_are_collected_beyond_its_recovery_node_after_it
 async fn no_node_leaves_with_the_last_wraps_or_pads_of_a_lost_site() {
     let (net, [recovered, dave], waiting) = lose_a_site().await;
     recovered.status("dave").await.unwrap();
-    net.run("admin evacuate n0 --to n2 --stopped").succeeds();
+    evacuate_beyond_the_recovery_node(&net);
     // So `n3` has the wraps by now.
     assert_eq!(dave.collect_key("carol", waiting[0].id).await.unwrap().bytes, waiting[0].bytes);
     net.run("admin replace n3").fails(2, "shares with \"n0\"");

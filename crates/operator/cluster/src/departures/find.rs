@@ -7,13 +7,13 @@ use std::rc::Rc;
 use anyhow::Result;
 use futures_util::future::join_all;
 use keybraid_config::admin_api::EDITIONS_PATH;
-use keybraid_config::{Edition, NetworkMap};
+use keybraid_config::{Edition, NetworkMap, NodeSettings};
 use keybraid_core::MachineId;
 use keybraid_etsi::Request;
 
 use super::{Departure, Departures, Kind};
 use crate::snapshot::Snapshot;
-use crate::{Deployment, Operator, Placement, Staged, Survey};
+use crate::{Bundle, Deployment, Operator, Placement, Staged, Survey};
 
 impl Departures {
     /// Compares the edited directory with its last edition, and with each earlier one that a node has in force.
@@ -39,7 +39,9 @@ impl Departures {
                 let has_partner = then.map.nodes[machine.node.index()].standby.is_some();
                 let is_signed =
                     deployment.editions.all().any(|it: &Edition| is_revoked(&it.revocations.certs));
+                let settings = then.file(machine, Bundle::config).and_then(|it| NodeSettings::parse(it).ok());
                 let departure = Departure {
+                    has_witnesses: settings.is_some_and(|it| !it.witnesses.is_empty()),
                     machine,
                     kind,
                     former: former.clone(),
@@ -60,7 +62,11 @@ impl Departures {
             }
         }
         let asked = join_all(found.into_values().map(|departure| departure.ask(deployment))).await;
-        Ok(Self { all: asked.into_iter().flatten().collect(), known })
+        Ok(Self {
+            all: asked.into_iter().flatten().collect(),
+            known,
+            awaited_books: survey.awaited_books.clone(),
+        })
     }
 }
 

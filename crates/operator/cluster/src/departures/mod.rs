@@ -6,12 +6,13 @@
 //!
 //! Signed or not, a removal is held back until its checks pass, unless a machine is seen to enforce it already.
 
+mod custody;
 mod find;
 mod only_copies;
 mod silence;
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -63,6 +64,8 @@ struct Departure {
     is_stray: bool,
     /// The node's other machine, if that stays.
     survivor: Option<MachineId>,
+    /// Without any, its node wraps no key.
+    has_witnesses: bool,
     /// It runs from its bundle in the directory, as under `up`, which ends it once that has gone.
     runs_in_place: bool,
     /// When its partner was last asked, that had keys with no shares.
@@ -75,6 +78,7 @@ pub struct Departures {
     all: Vec<Departure>,
     /// What the machines may have in force.
     known: Vec<Snapshot>,
+    awaited_books: BTreeMap<String, Vec<MachineId>>,
 }
 
 impl Departures {
@@ -142,7 +146,11 @@ impl Departures {
             return Err(self.call_off(refusal).await);
         }
         let attempt = async |it: &&Departure| {
-            let checked = if it.survivor.is_none() { it.check(deployment, self).await } else { Ok(()) };
+            let checked = if it.survivor.is_none() && it.report.is_some() {
+                it.check(deployment, self).await
+            } else {
+                Ok(())
+            };
             let secured =
                 timeout(BEST_EFFORT, it.secure()).await.context("its partner was not ready in time");
             let cause = checked.and(secured.flatten()).err().filter(|_| it.report.is_some())?;
@@ -276,12 +284,9 @@ impl Departure {
         self.report.as_ref().map(|report| report.status.machine.role)
     }
 
-    /// Whether it leaves whatever the checks find. One that is silent does if an operator has signed that it is gone,
-    /// or a race has decided so.
+    /// Whether it leaves whatever the checks find. One that is silent does if a race has decided that it is gone.
     fn is_bound(&self, force: bool) -> bool {
-        force
-            || self.has_spread
-            || (self.is_signed || self.is_stray) && self.shown.is_none() && self.doubt.is_none()
+        force || self.has_spread || self.is_stray && self.shown.is_none() && self.doubt.is_none()
     }
 
     fn refusal(&self, cause: anyhow::Error) -> anyhow::Error {
@@ -299,10 +304,14 @@ impl Departure {
             let cause = cause.unwrap_or_else(|| anyhow!("it was slow, so run this again"));
             return Err(cause.context("it is not dead, but has not answered"));
         }
+        if self.report.is_some() && !self.has_spread {
+            self.check_its_recordings_are_not_needed(deployment, all).await?;
+            self.check_its_book_is_copied(all)?;
+        }
         let Some(survivor) = self.survivor else {
             self.check_no_site_needs_its_vote(deployment).await?;
-            if self.kind == Kind::Retired && self.report.is_none() {
-                only_copies::check_wraps_are_fetched(self.machine.node, deployment).await?;
+            if self.kind == Kind::Retired && all.last_machine_of(self.machine.node).is_none() {
+                self.check_its_disk_is_not_needed(deployment, all).await?;
             }
             return self.check_nothing_is_only_here(deployment, all).await;
         };

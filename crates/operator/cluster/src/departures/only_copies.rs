@@ -34,7 +34,7 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 struct Unsettled(String);
 
 impl Departure {
-    /// For a node's last machine. One that is silent is dead, on the operator's word.
+    /// For a node's last machine. One that is silent is [judged by others](super::custody).
     pub(super) async fn check_nothing_is_only_here(
         &self,
         deployment: &Deployment,
@@ -116,13 +116,13 @@ impl Departure {
                     .into()
             )
         );
-        let Holdings { stocks: Some(stocks), is_leaving, has_calls } =
+        let Holdings { stocks: Some(stocks), is_leaving, has_calls, .. } =
             self.former.holdings(self.machine).await?
         else {
             bail!("it is active no longer");
         };
         ensure!(!is_leaving || !has_calls, Unsettled("it is still answering calls".into()));
-        let has_slaves = deployment.has_slaves(node);
+        let has_slaves = deployment.all_homes().contains(&node);
         let check = async |own: &Holding| {
             let other = if own.source == node { own.destination } else { own.source };
             let name = &self.former.map.nodes.get(other.index()).map_or("a new node", |it| &it.name);
@@ -170,6 +170,14 @@ impl Departure {
                 own.issued + twin.issued == 0 || leaving.is_none() && !is_leaving,
                 "it has unfinished keys whose other copies {name:?} has, which is leaving too. Remove one node at a time"
             );
+            // No new machine will be sent them, and they follow a slave that has moved only once it names them.
+            let waiting = if own.source == node { 0 } else { twin.issued };
+            ensure!(
+                waiting == 0 || self.kind != Kind::Retired,
+                Unsettled(format!(
+                    "it has the second copy of {waiting} keys that {name:?} issued. Keep it until they are collected or expire"
+                ))
+            );
             Ok(())
         };
         // Only its neighbour knows which keys are pads.
@@ -187,7 +195,7 @@ impl Departure {
     }
 
     /// Only a retired node's recovery nodes know which keys are pads, and its applications have lived at each of those.
-    async fn check_pads_of(
+    pub(super) async fn check_pads_of(
         &self,
         lost: NodeId,
         deployment: &Deployment,
@@ -220,7 +228,7 @@ impl Departure {
 
 impl Departures {
     /// If it leaves, and is running.
-    fn last_machine_of(&self, node: NodeId) -> Option<&Departure> {
+    pub(super) fn last_machine_of(&self, node: NodeId) -> Option<&Departure> {
         self.all.iter().find(|it| it.machine.node == node && it.survivor.is_none() && it.report.is_some())
     }
 }
@@ -228,7 +236,14 @@ impl Departures {
 /// Until a recovery node has a lost site's wraps, it knows neither those keys nor their pads.
 pub(super) async fn check_wraps_are_fetched(lost: NodeId, deployment: &Deployment) -> Result<()> {
     let check = async |home: NodeId| {
-        let Ok(report) = Operator::open(deployment.layout.root())?.status(home).await else { return Ok(()) };
+        let report =
+            Operator::open(deployment.layout.root())?.status(home).await.ok().filter(super::is_active);
+        let report = report.with_context(|| {
+            let (name, lost) = (deployment.name(home), deployment.name(lost));
+            format!(
+                "only {name:?} can say whether it has the keys within {lost:?}. Bring that node back first"
+            )
+        })?;
         let mut awaited = report.status.awaited_facts.into_iter();
         if let Some((_, recorder)) = awaited.find(|(of, from)| *of == lost && !is_retired(deployment, *from))
         {
@@ -254,11 +269,11 @@ pub(super) fn ever_linked_to(map: &NetworkMap, node: NodeId) -> impl Iterator<It
     linked.map(|(id, _)| id).filter(move |id| *id != node)
 }
 
-fn is_retired(deployment: &Deployment, node: NodeId) -> bool {
+pub(super) fn is_retired(deployment: &Deployment, node: NodeId) -> bool {
     deployment.map.nodes.get(node.index()).is_none_or(|it| it.retired)
 }
 
-fn has_left_no_keys(deployment: &Deployment, node: NodeId) -> bool {
+pub(super) fn has_left_no_keys(deployment: &Deployment, node: NodeId) -> bool {
     deployment.inventory.nodes.get(node.index()).is_some_and(|it| it.left_no_keys)
 }
 
@@ -282,12 +297,12 @@ impl Operator {
     }
 
     /// Those of the node's active machine, and whether that is leaving.
-    async fn holdings_of(&self, node: NodeId) -> Option<(Vec<Holding>, bool)> {
+    pub(super) async fn holdings_of(&self, node: NodeId) -> Option<(Vec<Holding>, bool)> {
         let answers = join_all(self.machines_of(node).map(|machine| self.holdings(machine))).await;
         answers.into_iter().flatten().find_map(|it| Some((it.stocks?, it.is_leaving)))
     }
 
-    async fn holdings(&self, machine: MachineId) -> Result<Holdings> {
+    pub(super) async fn holdings(&self, machine: MachineId) -> Result<Holdings> {
         Ok(self.call_machine(machine, &Request::get(HOLDINGS_PATH)).await?.json()?)
     }
 

@@ -52,7 +52,11 @@ impl Deployment {
         if let Some(other) = other.map(|other| &self.applications[other]).filter(|other| !other.revoked) {
             bail!("{name:?} reads the same as {:?}, which is already enrolled", other.name);
         }
-        let entry = with_terms(Application { node, ..Default::default() }, app);
+        let stamp = self.next_stamp();
+        let entry = with_terms(Application { node, ..Default::default() }, app, stamp);
+        if place != next && !self.saves_deltas() {
+            self.end_guarantees_of_the_revoked();
+        }
         match self.applications.get_mut(place) {
             None => {
                 let IdentityFiles { cert, key } = self.layout.application(&name);
@@ -66,7 +70,7 @@ impl Deployment {
             Some(old) => {
                 ensure!(old.revoked, "{:?} is already enrolled, at {:?}", old.name, old.node);
                 // Its pairs' IDs must go on rising, but the keys of its old homes are not the newcomer's.
-                begin_stay(old, entry.node.clone(), entry.recovery.clone());
+                begin_stay(old, entry.node.clone(), entry.recovery.clone(), stamp);
                 old.moved_from.iter_mut().for_each(|stay| stay.revoked = true);
                 *old = Application {
                     moved_from: std::mem::take(&mut old.moved_from),
@@ -81,7 +85,7 @@ impl Deployment {
     }
 
     pub(super) fn set_terms(&mut self, place: usize, app: App) {
-        self.applications[place] = with_terms(self.applications[place].clone(), app);
+        self.applications[place] = with_terms(self.applications[place].clone(), app, self.next_stamp());
     }
 
     /// As a network file would have it, and so without peers that are revoked.
@@ -163,8 +167,12 @@ impl Deployment {
         }
         let Some(recovery) = &app.recovery else { return Ok(()) };
         ensure!(recovery != home, "{:?} needs a recovery site other than its own node, {home:?}", app.name);
-        let site = self.node_id(recovery).and_then(|node| self.may_have_applications(node));
-        site.map(drop).with_context(|| format!("the recovery site of {:?}", app.name))
+        self.check_may_recover(&app.name, recovery)
+    }
+
+    pub(super) fn check_may_recover(&self, name: &str, node: &str) -> Result<()> {
+        let site = self.node_id(node).and_then(|node| self.may_have_applications(node));
+        site.map(drop).with_context(|| format!("the recovery site of {name:?}"))
     }
 
     fn check_peers(&self, peers: Option<&[String]>) -> Result<()> {
@@ -177,7 +185,7 @@ impl Deployment {
     }
 }
 
-fn with_terms(mut entry: Application, app: App) -> Application {
+fn with_terms(mut entry: Application, app: App, stamp: u64) -> Application {
     let App {
         name,
         priority,
@@ -190,7 +198,7 @@ fn with_terms(mut entry: Application, app: App) -> Application {
         max_bits_per_s,
         peers,
     } = app;
-    set_recovery(&mut entry, recovery);
+    set_recovery(&mut entry, recovery, stamp);
     Application {
         name,
         priority,

@@ -6,10 +6,11 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use keybraid_config::{Approvals, Edition, MAX_APPROVALS, MAX_EDITIONS, NetworkMap, Revocations, Vouched};
 use keybraid_model::{Network, first_lines};
-use keybraid_tls::{Identity, Pins};
+use keybraid_tls::{Identity, Pins, Trust};
 
 use super::Deployment;
 use super::holder::Holder;
+use crate::snapshot::Snapshot;
 use crate::transaction::Transaction;
 use crate::{Difference, Operator, Placement, Survey};
 
@@ -73,6 +74,7 @@ impl Deployment {
             "nothing was changed, since a proposal keeps no secret. Add a CA whose key stays outside the directory"
         );
         let (mut machines, mut applications, mut mistakes) = (Pins::new(), Pins::new(), Vec::new());
+        let mut outdated = Vec::new();
         for holder in self.holders() {
             let (files, name) = (self.files_of(&holder), self.subject(&holder).name);
             let is_made =
@@ -99,7 +101,9 @@ impl Deployment {
             };
             let new = match written.get(&files.cert) {
                 Some(pem) => Some(Identity::from_pem(pem)?),
-                None if is_first => self.certificate_of(&holder)?,
+                None if is_first => self.certificate_of(&holder)?.inspect(|own| {
+                    outdated.extend((!self.is_latest_key(&holder, own)).then(|| self.describe(&holder)));
+                }),
                 None => None,
             };
             mistakes.extend((is_here || is_first && new.is_none()).then(|| self.describe(&holder)));
@@ -111,6 +115,12 @@ impl Deployment {
             "nothing was changed, since with approvals each of these must make its own key:\n{}Have each run \
              `keybraid request`, and give the request to `sign`, or the certificate to `install-cert`",
             first_lines(&mistakes, "  ")
+        );
+        ensure!(
+            outdated.is_empty(),
+            "nothing was changed, since this directory may lack the latest certificate of each of these:\n{}Give the \
+             one that each uses to `install-cert`",
+            first_lines(&outdated, "  ")
         );
         if is_first && self.inventory.placement != Placement::Loopback {
             self.check_has_no_machines_keys()?;
@@ -164,20 +174,53 @@ impl Deployment {
         Ok(())
     }
 
-    /// Takes into the next edition what single operators have revoked.
+    /// Takes into the next edition what single operators have revoked. Like that, a recovery is known only to the nodes.
     pub fn take_revocations(&mut self, survey: &Survey) -> Result<()> {
+        self.recoveries.clone_from(&survey.recoveries);
         if survey.revoked_alone.is_empty() {
             return Ok(());
         }
-        // One that no command would make stays at the nodes. Or it could spoil the change that revokes its signer.
+        Vec::from_iter(self.likely_revocations(survey))
+            .into_iter()
+            .for_each(|it| self.editions.set_aside(it));
+        self.merge_revocations(&self.race()?.overruled)
+    }
+
+    /// One that no command would make stays at the nodes. Or it could spoil the change that revokes its signer.
+    fn likely_revocations(&self, survey: &Survey) -> impl Iterator<Item = Edition> {
         let is_likely = |(name, times): (&String, &u32)| {
             let known = self.application_places.get(name).map(|place| &self.applications[*place]);
             known.is_some_and(|app| times.saturating_sub(app.times_revoked()) as usize <= MAX_EDITIONS)
         };
-        let likely =
-            survey.revoked_alone.iter().filter(|it| it.revocations.applications.iter().all(is_likely));
-        Vec::from_iter(likely).into_iter().for_each(|edition| self.editions.set_aside(edition.clone()));
-        self.merge_revocations(&self.race()?.overruled)
+        survey
+            .revoked_alone
+            .iter()
+            .filter(move |it| it.revocations.applications.iter().all(is_likely))
+            .cloned()
+    }
+
+    /// Fails if an edition leaves out one operator's revocation, and no machine could take that afterwards.
+    pub(crate) fn check_strands_no_revocation(
+        &self,
+        edition: &Edition,
+        new: &Snapshot,
+        survey: &Survey,
+    ) -> Result<()> {
+        let trust = Trust::from_pem(&new.ca)?;
+        for alone in self.likely_revocations(survey) {
+            ensure!(
+                alone.revocations.check_kept_by(&edition.revocations).is_ok()
+                    || alone.has_signer_in(&edition.revocations)
+                    || new
+                        .map
+                        .approvals
+                        .as_ref()
+                        .is_some_and(|rule| rule.outlasts_its_signer(&alone, &trust)),
+                "{} has revoked an application since this was proposed. Propose it again",
+                alone.signer()
+            );
+        }
+        Ok(())
     }
 
     /// Has each machine enforce the edit's revocations of applications, on one operator's word. Only the nodes keep

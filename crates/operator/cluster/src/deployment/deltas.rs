@@ -56,8 +56,11 @@ impl Deployment {
         entries.iter().for_each(|(name, entry)| inventory.put_notes(name, entry.1.clone()));
         let applications = entries.values().map(|entry| entry.0.clone()).collect();
         let authority = Self::load_authority(&layout)?;
+        // No delta has a higher one than it could have drawn, and reading them all is slow.
+        let times = last.deltas().map(|delta| delta.change().unix_ms);
         Ok(Self {
             editions,
+            last_stamp: times.fold(lookup.last_stamp, |stamp, unix_ms| unix_ms.max(stamp.saturating_add(1))),
             opened: Some(entries),
             ..Self::assemble(layout, inventory, map, applications, authority, lock)?
         })

@@ -43,7 +43,7 @@ impl Deployment {
 
     /// A `node` that was changed is a move, and earlier stays are as they were signed.
     fn take_edited_applications(&mut self) -> Result<()> {
-        let mut lost = Vec::new();
+        let (mut lost, stamp) = (Vec::new(), self.next_stamp());
         for mut saved in self.last_saved_applications()? {
             let Some(&place) = self.application_places.get(&saved.name) else {
                 lost.push(saved.name);
@@ -55,9 +55,11 @@ impl Deployment {
                 "it would undo the revocation of application {:?}, or of its earlier certificates",
                 saved.name
             );
-            relocate(&mut saved, edited.node.clone());
-            set_recovery(&mut saved, edited.recovery.clone());
+            relocate(&mut saved, edited.node.clone(), stamp);
+            let new_recovery = edited.recovery.clone().filter(|_| edited.recovery != saved.recovery);
+            set_recovery(&mut saved, edited.recovery.clone(), stamp);
             (edited.moved_from, edited.recovery_since) = (saved.moved_from, saved.recovery_since);
+            new_recovery.iter().try_for_each(|node| self.check_may_recover(&saved.name, node))?;
         }
         let (path, count) = (self.layout.applications(), lost.len());
         lost.first().map_or(Ok(()), |first| {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use keybraid_config::admin_api::{CallerRecord, CertificatesReport};
-use keybraid_core::{MachineId, NodeId};
+use keybraid_core::MachineId;
 use keybraid_model::first_lines;
 use keybraid_tls::{Identity, Role, Trust, key_id, read_pem};
 
@@ -64,11 +64,6 @@ impl Deployment {
             && self.applications.iter().any(|app| app.times_revoked() > signed(&app.name).unwrap_or(0))
     }
 
-    /// Whether any application that is not revoked lives at the node, or has.
-    pub(crate) fn has_slaves(&self, node: NodeId) -> bool {
-        self.applications.iter().any(|app| self.has_lived_at(&app.name, node))
-    }
-
     /// Asks each node that the edits retire whether a key of its can still be waiting. Its slaves' nodes cannot tell.
     pub async fn note_keys_left_behind(&mut self, survey: &Survey) -> Result<()> {
         let answered = BTreeSet::from_iter(survey.certificates.keys().map(|machine| machine.node));
@@ -77,7 +72,7 @@ impl Deployment {
                 continue;
             }
             let with_slaves =
-                Vec::from_iter(self.nodes_in_service().into_iter().filter(|it| self.has_slaves(*it)));
+                Vec::from_iter(self.all_homes().into_iter().filter(|it| !self.map.nodes[it.index()].retired));
             let operator = Operator::open(self.layout.root())?;
             self.inventory.nodes[node.index()].left_no_keys =
                 operator.has_no_keys_out(node, &with_slaves).await;
@@ -97,8 +92,7 @@ impl Deployment {
 
     /// Fails if the edits move an application from a node that answers to one that does not.
     pub fn check_moves(&self, survey: &Survey) -> Result<()> {
-        let answers =
-            |name: &String| survey.certificates.keys().any(|machine| self.name(machine.node) == name);
+        let answers = |name: &str| survey.certificates.keys().any(|machine| self.name(machine.node) == name);
         // `up` starts a new node by itself.
         let is_started_for_us = |name: &String| {
             self.inventory.placement == crate::Placement::Loopback
@@ -108,8 +102,8 @@ impl Deployment {
             let Some(now) = self.place(&was.name).ok().map(|place| &self.applications[place]) else {
                 continue;
             };
-            if was.node != now.node
-                && answers(&was.node)
+            if was.moved_from.len() != now.moved_from.len()
+                && answers(self.served_at(was))
                 && !answers(&now.node)
                 && !is_started_for_us(&now.node)
             {
@@ -117,7 +111,7 @@ impl Deployment {
                     "nothing was changed, since {:?} would lose its service at {:?}, and {:?} does not answer. \
                      Add and start that node first, and then move the application",
                     was.name,
-                    was.node,
+                    self.served_at(was),
                     now.node
                 );
             }

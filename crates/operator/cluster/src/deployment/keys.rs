@@ -38,6 +38,10 @@ impl Deployment {
                 {
                     keys.entry(key).or_insert(times);
                 }
+                keys.retain(|key, _| key.len() == KEY_DIGITS);
+                if keys.values().filter(|times| **times >= app.times_revoked()).count() > 1 {
+                    keys.insert(new.key_id.clone(), app.times_revoked());
+                }
             }
             Holder::Auditor(name) => {
                 let keys = self.inventory.keys.auditors.entry(name.clone()).or_default();
@@ -58,6 +62,19 @@ impl Deployment {
             }
             Holder::Node(_) | Holder::Simulator(_) => {}
         }
+    }
+
+    /// False if another copy of the directory may have given the holder a later key. `pull` brings no application's
+    /// certificate, so of several keys that are not revoked, the record has the whole ID of the latest too.
+    pub(super) fn is_latest_key(&self, holder: &Holder, own: &Identity) -> bool {
+        let Holder::Application(place) = holder else { return true };
+        let (app, (own_key, own_times)) = (&self.applications[*place], self.as_recorded(*place, own));
+        let mut keys = self.inventory.keys.applications.get(&app.name).cloned().unwrap_or_default();
+        keys.entry(own_key).or_insert(own_times);
+        keys.retain(|_, times| *times >= app.times_revoked());
+        let longest = keys.keys().map(String::len).max();
+        keys.retain(|key, _| Some(key.len()) == longest);
+        !keys.is_empty() && keys.keys().all(|key| own.key_id.starts_with(key))
     }
 
     /// Has this directory remember that another copy has its operator's key, if `is_shared` says so of that key's ID.

@@ -3,6 +3,8 @@
 //! Their revocations hold. So does whatever keys and IDs have come to depend on: where each application has
 //! lived, which numbers nodes have used, and which machines are in service.
 
+mod stays;
+
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
@@ -15,11 +17,12 @@ use serde::{Deserialize, Serialize};
 use super::Deployment;
 use super::apply::home_of;
 use super::holder::Holder;
-use super::moves::relocate;
+use super::moves::last_stamp;
 use crate::differences::{removal_of_standby, replacement_of};
 use crate::inventory::{LOCALHOST, MachineRecord, NodeRecord};
 use crate::snapshot::Snapshot;
 use crate::{Bundle, changes_beyond, files};
+use stays::merged;
 
 /// One side of a race that another has won.
 #[derive(Serialize, Deserialize)]
@@ -86,6 +89,7 @@ impl Deployment {
             let won = BTreeSet::from_iter(self.trust()?.listed());
             self.map.revoked_certs.extend(Trust::from_pem(&held.ca)?.listed().filter(|it| !won.contains(it)));
             self.merge_keys(&held.inventory.keys);
+            self.raise_formats(held.map.formats);
             self.merge_machines(held, *is_own)?;
             if *was_in_force {
                 self.give_up_numbers_of(&held.map)?;
@@ -96,11 +100,16 @@ impl Deployment {
         }
         losers.iter().try_for_each(|loser| self.merge_cas(loser))?;
         losers.iter().try_for_each(|loser| self.merge_applications(loser))?;
-        for app in self.applications.iter().filter(|app| !losers.is_empty() && !app.revoked) {
-            if let Ok(node) = self.node_id(&app.node)
+        if losers.is_empty() && self.editions.aside.is_empty() {
+            return Ok(());
+        }
+        self.leave_retired_nodes();
+        let enrolled = self.applications.iter().filter(|app| !app.revoked);
+        for name in enrolled.flat_map(|app| [&app.node].into_iter().chain(&app.recovery)) {
+            if let Ok(node) = self.node_id(name)
                 && std::mem::take(&mut self.inventory.nodes[node.index()].relay_only)
             {
-                self.unsaved.kept.push(format!("let {:?} have applications", app.node));
+                self.unsaved.kept.push(format!("let {name:?} have applications"));
             }
         }
         Ok(())
@@ -323,12 +332,12 @@ impl Deployment {
     }
 
     fn merge_applications(&mut self, Loser { held, was_in_force, .. }: &Loser) -> Result<()> {
-        let numbers = held.map.ids()?;
-        for mut theirs in held.applications()? {
+        let (numbers, applications) = (held.map.ids()?, held.applications()?);
+        self.last_stamp = self.last_stamp.max(last_stamp(&applications));
+        for mut theirs in applications {
             // A node that has given up its number is known by that number.
-            let homes = theirs.moved_from.iter_mut().map(|stay| &mut stay.node).chain([&mut theirs.node]);
-            for home in homes.filter(|_| *was_in_force) {
-                *home = self.name(*numbers.get(home).context("an application is at an unknown node")?).into();
+            for node in stays::nodes_named_by(&mut theirs).filter(|_| *was_in_force) {
+                *node = self.name(*numbers.get(node).context("an application is at an unknown node")?).into();
             }
             let name = theirs.name.clone();
             let Some(&place) = self.application_places.get(&name) else {
@@ -341,7 +350,9 @@ impl Deployment {
                 continue;
             };
             let ours = &self.applications[place];
-            let merged = merged(ours.clone(), theirs, *was_in_force, |node| self.node_id(node).is_ok());
+            let merged = merged(ours.clone(), theirs, *was_in_force, self.next_stamp(), |node| {
+                self.node_id(node).is_ok()
+            });
             if !merged.revoked && (ours.revoked || ours.node != merged.node) {
                 let (verb, to) = if ours.revoked { ("enrol", "at") } else { ("move", "to") };
                 self.unsaved.kept.push(format!("{verb} application {name:?} {to} {:?}", merged.node));
@@ -374,57 +385,4 @@ impl Deployment {
             ..Default::default()
         });
     }
-}
-
-/// Every node that has served the application on either side becomes a stay, so that its IDs go on rising
-/// and its keys are found. It ends where the loser put it only if the winner has not moved it, or cannot serve it.
-fn merged(
-    mut ours: Application,
-    theirs: Application,
-    was_in_force: bool,
-    is_in_service: impl Fn(&str) -> bool,
-) -> Application {
-    let homes = |app: &Application| {
-        Vec::from_iter(app.moved_from.iter().map(|stay| stay.node.clone()).chain([app.node.clone()]))
-    };
-    let (our_homes, their_homes) = (homes(&ours), homes(&theirs));
-    let shared = our_homes.iter().zip(&their_homes).take_while(|(a, b)| a == b).count();
-    let is_outdated = theirs.times_revoked() < ours.times_revoked();
-    let is_enrolled_again = was_in_force && ours.revoked && !theirs.revoked && !is_outdated;
-    let follows = was_in_force && shared == our_homes.len() && !is_outdated;
-    let goes = (follows || is_enrolled_again || !is_in_service(&ours.node)) && is_in_service(&theirs.node);
-    let home =
-        if goes && (is_enrolled_again || shared < their_homes.len()) { &theirs.node } else { &ours.node }
-            .clone();
-    if was_in_force {
-        for (node, place) in their_homes.into_iter().zip(0..).skip(shared) {
-            relocate(&mut ours, node);
-            let is_revoked = is_outdated || place > 0 && theirs.moved_from[place - 1].revoked;
-            ours.moved_from
-                .iter_mut()
-                .skip(our_homes.len())
-                .last()
-                .into_iter()
-                .for_each(|it| it.revoked = is_revoked);
-        }
-        // A stay that both sides have, and that ended in the same way, has the ceiling that either found.
-        let same = if follows { theirs.moved_from.len() } else { shared.saturating_sub(1) };
-        for (stay, other) in ours.moved_from.iter_mut().zip(&theirs.moved_from).take(same) {
-            (stay.ceiling, stay.revoked) = (stay.ceiling.max(other.ceiling), stay.revoked || other.revoked);
-            stay.debt = stay.debt.max(other.debt);
-        }
-    }
-    let visited = ours.moved_from.len();
-    relocate(&mut ours, home);
-    if visited >= our_homes.len() {
-        ours.moved_from[visited..].iter_mut().for_each(|stay| stay.revoked = is_outdated);
-    }
-    if !is_enrolled_again {
-        return ours;
-    }
-    // Only the stays of the name's new holder are its own.
-    let is_new_holders =
-        |node: &String| theirs.moved_from.iter().any(|stay| stay.node == *node && !stay.revoked);
-    ours.moved_from.iter_mut().for_each(|stay| stay.revoked |= !is_new_holders(&stay.node));
-    Application { node: ours.node, moved_from: ours.moved_from, ..theirs }
 }

@@ -51,6 +51,7 @@ use zeroize::Zeroizing;
 use crate::entry::Entry;
 use crate::inventory::Inventory;
 use crate::ports::PortClaim;
+use crate::recoveries::Recoveries;
 use crate::{Bundle, Layout, Placement, files, transaction};
 pub(crate) use apply::terms_set_by_commands;
 pub use authorities::Issuer;
@@ -58,6 +59,7 @@ pub use certificates::{Renewal, Standing};
 use holder::Holder;
 pub(crate) use merge::{Loser, Race};
 pub use moves::OpenStay;
+pub(crate) use moves::last_stamp;
 pub(crate) use records::Records;
 pub use save::Staged;
 
@@ -138,6 +140,10 @@ pub struct Deployment {
     opened: Option<BTreeMap<String, Entry>>,
     /// By machine, the digest of the settings that it is known to be running with.
     running: BTreeMap<MachineId, String>,
+    /// As the machines have reported them.
+    recoveries: Recoveries,
+    /// No application had a higher `recovery_since` when it was opened.
+    last_stamp: u64,
     _lock: File,
 }
 
@@ -287,6 +293,8 @@ impl Deployment {
             application_places,
             lookalike_places,
             opened: None,
+            recoveries: Recoveries::default(),
+            last_stamp: last_stamp(&applications),
             authority: authority.map(|authority| authority.valid_for_days(inventory.valid_days)),
             layout,
             inventory,

@@ -1,11 +1,11 @@
 //! Moving an application, and recording when its old node has stopped issuing keys to it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use keybraid_config::{Application, FormerHome, NodeSettings};
-use keybraid_core::{Debt, NodeId, Recovery};
+use keybraid_core::{Debt, NodeId};
 
 use super::Deployment;
 use super::apply::home_of;
@@ -27,8 +27,11 @@ pub struct OpenStay {
     pub home: String,
 }
 
+/// By node, how many applications go there.
+pub type Lodged = BTreeMap<String, usize>;
+
 impl Deployment {
-    /// It keeps its certificates and its terms. Moving it to where it is changes nothing.
+    /// It keeps its certificates and its terms. Moving it to where it is served changes nothing.
     pub fn move_application(&mut self, name: &str, node: NodeId) -> Result<()> {
         self.set_by_command(home_of(name), true);
         self.rehouse(name, node)
@@ -36,46 +39,90 @@ impl Deployment {
 
     pub(super) fn rehouse(&mut self, name: &str, node: NodeId) -> Result<()> {
         let (place, node) = (self.place(name)?, self.may_have_applications(node)?);
-        let application = &mut self.applications[place];
-        ensure!(!application.revoked, "{name:?} is revoked; `enrol` it again instead");
-        relocate(application, node);
-        application.evacuated_from = None;
+        ensure!(!self.applications[place].revoked, "{name:?} is revoked; `enrol` it again instead");
+        self.send_to(place, node);
+        self.applications[place].evacuated_from = None;
         Ok(())
     }
 
-    /// Moves all of a node's applications for the time being, and returns how many those are.
-    pub fn evacuate(&mut self, from: NodeId, to: NodeId) -> Result<usize> {
+    /// Moves all that a node serves or is the home of, for the time being. Returns how many go to each node.
+    ///
+    /// A client knows its recovery node's address. So an application that is served there stays there, and one whose
+    /// recovery node is among `standing_in` goes there.
+    pub fn evacuate(&mut self, from: NodeId, to: NodeId, standing_in: &BTreeSet<NodeId>) -> Result<Lodged> {
         let (from, to) = (self.name(from).to_owned(), self.may_have_applications(to)?);
         ensure!(from != to, "{from:?} cannot be evacuated to itself");
-        Ok(self.lodge(&to, |app| app.node == from))
+        Ok(self.lodge(|this, app| {
+            let stands_in = |node: &&str| this.node_id(node).is_ok_and(|it| standing_in.contains(&it));
+            match this.served_at(app) {
+                node if node != from => (app.node == from).then(|| node.into()),
+                _ => Some(refuge_of(app).filter(stands_in).unwrap_or(&to).into()),
+            }
+        }))
     }
 
-    /// Undoes that, wherever they have been evacuated to since, and any `recovery` of their home.
-    pub fn bring_back(&mut self, home: NodeId, recovery: Option<&Recovery>) -> Result<usize> {
-        let (home, mut count) = (self.may_have_applications(home)?, 0);
-        for app in self.applications.iter_mut().filter(|app| !app.revoked && app.node == home) {
-            let has_refuge = app.recovery.as_ref().is_some_and(|node| *node != home);
-            if let Some(&Recovery { up_to, .. }) =
-                recovery.filter(|it| has_refuge && app.recovery_since <= it.up_to)
-            {
-                // Another operator's clock may have been ahead of this one's.
-                app.recovery_since = up_to;
-                begin_stay(app, home.clone(), app.recovery.clone());
-                count += 1;
+    /// Undoes that, wherever they have been evacuated to since, and any recovery of their home.
+    pub fn bring_back(&mut self, home: NodeId) -> Result<Lodged> {
+        let home = self.may_have_applications(home)?;
+        Ok(self.lodge(|this, app| {
+            let belongs = app.node == home || this.usual_home(app) == home;
+            (belongs && (this.served_at(app) != home || app.node != home)).then(|| home.clone())
+        }))
+    }
+
+    fn lodge(&mut self, destination: impl Fn(&Self, &Application) -> Option<String>) -> Lodged {
+        let mut lodged = Lodged::new();
+        for place in 0..self.applications.len() {
+            let app = &self.applications[place];
+            let Some(node) = destination(self, app).filter(|_| !app.revoked) else { continue };
+            self.applications[place].evacuated_from =
+                Some(self.usual_home(app).to_owned()).filter(|home| *home != node);
+            *lodged.entry(node.clone()).or_default() += 1;
+            self.send_to(place, node);
+        }
+        lodged
+    }
+
+    fn send_to(&mut self, place: usize, node: String) {
+        let recovered = self.recovery_of(&self.applications[place]);
+        let stamp = self.next_stamp().max(recovered.map_or(0, |up_to| up_to.saturating_add(1)));
+        let app = &mut self.applications[place];
+        if app.node != node || recovered.is_some() {
+            begin_stay(app, node, app.recovery.clone(), stamp);
+        }
+    }
+
+    /// Its recovery node if the machines have said that it went there, and otherwise its home.
+    pub(super) fn served_at<'a>(&self, app: &'a Application) -> &'a str {
+        refuge_of(app).filter(|_| self.recovery_of(app).is_some()).unwrap_or(&app.node)
+    }
+
+    /// The highest stamp that a recovery covers, if it covers the application's present stay.
+    fn recovery_of(&self, app: &Application) -> Option<u64> {
+        let (home, refuge) = (self.node_ids.get(&app.node)?, self.node_ids.get(refuge_of(app)?)?);
+        self.recoveries.up_to(*home, *refuge).filter(|up_to| app.recovery_since <= *up_to)
+    }
+
+    /// Nodes compare the stamps of all of a site's applications, and any operator's clock may have been ahead.
+    pub(super) fn next_stamp(&self) -> u64 {
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        unix_ms.max(self.last_stamp.saturating_add(1))
+    }
+
+    /// Ends every edit and merge, so that nothing sends an application to a node that is retired.
+    pub(super) fn leave_retired_nodes(&mut self) {
+        let (stamp, nodes) = (self.next_stamp(), &self.map.nodes);
+        let retired = BTreeSet::from_iter(nodes.iter().filter(|it| it.retired).map(|it| &it.name));
+        for app in self.applications.iter_mut().filter(|app| !app.revoked) {
+            app.evacuated_from.take_if(|home| retired.contains(home));
+            if let Some(node) = app.recovery.as_ref().filter(|node| retired.contains(node)) {
+                let name = &app.name;
+                self.unsaved
+                    .kept
+                    .push(format!("leave {name:?} with no recovery node, since {node:?} is retired"));
+                set_recovery(app, None, stamp);
             }
         }
-        Ok(count + self.lodge(&home, |app| app.evacuated_from.as_ref() == Some(&home)))
-    }
-
-    fn lodge(&mut self, node: &str, is_moved: impl Fn(&Application) -> bool) -> usize {
-        let mut count = 0;
-        for app in self.applications.iter_mut().filter(|app| !app.revoked && is_moved(app)) {
-            let home = app.evacuated_from.take().unwrap_or_else(|| app.node.clone());
-            app.evacuated_from = Some(home).filter(|home| home != node);
-            relocate(app, node.into());
-            count += 1;
-        }
-        count
     }
 
     /// The node that a network file lists it under, which an evacuation does not change.
@@ -90,21 +137,27 @@ impl Deployment {
         Ok(name.into())
     }
 
-    /// Whether the name's present holder is at this node, or has been. A node that lost a race is not in the map.
+    /// Whether the node may have served the name's present holder. A node that lost a race is not in the map.
     pub(crate) fn has_lived_at(&self, name: &str, node: NodeId) -> bool {
-        let Some(node) = self.map.nodes.get(node.index()).map(|it| it.name.as_str()) else { return false };
-        let application = self.place(name).map(|place| &self.applications[place]);
-        application.is_ok_and(|app| {
-            !app.revoked
-                && (app.node == node || app.moved_from.iter().any(|stay| stay.node == node && !stay.revoked))
-        })
+        self.place(name).is_ok_and(|place| self.homes_of(&self.applications[place]).any(|it| it == node))
     }
 
-    /// Every home, past or present, of the applications that have left this node.
+    /// Every node that may have served an application which is not revoked.
+    pub(crate) fn all_homes(&self) -> BTreeSet<NodeId> {
+        self.applications.iter().flat_map(|app| self.homes_of(app)).collect()
+    }
+
+    /// The same, for the applications that this node may have served.
     pub(crate) fn homes_of_those_from(&self, node: NodeId) -> BTreeSet<NodeId> {
-        let left = self.applications.iter().filter(|app| self.has_lived_at(&app.name, node));
-        let homes = left.flat_map(|app| app.moved_from.iter().map(|stay| &stay.node).chain([&app.node]));
-        homes.filter_map(|home| self.node_ids.get(home).copied()).collect()
+        let left = self.applications.iter().filter(|app| self.homes_of(app).any(|it| it == node));
+        left.flat_map(|app| self.homes_of(app)).collect()
+    }
+
+    /// A recovery needs no operator, so its node counts at any time.
+    fn homes_of<'a>(&'a self, app: &'a Application) -> impl Iterator<Item = NodeId> + 'a {
+        let former = app.moved_from.iter().filter(|stay| !stay.revoked).map(|stay| &stay.node);
+        let all = former.chain([&app.node]).chain(&app.recovery).filter(|_| !app.revoked);
+        all.filter_map(|home| self.node_ids.get(home).copied())
     }
 
     /// Those whose node a race has retired. They get no key until they are moved.
@@ -152,28 +205,42 @@ impl Deployment {
     }
 }
 
-pub(super) fn relocate(application: &mut Application, node: String) {
+/// Its recovery node, unless it lives there.
+pub(super) fn refuge_of(application: &Application) -> Option<&str> {
+    application.recovery.as_deref().filter(|node| *node != application.node)
+}
+
+/// The highest `recovery_since`.
+pub(crate) fn last_stamp(applications: &[Application]) -> u64 {
+    applications.iter().map(|app| app.recovery_since).max().unwrap_or(0)
+}
+
+pub(super) fn relocate(application: &mut Application, node: String, stamp: u64) {
     if application.node != node {
-        begin_stay(application, node, application.recovery.clone());
+        begin_stay(application, node, application.recovery.clone(), stamp);
     }
 }
 
-pub(super) fn set_recovery(application: &mut Application, recovery: Option<String>) {
+pub(super) fn set_recovery(application: &mut Application, recovery: Option<String>, stamp: u64) {
     if application.recovery != recovery {
-        begin_stay(application, application.node.clone(), recovery);
+        begin_stay(application, application.node.clone(), recovery, stamp);
     }
 }
 
 /// The last one ends by way of its recovery site, which may have served it without this directory's knowledge.
-pub(super) fn begin_stay(application: &mut Application, node: String, recovery: Option<String>) {
-    for next in std::mem::replace(&mut application.recovery, recovery).into_iter().chain([node]) {
+pub(super) fn begin_stay(application: &mut Application, node: String, recovery: Option<String>, stamp: u64) {
+    let by_way_of = std::mem::replace(&mut application.recovery, recovery);
+    pass_through(application, by_way_of.into_iter().chain([node]));
+    if application.recovery.is_some() {
+        application.recovery_since = stamp;
+    }
+}
+
+pub(super) fn pass_through(application: &mut Application, nodes: impl IntoIterator<Item = String>) {
+    for next in nodes {
         if application.node != next {
             let left = std::mem::replace(&mut application.node, next);
             application.moved_from.push(FormerHome { node: left, ceiling: None, revoked: false, debt: None });
         }
-    }
-    if application.recovery.is_some() {
-        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        application.recovery_since = unix_ms.max(application.recovery_since.saturating_add(1));
     }
 }

@@ -170,9 +170,12 @@ impl Deployment {
         Ok((self.inventory.placement != Placement::Loopback).then(|| self.layout.simulator(&old_host).folder))
     }
 
-    /// Gives every bundle a new storage key.
-    pub(crate) fn expect_empty_disks(&mut self) {
-        self.unsaved.new_disks.extend(self.map.machines());
+    /// Gives every bundle a new storage key, unless approvals leave that to its machine.
+    pub(crate) fn expect_empty_disks(&mut self) -> Result<()> {
+        if self.inventory.placement == Placement::Loopback || !self.needs_approval()? {
+            self.unsaved.new_disks.extend(self.map.machines());
+        }
+        Ok(())
     }
 
     /// Removes the node's links too. Its name and number are never used again.

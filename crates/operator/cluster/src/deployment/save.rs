@@ -18,6 +18,7 @@ use super::records::Records;
 use crate::cluster_file::app_entries;
 use crate::differences::{self, Difference};
 use crate::lookup::{LARGE, Lookup};
+use crate::snapshot::Snapshot;
 use crate::transaction::Transaction;
 use crate::{ClusterFile, Proposal, files};
 
@@ -46,6 +47,7 @@ impl Deployment {
     /// The first half of [`save`](Self::save). No edit may come between it and [`commit`](Self::commit).
     pub fn stage(&mut self) -> Result<Staged> {
         assert!(!self.saves_deltas(), "a whole edition needs every application");
+        self.leave_retired_nodes();
         self.limit_earlier_cas()?;
         self.record_withdrawals()?;
         self.book_guarantees()?;
@@ -86,6 +88,23 @@ impl Deployment {
         Ok(Staged { change, edition, proposal })
     }
 
+    /// The same for an edition that others have made. `change` puts its files in place, and `new` is what they say.
+    pub(crate) fn stage_signed(
+        &mut self,
+        mut change: Transaction,
+        edition: Edition,
+        new: Snapshot,
+    ) -> Result<Staged> {
+        (self.applications, self.node_ids) = (new.applications()?, new.map.ids()?);
+        (self.application_places, self.lookalike_places) = super::places_of(&self.applications);
+        (self.map, self.inventory, self.unsaved) = (new.map, new.inventory, Default::default());
+        self.authority.take_if(|_| !change.will_exist(&self.layout.authority().key));
+        self.mirror_standbys(&mut change)?;
+        self.stage_cluster_file(&mut change)?;
+        self.complete_bundles(&mut change)?;
+        Ok(Staged { change, edition: Some(edition), proposal: None })
+    }
+
     pub fn commit(&mut self, Staged { change, edition, proposal }: Staged) -> Result<()> {
         if let Some(proposal) = proposal {
             anyhow::bail!(proposal.put_forward(&self.layout)?);
@@ -99,6 +118,18 @@ impl Deployment {
             tracing::warn!("the next change will be slow: {cause:#}");
         }
         Ok(())
+    }
+
+    /// Brings every bundle into line with the last edition. Any edit by hand, or race, waits for the next change.
+    pub(crate) fn complete(&mut self) -> Result<()> {
+        if self.edition().is_none() {
+            return self.save();
+        }
+        let mut change = Transaction::default();
+        self.mirror_standbys(&mut change)?;
+        self.stage_cluster_file(&mut change)?;
+        self.complete_bundles(&mut change)?;
+        change.commit(self.layout.root())
     }
 
     /// A new network takes no file's place, be it one that it writes now or one that its processes will.

@@ -9,6 +9,7 @@ mod active;
 mod api;
 mod calls;
 mod choice;
+mod custody;
 mod disk;
 mod election;
 mod fence;

@@ -280,6 +280,10 @@ impl Node {
         self.stocks.glance(&self.env, pair, ids)
     }
 
+    pub(crate) fn deposits_of(&self, source: NodeId) -> Vec<crate::wire::Deposit> {
+        self.stocks.common.ledger.all_deposits_of(self.env.me(), source)
+    }
+
     /// For an operator who has moved `application` away from `home`.
     pub fn testimony(&self, application: &str, home: NodeId) -> Testimony {
         Testimony {

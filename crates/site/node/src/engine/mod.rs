@@ -276,7 +276,8 @@ impl Engine {
             Event::Holdings(caller) => {
                 let node = self.machine.node().filter(|_| self.machine.role() == Role::Active);
                 let (is_leaving, has_calls) = (now.micros < self.leaves_until, !self.calls.is_idle());
-                let _ = caller.send(Holdings { stocks: node.map(Node::holdings), is_leaving, has_calls });
+                let (stocks, custody) = (node.map(Node::holdings), Some(self.machine.custody()));
+                let _ = caller.send(Holdings { stocks, is_leaving, has_calls, custody });
             }
             Event::Glance(pair, ids, caller) => {
                 let node = self.machine.node().filter(|_| self.machine.role() == Role::Active);

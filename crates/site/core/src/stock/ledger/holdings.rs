@@ -1,11 +1,20 @@
 //! Counts the unfinished keys, for an operator who is about to remove a machine.
 
+use std::iter::successors;
+
 use super::Ledger;
 use crate::Holding;
+use crate::NodeId;
 use crate::env::Env;
+use crate::wire::Deposit;
 use crate::wire::StockId;
 
 impl Ledger {
+    pub fn all_deposits_of(&self, me: NodeId, source: NodeId) -> Vec<Deposit> {
+        let next = |(_, rest): &(_, Option<_>)| rest.map(|from| self.deposits_of(me, source, Some(from)));
+        successors(Some(self.deposits_of(me, source, None)), next).flat_map(|(page, _)| page).collect()
+    }
+
     /// None says whether its stock is in step.
     pub fn holdings(&self, env: &Env) -> impl Iterator<Item = (StockId, Holding)> {
         let can_wrap =

@@ -1,0 +1,193 @@
+//! What the machines that stay know of one that leaves, from the deeds that they store for each other.
+//!
+//! A retired node never comes back, so its disk is lost even if it was only stopped. It cannot say what that holds, but its
+//! recorders and keepers can. Silence, theirs or an earlier release's, is not taken for an answer.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, stream};
+use keybraid_core::{
+    Alarm, AlarmKind, AlarmSubject, Custody, Entrusted, MachineId, NodeId, Recovery, Role, Tally,
+};
+
+use super::only_copies::{check_wraps_are_fetched, ever_linked_to, has_left_no_keys, is_retired};
+use super::{Departure, Departures};
+use crate::{Deployment, NODES_AT_ONCE, Operator};
+
+/// Of each machine that answered, with whether it is active.
+struct Answers(BTreeMap<MachineId, (Custody, bool)>);
+
+impl Answers {
+    async fn gather(operator: &Operator) -> Self {
+        let ask = async |machine| {
+            let held = operator.holdings(machine).await.ok()?;
+            Some((machine, (held.custody?, held.stocks.is_some())))
+        };
+        let all: Vec<_> =
+            stream::iter(operator.map.machines()).map(ask).buffered(NODES_AT_ONCE).collect().await;
+        Self(all.into_iter().flatten().collect())
+    }
+
+    fn of_active(&self, node: NodeId) -> Option<&Custody> {
+        let own = [MachineId::first(node), MachineId::first(node).partner()];
+        own.iter().filter_map(|it| self.0.get(it)).find(|(_, is_active)| *is_active).map(|(it, _)| it)
+    }
+
+    fn keys_within(&self) -> impl Iterator<Item = &(Entrusted, Tally)> {
+        self.0.values().flat_map(|(it, _)| &it.deeds).filter(|(kind, _)| kind.is_within)
+    }
+
+    /// Whether the site was recovered, and its recorders have said all that it ever issued.
+    fn is_closed(&self, site: NodeId) -> bool {
+        let mut all = self.0.values().flat_map(|(it, _)| &it.closed).filter(|it| it.node == site);
+        all.any(|recovery| {
+            recovery
+                .recorders
+                .iter()
+                .all(|it| self.0.get(it).is_some_and(|(it, _)| it.closed.contains(recovery)))
+        })
+    }
+
+    fn is_inherited(&self, (kind, tally): &(Entrusted, Tally)) -> bool {
+        let covers = |it: &Recovery| it.node == kind.source && it.ceiling > tally.highest_serial;
+        kind.heir.and_then(|heir| self.of_active(heir)).is_some_and(|it| it.inherited.iter().any(covers))
+    }
+}
+
+impl Departure {
+    /// For a node that is retired although none of its machines answers.
+    pub(super) async fn check_its_disk_is_not_needed(
+        &self,
+        deployment: &Deployment,
+        all: &Departures,
+    ) -> Result<()> {
+        let (node, operator) = (self.machine.node, Operator::open(deployment.layout.root())?);
+        let answers = Answers::gather(&operator).await;
+        let homes = deployment.all_homes();
+        if homes.contains(&node) {
+            check_wraps_are_fetched(node, deployment).await?;
+            self.check_no_key_is_within(deployment, &answers)?;
+            for &other in homes.iter().filter(|other| **other != node) {
+                let name = deployment.name(other);
+                if !is_retired(deployment, other) {
+                    ensure!(
+                        answers.of_active(other).is_some(),
+                        "it may have keys whose other copies {name:?} has, which is not serving or runs an earlier \
+                         release. Bring either node back first"
+                    );
+                } else if all.last_machine_of(other).is_none() {
+                    ensure!(
+                        has_left_no_keys(deployment, other),
+                        "it may have the only copy of keys that it shared with {name:?}. Start it, so that it can say"
+                    );
+                }
+            }
+        }
+        let pads = answers.keys_within().filter(|(kind, _)| kind.keepers.contains(&node));
+        for (Entrusted { source, .. }, Tally { count, .. }) in pads {
+            match is_retired(deployment, *source) {
+                true => self.check_pads_of(*source, deployment, all, &operator).await?,
+                false => ensure!(
+                    operator.has_its_keys(*source, node).await,
+                    "it has the pads of {count} keys within {:?}, which may lack them. Bring both nodes back first",
+                    deployment.name(*source)
+                ),
+            }
+        }
+        for heir in homes.into_iter().filter(|it| answers.of_active(*it).is_some()) {
+            let awaited = operator.status(heir).await?.status.awaited_facts;
+            if let Some((lost, _)) = awaited.into_iter().find(|(_, recorder)| *recorder == node) {
+                bail!(
+                    "{:?} has yet to fetch from it the tokens and wraps of {:?}. Start it first",
+                    deployment.name(heir),
+                    deployment.name(lost)
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn check_no_key_is_within(&self, deployment: &Deployment, answers: &Answers) -> Result<()> {
+        const REMEDY: &str = "Start or `replace` it, and keep it until they are finished or expire";
+        let (node, map) = (self.machine.node, &self.former.map);
+        let stranded = answers.keys_within().filter(|it| it.0.source == node && !answers.is_inherited(it));
+        if let Some(count) = stranded.map(|(_, tally)| tally.count).max() {
+            bail!("only it can give out {count} or more keys between its own applications. {REMEDY}");
+        }
+        if answers.is_closed(node) {
+            return Ok(());
+        }
+        let keepers = Vec::from_iter(ever_linked_to(map, node).filter(|it| !is_retired(deployment, *it)));
+        ensure!(
+            self.has_witnesses && !keepers.is_empty() && map.nodes[node.index()].standby.is_none(),
+            "no other node would know of keys between its own applications. {REMEDY}"
+        );
+        if let Some(keeper) = keepers.into_iter().find(|it| answers.of_active(*it).is_none()) {
+            bail!(
+                "only {:?} may know of keys between its own applications, and that is not serving or runs an earlier \
+                 release. Bring either node back first",
+                deployment.name(keeper)
+            );
+        }
+        Ok(())
+    }
+
+    /// For any running machine. A node that serves has its deeds on its own disk, and sends them to its next recorder.
+    pub(super) async fn check_its_recordings_are_not_needed(
+        &self,
+        deployment: &Deployment,
+        all: &Departures,
+    ) -> Result<()> {
+        let recorded = match self.former.holdings(self.machine).await?.custody {
+            Some(custody) => {
+                custody.deeds.iter().filter(|it| it.0.is_recorded).map(|it| it.0.source).collect()
+            }
+            None => deployment.all_homes(),
+        };
+        let staying = Operator::open(deployment.layout.root())?;
+        for source in recorded.into_iter().filter(|it| *it != self.machine.node) {
+            let leaving = all.last_machine_of(source);
+            if !is_retired(deployment, source) {
+                let is_staying =
+                    async || staying.holdings_of(source).await.is_some_and(|(_, leaves)| !leaves);
+                ensure!(
+                    leaving.is_none() && staying.is_admitted(source).await && is_staying().await,
+                    "as the recorder of {:?}, which is leaving or not serving, it may have the only record of that \
+                     node's retries. Bring that node back first, on its new machine if it was replaced",
+                    deployment.name(source)
+                );
+            } else if leaving.is_none() {
+                check_wraps_are_fetched(source, deployment).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For any running machine. Its partner, or a gateway's new machine, gets other operators' keys only from it.
+    pub(super) fn check_its_book_is_copied(&self, all: &Departures) -> Result<()> {
+        let stays = |machine: &&MachineId| all.all.iter().all(|it| it.machine != **machine);
+        match all.awaited_books.get(&self.name()).into_iter().flatten().find(stays) {
+            Some(it) => {
+                bail!("{:?} has yet to copy other operators' keys from it", self.former.map.machine_name(*it))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Operator {
+    /// It has then fetched from its recorders all that its disk lacked.
+    async fn is_admitted(&self, node: NodeId) -> bool {
+        let machine = self.status(node).await.map(|report| report.status.machine);
+        machine.is_ok_and(|it| it.role == Role::Active && !it.awaits_admission)
+    }
+
+    /// Whether the node serves, and awaits no key from `peer`.
+    async fn has_its_keys(&self, node: NodeId, peer: NodeId) -> bool {
+        let awaits = Alarm { kind: AlarmKind::OneCopy, about: AlarmSubject::Node(peer) };
+        let is_short = |it: &Alarm| *it == awaits || it.kind == AlarmKind::RolledBack;
+        self.is_admitted(node).await
+            && self.status(node).await.is_ok_and(|report| !report.status.alarms.iter().any(is_short))
+    }
+}
