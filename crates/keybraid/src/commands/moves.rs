@@ -39,7 +39,7 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: &Stoppe
     let operator = Operator::shared(deployment.layout())?;
     let has_stopped =
         |stay: &OpenStay| stopped.node == Some(stay.node) || stopped.applications.contains(&stay.application);
-    let findings = operator.inquire(&stays, has_stopped, &stopped.machines).await?;
+    let findings = operator.inquire(&stays, has_stopped, &stopped.machines, true).await?;
     Ok(conclude(deployment, stays.iter().zip(&findings))? && has_homes)
 }
 

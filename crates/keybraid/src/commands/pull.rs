@@ -3,36 +3,39 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use keybraid_cluster::{Deployment, Operator, Pulled, Survey, Verdict, changes_beyond, pull};
+use keybraid_cluster::{Deployment, Layout, Operator, Pulled, Survey, Verdict, changes_beyond, pull};
 use keybraid_config::Change;
 use keybraid_dashboard::printable;
 use keybraid_model::first_lines;
 
 pub async fn check_is_current(deployment: &Deployment, offline: bool) -> Result<Survey> {
+    let survey = survey(deployment, offline).await?;
+    check_has_missed_nothing(deployment.layout(), &survey).map(|()| survey)
+}
+
+pub async fn survey(deployment: &Deployment, offline: bool) -> Result<Survey> {
     // With an outside CA, nothing is signed and nothing runs until the operator has a certificate.
     if !deployment.layout().operator().cert.exists() {
         return Ok(Survey::default());
     }
-    survey_if_current(&Operator::open(deployment.layout().root())?, offline).await
+    Operator::open(deployment.layout().root())?.survey(offline).await
 }
 
 /// For an order whose guard asks every machine, and so must know them all. It waits for no other command.
 pub async fn current_operator(dir: &Path) -> Result<Operator> {
     let operator = Operator::open(dir)?;
-    survey_if_current(&operator, false).await.map(|_| operator)
+    check_has_missed_nothing(&operator.layout, &operator.survey(false).await?).map(|()| operator)
 }
 
-async fn survey_if_current(operator: &Operator, offline: bool) -> Result<Survey> {
-    let (survey, root) = (operator.survey(offline).await?, operator.layout.root());
-    let own = operator.layout.editions()?.in_force;
+pub fn check_has_missed_nothing(layout: &Layout, survey: &Survey) -> Result<()> {
     ensure!(
         survey.missed.is_empty(),
         "nothing was changed, since this directory has missed changes that the nodes have:\n{}\
          Run `keybraid admin --dir {} pull`, and then make your change again.",
-        list(&changes_beyond(&survey.missed, own.as_ref())),
-        root.display()
+        list(&changes_beyond(&survey.missed, layout.editions()?.in_force.as_ref())),
+        layout.root().display()
     );
-    Ok(survey)
+    Ok(())
 }
 
 /// False, with a warning, if nodes were asked whether the directory is current and none answered.

@@ -403,3 +403,35 @@ async fn approved_changes_that_race_are_settled_by_a_third_and_one_operator_can_
     assert_eq!(b.editions[0], c.editions[0]);
     assert_eq!(net.status_at_b(net.holder("q")).await, 401);
 }
+
+#[tokio::test]
+async fn one_operator_cannot_crowd_out_anothers_revocation() {
+    let mut net = Guarded::start().await;
+    net.fleet.kill(&["b"]);
+    let (thief, operator) = (net.holder("three"), net.fleet.operator());
+    let revoke_at_all = async |name: String| {
+        let revoked = Revocations { applications: [(name, 1)].into(), ..Default::default() };
+        let edition = Edition::revoking_alone(&thief, Vec::new(), revoked).unwrap();
+        let request = Request::post(
+            CONFIGURATION_PATH,
+            serde_json::to_vec(&Update::shared(vec![edition], [])).unwrap(),
+        );
+        futures_util::future::join_all(operator.map.machines().map(|it| operator.call_machine(it, &request)))
+            .await
+    };
+    for number in 0..keybraid_config::MAX_EDITIONS {
+        revoke_at_all(format!("nobody{number}")).await;
+    }
+    assert!(net.fleet.report("c").await.revision.editions.len() > keybraid_config::MAX_EDITIONS);
+    run_in(&net.second, "admin revoke q").fails(1, "not updated: node \"b\"");
+    net.fleet.revive(&["b"]);
+    until("b refuses q", async || net.status_at_b(net.holder("q")).await == 401).await;
+}
+
+#[tokio::test]
+async fn a_directory_that_has_missed_a_change_can_still_revoke() {
+    let net = Guarded::start().await;
+    net.together("cap p 100000").succeeds();
+    net.fleet.admin("revoke q").fails(1, "has missed changes");
+    assert_eq!(net.status_at_b(net.holder("q")).await, 401);
+}

@@ -120,7 +120,7 @@ async fn of_two_moves_of_one_master_only_that_which_its_old_node_took_gets_a_cei
     fleet.admin("move alice --node n1").succeeds();
     let key = client_in(&fleet.dir, "alice").new_key("bob").await.unwrap();
 
-    let findings = Operator::open(&copy).unwrap().inquire(&stays, |_| false, &[]).await.unwrap();
+    let findings = Operator::open(&copy).unwrap().inquire(&stays, |_| false, &[], true).await.unwrap();
     assert_eq!(Vec::from_iter(findings.iter().map(|it| it.ceiling.clone())), [Err(Unsettled::MayBeIssuing)]);
     run_in(&copy, "admin pull");
     until("the race is settled", async || run_in(&copy, "admin sync").code == Some(0)).await;
@@ -257,4 +257,18 @@ async fn the_directory_whose_new_ca_lost_a_race_issues_with_the_old_one_again() 
     let before = fleet.report("n1").await.revision.certificate;
     fleet.admin("renew --node n1").succeeds();
     assert_ne!(fleet.report("n1").await.revision.certificate, before);
+}
+
+#[tokio::test]
+async fn an_application_is_revoked_while_a_race_cannot_be_settled() {
+    let (mut fleet, copy) = with_two_operators().await;
+    split(&mut fleet, 3, &["drain n1"], (&copy, &["drain n3"])).await;
+    fleet.kill(&["n0", "n1"]);
+    fleet.admin("pull").fails(2, "could decide it");
+    let bob = App::enrolled(&fleet.dir, "bob");
+    fleet.admin("revoke bob").fails(1, "has missed changes");
+    assert_eq!(final_status(&bob, &Request::status("alice")).await, 401);
+    fleet.revive_and_wait(&["n0", "n1"]).await;
+    run_in(&copy, "admin pull").succeeds();
+    assert_eq!(home(&copy, "bob"), None);
 }

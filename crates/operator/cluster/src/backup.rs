@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 use crate::files;
 use crate::layout::PAIRS;
 use crate::transaction::{self, LOCK, Transaction};
-use crate::{Deployment, IdentityFiles, Layout};
+use crate::{Bundle, Deployment, IdentityFiles, Layout};
 
 /// Lists the certificates and keys that the directory did not have, so that a restore can tell them
 /// from those that the archive has lost.
@@ -40,11 +40,15 @@ pub fn back_up(deployment: &Deployment, to: &Path) -> Result<usize> {
     let waiting = waiting.into_iter().flatten().flatten().flatten().map(|entry| entry.path());
     let optional =
         optional.chain(auditors.flat_map(|IdentityFiles { cert, key }| [cert, key])).chain(waiting);
-    let of_machines = deployment.map.machines().flat_map(|machine| {
-        let bundle = deployment.layout.node(&deployment.map.machine_name(machine));
-        // A mask cannot be derived again once the CA has changed, or if that keeps its key.
-        [bundle.config().with_file_name("gateway.toml"), bundle.mask_key()]
-    });
+    // A mask cannot be derived again once the CA has changed, or if that keeps its key.
+    let mut of_machines =
+        Vec::from_iter(deployment.map.machines().map(|it| deployment.bundle(it).mask_key()));
+    for machine in deployment.map.machines() {
+        of_machines.extend(gateway_files(&deployment.bundle(machine))?);
+    }
+    of_machines.sort();
+    of_machines.dedup();
+    of_machines.retain(|path| !paths.contains(path));
     paths.extend(optional.chain(of_machines).filter(|path| path.exists()));
     // An edit or a race that is yet to be signed is taken again from these, though it may leave them out.
     let signed = deployment.last_saved_records()?.into_iter().flatten().map(|(name, _)| root.join(name));
@@ -65,6 +69,15 @@ pub fn back_up(deployment: &Deployment, to: &Path) -> Result<usize> {
     }
     files::replace(&std::path::absolute(to)?, archive.into_inner()?)?;
     Ok(paths.len())
+}
+
+/// Its `gateway.toml`, and the files in the bundle which that names.
+fn gateway_files(bundle: &Bundle) -> Result<Vec<PathBuf>> {
+    let path = bundle.folder.join("gateway.toml");
+    let named = keybraid_gateway::Settings::read(&path)?.peers.into_iter();
+    let named = named.flat_map(|peer| [Some(peer.ca), peer.cert, peer.key]).flatten();
+    let is_within = |it: &PathBuf| it.strip_prefix(&bundle.folder).is_ok_and(files::descends);
+    Ok(named.filter(is_within).chain([path]).collect())
 }
 
 /// The files that every directory has, and the certificates and keys that it may have.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keybraid_config::{Application, MapLink, MapNode, NetworkMap};
+use keybraid_config::{Application, Approvals, MapLink, MapNode, NetworkMap};
 use keybraid_tls::is_from_a_crl;
 use serde::Serialize;
 use serde_json::Value;
@@ -35,7 +35,24 @@ pub(crate) fn replacement_of(machine: &str) -> String {
 }
 
 pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
-    let mut found = Vec::new();
+    // Every member is listed, so that a new one cannot be overlooked.
+    let NetworkMap {
+        formats,
+        approvals,
+        name: _,
+        nodes: _,
+        links: _,
+        guarantees: _,
+        revoked_certs: _,
+        withdrawn: _,
+        only_auditor_keys: _,
+        format: _,
+        is_upgrading: _,
+    } = new;
+    let mut found = of_rules(old.approvals.as_ref(), approvals.as_ref());
+    if old.formats != *formats {
+        found.push(Difference::new(format!("finalise an upgrade: {} -> {formats}", old.formats)));
+    }
     if old.name != new.name {
         found.push(Difference::new(format!("rename the network {:?}", new.name)));
     }
@@ -79,6 +96,33 @@ pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
         .chain(is.auditors.beyond(&was.auditors).map(|name| format!("revoke auditor {name:?}")));
     found.extend(revoked.map(Difference::removal));
     found
+}
+
+fn of_rules(old: Option<&Approvals>, new: Option<&Approvals>) -> Vec<Difference> {
+    let (none, mut lines) = (Approvals { needed: 1, ..Approvals::default() }, Vec::new());
+    let (was, is) = (old.unwrap_or(&none), new.unwrap_or(&none));
+    let Approvals { needed, operators: _, machines, applications, auditors } = is;
+    if was.needed != *needed {
+        lines.push(format!("change approvals: {} -> {needed}", was.needed));
+    }
+    for (verb, these, others) in [("stop counting", was, is), ("count", is, was)] {
+        let only = these.operators.iter().filter(|(name, key)| others.operators.get(*name) != Some(key));
+        lines.extend(only.map(|(name, key)| format!("{verb} operator {name:?}, key {key}")));
+    }
+    // When the rule begins, there is one for every holder.
+    let pins = [
+        ("node", Some(&was.machines), Some(machines)),
+        ("application", Some(&was.applications), Some(applications)),
+        ("auditor", was.auditors.as_ref(), auditors.as_ref()),
+    ];
+    for (kind, before, after) in pins.into_iter().filter(|_| old.is_some()) {
+        for (name, keys) in after.into_iter().flatten() {
+            let known = before.and_then(|it| it.get(name));
+            let added = keys.iter().filter(|key| known.is_none_or(|known| !known.contains(*key)));
+            lines.extend(added.map(|key| format!("accept key {key} of {kind} {name:?}")));
+        }
+    }
+    lines.into_iter().map(Difference::new).collect()
 }
 
 fn by_subject(links: &[MapLink]) -> BTreeMap<String, &MapLink> {

@@ -27,11 +27,13 @@ impl Operator {
     /// most witnesses have answered, so that one which is slow does not hold the applications up.
     ///
     /// `has_stopped` is the operator's word that a stay's node issues no more keys. The machines in `off` are not asked.
+    /// Only a caller that `has_lock` on the directory knows what a whole edition there would do, and may send one.
     pub async fn inquire(
         &self,
         stays: &[OpenStay],
         has_stopped: impl Fn(&OpenStay) -> bool,
         off: &[MachineId],
+        has_lock: bool,
     ) -> Result<Vec<Finding>> {
         let left: BTreeSet<_> = stays.iter().map(|stay| stay.node).collect();
         let (old, others): (Vec<_>, Vec<_>) = self
@@ -42,7 +44,10 @@ impl Operator {
         let running =
             self.each(&old, async |machine| self.machine_status(machine).await.map(|_| machine)).await;
         // One that refuses the change shows as much in its testimony.
-        self.sync_machines(&running).await?;
+        match has_lock {
+            true => drop(self.sync_machines(&running).await?),
+            false => drop(self.send_deltas(&running).await?),
+        }
 
         let mut answers = self.ask(&running, stays).await?;
         let knows_its_ceiling = |(index, stay): (usize, &OpenStay)| {

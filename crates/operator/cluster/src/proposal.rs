@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_config::{Act, Edition, FORMAT, Order, Revocations, SharedFile, Terms, Vouched, sha256_hex};
+use keybraid_config::{
+    Act, Edition, FORMAT, Head, Order, Revocations, SharedFile, Terms, Vouched, sha256_hex,
+};
 use keybraid_tls::{Certificate, Identity, Trust, now_unix_s};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -66,12 +68,19 @@ impl Proposal {
                     survey.revoked_alone.iter().chain(&survey.overruled).filter(|it| edition.supersedes(it));
                 let undone = ended.flat_map(|it| it.revocations.missing_from(&edition.revocations));
                 let undone = undone.map(|it| format!("! undo the revocation of {it}"));
+                let lost = given_up(edition, survey).map(|head| {
+                    format!(
+                        "! give up edition {} by {}, which no node that answers has",
+                        head.number,
+                        head.signer()
+                    )
+                });
                 let entries = edition
                     .change
                     .what
                     .iter()
                     .map(|it| format!("+ audit trail, in its author's words: {it}"));
-                Ok(changed.chain(undone).chain(entries).collect())
+                Ok(changed.chain(undone).chain(lost).chain(entries).collect())
             }
             Self::Order(order) => {
                 let (Terms { until_unix_s, machines }, _) = order.open()?;
@@ -97,7 +106,8 @@ impl Proposal {
     pub fn approved_in(&self, deployment: &Deployment) -> Result<(Self, usize)> {
         let (own, map) =
             (deployment.operator_credentials(&Transaction::default())?, deployment.last_saved_map()?);
-        let rule = map.approvals.as_ref().context("this network takes no approvals")?;
+        let rules = deployment.rules_in_force()?;
+        ensure!(!rules.is_empty(), "this network takes no approvals");
         let trusted = map.narrow(&Trust::load([deployment.layout().ca()])?)?.check(&own.identity);
         trusted.with_context(|| format!("nodes would not take the certificate of {}", own.identity))?;
         let approved = match self.clone() {
@@ -112,9 +122,10 @@ impl Proposal {
             }
             Self::Order(order) => Self::Order(order.approved_by(&own)?),
         };
-        let [before, after] =
-            [self.signers()?, approved.signers()?].map(|it| rule.lacking(&it, &map.revoked_certs));
-        ensure!(before < rule.needed, "none of the network's `operators` has signed it");
+        let [all, before, after] = [Vec::new(), self.signers()?, approved.signers()?].map(|signers| {
+            rules.iter().map(|rule| rule.lacking(&signers, &map.revoked_certs)).sum::<usize>()
+        });
+        ensure!(before < all, "none of the network's `operators` has signed it");
         ensure!(
             after < before,
             "{} has signed it already, or is not among the network's `operators`",
@@ -127,8 +138,10 @@ impl Proposal {
 /// Checks that the edition does nothing but take the directory from its last files to these.
 fn check_follows(edition: &Edition, files: &Files, deployment: &Deployment, survey: &Survey) -> Result<()> {
     let own = &deployment.editions;
+    // Each `pull --force` signs its own, which no node has.
+    let only_gives_up = |held: &Edition| held.digest(SharedFile::Map).is_empty() && !held.history.is_empty();
     ensure!(
-        own.is_news(edition) && own.all().all(|held| edition.supersedes(held)),
+        own.is_news(edition) && own.all().all(|held| edition.supersedes(held) || only_gives_up(held)),
         "the network has changed since this was proposed. If it is still wanted, `pull` and propose it again"
     );
     ensure!(edition.format <= FORMAT, "{edition} needs a later release of Keybraid");
@@ -137,7 +150,9 @@ fn check_follows(edition: &Edition, files: &Files, deployment: &Deployment, surv
         ensure!(is_signed, "its {} is not the one that was signed", file.name());
     }
     let new = Snapshot::of(files)?;
-    let last = own.all().chain(&survey.revoked_alone).map(Edition::number).max().unwrap_or(0);
+    let last = own.all().chain(&survey.revoked_alone).map(Edition::number);
+    let last =
+        last.chain(given_up(edition, survey).map(|head| head.number.saturating_add(1))).max().unwrap_or(0);
     ensure!(
         edition.revocations == Revocations::of(&new.map, &new.applications()?)
             && edition.number() <= last + 1,
@@ -145,6 +160,11 @@ fn check_follows(edition: &Edition, files: &Files, deployment: &Deployment, surv
     );
     deployment.check_strands_no_revocation(edition, &new, survey)?;
     deployment.check_all_can_take(&new.map, survey)
+}
+
+/// The editions that nodes await, and that this one takes the place of.
+fn given_up<'a>(edition: &'a Edition, survey: &'a Survey) -> impl Iterator<Item = &'a Head> {
+    survey.lost_heads.iter().filter(|head| head.id != edition.id() && edition.covers(head))
 }
 
 /// Every value in the files, by its place.

@@ -56,7 +56,7 @@ pub async fn pull(
 ) -> Result<(Deployment, Pulled, Survey)> {
     let mut operator = Operator::open(deployment.layout.root())?;
     let mut survey = operator.survey(false).await?;
-    if let Some(wider) = operator.with_new_cas(&survey).await? {
+    if let Some(wider) = operator.with_new_identities(&survey).await? {
         (survey, operator) = (wider.survey(false).await?, wider);
     }
     if survey.is_unanswered() {
@@ -165,7 +165,7 @@ pub async fn pull(
         pulled.superseded_keys = adopt(&deployment.layout, winner, files, &kept, &mut change)?;
         pulled.superseded_keys.extend(set_storage_keys_aside(&deployment, won, &mut change));
     }
-    if force && let lost @ [_, ..] = &operator.lost_heads(&survey, &deployment.editions).await[..] {
+    if force && let lost @ [_, ..] = &survey.lost_heads[..] {
         let giving_up = Edition::giving_up(&deployment.operator_credentials(&change)?, lost)?;
         pulled.lost.extend(giving_up.history.iter().map(|(_, change)| change.clone()));
         rivals.push(giving_up);
@@ -221,13 +221,14 @@ fn judge(deployment: &Deployment, survey: &mut Survey, verdict: Option<Verdict>)
             let held = survey.holders.iter().filter(|(id, _)| open.iter().any(|edition| edition.id() == *id));
             let is_widely_held =
                 2 * held.map(|(_, all)| all.len()).sum::<usize>() > survey.certificates.len();
-            if is_widely_held || !undone.is_empty() {
+            if is_widely_held || !undone.is_empty() || open.iter().any(|it| survey.expired.contains(it.id()))
+            {
                 let changes = changes_beyond(&open, tips.aside.first());
                 let changes = Vec::from_iter(
                     changes.iter().flat_map(|change| &change.what).map(|it| format!("{it:?}")),
                 );
                 bail!(
-                    "nothing was changed, since nodes have changes by an operator who is now revoked:\n{}\
+                    "nothing was changed, since nodes have changes by an operator who is now revoked, or whose certificate has expired:\n{}\
                      If those were made in good faith, add `--revoked-operator keep`. If not, `--revoked-operator drop` \
                      undoes them, and lets back in: {}",
                     first_lines(&changes, "  "),
@@ -321,6 +322,7 @@ pub fn stage_approved(
 pub fn changes_beyond(editions: &[Edition], other: Option<&Edition>) -> Vec<Change> {
     let mut seen: HashSet<&str> = other.into_iter().flat_map(Edition::changes).map(|(id, _)| id).collect();
     let beyond = editions.iter().flat_map(Edition::changes).filter(|(id, _)| seen.insert(id));
+    let beyond = beyond.filter(|(id, change)| other.is_none_or(|other| !other.has_made(id, change)));
     let mut changes: Vec<Change> = beyond.map(|(_, change)| change.clone()).collect();
     changes.sort_by_key(|change| change.number);
     changes

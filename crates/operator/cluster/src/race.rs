@@ -20,12 +20,13 @@ pub(crate) struct Side {
 /// One for each of `tips`, with the winner last. `own` wins a tie.
 pub(crate) fn sides(tips: &[Edition], own: Option<&Edition>, survey: &Survey) -> Vec<Side> {
     let is_shared =
-        |id: &str| tips.len() > 1 && tips.iter().all(|tip| tip.changes().any(|(own, _)| own == id));
+        |(id, change): &(&str, &_)| tips.len() > 1 && tips.iter().all(|tip| tip.has_made(id, change));
     let side = |tip: &Edition| {
-        let held = Vec::from_iter(tip.changes().filter_map(|(id, _)| survey.holders.get_key_value(id)));
-        let held = Vec::from_iter(held.into_iter().filter(|(id, _)| !is_shared(id)));
-        let nodes = held.iter().flat_map(|(_, machines)| *machines).map(|machine| machine.node).collect();
-        Side { tip: tip.clone(), nodes, held: held.first().map(|(id, _)| (*id).clone()) }
+        let held =
+            Vec::from_iter(tip.changes().filter(|it| survey.holders.contains_key(it.0) && !is_shared(it)));
+        let nodes =
+            held.iter().flat_map(|(id, _)| &survey.holders[*id]).map(|machine| machine.node).collect();
+        Side { tip: tip.clone(), nodes, held: held.first().map(|(id, _)| (*id).into()) }
     };
     let mut sides = Vec::from_iter(tips.iter().map(side));
     let is_own = |side: &Side| own.is_some_and(|own| own.id() == side.tip.id());

@@ -85,7 +85,7 @@ impl Operator {
     }
 
     /// An ID is a digest of the edition, which has those of the files. So the machine need not be believed.
-    async fn fetch_from(&self, machine: MachineId, id: &str) -> Result<(Edition, Files)> {
+    pub(crate) async fn fetch_from(&self, machine: MachineId, id: &str) -> Result<(Edition, Files)> {
         let editions: Vec<Edition> =
             self.call_machine(machine, &Request::get(EDITIONS_PATH)).await?.json()?;
         let edition = editions.first().filter(|edition| edition.id() == id).context("it has moved on")?;

@@ -5,22 +5,27 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
 use keybraid_config::admin_api::{AWAITED_PATH, EDITIONS_PATH};
-use keybraid_config::{EDITION_FILE, Edition, Editions, Head, MAX_EDITIONS, Revocations, Vouched};
-use keybraid_core::{MachineId, NodeId};
+use keybraid_config::{
+    EDITION_FILE, Edition, Editions, Head, MAX_EDITIONS, NetworkMap, Revocations, Vouched,
+};
+use keybraid_core::{AlarmKind, MachineId, NodeId};
 use keybraid_etsi::{Endpoint, Request};
 use keybraid_tls::{Trust, api_client_of_strangers};
 
 use crate::Operator;
 use crate::operator::{CALL_LIMIT, NODES_AT_ONCE};
 use crate::recoveries::Recoveries;
+use crate::snapshot::Snapshot;
 use crate::transaction::is_same_file;
 
 #[derive(Default)]
 pub struct Survey {
     /// The directory's own edition does not follow these, and none of them follows another.
     pub missed: Vec<Edition>,
-    /// Likewise, but their signers are revoked.
+    /// Likewise, but their signers are revoked, or have expired.
     pub overruled: Vec<Edition>,
+    /// The IDs of the latter.
+    pub(crate) expired: HashSet<String>,
     /// Where approvals are needed, what single operators have revoked since. It holds up no change.
     pub(crate) revoked_alone: Vec<Edition>,
     /// The IDs of those overruled that an operator of this network did sign. Anyone can show a revoked certificate.
@@ -38,6 +43,8 @@ pub struct Survey {
     pub ready: BTreeSet<NodeId>,
     /// By a gateway's machine, those that have yet to copy other operators' keys from it.
     pub(crate) awaited_books: BTreeMap<String, Vec<MachineId>>,
+    /// Machines await these, and neither this directory nor any machine that answered has their editions.
+    pub(crate) lost_heads: Vec<Head>,
     pub(crate) nodes_asked: usize,
     /// Why each node that did not answer did not.
     pub silent: Vec<anyhow::Error>,
@@ -60,41 +67,66 @@ impl Survey {
 }
 
 impl Operator {
-    /// With any CAs that the silent machines' editions introduce, since they may have moved to one. `None` if there are none.
-    pub(crate) async fn with_new_cas(&self, survey: &Survey) -> Result<Option<Self>> {
+    /// With any CAs that the silent machines' editions introduce, and any keys that they approve, since those machines may have
+    /// moved to one. `None` if there are none.
+    pub(crate) async fn with_new_identities(&self, survey: &Survey) -> Result<Option<Self>> {
         let (revoked, before) = (Revocations::of(&self.map, &[]), self.cas.without(&self.map.revoked_certs)?);
         let tls = api_client_of_strangers(&self.layout.operator().read()?.credentials()?, &before)?;
         let ask = async |machine: MachineId| {
             let url = self.map.nodes[machine.node.index()].url_of(machine.side)?;
             let (endpoint, request) = (Endpoint::new(url, tls.clone()).ok()?, Request::get(EDITIONS_PATH));
             let reply = tokio::time::timeout(CALL_LIMIT, endpoint.send(&request)).await.ok()?.ok()?;
-            reply.json::<Vec<Edition>>().ok()?.into_iter().next()
+            Some((machine, reply.json::<Vec<Edition>>().ok()?.into_iter().next()?))
         };
         let silent = self.map.machines().filter(|machine| !survey.certificates.contains_key(machine));
         let shown: Vec<_> = stream::iter(silent).map(ask).buffered(NODES_AT_ONCE).collect().await;
-        let shown = BTreeMap::from_iter(shown.iter().flatten().map(|edition| (edition.id(), edition)));
-        let own = self.layout.editions()?.network();
-        let after = shown
-            .values()
-            .fold(before.clone(), |trust, edition| edition.leads_on_from(own, &trust, &revoked));
+        let shown = BTreeMap::from_iter(shown.iter().flatten().map(|it| (it.1.id(), it)));
+        let own = self.layout.editions()?;
+        let after = shown.values().fold(before.clone(), |trust, (_, edition)| {
+            edition.leads_on_from(own.network(), &trust, &revoked)
+        });
+        let mut map = self.map.clone();
+        if let Some(rule) = &mut map.approvals {
+            let unpinned = NetworkMap { approvals: None, ..self.map.clone() };
+            let unpinned = Self::trusting(self.layout.clone(), unpinned, after.clone())?;
+            for (machine, edition) in
+                shown.values().filter(|(_, it)| own.is_news(it) && it.was_signed_under(&after))
+            {
+                if rule.lacking(edition.signers(), &revoked.certs) == 0
+                    && let Ok((_, files)) = unpinned.fetch_from(*machine, edition.id()).await
+                {
+                    let new = Snapshot::of(&files)?;
+                    for machine in new.map.machines() {
+                        let keys = new.inventory.machine(machine).keys().cloned();
+                        let name = new.map.machine_name(machine);
+                        let pinned = new
+                            .map
+                            .approvals
+                            .as_ref()
+                            .map(|it| it.machines.get(&name).cloned().unwrap_or_default());
+                        rule.machines
+                            .entry(name)
+                            .or_default()
+                            .extend(pinned.unwrap_or_else(|| keys.collect()));
+                    }
+                }
+            }
+        }
         let is_same = after.ca_roles() == before.ca_roles() && after.authorities() == before.authorities();
-        (!is_same).then(|| Self::trusting(self.layout.clone(), self.map.clone(), after)).transpose()
+        let is_same = is_same && map.approvals == self.map.approvals;
+        (!is_same).then(|| Self::trusting(self.layout.clone(), map, after)).transpose()
     }
 
-    /// The heads that machines await, and whose editions neither this directory nor any machine that answered has.
-    pub(crate) async fn lost_heads(&self, survey: &Survey, own: &Editions) -> Vec<Head> {
+    async fn lost_heads(&self, behind: Vec<MachineId>, own: &Editions, missed: &[Edition]) -> Vec<Head> {
         let ask =
             async |machine| self.call_machine(machine, &Request::get(AWAITED_PATH)).await.ok()?.json().ok();
-        let awaited: Vec<Option<Vec<Head>>> = stream::iter(survey.certificates.keys().copied())
-            .map(ask)
-            .buffered(NODES_AT_ONCE)
-            .collect()
-            .await;
+        let awaited: Vec<Option<Vec<Head>>> =
+            stream::iter(behind).map(ask).buffered(NODES_AT_ONCE).collect().await;
         let is_lost = |head: &Head| {
             let trust = head.leads_on_from(own.network(), &self.cas, &Revocations::default());
             head.was_signed_under(&trust)
                 && !head.signer().is_revoked(&self.map.revoked_certs)
-                && !own.all().chain(&survey.missed).any(|edition| edition.covers(head))
+                && !own.all().chain(missed).any(|edition| edition.covers(head))
         };
         let lost = awaited
             .into_iter()
@@ -130,7 +162,7 @@ impl Operator {
         let mut known: HashSet<String> = own.in_force.iter().map(|own| own.id().into()).collect();
         known.extend(own.in_force.iter().flat_map(Edition::deltas).map(|delta| delta.after().into()));
         let history: HashSet<&str> = own.all().flat_map(Edition::changes).map(|(id, _)| id).collect();
-        let mut is_own_held = false;
+        let (mut is_own_held, mut behind) = (false, Vec::new());
         for (machine, report) in reports {
             let Ok(report) = report.map_err(|cause| survey.silent.push(cause)) else { continue };
             let mut held: Vec<Edition> = Vec::new();
@@ -144,6 +176,9 @@ impl Operator {
             for name in report.gateway.awaited_books {
                 survey.awaited_books.entry(name).or_default().push(machine);
             }
+            behind.extend(
+                report.status.alarms.iter().any(|it| it.kind == AlarmKind::ConfigBehind).then_some(machine),
+            );
             survey.ready.extend(report.status.ready.then_some(machine.node));
             survey.recoveries.hear(machine.node, &report.status.recoveries);
             survey.certificates.insert(machine, report.revision.certificate);
@@ -194,6 +229,14 @@ impl Operator {
         let (also, believed): (Vec<_>, Vec<_>) =
             believed.into_iter().partition(|edition| edition.has_signer_in(&revoked));
         overruled.extend(also);
+        // Some machine has it in force, and will take no edition that does not follow it.
+        let has_expired = |edition: &Edition| {
+            survey.holders.contains_key(edition.id())
+                && !edition.has_signer_in(&revoked)
+                && edition.was_signed_under(&edition.leads_on_from(own.network(), &trust, &listed))
+        };
+        survey.expired = overruled.iter().filter(|it| has_expired(it)).map(|it| it.id().into()).collect();
+        let is_genuine = |edition: &Edition| is_genuine(edition) || has_expired(edition);
         let is_known = |edition: &Edition| edition.has_signer_in(&revoked) || is_genuine(edition);
         if let Some(edition) = overruled.iter().find(|edition| is_widely_held(edition) && !is_known(edition))
         {
@@ -208,7 +251,7 @@ impl Operator {
         let genuine =
             overruled.iter().filter(|edition| is_genuine(edition)).map(|it| it.id().into()).collect();
 
-        let mut news = Editions { in_force: own.in_force, ..Editions::default() };
+        let mut news = Editions { in_force: own.in_force.clone(), ..Editions::default() };
         believed.into_iter().for_each(|edition| news.set_aside(edition));
         for edition in overruled {
             if news.is_news(&edition) && !survey.overruled.iter().any(|seen| seen.id() == edition.id()) {
@@ -217,7 +260,8 @@ impl Operator {
         }
         // A pull that was interrupted has already taken these.
         news.aside.retain(|edition| !own.aside.iter().any(|taken| taken.id() == edition.id()));
-        let (revoked_alone, missed) = news.aside.into_iter().partition(is_alone);
-        Ok(Survey { missed, revoked_alone, genuine, ..survey })
+        let (revoked_alone, missed): (_, Vec<_>) = news.aside.into_iter().partition(is_alone);
+        let lost_heads = self.lost_heads(behind, &own, &missed).await;
+        Ok(Survey { missed, revoked_alone, genuine, lost_heads, ..survey })
     }
 }

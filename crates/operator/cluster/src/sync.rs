@@ -6,7 +6,7 @@ use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::maybe_done;
 use futures_util::{StreamExt, stream};
 use keybraid_config::admin_api::{AWAITED_PATH, Revision, STATUS_PATH, StatusReport, Update};
@@ -71,37 +71,63 @@ impl Operator {
         Ok(simulators.take_output().into_iter().flatten().chain(outcomes).collect())
     }
 
-    /// For a directory whose last edition is a delta. It gives one outcome for each machine.
-    pub async fn send_deltas(&self) -> Result<Vec<Result<()>>> {
-        self.sync_machines(&Vec::from_iter(self.map.machines())).await
-    }
-
     /// Like [`sync`](Self::sync) for these machines alone. One that lacks only deltas is sent nothing else.
     pub(crate) async fn sync_machines(&self, machines: &[MachineId]) -> Result<Vec<Result<()>>> {
-        let (mut outcomes, mut rest) = (Vec::new(), machines.to_vec());
-        if let Some(last) = &self.layout.editions()?.in_force.filter(|it| it.deltas_bytes() > 0) {
-            let send = async |machine| {
-                (
-                    machine,
-                    deliver_deltas(async |request| self.call_machine(machine, &request).await, last).await,
-                )
-            };
-            let mut sent = pin!(
-                stream::iter(std::mem::take(&mut rest))
-                    .map(send)
-                    .buffer_unordered(crate::operator::NODES_AT_ONCE)
-            );
-            while let Some((machine, outcome)) = sent.next().await {
-                match outcome {
-                    Ok(false) => rest.push(machine),
-                    outcome => outcomes.push(outcome.map(drop)),
-                }
+        match self.send_deltas(machines).await? {
+            Some(outcomes) => Ok(outcomes),
+            None => Ok(self.update_machines(machines.iter().copied(), &Shared::read(&self.layout)?).await),
+        }
+    }
+
+    /// The same without the directory's lock, or `None` unless its last edition is a delta. Any other may have been made
+    /// offline, and may remove a machine that has had no checks.
+    pub async fn send_deltas(&self, machines: &[MachineId]) -> Result<Option<Vec<Result<()>>>> {
+        let Some(last) = &self.layout.editions()?.in_force.filter(|it| it.deltas_bytes() > 0) else {
+            return Ok(None);
+        };
+        let send = async |machine| {
+            let mut send = async |request| self.call_machine(machine, &request).await;
+            let is_in_force = deliver_deltas(&mut send, last).await?;
+            if is_in_force {
+                let awaited = send(Request::get(AWAITED_PATH)).await?.json()?;
+                self.check_awaits_nothing(awaited).with_context(|| self.describe(machine))?;
+            }
+            anyhow::Ok(is_in_force)
+        };
+        let sent = stream::iter(machines).map(async |machine| (*machine, send(*machine).await));
+        let (mut outcomes, mut rest) = (Vec::new(), Vec::new());
+        for (machine, outcome) in
+            sent.buffer_unordered(crate::operator::NODES_AT_ONCE).collect::<Vec<_>>().await
+        {
+            match outcome {
+                Ok(false) => rest.push(machine),
+                outcome => outcomes.push(outcome.map(drop)),
             }
         }
         if !rest.is_empty() {
-            outcomes.extend(self.update_machines(rest.into_iter(), &Shared::read(&self.layout)?).await);
+            let shared = Shared::read(&self.layout)?;
+            match shared.edition.as_ref().is_some_and(|it| it.deltas_bytes() > 0) {
+                true => outcomes.extend(self.update_machines(rest.into_iter(), &shared).await),
+                false => {
+                    outcomes.extend(rest.iter().map(|it| Err(anyhow!("{} lacks it", self.describe(*it)))))
+                }
+            }
         }
-        Ok(outcomes)
+        Ok(Some(outcomes))
+    }
+
+    /// `awaited` are a machine's heads. Another command in this directory may be sending the edition of one.
+    fn check_awaits_nothing(&self, awaited: Vec<Head>) -> Result<()> {
+        let own = if awaited.is_empty() { None } else { self.layout.editions()?.in_force };
+        match awaited.iter().find(|head| !own.iter().any(|own| own.covers(head))) {
+            None => Ok(()),
+            Some(head) => bail!(
+                "it still awaits edition {} ({:.8}), which this directory lacks. Run `pull` once a node that has it \
+                 answers, or `pull --force` to give it up",
+                head.number,
+                head.id
+            ),
+        }
     }
 
     /// Sends the last edition to a machine that it revokes. That holds no secret.
@@ -214,14 +240,8 @@ impl Operator {
         // The change may have ended the connection, by revoking the certificate that made it.
         if report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::ConfigBehind)
             && let Ok(reply) = send(Request::get(AWAITED_PATH)).await
-            && let Some(head) = reply.json::<Vec<Head>>()?.first()
         {
-            bail!(
-                "it still awaits edition {} ({:.8}), which this directory lacks. Run `pull` once a node that has it \
-                 answers, or `pull --force` to give it up",
-                head.number,
-                head.id
-            );
+            self.check_awaits_nothing(reply.json()?)?;
         }
         Ok(())
     }

@@ -28,6 +28,9 @@ pub struct Approvals {
     pub operators: BTreeMap<String, Fingerprint>,
     pub machines: Pins,
     pub applications: Pins,
+    /// Release 0.3.0 pinned none, and any passes until the first change since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub auditors: Option<Pins>,
 }
 
 impl Approvals {
@@ -38,8 +41,9 @@ impl Approvals {
             Role::Operator => self.operators.get(name) == Some(&identity.key_id),
             Role::Node => is_among(&self.machines),
             Role::Application => is_among(&self.applications),
-            // Neither can ask a node for a key, or change it.
-            Role::Auditor | Role::Device => true,
+            Role::Auditor => self.auditors.as_ref().is_none_or(is_among),
+            // It can ask a node nothing.
+            Role::Device => true,
         }
     }
 
@@ -60,7 +64,9 @@ impl Approvals {
     ) -> usize {
         let counts =
             |it: &&Identity| it.role == Role::Operator && self.knows(it, &it.name) && !it.is_revoked(revoked);
-        let keys = BTreeSet::from_iter(signers.into_iter().filter(counts).map(|it| &it.key_id));
+        let keys = BTreeSet::from_iter(
+            signers.into_iter().filter(counts).map(|it| it.certificate().key_ids().min()),
+        );
         self.needed.saturating_sub(keys.len())
     }
 }

@@ -11,6 +11,7 @@ use keybraid_tls::Credentials;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::{RawValue, to_raw_value};
 
+use super::chains::note_signed;
 use super::directory::Application;
 use super::edition::{Change, Edition, id_of, signer_name};
 use super::head::{self, Head, OfDelta};
@@ -63,16 +64,17 @@ impl Delta {
         (applications, records): (Vec<Application>, BTreeMap<String, Box<RawValue>>),
         revocations: Revocations,
     ) -> Result<Self> {
-        let change = Change::by(operator, last.number().saturating_add(1), what);
+        let change = Change::by(operator, last.number().saturating_add(1), what, Some(last));
         let body = DeltaBody { after: last.id().into(), change, applications, records, revocations };
         let text = to_raw_value(&body)?;
         let delta =
             OfDelta { network: last.network(), base: last.base().id().into(), revocations: body.revocations };
-        let (id, Change { number, unix_ms, .. }, (pieces, introductions)) =
+        let (id, Change { number, unix_ms, chain, .. }, (pieces, introductions)) =
             (id_of(text.get()), body.change, Default::default());
+        note_signed(&id, chain.as_deref());
         let head = Head::sign(
             operator,
-            &head::Contents { id, number, unix_ms, pieces, introductions, delta: Some(delta) },
+            &head::Contents { id, number, unix_ms, chain, pieces, introductions, delta: Some(delta) },
         )?;
         to_raw_value(&Parts { head: &to_raw_value(&head)?, body: &text })?.try_into()
     }
@@ -131,6 +133,7 @@ impl Delta {
     pub fn head(&self) -> Result<Head> {
         let (head, body): (Head, _) = (serde_json::from_str(self.head_text())?, &self.0);
         let fits = (&*head.id, head.number, head.unix_ms) == (self.id(), self.number(), body.change.unix_ms)
+            && head.chain == body.change.chain
             && head.delta.as_ref().is_some_and(|delta| delta.revocations == body.revocations);
         ensure!(fits, "its head is another edition's");
         ensure!(

@@ -11,6 +11,7 @@ use rpds::VectorSync;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 
+use super::chains::{Chains, chain_after, note_signed};
 use super::delta::{Delta, deltas_text};
 use super::head::{self, Head, operator_of};
 use super::introduction::{Introduction, MAX_INTRODUCTIONS};
@@ -55,7 +56,7 @@ impl SharedFile {
 }
 
 /// Who made an edition, and what it changed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
     /// One more than that of any edition that it follows.
     pub number: u64,
@@ -65,12 +66,19 @@ pub struct Change {
     /// Another change raced with it and won, so only its revocations hold.
     #[serde(default, skip_serializing_if = "is_default")]
     pub lost: bool,
+    /// The [chain](super::chains) that it goes on with, if it begins none.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub chain: Option<String>,
+    /// Only in a later edition's history. Its own are in its head.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub approvers: Vec<String>,
 }
 
 impl Change {
-    pub(super) fn by(operator: &Credentials, number: u64, what: Vec<String>) -> Self {
+    pub(super) fn by(operator: &Credentials, number: u64, what: Vec<String>, last: Option<&Edition>) -> Self {
         let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Self { number, by: signer_name(&operator.identity), unix_ms, what, lost: false }
+        let chain = last.and_then(|last| chain_after(last.id()));
+        Self { number, by: signer_name(&operator.identity), unix_ms, what, chain, ..Self::default() }
     }
 
     /// Who made it, as `operator "name"`, and how the ID of their key begins.
@@ -93,8 +101,11 @@ pub struct Contents {
     pub revocations: Revocations,
     /// The editions that it follows, with their IDs, newest first.
     pub history: Vec<(String, Change)>,
-    /// It follows every edition up to this number, though they have left `history`.
+    /// The highest number of those that have left `history`.
     forgotten: u64,
+    /// Which those are. Earlier releases left it out.
+    #[serde(default, skip_serializing_if = "is_default")]
+    chains: Option<Chains>,
     /// Of the signer's certificate and CAs. Or whoever passes it on could swap in a revoked CA, and have it
     /// count for nothing. Earlier releases left it out.
     #[serde(default)]
@@ -157,22 +168,33 @@ impl Edition {
         revocations: Revocations,
     ) -> Result<Self> {
         let (mut history, mut forgotten) = (Vec::<(String, Change)>::new(), 0);
+        let mut chains = Chains::default();
         for (parent, place) in parents.iter().zip(0..) {
             let marked = |change: &Change| Change { lost: change.lost || place > 0, ..change.clone() };
             if place > 0 && parent.has_signer_in(&revocations) {
                 // It is named so that nodes let go of it. Its number and history may be made up.
                 let (number, what) = (parents[0].number(), vec!["(signed by a revoked operator)".into()]);
-                history.push((parent.id().into(), Change { number, what, ..marked(&parent.change) }));
+                history.push((
+                    parent.id().into(),
+                    Change { number, what, chain: None, ..marked(&parent.change) },
+                ));
             } else {
-                history.extend(parent.changes().map(|(id, change)| (id.into(), marked(change))));
+                let approvers = parent.approvers().iter().map(ToString::to_string).collect();
+                history.push((parent.id().into(), Change { approvers, ..marked(&parent.change) }));
+                let earlier =
+                    parent.history.iter().filter(|(id, it)| place == 0 || !parents[0].has_made(id, it));
+                history.extend(earlier.map(|(id, change)| (id.clone(), marked(change))));
+                chains.add(parent.chains.as_ref().unwrap_or(&Chains::untold(parent.forgotten)));
                 forgotten = forgotten.max(parent.forgotten);
             }
         }
         // Both keep the first parent's copy of a change.
         history.sort_by(|a, b| (b.1.number, &b.0).cmp(&(a.1.number, &a.0)));
         history.dedup_by(|a, b| a.0 == b.0);
-        let forgotten = forgotten.max(history.get(MAX_HISTORY).map_or(0, |(_, change)| change.number));
-        history.truncate(MAX_HISTORY);
+        for (id, change) in history.drain(MAX_HISTORY.min(history.len())..) {
+            forgotten = forgotten.max(change.number);
+            chains.insert(&id, change.number, change.chain.as_deref());
+        }
         let mut bytes = 0;
         for (_, change) in &mut history {
             if bytes > MAX_DESCRIPTION_BYTES {
@@ -184,6 +206,7 @@ impl Edition {
             operator,
             history.first().map_or(1, |(_, newest)| newest.number.saturating_add(1)),
             what,
+            parents.first(),
         );
         let trust = files.get(&SharedFile::Ca).and_then(|text| Trust::from_pem(text).ok());
         let mut introductions = parents.first().map_or(Vec::new(), |parent| parent.introductions.clone());
@@ -212,6 +235,7 @@ impl Edition {
             revocations,
             history,
             forgotten,
+            chains: Some(chains).filter(|_| forgotten > 0),
             chain_sha256,
             introductions,
         };
@@ -227,9 +251,10 @@ impl Edition {
         let mut contents = Self::sign(operator, &[], what, &BTreeMap::new(), revocations)?.clone_contents();
         for head in lost {
             let (by, what) = (signer_name(head.signer()), vec!["(only its head is known)".into()]);
-            contents
-                .history
-                .push((head.id.clone(), Change { number: head.number, by, unix_ms: 0, what, lost: true }));
+            contents.history.push((
+                head.id.clone(),
+                Change { number: head.number, by, what, lost: true, ..Change::default() },
+            ));
             contents.change.number = contents.change.number.max(head.number.saturating_add(1));
         }
         Self::sign_contents(operator, contents)
@@ -257,10 +282,12 @@ impl Edition {
             id: id_of(signed.edition.get()),
             number: contents.change.number,
             unix_ms: contents.change.unix_ms,
+            chain: contents.change.chain,
             pieces: Piece::all_of(&signed.headless_text()),
             introductions: contents.introductions,
             delta: None,
         };
+        note_signed(&head.id, head.chain.as_deref());
         Signed { head: Some(Head::sign(operator, &head)?), ..signed }.try_into()
     }
 
@@ -315,7 +342,7 @@ impl Edition {
     /// Those of these deltas that it lacks. `None` if they do not follow it.
     pub fn news_among<'a>(&self, deltas: &'a [Delta]) -> Option<&'a [Delta]> {
         let is_held =
-            |delta: &&Delta| delta.number() <= self.number() && self.has_reached(delta.id(), delta.number());
+            |delta: &&Delta| delta.number() <= self.number() && self.has_made(delta.id(), delta.change());
         let news = &deltas[deltas.iter().take_while(is_held).count()..];
         news.first().is_none_or(|first| first.after() == self.id()).then_some(news)
     }
@@ -421,11 +448,19 @@ impl Edition {
 
     /// Whether it is the head's edition, or comes after that.
     pub fn covers(&self, head: &Head) -> bool {
-        self.has_reached(&head.id, head.number)
+        self.has_reached(&head.id, head.number, head.chain.as_deref())
     }
 
-    pub fn has_reached(&self, id: &str, number: u64) -> bool {
-        number <= self.0.contents.forgotten || self.has_passed(id)
+    /// The same, for the edition with this ID and change.
+    pub fn has_made(&self, id: &str, change: &Change) -> bool {
+        self.has_reached(id, change.number, change.chain.as_deref())
+    }
+
+    /// Without its `chain`, an edition that has left the history may be missed.
+    pub fn has_reached(&self, id: &str, number: u64, chain: Option<&str>) -> bool {
+        let Contents { forgotten, chains, .. } = &self.0.contents;
+        number <= *forgotten && chains.as_ref().is_none_or(|it| it.has(id, number, chain))
+            || self.has_passed(id)
     }
 
     /// Whether this is its ID, or is in its history.
@@ -437,7 +472,7 @@ impl Edition {
 
     /// Whether it is `other`, or comes after it.
     pub fn follows(&self, other: &Self) -> bool {
-        self.has_reached(other.id(), other.number())
+        self.has_made(other.id(), other.deltas().next_back().map_or(&other.0.contents.change, Delta::change))
     }
 
     /// Whether `other` can be forgotten for it. Only a revoked operator's revocations may be dropped.
@@ -508,7 +543,7 @@ impl TryFrom<Signed> for Edition {
         let id = id_of(text);
         let fits = |head: &Head| {
             (&head.id, head.number, head.signer().to_pem()) == (&id, contents.change.number, signer.to_pem())
-                && head.unix_ms == contents.change.unix_ms
+                && (head.unix_ms, &head.chain) == (contents.change.unix_ms, &contents.change.chain)
                 && head.pieces == Piece::all_of(&signed.headless_text())
         };
         ensure!(signed.head.iter().all(fits), "its head is another edition's");

@@ -1,5 +1,6 @@
 //! The editions that one node holds. They are kept beside `node.toml`, so an old data folder undoes none.
 
+use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -96,7 +97,21 @@ impl Editions {
             self.aside.retain(|held| !edition.supersedes(held));
             self.awaited.retain(|head| !edition.covers(head));
             self.aside.push(edition);
+            self.share_places();
         }
+    }
+
+    /// Only so many are passed on, and one operator can sign any number that only revoke. So signers take turns.
+    fn share_places(&mut self) {
+        let mut counts = HashMap::<String, usize>::new();
+        let turn = |edition: Edition| {
+            let count = counts.entry(edition.signer().key_id.clone()).or_default();
+            *count += usize::from(edition.only_revokes_applications());
+            (if edition.only_revokes_applications() { *count - 1 } else { 0 }, edition)
+        };
+        let mut turns = Vec::from_iter(self.aside.drain(..).map(turn));
+        turns.sort_by_key(|(turn, _)| *turn);
+        self.aside.extend(turns.into_iter().map(|(_, edition)| edition));
     }
 
     pub(super) fn put_in_force(&mut self, edition: Edition) {

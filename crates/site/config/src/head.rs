@@ -23,6 +23,8 @@ pub struct Contents {
     pub id: String,
     pub number: u64,
     pub unix_ms: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub chain: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pieces: Vec<Piece>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

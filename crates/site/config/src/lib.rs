@@ -4,6 +4,7 @@
 pub mod admin_api;
 mod amend;
 mod approvals;
+mod chains;
 mod change;
 mod delta;
 mod directory;

@@ -325,6 +325,14 @@ impl Loaded {
         Ok(())
     }
 
+    /// For fetching signed editions from a machine whose key one of them may approve.
+    pub fn without_pins(self: Arc<Self>) -> Result<Arc<Self>> {
+        if self.approvals.is_none() {
+            return Ok(self);
+        }
+        Ok(Arc::new(Self { approvals: None, trust: Arc::new(self.trust.unpinned()?), ..Self::clone(&self) }))
+    }
+
     fn has_approved_key(&self, identity: &Identity) -> bool {
         self.approvals.as_ref().is_none_or(|rule| rule.knows(identity, self.name_of(identity)))
     }

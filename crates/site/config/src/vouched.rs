@@ -35,10 +35,7 @@ pub trait Vouched {
 
     /// The same, but as things stood before each certificate expired.
     fn was_signed_under(&self, trust: &Trust) -> bool {
-        self.signers().all(|signer| {
-            let expiry = trust.first_to_expire(signer).not_after_unix_s;
-            trust.check_at(signer, expiry.saturating_sub(1)).is_ok()
-        })
+        self.signers().all(|signer| trust.once_accepted(signer))
     }
 
     /// `trust`, with the CAs that operators whom it accepts have introduced to `network`, and those that theirs have.

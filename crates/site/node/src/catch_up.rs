@@ -43,12 +43,15 @@ fn lacks_files(config: &Loaded) -> bool {
 /// A connection on which both have said their word.
 struct Exchange {
     peer: MachineId,
+    /// Its word counts. Any other machine can only show what operators have signed.
+    is_contact: bool,
     theirs: Word,
     stream: Stream,
 }
 
 impl CatchUp {
     pub fn new(config: Current, reconfigurer: Arc<Reconfigurer>, gate: watch::Sender<Gate>) -> Self {
+        gate.send_modify(|gate| gate.may_have_forgotten = config.borrow().folder.may_have_forgotten());
         Self { config, reconfigurer, gate, fragments: Arc::default() }
     }
 
@@ -72,6 +75,7 @@ impl CatchUp {
             rounds.review(now, &config.editions, config.contacts(), &self.gate.borrow());
             let mut start_ends = None;
             self.gate.send_modify(|gate| {
+                gate.may_have_forgotten &= !config.contacts().is_empty();
                 start_ends = gate.review(now, &config.editions, rounds.has_compared_with_all())
             });
             if !self.gate.borrow().awaits_any(&config.editions) {
@@ -101,7 +105,7 @@ impl CatchUp {
     }
 
     async fn dial(&self, Call { peer, is_only_word }: Call) -> Result<Box<Exchange>> {
-        let stream = dial_for(CATCH_UP_PROTOCOL, self.current(), peer).await?;
+        let stream = dial_for(CATCH_UP_PROTOCOL, self.current().without_pins()?, peer).await?;
         let mut exchange = self.open(peer, stream).await?;
         send(&mut exchange.stream, &is_only_word).await.map(|()| exchange)
     }
@@ -153,7 +157,8 @@ impl CatchUp {
         send(&mut stream, &own).await?;
         let theirs: Word = receive(&mut stream, MAX_WORD_BYTES).await?;
         let (config, mut heard) = (self.current(), None);
-        let contact = config.contacts().take(&peer);
+        let is_known = config.admit_node(&Identity::of_peer(stream.get_ref().1)?).is_ok();
+        let contact = config.contacts().take(&peer).filter(|_| is_known);
         self.gate
             .send_modify(|gate| heard = Some(gate.hear(Instant::now(), &config.editions, contact, &theirs)));
         drop(config);
@@ -165,10 +170,10 @@ impl CatchUp {
             anyhow::Ok(())
         };
         tokio::spawn(heed).await??;
-        Ok(Box::new(Exchange { peer, theirs, stream }))
+        Ok(Box::new(Exchange { peer, is_contact: contact.is_some(), theirs, stream }))
     }
 
-    async fn take(&self, Exchange { peer, theirs, stream }: &mut Exchange) -> Result<()> {
+    async fn take(&self, Exchange { peer, is_contact, theirs, stream }: &mut Exchange) -> Result<()> {
         let (config, theirs) = (self.current(), std::mem::take(theirs));
         let by = format!("node {:?}", config.machine_name(*peer));
         let mut transfer =
@@ -209,7 +214,17 @@ impl CatchUp {
                     }
                     self.gate.send_modify(|gate| ids.iter().for_each(|id| gate.judged(id)));
                 }
-                Step::End => return send(stream, &None::<String>).await,
+                Step::End => {
+                    if *is_contact
+                        && self.gate.send_if_modified(|gate| std::mem::take(&mut gate.may_have_forgotten))
+                    {
+                        let folder = self.current().folder.clone();
+                        spawn_blocking(move || {
+                            folder.note_caught_up().inspect_err(|cause| tracing::warn!("{cause:#}"))
+                        });
+                    }
+                    return send(stream, &None::<String>).await;
+                }
             }
         }
     }

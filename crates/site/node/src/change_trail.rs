@@ -40,14 +40,18 @@ impl ChangeTrail {
         let (mut events, mut held) = (Vec::new(), BTreeSet::new());
         let changes: Vec<_> = new.editions.in_force.iter().flat_map(|edition| edition.changes()).collect();
         for (id, change) in changes.into_iter().rev() {
-            if !self.entered.contains(id) {
+            // This machine may have entered it before it lost.
+            let mark = if change.lost { format!("{id} lost") } else { id.to_owned() };
+            if !self.entered.contains(&mark) {
                 events.extend(events_of(change));
             }
-            held.insert(id.to_owned());
+            if !self.entered.contains(id) {
+                events.extend(change.approvers.iter().map(|by| approval(by, change.number)));
+            }
+            held.extend([mark, id.to_owned()]);
         }
         for edition in new.editions.in_force.iter().filter(|it| !self.entered.contains(it.id())) {
-            let approval = |by| Event::new("approved", by).with("edition", edition.number());
-            events.extend(edition.approvers().iter().map(approval));
+            events.extend(edition.approvers().iter().map(|by| approval(&by.to_string(), edition.number())));
         }
         for rival in new.editions.rivals() {
             // Nobody has checked its signer's description, and it repeats that signer's earlier ones.
@@ -55,15 +59,8 @@ impl ChangeTrail {
                 for (name, times) in &rival.revocations.applications {
                     let mark = format!("{name:?} revoked {times}");
                     if !self.entered.contains(&mark) {
-                        let Change { number, ref by, unix_ms, .. } = rival.change;
                         let what = vec![format!("revoke application {name:?}")];
-                        events.extend(events_of(&Change {
-                            number,
-                            by: by.clone(),
-                            unix_ms,
-                            what,
-                            lost: false,
-                        }));
+                        events.extend(events_of(&Change { what, lost: false, ..rival.change.clone() }));
                     }
                     held.insert(mark);
                 }
@@ -108,6 +105,10 @@ impl ChangeTrail {
             tracing::warn!("cannot write {}: {cause}", self.path.display());
         }
     }
+}
+
+fn approval(by: &str, edition: u64) -> Event {
+    Event::new("approved", by).with("edition", edition)
 }
 
 fn events_of(change: &Change) -> Vec<Event> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{FutureExt, StreamExt, stream};
-use keybraid_config::admin_api::{HEALTH_PATH, RELEASE_PATH, Release};
+use keybraid_config::admin_api::{EDITIONS_PATH, HEALTH_PATH, RELEASE_PATH, Release};
 use keybraid_config::{Formats, Loaded};
 use keybraid_core::{MachineId, NodeId, Refusal};
 use keybraid_etsi::ApiError;
@@ -129,11 +129,16 @@ fn serve_callers(config: Arc<Loaded>, ports: &Ports) -> Result<Arc<Notify>> {
 }
 
 fn answer(config: &Loaded, caller: &Identity, request: &HttpRequest, word: &Notify) -> Response {
-    if request.path() != RELEASE_PATH || config.admit(caller, Role::Operator).is_err() {
+    if ![RELEASE_PATH, EDITIONS_PATH].contains(&request.path())
+        || config.admit(caller, Role::Operator).is_err()
+    {
         return keybraid_etsi::response::error(ApiError {
             message: WAITS.into(),
             ..Refusal::CatchingUp.into()
         });
+    }
+    if request.path() == EDITIONS_PATH {
+        return response::json(StatusCode::OK, &Vec::from_iter(config.editions.all()));
     }
     if request.method() == Method::POST {
         tracing::info!("{caller} has finalised the upgrade");

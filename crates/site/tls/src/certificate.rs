@@ -27,9 +27,10 @@ pub struct Certificate {
     pub(crate) der: CertificateDer<'static>,
     /// The SHA-256 of the whole certificate in lower-case hex, which tells it from its renewal.
     pub fingerprint: String,
-    /// The SHA-256 of its public key, likewise. Unlike the signature, its holder cannot vary that,
-    /// so revocations go by it.
+    /// The SHA-256 of its public key, likewise. Revocations go by it, since every certificate for that key has one of
+    /// its [few forms](Self::key_ids).
     pub key_id: String,
+    other_key_ids: OnceLock<Vec<String>>,
     /// The fingerprint that it would have with the other ECDSA signature that anyone can work out.
     twin: OnceLock<Option<String>>,
     /// In DER.
@@ -48,6 +49,7 @@ impl Certificate {
         Ok(Self {
             fingerprint: sha256_hex(der),
             key_id: sha256_hex(parsed.public_key().raw),
+            other_key_ids: OnceLock::new(),
             twin: OnceLock::new(),
             not_before_unix_s: parsed.validity().not_before.timestamp(),
             not_after_unix_s: parsed.validity().not_after.timestamp(),
@@ -113,7 +115,16 @@ impl Certificate {
     pub fn is_among(&self, list: &BTreeSet<String>) -> bool {
         let twin = || self.twin.get_or_init(|| der::ecdsa_twin(&self.der).as_deref().map(sha256_hex));
         !list.is_empty()
-            && [&self.key_id, &self.fingerprint].into_iter().chain(twin()).any(|name| list.contains(name))
+            && self.key_ids().chain([&self.fingerprint]).chain(twin()).any(|name| list.contains(name))
+    }
+
+    /// Each ID that its key can have, as it has one for each way of writing it.
+    pub fn key_ids(&self) -> impl Iterator<Item = &String> {
+        let others = self.other_key_ids.get_or_init(|| {
+            let forms = der::point_forms(self.parsed().public_key().raw).into_iter().flatten();
+            forms.map(|form| sha256_hex(&form)).filter(|id| *id != self.key_id).collect()
+        });
+        [&self.key_id].into_iter().chain(others)
     }
 
     pub fn is_ca(&self) -> bool {
@@ -121,9 +132,9 @@ impl Certificate {
     }
 
     /// Whether its name constraints let a holder beneath it have this SAE ID.
-    pub(crate) fn allows_id(&self, id: &str) -> bool {
+    pub(crate) fn allows_id(&self, id: &str, is_in_control: bool) -> bool {
         !self.has_name_constraints
-            || matches!(self.parsed().name_constraints(), Ok(Some(own)) if constraints::allow_id(own.value, id))
+            || matches!(self.parsed().name_constraints(), Ok(Some(own)) if constraints::allow_id(own.value, id, is_in_control))
     }
 
     /// Of a chain in any order, the one that is not above another.

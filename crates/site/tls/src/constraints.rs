@@ -47,7 +47,9 @@ pub(crate) fn name_outside(
 ///
 /// A bare word, such as `alice`, is a host's name to a CA that is kept to some hosts. To one that is kept to some subjects,
 /// it is part of the subject.
-pub(crate) fn allow_id(constraints: &NameConstraints, id: &str) -> bool {
+///
+/// A CA that `is_in_control` of the network is held only to the constraints that an ID could lie within.
+pub(crate) fn allow_id(constraints: &NameConstraints, id: &str, is_in_control: bool) -> bool {
     use GeneralName::{DNSName, DirectoryName, RFC822Name, URI};
     let name = match id {
         _ if id.contains("://") => URI(id),
@@ -59,7 +61,8 @@ pub(crate) fn allow_id(constraints: &NameConstraints, id: &str) -> bool {
     let is_its_kind = |base: &GeneralName| std::mem::discriminant(base) == std::mem::discriminant(&name);
     let is_in_subject = is_bare(id) && permitted.iter().any(|base| matches!(base, DirectoryName(_)));
     let limits = |base: &&GeneralName| {
-        is_its_kind(base) || !is_in_subject && matches!(base, DNSName(_) | RFC822Name(_) | URI(_))
+        is_its_kind(base)
+            || !is_in_subject && (!is_in_control || matches!(base, DNSName(_) | RFC822Name(_) | URI(_)))
     };
     (!permitted.iter().any(limits) || permitted.iter().any(|base| is_within(&name, base) == Some(true)))
         && excluded.iter().all(|base| !is_its_kind(base) || is_within(&name, base) == Some(false))

@@ -58,10 +58,23 @@ impl RevocationList {
         self.issuer.0 == ca.subject && der::is_signed_by(&self.der, &ca.parsed()) != Some(false)
     }
 
-    pub fn revokes(&self, certificate: &Certificate, issuer: &Certificate) -> bool {
-        self.issuer.0 == issuer.subject
-            && self.serials.contains(certificate.parsed().raw_serial())
-            && self.is_from(issuer)
+    /// Whether that CA signed it, perhaps with another of its keys (RFC 5280, section 6.3.3). Two certificates among `known`
+    /// are one CA's if they have one name and one root, or with no root at hand, the same name above them.
+    pub fn speaks_for<'a>(&self, ca: &Certificate, known: impl Iterator<Item = &'a Certificate>) -> bool {
+        self.issuer.0 == ca.subject
+            && (self.is_from(ca) || {
+                let known = Vec::from_iter(known.cloned());
+                let top = |ca: &Certificate| ca.lineage(&known).last().unwrap_or(ca).clone();
+                let own = top(ca);
+                let mut tops = known.iter().filter(|signer| self.is_from(signer)).map(top);
+                tops.any(|it| {
+                    it.key_id == own.key_id || it.issuer == own.issuer && !it.is_root() && !own.is_root()
+                })
+            })
+    }
+
+    pub fn lists(&self, certificate: &Certificate, issuer: &Certificate) -> bool {
+        self.issuer.0 == issuer.subject && self.serials.contains(certificate.parsed().raw_serial())
     }
 
     /// Each certificate that it lists, by its [`serial_name`].

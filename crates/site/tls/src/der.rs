@@ -1,5 +1,11 @@
 //! The work on a certificate's bytes that no library here does for us.
 
+use aws_lc_rs::encoding::AsDer;
+use aws_lc_rs::signature::{
+    ECDSA_P256_SHA256_ASN1, ECDSA_P384_SHA384_ASN1, ECDSA_P521_SHA512_ASN1, ParsedPublicKey,
+    VerificationAlgorithm,
+};
+use rustls::pki_types::alg_id;
 use x509_parser::num_bigint::BigUint;
 use x509_parser::prelude::X509Certificate;
 
@@ -27,6 +33,35 @@ pub(crate) fn ecdsa_twin(certificate: &[u8]) -> Option<Vec<u8>> {
     let integer =
         |n: BigUint| yasna::construct_der(|writer| writer.write_bigint_bytes(&n.to_bytes_be(), true));
     Some(signed(body, algorithm, &sequence(&[&integer(r), &integer(order - s)])))
+}
+
+/// An elliptic curve's public key in each form that its point can take: compressed, whole and hybrid (X9.62, section
+/// 4.3.6). `None` for any other kind of key.
+pub(crate) fn point_forms(key_info: &[u8]) -> Option<[Vec<u8>; 3]> {
+    let split = |key_info: &[u8]| {
+        let [algorithm, point] = parts(key_info)?.try_into().ok()?;
+        Some((algorithm, yasna::parse_der(&point, |reader| reader.read_bitvec_bytes()).ok()?.0))
+    };
+    let (algorithm, mut point) = split(key_info)?;
+    let curves: [(_, _, &'static dyn VerificationAlgorithm); 3] = [
+        (alg_id::ECDSA_P256, 32, &ECDSA_P256_SHA256_ASN1),
+        (alg_id::ECDSA_P384, 48, &ECDSA_P384_SHA384_ASN1),
+        (alg_id::ECDSA_P521, 66, &ECDSA_P521_SHA512_ASN1),
+    ];
+    let named = parts(&algorithm)?.concat();
+    let (_, bytes, curve) = curves.into_iter().find(|(id, ..)| **id == named)?;
+    if point.len() == 1 + bytes {
+        point = split(ParsedPublicKey::new(curve, &point).ok()?.as_der().ok()?.as_ref())?.1;
+    }
+    let both = point.get(1..).filter(|both| both.len() == 2 * bytes)?;
+    let odd = both[both.len() - 1] & 1;
+    Some([(2 + odd, &both[..bytes]), (4, both), (6 + odd, both)].map(|(form, coordinates)| {
+        let point = [&[form], coordinates].concat();
+        sequence(&[
+            &algorithm,
+            &yasna::construct_der(|writer| writer.write_bitvec_bytes(&point, 8 * point.len())),
+        ])
+    }))
 }
 
 /// The certificate with another issuer's name, signed afresh.

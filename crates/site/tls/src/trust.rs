@@ -114,9 +114,11 @@ impl Trust {
     /// Fails if a CRL revokes any certificate of this path, which runs upward.
     pub(crate) fn check_lists(&self, path: &[&Certificate]) -> Result<(), Error> {
         let is_listed = |own: &Certificate, issuer| {
-            self.lists().any(|list| list.revokes(own, issuer))
-                || !self.revoked().is_empty()
-                    && self.revoked().contains(&serial_name(issuer, own.parsed().raw_serial()))
+            self.lists().any(|list| {
+                list.lists(own, issuer)
+                    && list.speaks_for(issuer, self.certificates().chain(path.iter().copied()))
+            }) || !self.revoked().is_empty()
+                && self.revoked().contains(&serial_name(issuer, own.parsed().raw_serial()))
         };
         match path.windows(2).find(|pair| is_listed(pair[0], pair[1])) {
             Some(pair) => Err(Error::invalid(format!("{} is revoked by the CRL of {}", pair[0], pair[1]))),
@@ -201,6 +203,11 @@ impl Trust {
         self.edited(|contents| contents.machines = Some(Arc::new(machines.clone())))
     }
 
+    /// For fetching signed documents from a machine whose key may have been approved since.
+    pub fn unpinned(&self) -> Result<Self, Error> {
+        self.edited(|contents| contents.machines = None)
+    }
+
     pub(crate) fn check_pin(&self, own: &Certificate, role: Role) -> Result<(), Error> {
         let Some(pins) = self.0.contents.machines.as_ref().filter(|_| role == Role::Node) else {
             return Ok(());
@@ -241,7 +248,9 @@ impl Trust {
     /// All that its CRLs revoke, by names that [`refusing`](Self::refusing) takes.
     pub fn listed(&self) -> impl Iterator<Item = String> {
         self.lists().flat_map(|list| {
-            self.certificates().filter(|ca| list.is_from(ca)).flat_map(|issuer| list.names(issuer))
+            self.certificates()
+                .filter(|ca| list.speaks_for(ca, self.certificates()))
+                .flat_map(|issuer| list.names(issuer))
         })
     }
 

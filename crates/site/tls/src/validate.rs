@@ -18,6 +18,11 @@ impl Trust {
         self.check(holder).is_ok()
     }
 
+    /// The same, but as things stood before it expired.
+    pub fn once_accepted(&self, holder: &Identity) -> bool {
+        self.check_at(holder, self.first_to_expire(holder).not_after_unix_s.saturating_sub(1)).is_ok()
+    }
+
     /// The same, with the reason if it is not. Use it on a certificate before installing it.
     pub fn check(&self, holder: &Identity) -> Result<(), Error> {
         self.check_at(holder, now_unix_s())
@@ -38,18 +43,20 @@ impl Trust {
     /// Whether the CAs above an application let it go by `id`, which is one of its certificate's names. A handshake
     /// cannot tell which of those will be used.
     ///
-    /// A CA that may certify operators controls the network, so it may certify any bare word too.
+    /// A CA that may certify operators controls the network, so it may certify any bare word too, and any ID if its
+    /// constraints speak of none.
     pub fn check_id(&self, caller: &Identity, id: &str) -> Result<(), Error> {
         let leads_to = |ca: &Certificate| caller.chain.iter().any(|link| link.issuer == ca.subject);
         for line in self.lines().iter().filter(|line| leads_to(&line[0])) {
-            if is_bare(id) && self.roles_of(&line[0]).is_none_or(|roles| roles.contains(&Role::Operator)) {
+            let is_in_control = self.roles_of(&line[0]).is_none_or(|roles| roles.contains(&Role::Operator));
+            if is_bare(id) && is_in_control {
                 continue;
             }
             if let Some(ca) = caller.chain[1..]
                 .iter()
                 .chain(line)
                 .flat_map(|ca| self.terms_of(ca))
-                .find(|ca| !ca.allows_id(id))
+                .find(|ca| !ca.allows_id(id, is_in_control))
                 && self.authority_of(caller).is_none_or(|own| *own == line[0])
             {
                 return Err(Error::invalid(format!("{ca} has name constraints that do not allow {id:?}")));

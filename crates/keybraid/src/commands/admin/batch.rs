@@ -152,14 +152,24 @@ async fn make_in(
     let may_move = !new_homes.is_empty();
     let survey = match deployment.glance(&new_homes).await? {
         Some(survey) => survey,
-        None => pull::check_is_current(&deployment, manner.offline).await?,
+        None => pull::survey(&deployment, manner.offline).await?,
     };
+    // Nothing that a directory has missed can make a revocation wrong, and a race may be long in settling.
+    let is_revocation = is_urgent && !changes.is_empty() && !manner.offline;
+    let goes_ahead = is_revocation && deployment.is_in_race(&survey);
+    if !(goes_ahead || is_revocation && deployment.needs_approval()?) {
+        pull::check_has_missed_nothing(deployment.layout(), &survey)?;
+    }
     deployment = deployment.suited_to(&survey)?;
     deployment.take_revocations(&survey)?;
     let needs_approval = !deployment.saves_deltas() && deployment.needs_approval()?;
     let mut revoked = BTreeSet::new();
-    let mut notes =
-        if deployment.saves_deltas() { Vec::new() } else { deployment.take_renewals(&survey).await? };
+    let is_alone = goes_ahead || is_revocation && needs_approval;
+    let mut notes = if deployment.saves_deltas() || is_alone {
+        Vec::new()
+    } else {
+        deployment.take_renewals(&survey).await?
+    };
     let mut publication = Publication::begin(&deployment, manner);
     let last_line = changes.last().and_then(|(line, _)| *line);
     for (line, mut change) in changes {
@@ -187,9 +197,15 @@ async fn make_in(
             line.into_iter().fold(cause, |cause, line| cause.context(format!("line {line}")))
         })?;
     }
-    if is_urgent && !revoked.is_empty() && !manner.offline && needs_approval {
+    if is_alone {
         let outcomes = deployment.revoke_alone(&revoked, &survey).await?;
-        return Ok(report(&outcomes, "Those pass it on. If there are none, revoke it again."));
+        let is_sent = report(&outcomes, "Those pass it on. If there are none, revoke it again.");
+        if !survey.missed.is_empty() {
+            eprintln!(
+                "not finished: this directory has missed changes, and may not know every machine. Run `pull`"
+            );
+        }
+        return Ok(is_sent && survey.missed.is_empty());
     }
     if may_move {
         deployment.check_moves(&survey)?;

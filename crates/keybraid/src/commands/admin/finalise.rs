@@ -3,12 +3,12 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use keybraid_cluster::{Begun, Deployment, Operator};
-use keybraid_config::Formats;
-use keybraid_config::admin_api::{RELEASE_PATH, Release};
+use keybraid_config::admin_api::{EDITIONS_PATH, RELEASE_PATH, Release};
+use keybraid_config::{Edition, Formats};
 use keybraid_core::MachineId;
 use keybraid_etsi::{ApiError, Request, StatusCode};
 use keybraid_model::first_lines;
@@ -30,6 +30,7 @@ pub async fn run(dir: &Path, manner: Manner) -> Result<bool> {
     if waiting.is_empty() {
         return put_in_force(dir, manner, formats).await;
     }
+    check_knows_every_machine(&operator, &waiting, manner.force).await?;
     println!("Machines that now convert their data folders: {}.", waiting.len());
     join_all(waiting.into_iter().map(|machine| timeout(START_LIMIT, start(&operator, machine)))).await;
     put_in_force(dir, manner, formats).await.context(Begun)
@@ -69,6 +70,24 @@ async fn check_all_are_upgraded(operator: &Operator, force: bool) -> Result<(For
         first_lines(&silent, "  ")
     );
     Ok((newest, waiting))
+}
+
+/// A directory that has missed a change may not know of a machine that has yet to be upgraded.
+async fn check_knows_every_machine(operator: &Operator, waiting: &[MachineId], force: bool) -> Result<()> {
+    pull::check_has_missed_nothing(&operator.layout, &operator.survey(false).await?)?;
+    let own = operator.layout.editions()?;
+    let check = async |machine: &MachineId| {
+        let held: Vec<Edition> =
+            operator.call_machine(*machine, &Request::get(EDITIONS_PATH)).await?.json()?;
+        match held.iter().find(|edition| own.is_news(edition)).filter(|_| !force) {
+            Some(edition) => bail!(
+                "nothing was changed, since this directory has missed {edition}, and may not know every machine. Use a \
+                 copy that has it, or add --force if every machine is upgraded"
+            ),
+            None => Ok(()),
+        }
+    };
+    stream::iter(waiting).map(check).buffered(MACHINES_AT_ONCE).try_collect().await
 }
 
 async fn start(operator: &Operator, machine: MachineId) {

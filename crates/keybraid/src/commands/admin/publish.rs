@@ -53,6 +53,7 @@ impl Publication {
         if !deployment.needs_approval()? || deployment.stage()?.proposal.is_some() {
             deployment.note_keys_left_behind(survey).await?;
             deployment.note_upgraded(survey)?;
+            deployment.note_holders();
         }
         if deployment.revokes_an_application() {
             // A revocation does not wait a second time for a machine that is silent.
@@ -107,6 +108,7 @@ impl Publication {
             if departures.are_all_among(&self.machines) {
                 departures.check(deployment, force).await?;
             }
+            deployment.save_own_certificate()?;
             announce(deployment)?;
             for key in deployment.keys_left_out() {
                 println!(
@@ -257,7 +259,8 @@ pub async fn send(deployment: &Deployment, newcomers: &[String], survey: &Survey
 /// The same, for a directory whose last edition is a delta.
 pub async fn send_deltas(layout: &Layout) -> Result<bool> {
     let operator = Operator::shared(layout).context(Begun)?;
-    Ok(report_sent(operator.layout.root(), &operator.send_deltas().await.context(Begun)?))
+    let sent = operator.send_deltas(&Vec::from_iter(operator.map.machines())).await.context(Begun)?;
+    Ok(sent.is_none_or(|outcomes| report_sent(operator.layout.root(), &outcomes)))
 }
 
 /// Has a delta saved, and gives it to some machines, which pass it on. Returns how many have it.

@@ -324,3 +324,35 @@ async fn a_change_whose_signer_has_expired_is_not_passed_on_until_another_operat
     until("it is pulled", async || run_in(dir, "admin pull").code == Some(0)).await;
     assert!(!is_served(&bob, Request::status("alice")).await);
 }
+
+/// Whether a CA that is trusted for applications alone, and is permitted these names, may certify this ID.
+fn may_certify(permitted: &str, id: &str) -> bool {
+    let bank = Bank::new();
+    bank.sh(&format!(
+        "printf '[req]\\ndistinguished_name=own\\n[own]\\nO=Partner\\n' > own.cnf
+         openssl req -config own.cnf -x509 {P256} -noenc -subj /CN=Partner {CA} -addext 'nameConstraints=permitted;{permitted}' \
+           -keyout partner.key -out partner.pem"
+    ));
+    bank.issue("holder", "partner", &format!("/O=Partner/CN={id}"), &format!("{P256} {HOLDER}"), 9);
+    let trust = Trust::load([bank.path("partner.pem")]).unwrap();
+    let trust =
+        trust.with_ca_roles(&[(trust.authorities()[0].key_id.clone(), Role::Application)].into()).unwrap();
+    let holder = Credentials::load(&bank.path("holder.pem"), &bank.path("holder.key")).unwrap().identity;
+    trust.accepts(&holder) && trust.check_id(&holder, id).is_ok()
+}
+
+#[test]
+fn a_ca_that_is_permitted_only_addresses_or_subjects_certifies_no_host_name() {
+    assert!(may_certify("DNS:partner.example", "pay.partner.example"));
+    assert!(!may_certify("IP:10.0.0.0/255.0.0.0", "alice"));
+    for permitted in ["IP:10.0.0.0/255.0.0.0", "dirName:own"] {
+        assert!(!may_certify(permitted, "pay.bank.example"), "{permitted}");
+    }
+}
+
+#[test]
+fn a_ca_that_is_permitted_only_subjects_cannot_pose_as_any_application() {
+    keybraid_bugs::open_bug("A791", "it may certify alice", || {
+        assert!(!may_certify("dirName:own", "alice"), "it may certify alice");
+    });
+}

@@ -73,3 +73,39 @@ async fn a_machine_converts_unasked_only_once_its_partner_and_most_others_answer
     let _partner = released.start("node", "east");
     until("the standby converts", async || status("east.standby").await.is_ok()).await;
 }
+
+/// W682
+#[tokio::test]
+async fn a_directory_that_has_missed_a_change_converts_no_machine() {
+    let released = Released::signed("format-5", "127.0.45.1").await;
+    let operator = Operator::open(&released.path("operator")).unwrap();
+    let what = vec!["a change that the directory lacks".into()];
+    let signer = operator.layout.operator().read().unwrap().credentials().unwrap();
+    let held =
+        [keybraid_config::Edition::sign(&signer, &[], what, &Default::default(), Default::default())
+            .unwrap()];
+    std::fs::write(released.path("machines/west/aside.json"), serde_json::to_vec(&held).unwrap()).unwrap();
+    // Like 0.2.0, `south` takes a connection and ends it, so all the rest wait.
+    let south = tokio::net::TcpListener::bind(&operator.map.nodes[2].address).await.unwrap();
+    let hang_up = async move {
+        loop {
+            drop(south.accept().await);
+        }
+    };
+    let start = async |name: &str| {
+        let (daemon, machine) = (released.start("node", name), operator.map.machine_named(name).unwrap());
+        let waits = async || {
+            operator.machine_status(machine).await.is_err_and(|it| format!("{it:#}").contains("finalise"))
+        };
+        until("it waits", waits).await;
+        daemon
+    };
+    let mut running =
+        tokio::select! { first = start("east.standby") => vec![first], never = hang_up => never };
+    for name in ["west", "north", "east", "south"] {
+        running.push(start(name).await);
+    }
+    let before = contents(&released);
+    released.run("admin finalise").fails(2, "this directory has missed");
+    assert!(contents(&released) == before);
+}

@@ -38,7 +38,8 @@ impl Deployment {
     }
 
     /// Puts an application in the directory, and returns its place there.
-    pub(super) fn list(&mut self, node: NodeId, app: App) -> Result<usize> {
+    pub(super) fn list(&mut self, node: NodeId, mut app: App) -> Result<usize> {
+        self.respell_terms(&mut app);
         let name = app.name.clone();
         check_name(&name).map_err(Error::msg)?;
         let node = self.may_have_applications(node)?;

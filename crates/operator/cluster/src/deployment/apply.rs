@@ -33,7 +33,7 @@ impl Deployment {
         }
         self.choose_witnesses(ids.iter().copied().filter(|node| *node >= first_new))?;
         self.apply_guarantees(&network.guarantees, &mut unseen)?;
-        self.apply_approvals(network, &mut unseen);
+        self.apply_approvals(network);
         let differences = [self.differences()?, unseen].concat();
         if !differences.is_empty() {
             self.inventory.network_sha256 = sha256_hex(&network.to_toml());
@@ -144,7 +144,9 @@ impl Deployment {
             let (place, mut app) = (self.place(&app.name)?, app.clone());
             let (now, is_revoked) =
                 (self.terms_of(&self.applications[place]), self.applications[place].revoked);
-            if self.leaves(peers_of(&app.name), now.peers == app.peers, "unrestrict", unseen) {
+            // A file may still list a revoked peer, or may not. If not, the name's next holder must be no peer.
+            let agrees = [&now.peers, &self.applications[place].peers].contains(&&app.peers);
+            if self.leaves(peers_of(&app.name), agrees, "unrestrict", unseen) {
                 app.peers.clone_from(&self.applications[place].peers);
             }
             if self.leaves(cap_of(&app.name), now.max_bits_per_s == app.max_bits_per_s, "uncap", unseen) {
@@ -152,6 +154,8 @@ impl Deployment {
             }
             if now != app && !is_revoked {
                 self.set_terms(place, app);
+            } else if !is_revoked {
+                self.applications[place].peers = app.peers;
             }
         }
         self.certify_applications(&enrolled)

@@ -10,14 +10,20 @@ use keybraid_tls::{Identity, Pins, Trust};
 
 use super::Deployment;
 use super::holder::Holder;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Files, Snapshot};
 use crate::transaction::Transaction;
-use crate::{Difference, Operator, Placement, Survey};
+use crate::{Operator, Placement, Survey};
 
 impl Deployment {
-    /// As last saved. The edit that turns the rule on needs none, and the one that turns it off does.
+    /// The edit that turns the rule on needs none, and the one that turns it off does.
     pub fn needs_approval(&self) -> Result<bool> {
-        Ok(self.last_saved_map()?.approvals.is_some())
+        Ok(!self.rules_in_force()?.is_empty())
+    }
+
+    /// The one last saved, and that of each side of a race. A machine takes the next edition only under its own.
+    pub(crate) fn rules_in_force(&self) -> Result<Vec<Approvals>> {
+        let lost = self.losers()?.into_iter().filter(|it| it.was_in_force).map(|it| it.held.map);
+        Ok(lost.chain([self.last_saved_map()?]).filter_map(|map| map.approvals).collect())
     }
 
     /// Fails if the edit changes the rule while a machine is silent.
@@ -40,34 +46,66 @@ impl Deployment {
         Ok(())
     }
 
-    pub(super) fn apply_approvals(&mut self, network: &Network, unseen: &mut Vec<Difference>) {
-        let old = self.map.approvals.take().unwrap_or_default();
-        let new = Approvals {
-            needed: network.approvals.unwrap_or(0),
-            operators: network.operators.clone(),
-            ..old.clone()
+    pub(super) fn apply_approvals(&mut self, network: &Network) {
+        let (old, operators) = (self.map.approvals.take().unwrap_or_default(), network.operators.clone());
+        self.map.approvals = network.approvals.map(|needed| Approvals { needed, operators, ..old });
+    }
+
+    /// For an edit that needs approval in any case, since each of these would make a proposal of a mere `sync`.
+    pub fn note_holders(&mut self) {
+        self.note_own_certificate();
+        self.map.approvals.iter_mut().for_each(|rule| _ = rule.auditors.get_or_insert_default());
+    }
+
+    /// A damaged one is reported where it is needed, and `renew` can replace it.
+    pub(super) fn note_own_certificate(&mut self) {
+        let is_renewed = self.unsaved.files.iter().any(|(path, _)| *path == self.layout.operator().cert);
+        if let (Ok(Some(own)), false) = (self.certificate_of(&Holder::Operator), is_renewed) {
+            self.inventory.operators.insert(own.key_id.clone(), own.to_pem());
+        }
+    }
+
+    /// Nodes take any good certificate for a listed key. So its operator need not wait for the proposal that records it.
+    pub fn save_own_certificate(&self) -> Result<()> {
+        let (path, mut change) = (self.layout.operator().cert, Transaction::default());
+        let renewed = self.unsaved.files.iter().filter(|(it, _)| *it == path);
+        renewed.for_each(|(_, text)| change.write(path.clone(), text.clone()));
+        change.commit(self.layout.root())
+    }
+
+    /// A machine or application may be using a key that the side which lost a race approved.
+    pub(super) fn merge_pins(&mut self, theirs: &Snapshot) -> Result<()> {
+        let (Some(mut rule), Some(lost)) = (self.map.approvals.clone(), &theirs.map.approvals) else {
+            return Ok(());
         };
-        if new.needed != old.needed {
-            unseen.push(Difference::new(format!(
-                "change approvals: {} -> {}",
-                old.needed.max(1),
-                new.needed.max(1)
-            )));
+        let mut keep = |kind: &str, name: String, ours: &mut Pins, lost: &Pins| {
+            for key in
+                lost.get(&name).into_iter().flatten().filter(|it| !self.map.revoked_certs.contains(*it))
+            {
+                if ours.entry(name.clone()).or_default().insert(key.clone()) {
+                    self.unsaved.kept.push(format!("accept key {key:.16} of {kind} {name:?}"));
+                }
+            }
+        };
+        for machine in self.map.machines() {
+            keep("node", self.map.machine_name(machine), &mut rule.machines, &lost.machines);
         }
-        for (verb, these, others) in [("stop counting", &old, &new), ("count", &new, &old)] {
-            let only = these.operators.iter().filter(|(name, key)| others.operators.get(*name) != Some(key));
-            unseen.extend(
-                only.map(|(name, key)| Difference::new(format!("{verb} operator {name:?}, key {key}"))),
-            );
+        for app in theirs.applications()? {
+            let ours = self.application_places.get(&app.name).map(|place| &self.applications[*place]);
+            if ours.is_some_and(|ours| !ours.revoked && ours.times_revoked() == app.times_revoked()) {
+                keep("application", app.name, &mut rule.applications, &lost.applications);
+            }
         }
-        self.map.approvals = network.approvals.map(|_| new);
+        self.map.approvals = Some(rule);
+        Ok(())
     }
 
     /// Pins each holder's key when the rule is turned on, and from then on those that an edit installs.
     pub(super) fn pin_keys(&mut self) -> Result<()> {
         let Some(rule) = self.map.approvals.clone() else { return Ok(()) };
-        self.check_enough_operators(&rule)?;
-        let is_first = !self.needs_approval()?;
+        let before = self.last_saved_map()?.approvals;
+        self.check_enough_operators(&rule, before.as_ref())?;
+        let is_first = before.is_none();
         let written = BTreeMap::from_iter(self.unsaved.files.iter().map(|(path, text)| (path, text)));
         ensure!(
             !written.contains_key(&self.layout.authority().key),
@@ -128,8 +166,26 @@ impl Deployment {
         [&mut machines, &mut applications]
             .into_iter()
             .for_each(|pins| pins.retain(|_, keys| !keys.is_empty()));
-        self.map.approvals = Some(Approvals { machines, applications, ..rule });
+        let auditors = (is_first || rule.auditors.is_some()).then(|| self.auditors_keys()).transpose()?;
+        self.map.approvals = Some(Approvals { machines, applications, auditors, ..rule });
         Ok(())
+    }
+
+    /// Those on record, or for an auditor from before there was one, that in their folder.
+    fn auditors_keys(&self) -> Result<Pins> {
+        let (mut pins, before) =
+            (Pins::new(), self.map.approvals.as_ref().and_then(|it| it.auditors.as_ref()));
+        for name in &self.inventory.auditors {
+            let mut keys =
+                BTreeSet::from_iter(self.inventory.keys.auditors.get(name).into_iter().flatten().cloned());
+            keys.extend(before.and_then(|it| it.get(name)).into_iter().flatten().cloned());
+            if keys.is_empty() && self.map.withdrawn.auditors.count(name) == 0 {
+                keys.extend(self.certificate_of(&Holder::Auditor(name.clone()))?.map(|own| own.key_id));
+            }
+            keys.retain(|key| !self.map.revoked_certs.contains(key));
+            pins.extend((!keys.is_empty()).then(|| (name.clone(), keys)));
+        }
+        Ok(pins)
     }
 
     /// One would open a stolen disk, and the others draw link key.
@@ -156,12 +212,15 @@ impl Deployment {
         self.unsaved.files.iter().map(|(path, _)| path).filter(|path| path.ends_with("client.key"))
     }
 
-    /// Nobody could undo a rule that too few can sign under.
-    fn check_enough_operators(&self, rule: &Approvals) -> Result<()> {
+    /// Nobody could undo a rule that too few can sign under. While it stays the same, the signatures on the change show
+    /// that enough have renewed.
+    fn check_enough_operators(&self, rule: &Approvals, before: Option<&Approvals>) -> Result<()> {
         ensure!((2..=MAX_APPROVALS).contains(&rule.needed), "`approvals` can be 1 to {MAX_APPROVALS}");
         let trust = self.trust()?;
         let known = self.inventory.operators.values().filter_map(|pem| Identity::from_pem(pem).ok());
-        let known = Vec::from_iter(known.filter(|it| trust.accepts(it)));
+        let is_same = before.is_some_and(|it| (it.needed, &it.operators) == (rule.needed, &rule.operators));
+        let known =
+            Vec::from_iter(known.filter(|it| trust.accepts(it) || is_same && trust.once_accepted(it)));
         ensure!(
             rule.lacking(&known, &self.map.revoked_certs) == 0,
             "nothing was changed, since fewer than {} of the `operators` would have a good certificate. These do:\n{}",
@@ -224,7 +283,7 @@ impl Deployment {
     }
 
     /// Has each machine enforce the edit's revocations of applications, on one operator's word. Only the nodes keep
-    /// them until the next approved change. It gives one outcome for each machine.
+    /// them until the next approved change or `pull`. It gives one outcome for each machine.
     pub async fn revoke_alone(
         &mut self,
         names: &BTreeSet<String>,
@@ -237,7 +296,10 @@ impl Deployment {
         let own = self.operator_credentials(&Transaction::default())?;
         let earlier = survey.revoked_alone.iter().filter(|it| it.signer().key_id == own.identity.key_id);
         earlier.for_each(|it| revoked.add(&it.revocations));
-        let edition = Edition::revoking_alone(&own, what, revoked)?;
+        let edition = match self.needs_approval()? {
+            true => Edition::revoking_alone(&own, what, revoked)?,
+            false => Edition::sign(&own, &[], what, &Files::new(), revoked)?,
+        };
         let operator = Operator::open(self.layout.root())?;
         let calls = operator.map.machines().map(|machine| operator.tell_revocations(machine, &edition));
         Ok(futures_util::future::join_all(calls).await)

@@ -80,7 +80,7 @@ impl Deployment {
 
     /// Revokes each certificate that the file names. Returns a line for each key.
     pub fn revoke_certificate(&mut self, file: &Path) -> Result<Vec<String>> {
-        let [mut named, above] =
+        let [mut named, mut above] =
             Certificate::named_in(&read_pem(file)?).with_context(|| file.display().to_string())?;
         let first = |is_ca: bool| named.iter().find(|it| it.is_ca() == is_ca);
         if let Some((holder, ca)) = first(false).zip(first(true)) {
@@ -92,10 +92,17 @@ impl Deployment {
         let mut keys = std::collections::BTreeSet::new();
         named.retain(|it| keys.insert(it.key_id.clone()));
         let trust = self.trust()?;
-        let lacks_a_link = |ca: &&Certificate| {
-            ca.is_ca() && !trust.authorities().contains(ca) && !ca.lineage(&above).any(Certificate::is_root)
+        // The directory may have a link that the file lacks.
+        let known = Vec::from_iter(named.iter().chain(&above).chain(trust.certificates()).cloned());
+        let is_above = |ca: &Certificate| {
+            named.iter().any(|below| below.lineage(&known).skip(1).any(|it| it.key_id == ca.key_id))
         };
-        if let Some(ca) = named.iter().find(lacks_a_link).filter(|_| named.len() > 1) {
+        let (higher, named): (Vec<_>, Vec<_>) = named.iter().cloned().partition(is_above);
+        ensure!(!named.is_empty(), "each CA in {} is above another", file.display());
+        above.extend(higher);
+        let are_all_trusted = named.iter().all(|ca| trust.authorities().contains(ca));
+        let lacks_a_link = |ca: &&Certificate| ca.is_ca() && !ca.lineage(&known).any(Certificate::is_root);
+        if let Some(ca) = named.iter().find(lacks_a_link).filter(|_| named.len() > 1 && !are_all_trusted) {
             bail!(
                 "{} lacks a CA above {ca}, so its other CAs may be above that. Give each alone",
                 file.display()

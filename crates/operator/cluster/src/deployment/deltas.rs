@@ -82,7 +82,9 @@ impl Deployment {
         let has_base = |id: &String| self.edition().and_then(|last| last.deltas_after(id)).is_some();
         let ready: usize =
             survey.holders.iter().filter(|(id, _)| has_base(id)).map(|(_, all)| all.len()).sum();
-        if self.saves_deltas() && (ready == 0 || ready < survey.certificates.len()) {
+        if self.saves_deltas()
+            && (ready == 0 || ready < survey.certificates.len() || !survey.missed.is_empty())
+        {
             self.reopen()
         } else {
             Ok(self)

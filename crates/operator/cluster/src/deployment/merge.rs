@@ -100,6 +100,7 @@ impl Deployment {
         }
         losers.iter().try_for_each(|loser| self.merge_cas(loser))?;
         losers.iter().try_for_each(|loser| self.merge_applications(loser))?;
+        losers.iter().filter(|it| it.was_in_force).try_for_each(|loser| self.merge_pins(&loser.held))?;
         if losers.is_empty() && self.editions.aside.is_empty() {
             return Ok(());
         }

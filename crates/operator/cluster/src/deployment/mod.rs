@@ -262,9 +262,8 @@ impl Deployment {
         let authority = Self::load_authority(&layout)?;
         let mut deployment =
             Self { editions, ..Self::assemble(layout, inventory, map, applications, authority, lock)? };
-        // A damaged one is reported where it is needed, and `renew` can replace it.
-        if let Ok(Some(own)) = deployment.certificate_of(&Holder::Operator) {
-            deployment.inventory.operators.insert(own.key_id.clone(), own.to_pem());
+        if deployment.map.approvals.is_none() {
+            deployment.note_own_certificate();
         }
         deployment.take_deltas(&directory)?;
         deployment.take_hand_edits(&directory)?;

@@ -1,7 +1,7 @@
 //! The files of the directory that are particular to one process. An edition carries all of them but
 //! the private keys, so that another operator can take over from what the nodes hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -10,6 +10,7 @@ use keybraid_core::MachineId;
 use keybraid_tls::is_from_a_crl;
 
 use super::Deployment;
+use super::holder::Holder;
 use crate::files;
 use crate::transaction::Transaction;
 
@@ -59,6 +60,27 @@ impl Deployment {
         Ok(listing)
     }
 
+    /// With approvals, a certificate reaches even its proposer's directory only by way of the edition. One that is on
+    /// nobody's record may be stale.
+    fn callers_certificates(&self) -> Result<Vec<PathBuf>> {
+        if self.map.approvals.is_none() {
+            return Ok(Vec::new());
+        }
+        let (is_first, signed) =
+            (self.last_saved_map()?.approvals.is_none(), self.last_saved_records()?.unwrap_or_default());
+        let written = BTreeSet::from_iter(self.unsaved.files.iter().map(|(path, _)| path));
+        let is_known = |path: &PathBuf| {
+            is_first
+                || written.contains(path)
+                || path.strip_prefix(self.layout.root()).is_ok_and(|it| signed.contains_key(it))
+        };
+        let callers = self.holders().into_iter().filter(|it| match it {
+            Holder::Auditor(_) => !is_first || written.contains(&self.files_of(it).cert),
+            _ => matches!(it, Holder::Application(_)),
+        });
+        Ok(callers.map(|it| self.files_of(&it).cert).filter(is_known).collect())
+    }
+
     pub(super) fn records(&self, change: &Transaction) -> Result<Records> {
         let (listing, mut records) = (self.listing(change)?, Records::new());
         let within = |path: &PathBuf| path.strip_prefix(self.layout.root()).map(PathBuf::from);
@@ -75,7 +97,7 @@ impl Deployment {
                 records.insert(path, settings.to_toml()?);
             }
         }
-        for path in &listing.certificates {
+        for path in listing.certificates.iter().chain(&self.callers_certificates()?) {
             if let Some(text) = change.read(path) {
                 let text = files::only_certificates(&text).with_context(|| path.display().to_string())?;
                 records.insert(within(path)?, text);

@@ -121,7 +121,11 @@ impl Deployment {
                 if let (Holder::Application(place), false) = (&holder, is_backdated) {
                     self.check_follows_revocation(*place, &identity)?;
                 }
-                self.install(&holder, &identity, key.clone()).map(|()| (holder, identity))
+                match holder == Holder::Operator && key.is_none() && self.is_a_colleagues(&identity) {
+                    true => _ = self.inventory.operators.insert(identity.key_id.clone(), identity.to_pem()),
+                    false => self.install(&holder, &identity, key.clone())?,
+                }
+                Ok((holder, identity))
             };
             let done = install().with_context(|| file.display().to_string())?;
             installed.push(done);
@@ -139,6 +143,12 @@ impl Deployment {
             _ => self.describe(holder),
         };
         Ok(installed.iter().map(name).collect())
+    }
+
+    /// With approvals, the directory keeps a record of each operator's certificate.
+    fn is_a_colleagues(&self, operator: &Identity) -> bool {
+        let own = self.certificate_of(&Holder::Operator).ok().flatten();
+        self.map.approvals.is_some() && own.is_some_and(|own| own.name != operator.name)
     }
 
     fn holder_of(&self, identity: &Identity) -> Result<Holder> {
@@ -216,7 +226,7 @@ impl Deployment {
 
     fn check_is_alive(&self, new: &Identity, trust: &Trust, dead: &DeadKeys) -> Result<()> {
         trust.without(&self.map.revoked_certs)?.check(new)?;
-        match dead.holder_of(&new.key_id) {
+        match new.certificate().key_ids().find_map(|key_id| dead.holder_of(key_id)) {
             Some(name) => bail!(
                 "this is the key that application {name:?} had when it was revoked. Make a new one: `keybraid \
                  request` uses a key file that is already there"
@@ -236,7 +246,12 @@ impl Deployment {
         }
         let ours =
             [request.key.clone(), files.key.clone()].into_iter().filter_map(|path| read_pem(&path).ok());
+        // A proposal keeps no key, and these may have theirs in the directory.
+        let stays = self.map.approvals.is_some()
+            && matches!(holder, Holder::Operator | Holder::Auditor(_) | Holder::Simulator(_))
+            && read_pem(&files.key).is_ok_and(|key| fits(&key));
         match key.into_iter().chain(ours).find(fits) {
+            Some(_) if stays => {}
             Some(key) => self.unsaved.files.push((files.key, key)),
             None if matches!(holder, Holder::Operator | Holder::Simulator(_)) => {
                 bail!("this directory does not have its private key; give that with --key");

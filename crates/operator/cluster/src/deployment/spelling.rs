@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use keybraid_model::{Network, normal_name};
+use keybraid_model::{App, Network, normal_name};
 
 use super::Deployment;
 
@@ -13,6 +13,19 @@ impl Deployment {
         let normal = normal_name(name);
         let known = exact.or(self.lookalike_places.get(&normal)).or(self.application_places.get(name));
         known.into_iter().for_each(|place| name.clone_from(&self.applications[*place].name));
+    }
+
+    /// The same for the nodes and gateways' peers that an application's terms name.
+    pub(super) fn respell_terms(&self, app: &mut App) {
+        if let Some(node) = app.recovery.as_ref().and_then(|name| self.node_id(name).ok()) {
+            app.recovery = Some(self.name(node).into());
+        }
+        let known = self.place(&app.name).ok().and_then(|place| self.applications[place].behind.as_ref());
+        if let Some((peer, known)) = app.behind.as_mut().zip(known)
+            && normal_name(peer) == normal_name(known)
+        {
+            peer.clone_from(known);
+        }
     }
 
     /// The same for every node and application of a network file.
@@ -26,6 +39,7 @@ impl Deployment {
             nodes.get(&normal_name(&node.name)).into_iter().for_each(|known| node.name.clone_from(known));
             for app in &mut node.apps {
                 app.peers.iter_mut().flatten().chain([&mut app.name]).for_each(|name| self.respell(name));
+                self.respell_terms(app);
             }
         }
     }

@@ -1,6 +1,8 @@
 //! A machine that may have missed an edition while it was down serves no application until that is in force, however
 //! long it takes. Only a head proves that there is one, so a machine's word alone stops nobody, but for [`Hearsay`].
 //!
+//! One that keeps its editions in its data folder may have lost some with that, so on a new one it waits for a contact's.
+//!
 //! A machine that was running when the edition was made serves on while it arrives.
 
 use std::collections::BTreeSet;
@@ -38,6 +40,8 @@ pub struct Gate {
     /// The contacts that have spoken since the start.
     heard: BTreeSet<MachineId>,
     pub(super) hearsay: Hearsay,
+    /// Its own editions may be older than those that it had, and it has yet to take a contact's.
+    pub may_have_forgotten: bool,
 }
 
 /// What a machine makes of another's word.
@@ -57,6 +61,7 @@ impl Gate {
             contacts_start_until: started,
             heard: BTreeSet::new(),
             hearsay: Hearsay::default(),
+            may_have_forgotten: false,
         }
     }
 
@@ -69,7 +74,7 @@ impl Gate {
     }
 
     pub fn awaits_any(&self, held: &Editions) -> bool {
-        held.awaits_any() || self.hearsay.awaits_any(held)
+        self.may_have_forgotten || held.awaits_any() || self.hearsay.awaits_any(held)
     }
 
     /// The edition with this ID has come, and has been taken or refused.

@@ -117,7 +117,7 @@ impl Relay {
                 None
             }
             EditionsMessage::Reached(number, id) => {
-                (!own.has_reached(&id, number)).then_some(Reaction::Compare)
+                (!own.has_reached(&id, number, None)).then_some(Reaction::Compare)
             }
             // A connection has opened, as when a cut has healed. Revocations go first, without being asked for.
             EditionsMessage::These(_, ids) => {

@@ -169,7 +169,7 @@ impl Following {
         let is_unfit = |call: &mut Call| {
             let is_stale = has_just_woken && (matches!(call, Call::Issue(..)) || !is_starved);
             matches!(call, Call::Issue(..) | Call::Collect(..))
-                && (is_stale || self.known_moves < moves.count() && call.involves_any(moves))
+                && (is_stale || self.known_moves < moves.count() && call.homes(moves).is_some())
         };
         for call in Vec::from_iter(self.calls.extract_if(.., is_unfit)) {
             if let Call::Issue(id, _) | Call::Collect(id, _) = call {
@@ -181,6 +181,11 @@ impl Following {
         self.owes_answer |= (could_win, wanted) != (self.reported.1, self.reported.2);
         while std::mem::take(&mut self.owes_answer) || !self.calls.is_empty() {
             (self.reported, self.sent) = ((synced, could_win, wanted), self.sent + 1);
+            let calls = Vec::from_iter(self.calls.drain(..self.calls.len().min(CALLS_PER_MESSAGE)));
+            let homes = calls
+                .iter()
+                .enumerate()
+                .filter_map(|(place, call)| Some((place, call.homes(&port.config.moves)?)));
             let follow = Follow {
                 nonce: self.nonce,
                 number: self.sent,
@@ -190,11 +195,8 @@ impl Following {
                 wanted,
                 writes: disk.durable(),
                 sent_at: port.time(),
-                calls: self
-                    .calls
-                    .drain(..self.calls.len().min(CALLS_PER_MESSAGE))
-                    .map(|call| encode_secret(&call))
-                    .collect(),
+                calls: calls.iter().map(encode_secret).collect(),
+                homes: homes.collect(),
             };
             port.tell_partner(Some(self.line), &ToPartner::Follow(follow));
         }

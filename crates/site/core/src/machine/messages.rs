@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::api::MachineId;
+use crate::journal::decode;
+use crate::quorum::list_hash;
 use crate::succession::Place;
 use crate::view::register::View;
 use crate::wire::{Busy, Incarnation, Position, RecoveryMessage, RunId, Seat, ViewMessage};
@@ -114,6 +116,42 @@ pub(crate) struct Follow {
     /// How many writes of any kind its disk has ended.
     pub writes: u64,
     pub sent_at: Micros,
+    /// By a call's place in `calls`, where the standby believes that its master and its slave have lived, if either has moved.
+    pub homes: Vec<(usize, [Homes; 2])>,
+}
+
+impl Follow {
+    /// Drops each call that was admitted for a move which this machine lacks, as on the other side of a race. It would answer
+    /// as if nobody had moved. The standby refuses such a call at its deadline.
+    pub fn known_to(mut self, moves: &Moves) -> Self {
+        for (place, theirs) in std::mem::take(&mut self.homes).into_iter().rev() {
+            let call: Option<Call> = self.calls.get(place).and_then(|call| decode(call.expose()));
+            let Some(pair) = call.as_ref().and_then(Call::pair) else { continue };
+            if pair.into_iter().zip(theirs).any(|(name, it)| Homes::of(moves, name, it.count) != it) {
+                self.calls.remove(place);
+            }
+        }
+        self
+    }
+}
+
+/// Stands for the nodes at which one application has lived, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Homes {
+    count: usize,
+    hash: u64,
+}
+
+impl Homes {
+    /// Of the first `limit`.
+    fn of(moves: &Moves, name: &str, limit: usize) -> Self {
+        let all = moves
+            .of(name)
+            .into_iter()
+            .flat_map(|it| it.earlier.iter().map(|stay| stay.node).chain([it.home]));
+        let nodes = Vec::from_iter(all.take(limit));
+        Self { count: nodes.len(), hash: list_hash(&nodes) }
+    }
 }
 
 /// What an application does at either machine.
@@ -138,13 +176,17 @@ impl Call {
         }
     }
 
-    pub fn involves_any(&self, moves: &Moves) -> bool {
+    /// `None` unless its master or its slave has moved.
+    pub fn homes(&self, moves: &Moves) -> Option<[Homes; 2]> {
+        let pair = self.pair().filter(|pair| pair.iter().any(|name| moves.of(name).is_some()))?;
+        Some(pair.map(|name| Homes::of(moves, name, usize::MAX)))
+    }
+
+    fn pair(&self) -> Option<[&str; 2]> {
         match self {
             Self::Issue(_, IssueRequest { master, slave, .. })
-            | Self::Collect(_, CollectRequest { master, slave, .. }) => {
-                moves.of(master).or(moves.of(slave)).is_some()
-            }
-            Self::Replied { .. } | Self::Expect { .. } => false,
+            | Self::Collect(_, CollectRequest { master, slave, .. }) => Some([master, slave]),
+            Self::Replied { .. } | Self::Expect { .. } => None,
         }
     }
 

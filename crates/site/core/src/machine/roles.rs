@@ -194,7 +194,10 @@ impl Machine {
         let mut keeps_role = true;
         match (&mut self.state, message) {
             _ if parts.is_out() => {}
-            (State::Active(active), ToPartner::Follow(follow)) => active.on_follow(&mut parts.port, follow),
+            (State::Active(active), ToPartner::Follow(follow)) => {
+                let follow = follow.known_to(&parts.port.config.moves);
+                active.on_follow(&mut parts.port, follow)
+            }
             (State::Active(active), ToPartner::Waiting(candidate, _)) if parts.is_active(parts.port.run) => {
                 active.on_candidate(parts, line, candidate)
             }

@@ -80,7 +80,7 @@ impl Errands {
 
 async fn inquire(layout: Layout, stays: Vec<OpenStay>, wait: Duration) -> Result<Found> {
     tokio::time::sleep(wait).await;
-    let findings = Operator::shared(&layout)?.inquire(&stays, |_| false, &[]).await?;
+    let findings = Operator::shared(&layout)?.inquire(&stays, |_| false, &[], false).await?;
     Ok(stays.into_iter().zip(findings).collect())
 }
 

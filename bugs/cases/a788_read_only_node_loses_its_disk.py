@@ -1,0 +1,30 @@
+"""A lost disk undoes no revocation, even where changes are kept on it (docs/configuration.md).
+
+B's bundle is read-only. Carol is revoked, and B then starts on an empty disk while its neighbour is down. In the control
+it keeps its disk.
+"""
+
+from bugs.rig import Faults, Shape, bug, bundle, links, must, run, scratch, within
+from bugs.rig.tools import wait_for
+
+
+@bug("A788", "fixed", seconds=20, root=True)
+def while_its_neighbour_is_down(control: bool) -> Faults:
+    with bundle(Shape({"a": ["alice"], "b": ["bob", "carol"]}, links("a-b", 100))) as net:
+        net.install_all()
+        net.stop("b")
+        folder, command, disk = net["b"].folder, list(net["b"].command), scratch()
+        must(run("mount", "--bind", "-o", "ro", folder, folder))
+        net["b"].command = [*command, "--data", str(disk / "data")]
+        net.start("b")
+        bob, carol = net.caller("bob", "b"), net.caller("carol", "b")
+        wait_for("it to know carol", lambda: carol.call("alice", "status").status == 200)
+        net.must("revoke", "carol")
+        net.kill("a", "b")
+        net["b"].command = [*command, "--data", str(disk / ("data" if control else "empty"))]
+        net.start("b")
+        if within(6, lambda: carol.call("alice", "status").status == 200):
+            yield "the revoked carol is served"
+        net.start("a")
+        if not within(20, lambda: bob.call("alice", "status").status == 200):
+            yield "bob is not served once the neighbour is back"
