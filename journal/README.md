@@ -145,8 +145,7 @@ These patches there have not passed CI, and no other model has tried to break th
 
 | Patch | For |
 |---|---|
-| `L781-commands` | L781, L680, L700, S766, S690, A700, A701 |
 | `S797-takeovers` | S797, A787, and a test of S798 |
 | `K611-recovery` | K611, L607, L623, W606, W624, and fuller pages for the recovery node's fixes |
 
-The scripts of W682 and W695 there need a build of release 0.2.0.
+The script of W695 there needs a build of release 0.2.0.

@@ -7,7 +7,7 @@ In the control an earlier file takes her out of Alice's peers alone.
 from bugs.rig import Faults, bug, deploy, ring, stage
 
 
-@bug("A920", "open", "the new carol shares a key with alice", seconds=8)
+@bug("A920", "fixed", seconds=8)
 def enrolled_again(control: bool) -> Faults:
     with deploy(ring(west=[{"name": "alice", "peers": ["bob", "carol"]}], east=["bob", "carol"], north=[])) as net:
         for east in [["bob", "carol"]] * control + [["bob"]]:

@@ -11,7 +11,7 @@ import time
 from bugs.rig import KEYBRAID, Faults, Shape, bug, bundle, ring, stage
 
 
-@bug("L921", "open", "the acknowledged key then got 400", seconds=25)
+@bug("L921", "fixed", seconds=25)
 def with_an_unfinished_move(control: bool) -> Faults:
     plain = ring(west=["alice"], north=["carol"], east=["bob"], south=[], far=[])
     with bundle(Shape(plain.apps, plain.links, ["north"])) as net:

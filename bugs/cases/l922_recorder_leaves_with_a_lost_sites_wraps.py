@@ -36,7 +36,7 @@ def with_west_lost() -> Iterator[tuple[Net, list[Key], str]]:
     raise Unstaged("west has one recorder")
 
 
-@bug("L922", "open", "the acknowledged keys then got 400", seconds=25)
+@bug("L922", "fixed", seconds=25)
 def while_the_recovery_node_is_down(control: bool) -> Faults:
     with with_west_lost() as (net, keys, recorder):
 

@@ -12,7 +12,7 @@ def joined(*cas: Cert) -> Path:
     return file
 
 
-@bug("S946", "open", "the root was revoked too", seconds=15)
+@bug("S946", "fixed", seconds=15)
 def its_chain_lacks_a_link(control: bool) -> Faults:
     """The file has a trusted CA and its root. The control also has the CA between them."""
     with deploy(ring(west=["alice"], east=["bob"], north=[])) as net:

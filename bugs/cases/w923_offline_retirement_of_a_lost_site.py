@@ -15,7 +15,7 @@ def status(net: Net, node: str) -> Any:
     return Client("operator", net[node].address(), net.identity("operator")).ask("GET", "/admin/v1/status").body["status"]
 
 
-@bug("W923", "open", "acknowledged keys get a final 400", seconds=15)
+@bug("W923", "fixed", seconds=15)
 def before_its_wraps_are_fetched(control: bool) -> Faults:
     apps = [{"name": name, "recovery": "far"} for name in ("alice", "anna")]
     with bundle(shape := ring(west=apps, north=[], east=[], far=[], south=[])) as net:

@@ -4,71 +4,13 @@ A node is stopped during two approved changes, or in the control during one.
 In the second case it takes a change that then loses a race. That control looks at a node on the winning side.
 """
 
-import hashlib
 import json
-import re
-import shutil
-from pathlib import Path
 
-from cryptography.hazmat.primitives.serialization import (
-    Encoding,
-    PublicFormat,
-    load_pem_private_key,
-)
-
-from bugs.rig import Faults, Net, bug, deploy, keybraid, must, ring, scratch, wait_for
-from bugs.rig.tools import Done
+from bugs.rig import Faults, bug, deploy, must, ring, wait_for
+from bugs.rig.operators import Operators
 
 
-def request(*words: object) -> Path:
-    file = scratch() / "request.csr"
-    file.write_text(must(keybraid("request", *words)).stdout)
-    return file
-
-
-def key_id(key: Path) -> str:
-    public = load_pem_private_key(key.read_bytes(), None).public_key()
-    return hashlib.sha256(public.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)).hexdigest()
-
-
-class Operators:
-    """The steps of docs/approvals.md. Each holder's own files are in `keys`, and `net.dir` is Olga's directory."""
-
-    def __init__(self, net: Net, *names: str) -> None:
-        self.net, self.keys, self.names, self.dirs = net, scratch(), names, {"olga": net.dir}
-        for machine in net.nodes:
-            net.must("sign", request("--config", net[machine].config), "--role", "node", "--out", scratch() / "n.pem")
-            (net.dir / "nodes" / machine / "storage.key").unlink()
-        for name, role in [(app, "application") for app in net.apps()] + [(name, "operator") for name in names]:
-            made = request(name, "--role", role, "--key", self.keys / f"{name}.key")
-            net.must("sign", made, "--role", role, "--out", self.keys / f"{name}.pem")
-        net.must("install-cert", self.keys / "olga.pem", "--key", self.keys / "olga.key")
-
-    def begin(self, has_rule: bool = True) -> None:
-        """Turns the rule on, and gives each other operator a copy of the directory."""
-        if has_rule:
-            rule = [f'operators.{name} = "{key_id(self.keys / f"{name}.key")}"' for name in self.names]
-            self.net.file.write_text("\n".join(["approvals = 2", *rule, self.net.must("export").stdout]))
-            self.net.must("apply", self.net.file)
-        for name in self.names[1:]:
-            self.dirs[name] = shutil.copytree(self.net.dir, scratch() / name)
-            for kind in "pem", "key":
-                shutil.copy(self.keys / f"{name}.{kind}", self.dirs[name] / f"operator.{kind}")
-
-    def admin(self, name: str, *words: object) -> Done:
-        return self.net.admin(*words, dir=self.dirs[name])
-
-    def change(self, *words: object, by: str = "olga", approver: str = "piet") -> Done:
-        """Returns the last command: `approve`, unless the first wrote no proposal."""
-        self.admin(by, "pull")
-        done = self.admin(by, *words)
-        if not (proposal := re.search(r"admin approve (\S+)", done.stdout + done.stderr)):
-            return done
-        self.admin(approver, "pull")
-        return self.admin(approver, "approve", proposal[1], "--yes")
-
-
-@bug("W925", "open", "but not that rui approved it", seconds=10)
+@bug("W925", "fixed", seconds=10)
 def two_editions_at_once(control: bool) -> Faults:
     with deploy(ring(west=["alice"], east=["bob"], north=[])) as net:
         operators = Operators(net, "olga", "piet", "rui")
@@ -85,7 +27,7 @@ def two_editions_at_once(control: bool) -> Faults:
             yield "west's trail has alice's new cap, but not that rui approved it"
 
 
-@bug("W925", "open", "but not that it lost", seconds=15)
+@bug("W925", "fixed", seconds=15)
 def after_a_lost_race(control: bool) -> Faults:
     with deploy(ring(west=["alice"], east=["bob"], north=[])) as net:
         other, node = net.second_directory(), "east" if control else "west"

@@ -7,6 +7,7 @@ machine       one of its processes: its folder, faults and metrics
 client        a plain blocking ETSI 014 client
 load          calls in the background, or on a schedule
 lines         slow, long or cut lines between machines
+operators     several operators, their approvals and their ways to the nodes
 devices       mock link devices
 certificates  outside CAs
 gateways      two networks, joined

@@ -1,10 +1,10 @@
 # A701: the rule pins an application's earlier key, and shuts out its present one
 
-**Known issue.** The rule pins an application's earlier key, and shuts out its present one.
+**Closed.** The inventory notes which of an application's live keys is the latest. The rule is refused while the directory's file has another, and `install-cert` mends that.
 
 **Found by** a model testing access.
 
-**What happens.** `apply` turns approvals on with exit code 0. Bob's present key then gets 401, and the one that he had replaced collects Alice's keys.
+**How it showed.** `apply` turns approvals on with exit code 0. Bob's present key then gets 401, and the one that he had replaced collects Alice's keys.
 
 **Trigger.** Plain use with two directories: a colleague `sign`s Bob's new key, and the first operator pulls and turns the rule on.
 
@@ -13,8 +13,6 @@
 **Cause.** The first pins come from the directory's own `apps/NAME.pem` (crates/operator/cluster/src/deployment/approvals.rs:102). `pull` brings no application's certificate (crates/operator/cluster/src/deployment/records.rs:28), so that file can be any age. The inventory does have the new key's ID, and is not consulted.
 
 **The same mistake elsewhere.** By reading: if the colleague had revoked Bob and enrolled him again, the revoked key would be pinned. W700 has the same root.
-
-**Fix to try.** Record each application's latest whole key ID in the inventory, and pin that. At least refuse the rule while the inventory lists a live key that came after the one in the file.
 
 **Runs.** 4 of 4, and once by hand. The control held twice.
 

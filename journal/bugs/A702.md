@@ -1,10 +1,10 @@
 # A702: an auditor's certificate works although nobody has approved it
 
-**Known issue.** An auditor's certificate works although nobody has approved it.
+**Closed.** The rule pins auditors' keys too.
 
 **Found by** a model testing access.
 
-**What happens.** Under approvals, one operator's `sign --role auditor` exits with 1 and says "Nothing is in force until another operator runs: ... approve". The certificate that it has written reads status and the audit trail at once. It goes on doing so if the proposal is turned down, and no edition has its key.
+**How it showed.** Under approvals, one operator's `sign --role auditor` exits with 1 and says "Nothing is in force until another operator runs: ... approve". The certificate that it has written reads status and the audit trail at once. It goes on doing so if the proposal is turned down, and no edition has its key.
 
 **Trigger.** Plain use, after an approved `add-auditor`.
 
@@ -14,8 +14,8 @@
 
 **The same mistake elsewhere.** By reading: whoever has the CA's key can make an auditor of any name, with no `add-auditor`.
 
-**Fix to try.** Pin auditors' keys as applications' are. Or state the limit, and change the message.
-
 **Runs.** 4 of 4, and once by hand. The control held twice.
 
 **Test.** `bugs/cases/a702_auditor_needs_no_approval.py`.
+
+**Cost.** A network that had the rule under 0.3.0 gets those pins with its next approved change.

@@ -1,10 +1,10 @@
 # A706: if the edition that turns approvals on loses a race, the machines that took it obey nobody again
 
-**Known issue.** If the edition that turns approvals on loses a race, the machines that took it obey nobody again.
+**Closed.** A merge needs the approvals of the rule of every side that was in force (`rules_in_force`). The winner's rule, or lack of one, then stands, and the other is listed as lost.
 
 **Found by** a model testing access.
 
-**What happens.** Only east takes the rule, and most nodes take a colleague's change. `pull` settles that for the side with no rule, and signs the merge alone. East refuses it, and every later edition: "it needs the approval of 2 operators, and lacks 1". No directory has the rule any more, so none will write a proposal. `pull --force` does not help. With every line up, east serves a revoked application for good, and raises no `config-` alarm.
+**How it showed.** Only east takes the rule, and most nodes take a colleague's change. `pull` settles that for the side with no rule, and signs the merge alone. East refuses it, and every later edition: "it needs the approval of 2 operators, and lacks 1". No directory has the rule any more, so none will write a proposal. `pull --force` does not help. With every line up, east serves a revoked application for good, and raises no `config-` alarm.
 
 **Trigger.** A cut, or a true race, during the `apply` that turns the rule on, and one change by another operator.
 
@@ -14,8 +14,8 @@
 
 **The same mistake elsewhere.** By reading: a change of `approvals` or `operators` that loses a race, and a machine's new pinned key that does. Seen by hand: when the rule wins, the directory that made it cannot see the rival, so its `pull` only advises `pull`. The other directory's mends it.
 
-**Fix to try.** Have `pull` choose the side with the rule whenever a node has it in force, or ask for the approvals of every side's rule on the merge.
-
 **Runs.** 3 of 3, and once by hand. The control held twice.
 
 **Test.** `bugs/cases/a706_rule_loses_a_race.py`.
+
+**Cost.** If the rule wins against a change that one operator signed, only that operator's `pull` sees the race.

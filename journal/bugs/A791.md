@@ -1,7 +1,13 @@
 # A791: a CA that is constrained only by IP address or directory name can certify any application
 
-**Open, with no test in CI yet.** A CA that is constrained only by IP address or directory name can certify any application. Read, not run.
+**Known issue.** A CA that is constrained only by directory name can certify any application whose ID is a bare word. Constrain it by DNS name, URI or email address.
 
 **Found by** a model reading the journal against the code.
 
 **Where.** `constraints.rs:61`, at `39c58c8e`.
+
+**Fixed in part.** Unless it may certify operators, a CA that is permitted only IP addresses now certifies no ID, and one that is permitted only subjects certifies none with a dot, colon or `@`.
+
+**What is left.** The manual of 0.3.0 says that a bare word passes under a `directoryName`, so refusing it would shut out applications that followed it.
+
+**Tests.** Both are `a_ca_that_is_permitted_only_…` in `processes/certificates/access.rs`.

@@ -1,6 +1,6 @@
 # A920: `apply` does not take a revoked name out of `peers`
 
-**Known issue.** If a file takes a revoked application out of another's `peers`, `apply` leaves it there unseen, so the name's next holder can pair with that application.
+**Closed.** `apply` compares a file's `peers` with the stored list too, and stores the file's.
 
 **Found by** a model testing the operator's tools.
 
@@ -10,4 +10,4 @@
 
 **Cause.** `terms_of` (`crates/operator/cluster/src/deployment/applications.rs`) leaves out revoked peers. `apply_applications` (`apply.rs`) compares the file with that, sees no change, and skips `set_terms`. `export` hides the name in the same way.
 
-**Fix to try.** Compare the file with the stored `peers`. Do so too before clearing the note that `restrict` set them.
+**Test.** `bugs/cases/a920_apply_keeps_a_revoked_peer.py`.

@@ -1,10 +1,10 @@
 # L605: retiring a slave's former home leaves its waiting keys on one disk, with no warning
 
-**Known issue.** Retiring a slave's former home leaves its waiting keys on one disk, with no warning.
+**Closed.** `retire-node` is refused while the node has the second copy of a key that another node has issued and that is unfinished.
 
 **Found by** a model testing the core.
 
-**What happens.** Alice at `west` has a key for Bob at `east`. The operator follows the manual: `move bob --node south`, and then `retire-node east`. Both exit with 0, and say nothing of keys. `status` says "No alarms". The key now has one copy, for the rest of its lifetime. `west` later loses its disk, and Bob gets a final 400.
+**How it showed.** Alice at `west` has a key for Bob at `east`. The operator follows the manual: `move bob --node south`, and then `retire-node east`. Both exit with 0, and say nothing of keys. `status` says "No alarms". The key now has one copy, for the rest of its lifetime. `west` later loses its disk, and Bob gets a final 400.
 
 **Trigger.** Those two commands, with every machine running, and then one empty disk at any time before the slave collects. That is one bad machine, with three witnesses.
 
@@ -14,6 +14,6 @@
 
 **The same mistake elsewhere** (read, not run). The mirror case, in which the master moves and its old node is retired. And if the one remaining holder is a site that is lost and recovered, a retry gets new keys, since `stock/salvage.rs` (`fetch`) takes a retired destination to mean that the key is gone.
 
-**Fix to try.** Refuse `retire-node`, short of `--force`, while the node shares issued keys that are not yet handed over, as for pads. Or have the remaining holder wrap those keys under keepers. At the least, raise `one-copy`.
-
 **Runs.** `l605_retired_home_leaves_one_copy.py`: shown in 3 runs of 3. The control held.
+
+**Cost.** A former home stays until those keys are collected or expire.

@@ -1,10 +1,10 @@
 # L680: a recovery node is replaced while it has the only copy of a recovered slave's keys
 
-**Known issue.** A recovery node is replaced while it has the only copy of a recovered slave's keys.
+**Closed.** `has_slaves` is gone. One function, `homes_of`, says which nodes may have served an application, and it counts the recovery node at all times.
 
 **Found by** a model testing the operator's tools.
 
-**What happens.** `admin replace east` takes a running recovery node out, with exit 0 and no `--force`, although it has the only copy of an acknowledged key. The slave then gets a final 400. No machine was bad before the command.
+**How it showed.** `admin replace east` takes a running recovery node out, with exit 0 and no `--force`, although it has the only copy of an acknowledged key. The slave then gets a final 400. No machine was bad before the command.
 
 **Trigger.** Anna has `recovery = "east"`, and east has no application of its own, as a dedicated recovery site would not. Her home is silent for 3.5 s (a planned restart will do), so east serves her, and nobody has yet run `evacuate`. Bob, at north, gets a key for her. Then either:
 
@@ -22,7 +22,5 @@ If Anna came to east by `move`, the same `replace` is refused in both cases.
 - `note_keys_left_behind` (in_use.rs:80) does not ask a recovery node when it decides `left_no_keys`.
 - `homes_of_those_from` (moves.rs:103) leaves out a recovery node until an evacuation has written it into the history.
 - `evacuate east --to X` (moves.rs:50) does not move the applications that east serves by a recovery, and `move anna --node west` (moves.rs:155) exits with 0 and leaves her at east.
-
-**Fix to try.** In `has_slaves`, also count each node that is an unrevoked application's `recovery`. Or drop `has_slaves`, and let the node say in its holdings whether it has had slaves.
 
 **Runs.** `bugs/cases/l680_recovery_node_leaves_with_only_copies.py`: both functions showed it in 2 of 2 runs, and both controls held.

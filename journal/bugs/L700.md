@@ -1,10 +1,10 @@
 # L700: no backup can be restored under approvals
 
-**Known issue.** No backup can be restored under approvals.
+**Closed.** `restore` completes the bundles from the last signed edition (`Deployment::complete`), and stages and signs nothing.
 
 **Found by** a model testing access.
 
-**What happens.** `backup` exits with 0. `restore` of that file exits with 2 and leaves no directory. It says to `approve` a proposal in `restoring.tmp`, which it has just deleted.
+**How it showed.** `backup` exits with 0. `restore` of that file exits with 2 and leaves no directory. It says to `approve` a proposal in `restoring.tmp`, which it has just deleted.
 
 **Trigger.** Plain use: `approvals = 2`, then `backup` and `restore`. No fault.
 
@@ -13,8 +13,6 @@
 **Cause.** `restore` calls `expect_empty_disks` and then `save` (crates/operator/cluster/src/backup.rs:112). `pin_keys` takes every machine in `new_disks` for one that has yet to make its key, and drops its pin (crates/operator/cluster/src/deployment/approvals.rs:83). So the map differs, and `commit` fails with a proposal. That proposal would unpin every machine.
 
 **The same mistake elsewhere.** By reading: `restore` would also fail whenever `save` signs afresh, as when a signer of the last edition has expired, or the backup has an `aside.json`. Once mended, it would write a `storage.key` for each machine, which the rule forbids in a directory.
-
-**Fix to try.** Have `restore` complete the bundles without staging an edition. Keep "gets a storage key" apart from "has no approved key yet", and make no storage key under the rule.
 
 **Runs.** 4 of 4, and once by hand. The control held twice.
 

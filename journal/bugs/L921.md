@@ -1,6 +1,6 @@
 # L921: an open `batch` pipe spreads an unchecked removal
 
-**Known issue.** While an open `batch` pipe has an unfinished move, it sends the nodes any removal that was made `--offline`, with no checks, so acknowledged keys can be lost.
+**Closed.** Without the directory's lock, a batch sends only deltas (`Operator::send_deltas`). A whole edition waits for a command that checks its departures.
 
 **Found by** a model testing the operator's tools.
 
@@ -10,4 +10,4 @@
 
 **Cause.** Every 5 s, `inquire` (`crates/keybraid/src/commands/admin/batch/errands.rs`) calls `Operator::inquire` (`crates/operator/cluster/src/moving.rs`). Its `sync_machines` sends the move's old node whatever edition the directory has by then, with no `Departures::find`. That node passes it on. The removal then `has_spread`, so `sync` cannot hold it back.
 
-**Fix to try.** Have an inquiry send only the edition that its own batch saved. Better, let nothing send an edition until its departures are checked.
+**Test.** `bugs/cases/l921_open_batch_spreads_a_removal.py`.

@@ -1,6 +1,6 @@
 # L922: a recorder is replaced with a lost site's only wraps
 
-**Known issue.** While a lost site's recovery node is down, `replace` takes out that site's running recorder with no warning, which destroys the keys within the site.
+**Closed.** By [W683](W683.md)'s rule: a running recorder stays while a node that it records is not serving.
 
 **Found by** a model testing the operator's tools.
 
@@ -10,4 +10,4 @@
 
 **Cause.** `check_holdings` (`crates/operator/cluster/src/departures/only_copies.rs`) sees only a machine's stocks, and not the deeds and wraps that it records for others. `check_wraps_are_fetched` runs only for a site that is retired or being retired, and passes if the recovery node is silent. [W683](W683.md) has the same root, and foresaw this.
 
-**Fix to try.** Let a recorder report the sites whose wraps it has. Refuse its removal until each of those is serving, or its recovery nodes answer that they have fetched the wraps.
+**Test.** `bugs/cases/l922_recorder_leaves_with_a_lost_sites_wraps.py`.

@@ -1,10 +1,10 @@
 # S690: a race whose losing side names a new recovery node can never be settled, and then no revocation can be made
 
-**Known issue.** A race whose losing side names a new recovery node can never be settled, and then no revocation can be made.
+**Closed.** A merge renames every node that an application names, by a destructuring with no `..`, and ends with `leave_retired_nodes`. Should a merge still fail its checks, `revoke` goes ahead of it ([A792](A792.md)). `pull` still saves the winning side before it stages the merge, since a later command may be what mends that.
 
 **Found by** a model testing the operator's tools.
 
-**What happens.** `pull` exits with 1: `applications.jsonl: line 3: no node is called "spare"`, although that file has no such line. From then on every change in that directory is refused with the same error, `revoke` included, so the application to be revoked goes on being served. Each other copy must `pull` first, and is then stuck in the same way. `pull --force` and `sync --force` do not help. The one way out that was found is to `add-node` under that name again, which nothing suggests.
+**How it showed.** `pull` exits with 1: `applications.jsonl: line 3: no node is called "spare"`, although that file has no such line. From then on every change in that directory is refused with the same error, `revoke` included, so the application to be revoked goes on being served. Each other copy must `pull` first, and is then stuck in the same way. `pull --force` and `sync --force` do not help. The one way out that was found is to `add-node` under that name again, which nothing suggests.
 
 **Trigger.** One operator adds a node, and enrols an application with that as its recovery node, as one would for a new recovery site. Some node takes those changes, and they lose a race to any other change.
 
@@ -13,7 +13,5 @@
 **Cause.** `give_up_numbers_of` lists the loser's node as `spare (lost as number 5)`. `merge_applications` (crates/operator/cluster/src/deployment/merge.rs:325) renames `node` and `moved_from` to match, but not `recovery`. `Deployment::check` (deployment/save.rs) then refuses the merged directory. `pull` has already committed `losers.json`, and every `Deployment::open` merges it again (deployment/mod.rs:262).
 
 **The same mistake elsewhere** (read, not run). The last line of `merged`, for a name that the loser enrolled again, takes `recovery` unchanged too. S691 is the case in which the name exists but is retired. More widely, any merge that fails `check` blocks revocations, since it is committed before it is checked.
-
-**Fix to try.** After a merge, end the `recovery` of each application whose recovery node is not in service, by way of that node under its new name. And stage the merge before `pull` commits anything.
 
 **Runs.** `bugs/cases/s690_race_with_a_new_recovery_node.py`: 2 of 2, and once by hand. The control held.

@@ -1,10 +1,10 @@
 # S704: a machine whose new key loses a race is shut out
 
-**Known issue.** A machine whose new key loses a race is shut out.
+**Closed.** A merge keeps the keys that the losing side approved, and lists them. `pull` can reach such a machine by [S700](S700.md)'s fix.
 
 **Found by** a model testing access.
 
-**What happens.** East takes its approved new key during a split, and the other side wins. When the split heals, the winning side's nodes and directories refuse east: "its key has not been approved". After every operator has pulled and the merge is approved, no directory can reach it, and its pairs get `peer_unreachable`. Without approvals the same race is settled.
+**How it showed.** East takes its approved new key during a split, and the other side wins. When the split heals, the winning side's nodes and directories refuse east: "its key has not been approved". After every operator has pulled and the merge is approved, no directory can reach it, and its pairs get `peer_unreachable`. Without approvals the same race is settled.
 
 **Trigger.** `approvals = 2`, a split with two operators on each side, and a machine's renewal on the smaller side.
 
@@ -13,8 +13,6 @@
 **Cause.** The merge notes the loser's key only in `raced`, for revoking it later (crates/operator/cluster/src/deployment/merge.rs:263). `pin_keys` keeps the winner's pins alone (crates/operator/cluster/src/deployment/approvals.rs:100). `merge_cas` handles the same case for a CA.
 
 **The same mistake elsewhere.** S700 and A706. By reading: an application's new key that lost a race.
-
-**Fix to try.** Pin each key that an approved losing side gave to a machine that stays, and list it as kept.
 
 **Runs.** 3 of 3. The control held twice.
 

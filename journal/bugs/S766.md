@@ -1,10 +1,10 @@
 # S766: the runbook for a lost site stops the streams that were recovered
 
-**Known issue.** The runbook for a lost site stops the streams that were recovered.
+**Closed.** `evacuate` leaves a recovered application at its recovery node, and with `--stopped` sends a lost site's others to theirs if those are ready. Only the rest go to `--to`. It says how many go where.
 
 **Found by** a model doing a bank's daily work.
 
-**What happens.** `west` is lost. `ledger` is recovered at `east`, and `rtgs` at `spare`, and both get keys there. `archive` has no recovery node, so the runbook's step 1, and `status` too, say to run `evacuate west --to NODE --stopped`. That also takes `rtgs` away from `spare`. Its client has the two addresses that the manual asks for, home and recovery node, and now gets no key from either. The stream stays stopped until someone gives it a third address. The command exits with 0, asks nothing, and does not say that it has stopped a pair that was being served.
+**How it showed.** `west` is lost. `ledger` is recovered at `east`, and `rtgs` at `spare`, and both get keys there. `archive` has no recovery node, so the runbook's step 1, and `status` too, say to run `evacuate west --to NODE --stopped`. That also takes `rtgs` away from `spare`. Its client has the two addresses that the manual asks for, home and recovery node, and now gets no key from either. The stream stays stopped until someone gives it a third address. The command exits with 0, asks nothing, and does not say that it has stopped a pair that was being served.
 
 No `--to` avoids this if the site's applications have different recovery nodes, as in the built-in `lost-site`. With one recovery node, any other `--to` stops all of them.
 
@@ -16,6 +16,6 @@ No `--to` avoids this if the site's applications have different recovery nodes, 
 
 **The same elsewhere.** "If the site will never return, take step 1 even after a recovery" stops them too. W685 is the converse: other commands overlook a recovery.
 
-**Fix to try.** Have `evacuate` lodge each recovered application at its own recovery node, and send only the rest to `--to`. Do so too with `--stopped` for one whose recovery never came, since its client knows that address. Or refuse, and name them.
-
 **Runs.** 2 of 2, with `keybraid key` as the client. The control, without the step, held.
+
+**Test.** `bugs/cases/s766_runbook_stops_recovered_streams.py`.

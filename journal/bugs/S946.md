@@ -1,6 +1,6 @@
 # S946: `revoke-cert` on a trusted CA's chain with a missing link revokes the root
 
-**Known issue.** If a file for `revoke-cert` has a trusted CA and its root, but not a CA between them, the root is revoked too, with every other CA beneath it.
+**Closed.** `revoke-cert` leaves out a CA that the directory's own certificates show to be above another, and passes a missing link only if every named CA is trusted.
 
 **Found by** a model testing the clients and connectors.
 
@@ -10,4 +10,4 @@
 
 **Cause.** It is a remainder of [S964](S964.md). `lacks_a_link` in `revoke_certificate` (`crates/operator/cluster/src/deployment/certificates.rs`) passes a CA that is trusted, which is the usual one to revoke. The root then counts as named.
 
-**Fix to try.** Of several CAs, revoke only those that are themselves trusted, and refuse the file otherwise. Also leave out one that the directory's own certificates show to be above another.
+**Test.** `bugs/cases/s946_trusted_ca_takes_its_root.py`.

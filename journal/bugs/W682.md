@@ -1,10 +1,10 @@
 # W682: `finalise` from a stale copy of the directory converts the data folders while a machine still runs 0.2.0
 
-**Open, with no test in CI yet.** `finalise` from a stale copy of the directory converts the data folders while a machine still runs 0.2.0.
+**Closed.** A waiting machine shows its editions, and `finalise` converts none unless the directory has them all, short of `--force`.
 
 **Found by** a model testing the operator's tools.
 
-**What happens.** `finalise` tells every waiting machine that it knows of to convert its data folder. Only afterwards does it find that the directory has missed changes. It then says "nothing was changed", and exits with 1. The way back to 0.2.0 is gone for every converted machine, and the machine that was not upgraded is cut off until it is.
+**How it showed.** `finalise` tells every waiting machine that it knows of to convert its data folder. Only afterwards does it find that the directory has missed changes. It then says "nothing was changed", and exits with 1. The way back to 0.2.0 is gone for every converted machine, and the machine that was not upgraded is cut off until it is.
 
 **Trigger.** An upgrade from 0.2.0, with `finalise` run from a copy of the directory, or a restored backup, that has missed an `add-node` or `add-standby`. That machine still runs 0.2.0, or is down. `pull` cannot help first if all the machines that the copy knows are waiting, since they answer it with 503. From a current directory the same command exits with 2, and the machines can go back.
 
@@ -14,6 +14,6 @@
 
 **The same mistake elsewhere.** `thaw` and `take-over` use `pull::current_operator` for just this reason. `hand-over` does not, but asks only one site.
 
-**Fix to try.** Put the ID and number of the machine's edition in `Release`, and have `check_all_are_upgraded` refuse if the directory does not have it. Let a waiting machine answer the read-only calls of `pull`, so that a stale copy has a way forward. Or let the order name the machines that were checked, and have a machine refuse it if its own map has others.
+**Runs.** With release 0.2.0 itself, 2 of 2, and the control held.
 
-**Runs.** `bugs/cases/w682_finalise_from_a_stale_directory.py`: 2 of 2, and the control held.
+**Test.** `a_directory_that_has_missed_a_change_converts_no_machine` in `processes/upgrade/waiting.rs`.

@@ -1,10 +1,10 @@
 # W683: a running recorder is taken out with the only record of a node's retries
 
-**Known issue.** A running recorder is taken out with the only record of a node's retries.
+**Closed.** A running machine reports the nodes whose tokens or wraps it records. It may leave only while each of those serves, is admitted and is not leaving, or is retired and its recovery nodes have fetched them.
 
 **Found by** a model testing the operator's tools.
 
-**What happens.** A retry under an `Idempotency-Key` gets a second key with 200, while its first key is still live and can be collected. No command was forced, and none warned of it.
+**How it showed.** A retry under an `Idempotency-Key` gets a second key with 200, while its first key is still live and can be collected. No command was forced, and none warned of it.
 
 **Trigger.** West has no standby, and has issued a key to a slave at another node, under a token. Then either:
 
@@ -19,6 +19,6 @@ The removal exits with 1 only because west is not there to be told.
 
 **The same mistake elsewhere** (read, not run). `Departure::check` (departures/mod.rs:292) asks nothing about recordings when the machine has a partner, although a recorder is one machine, not a node. So `replace` of a site's machine that records for another node is unchecked. A recorder can also leave with a lost site's wraps before a recovery node that is down has fetched them. Nor does `replace west` check that west's new recorder has been sent all its deeds.
 
-**Fix to try.** Let a recorder's holdings name every node for which it has a live token or wrap, for any machine that leaves. Refuse the removal until that node serves, and its view no longer needs this recorder. Failing that, a run whose disk is empty and whose recorder has retired or lost its disk could answer unknown tokens with 503 for one key lifetime.
-
 **Runs.** `bugs/cases/w683_recorder_leaves_with_the_only_deeds.py`: both functions showed it in 2 of 2 runs, and once more on another network. Both controls held.
+
+**Cost.** A recorder cannot leave while a node whose tokens it holds is down.

@@ -1,10 +1,10 @@
 # W685: `move` and `evacuate` exit with 0 and do nothing for an application that has been recovered
 
-**Known issue.** `move` and `evacuate` exit with 0 and do nothing for an application that has been recovered.
+**Closed.** The survey gathers the recoveries in force, and `served_at` is the one answer to where an application is served. `move`, `evacuate` and `check_moves` all use it.
 
 **Found by** a model testing the operator's tools.
 
-**What happens.** Anna is served at her recovery node, east, and her home, west, is back.
+**How it showed.** Anna is served at her recovery node, east, and her home, west, is back.
 
 - `move anna --node west` exits with 0. West goes on answering her with `catching_up`, and east goes on serving her.
 - `evacuate east --to south` says `Applications to move to "south": 0`, and exits with 0. South answers her with 401. If east is now stopped for the maintenance that the evacuation was for, no node serves her, since she has no further recovery node.
@@ -16,7 +16,5 @@
 **Cause.** Only `--back` looks at the nodes' recoveries (crates/keybraid/src/commands/admin/evacuate.rs:46). `Deployment::evacuate` (crates/operator/cluster/src/deployment/moves.rs:50) picks by `app.node`, and `relocate` (line 155) does nothing if `app.node` is the target. The directory still has her at west.
 
 **The same mistake elsewhere.** L680, where it loses keys. `check_moves` (deployment/in_use.rs:99) also asks about the home, not the node that serves (read, not run).
-
-**Fix to try.** Have the survey collect the recoveries in force, and give `Deployment` one function for where an application is served now. Then `move` to a recovered home is `--back` for one application, and `evacuate` takes those that a recovery brought. Refusing both, with the advice to run `evacuate west --back`, would also do.
 
 **Runs.** `bugs/cases/w685_commands_overlook_a_recovery.py`: both functions showed it in 2 of 2 runs, and both controls held.

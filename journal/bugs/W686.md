@@ -1,10 +1,10 @@
 # W686: after two moves race, a moved master's IDs fall at a site whose two machines are on different sides
 
-**Known issue.** After two moves race, a moved master's IDs fall at a site whose two machines are on different sides.
+**Closed.** With each call for an application that has moved, the standby sends a digest of where it believes that the pair has lived. The active machine drops a call whose homes it does not know, and the standby refuses it.
 
 **Found by** a model testing the operator's tools.
 
-**What happens.** Alice is moved from west to east, and calls east's standby. She gets 200, with an ID below those that she had at west. That happens even while her move is unfinished, when she should get `catching_up`. It lasts until someone runs `pull`.
+**How it showed.** Alice is moved from west to east, and calls east's standby. She gets 200, with an ID below those that she had at west. That happens even while her move is unfinished, when she should get `catching_up`. It lasts until someone runs `pull`.
 
 **Trigger.** Two operators each `move` or `evacuate` at the same moment, and not the same application. East's standby takes Alice's move, and its active machine takes the other change. No fault is needed: it first showed when two such commands were simply started together on a healthy network, and her command had said that her "IDs carry on above those from" her old node. The script uses pauses only to choose the sides.
 
@@ -14,6 +14,6 @@
 
 **The same mistake elsewhere** (read, not run). `may_be_bound_unheard` (stock/for_slaves.rs:143) compares the same counts before a final 400. `on_reconfigured` (stock/mod.rs:138) takes an equal count for no move. The count can also fall, when an application that has been recovered is revoked.
 
-**Fix to try.** Put in each call that is passed on the number of stays that the standby knows of for its master and its slave, and have the active machine refuse one for which its own differ. Or send the edition's ID with each heartbeat, and pass on no call for a moved application unless the active machine's edition is the standby's or follows it.
-
 **Runs.** `bugs/cases/w686_a_sites_machines_on_two_sides.py`: 3 of 3, and once with no staging. The control, whose other change moves nobody, held.
+
+**Cost.** Such a call is refused only at its deadline. An active machine of release 0.3.0 passes over the digest.

@@ -1,10 +1,10 @@
 # W694: `pull` silently undoes a `finalise` that lost a race
 
-**Known issue.** `pull` silently undoes a `finalise` that lost a race.
+**Closed.** A merge takes the highest formats of any side, and an edition's history has a line for `finalise`.
 
 **Found by** a model testing the operator's tools.
 
-**What happens.** The merged map names the earlier protocol and store format again, on every machine, although one has already taken the new format. `pull` lists the lost change only as "sign the same files again", so the operator is not told to run `finalise` again. No key was lost, and the later release still started.
+**How it showed.** The merged map names the earlier protocol and store format again, on every machine, although one has already taken the new format. `pull` lists the lost change only as "sign the same files again", so the operator is not told to run `finalise` again. No key was lost, and the later release still started.
 
 **Trigger.** `finalise --force` to a later release, with a silent minority that takes another operator's change. Most of the finalised nodes are then down, and `pull --force` settles for the other side. By the code, a `finalise` that is cut short or simply races would do too.
 
@@ -13,7 +13,5 @@
 **Cause.** `differences::of_maps` (crates/operator/cluster/src/differences.rs:37) has no line for `formats`, so the edition's history has none. `merge_losers` (deployment/merge.rs) does not raise them, and no `check_follows` refuses a map whose formats have fallen.
 
 **The same mistake elsewhere** (read, not run). For the same reason, no edition's history says who finalised an upgrade.
-
-**Fix to try.** Describe a change of `formats` in `of_maps`. Call `raise_formats` with each loser's, and have nodes refuse formats that fall.
 
 **Runs.** `bugs/cases/w694_pull_undoes_finalise.py`: 2 of 2, and twice by hand. The control held. It needs `examples/later-release` beside the program.

@@ -1,10 +1,10 @@
 # W700: `admin certs` never sees an application's certificate that was installed under approvals
 
-**Known issue.** `admin certs` never sees an application's certificate that was installed under approvals.
+**Closed.** Under approvals an edition's records carry applications' and auditors' certificates, so `approve` and `pull` put them in every directory.
 
 **Found by** a model testing access.
 
-**What happens.** Bob is given a certificate that ends in an hour, and `certs` exits with 0 for proposer and approver. Or his due one is renewed, and `certs` goes on exiting with 1. An application that was enrolled under the rule is not listed at all.
+**How it showed.** Bob is given a certificate that ends in an hour, and `certs` exits with 0 for proposer and approver. Or his due one is renewed, and `certs` goes on exiting with 1. An application that was enrolled under the rule is not listed at all.
 
 **Trigger.** Plain use: `approvals = 2`, and `install-cert` or `sign` for an application.
 
@@ -14,8 +14,8 @@
 
 **The same mistake elsewhere.** A701. By reading: `drop-old-cas` refuses for good on the same stale files, even with `--yes` (crates/operator/cluster/src/deployment/authorities.rs:172).
 
-**Fix to try.** Record each application's and auditor's latest expiry, key and CA in the inventory, and judge by those. Or carry the certificates in the proposal.
-
 **Runs.** 4 of 4 for each of the two functions. The controls held twice.
 
 **Test.** `bugs/cases/w700_certs_under_approvals.py`.
+
+**Cost.** About 700 bytes in the records for each application.

@@ -1,6 +1,6 @@
 # W923: `--offline` skips the checks on retiring a lost site
 
-**Known issue.** After `retire-node --offline` of a lost site, `sync` goes ahead although its recovery node awaits its recorder, and acknowledged keys get a final 400.
+**Closed.** A signature no longer exempts a silent machine from its checks (`is_bound`).
 
 **Found by** a model testing the operator's tools.
 
@@ -10,4 +10,4 @@
 
 **Cause.** `is_bound` (`crates/operator/cluster/src/departures/mod.rs`) lets a silent machine leave once its removal is signed, and `make_safe` drops the warning for a machine with no report. [W705](W705.md) reaches the same lines by `approve`, but its suggested fix would leave this way open.
 
-**Fix to try.** Hold a signed removal back until its checks pass, unless it has spread or is forced.
+**Test.** `bugs/cases/w923_offline_retirement_of_a_lost_site.py`.

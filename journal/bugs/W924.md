@@ -1,6 +1,6 @@
 # W924: the trail omits changes to two-person control
 
-**Known issue.** The audit trail does not say that an operator was taken off the list of approvers, or that two-person control was turned off.
+**Closed.** `of_maps` destructures the whole map, and describes the rule, its operators, each newly pinned key and the formats.
 
 **Found by** a model testing the operator's tools.
 
@@ -12,4 +12,4 @@
 
 **The same mistake elsewhere** (read, not run). `of_maps` also skips the rule's beginning, its pins, and the formats that `finalise` raises. A change of `relay_only` is only in `unseen`. In one run, neither the approver's listing nor the edition's description said that a move rested on `--stopped`.
 
-**Fix to try.** Have `of_maps` destructure the whole map, with no `..`, and describe each field.
+**Test.** `bugs/cases/w924_trail_omits_the_rule.py`.

@@ -1,6 +1,6 @@
 # W925: a machine's trail lacks approvers and lost races
 
-**Known issue.** A machine that catches up on several changes records only the last one's approvers, and one whose change loses a race does not record that it was undone.
+**Closed.** An edition's history keeps the approvers of each change, and a machine enters a lost change under a mark of its own.
 
 **Found by** a model testing the operator's tools.
 
@@ -13,4 +13,6 @@
 
 **Cause.** `ChangeTrail::record` (`crates/site/node/src/change_trail.rs`) enters the approvers of the edition in force alone, since `Change` has none. It also skips each change whose ID is in `entered`, even if that has since become `lost`.
 
-**Fix to try.** Keep the approvers' names in the edition's history. Note a lost change under its own mark, such as the `raced` one that rivals get.
+**Cost.** After the upgrade a machine enters its history's lost changes once more.
+
+**Test.** `bugs/cases/w925_trail_lacks_approvers_and_lost_races.py`.

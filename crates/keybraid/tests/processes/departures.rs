@@ -244,7 +244,8 @@ async fn the_two_nodes_that_hold_a_key_are_not_both_retired() {
     let kept = network.lines().filter(|line| !line.contains("\"west\"") && !line.contains("\"east\""));
     std::fs::write(&file, Vec::from_iter(kept).join("\n")).unwrap();
     fleet.admin(&format!("apply --yes {}", file.display())).fails(2, "one node at a time");
-    fleet.admin("retire-node east").succeeds();
+    fleet.admin("retire-node east").fails(2, "the second copy");
+    fleet.admin("retire-node east --force").succeeds();
     fleet.admin("retire-node west").fails(2, "the only copy");
     assert_eq!(client_in(&fleet.dir, "bob").collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
 }

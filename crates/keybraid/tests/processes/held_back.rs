@@ -183,7 +183,8 @@ async fn pull_keeps_a_lost_removal_of_a_standby_that_no_node_has_in_force() {
     run_in(&copy, "admin --offline remove-standby west").succeeds();
     fleet.admin("cap bob 9000").fails(1, "west.standby");
     send_too_late(&fleet, &copy, "east").await.unwrap_err();
-    fleet.admin("pull").succeeds();
+    fleet.admin("pull").fails(2, "west.standby");
+    fleet.admin("pull --force").succeeds();
     assert!(fleet.operator().map.nodes[0].standby.is_none());
 }
 

@@ -81,7 +81,8 @@ async fn a_dead_nodes_applications_move_on_an_operators_word_and_lost_keys_are_r
 
     let collect = Request::dec_keys("alice", &[lost.id]);
     assert_eq!(local.slave.send(&collect).await.unwrap().status, 503);
-    net.run("admin retire-node n0").succeeds();
+    net.run("admin retire-node n0").fails(2, "only it can give out");
+    net.run("admin retire-node n0 --force").succeeds();
     assert_eq!(local.slave.send(&collect).await.unwrap().status, 400);
     let id = lost.id.to_string();
     let query = ["audit", "query", "--dir", net.dir().to_str().unwrap(), "--id", &id];

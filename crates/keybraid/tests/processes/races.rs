@@ -74,7 +74,8 @@ async fn a_lost_move_off_a_retired_node_is_kept_and_nobody_is_revoked() {
         fleet.admin(&format!("--offline {change}")).succeeds();
     }
     run_in(&copy, "admin enrol carol --node n0").succeeds();
-    fleet.admin("pull").fails(1, "\"carol\" is at \"n0\", which is retired");
+    fleet.admin("pull").fails(1, "the second copy");
+    fleet.admin("sync --force").fails(1, "\"carol\" is at \"n0\", which is retired");
     assert_eq!(client_in(&fleet.dir, "alice").collect_key("bob", key.id).await.unwrap().bytes, key.bytes);
 
     fleet.admin("move carol --node n3").succeeds();
@@ -226,7 +227,7 @@ async fn a_machine_that_only_the_losers_directory_knows_is_revoked_when_that_pul
     let standby = Identity::from_pem(&read(fleet.dir.join("nodes/n0.standby/node.pem"))).unwrap();
     until("the race is known", async || fleet.report("n1").await.revision.editions.len() == 2).await;
     fleet.kill(&["n0"]);
-    run_in(&copy, "admin pull").fails(2, "only nodes that do not answer");
+    run_in(&copy, "admin pull").fails(2, "only machines that do not answer");
     run_in(&copy, "admin pull --force").fails(1, "node \"n0\"");
     fleet.admin("pull").fails(1, "node \"n0\"");
     assert!(standby.is_revoked(&fleet.operator().map.revoked_certs));

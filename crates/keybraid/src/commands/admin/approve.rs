@@ -7,8 +7,8 @@ use anyhow::{Result, ensure};
 use keybraid_cluster::{Deployment, Operator, Proposal, stage_approved};
 use keybraid_dashboard::printable;
 
-use super::Manner;
 use super::publish::{Publication, report};
+use super::{Manner, finalise};
 use crate::commands::pull;
 
 #[derive(clap::Args)]
@@ -32,8 +32,9 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
         println!("Signed by {}, key {}", printable(&signer.to_string()), signer.key_id);
     }
     effects.iter().for_each(|line| println!("  {}", printable(line)));
-    if let Proposal::Order(order) = &proposal {
-        Operator::open(dir)?.check_order(order).await?;
+    match &proposal {
+        Proposal::Order(order) => Operator::open(dir)?.check_order(order).await?,
+        Proposal::Change { files, .. } => finalise::check_all_know_formats(dir, files, manner.force).await?,
     }
     if args.dry_run {
         return Ok(pull::has_been_told(&survey));

@@ -1,5 +1,6 @@
 //! `admin finalise`: lets an upgraded network use the formats that all of its machines know. There is no way back from it.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keybraid_cluster::{Begun, Deployment, Operator};
 use keybraid_config::admin_api::{EDITIONS_PATH, RELEASE_PATH, Release};
-use keybraid_config::{Edition, Formats};
+use keybraid_config::{Edition, Formats, NetworkMap, SharedFile};
 use keybraid_core::MachineId;
 use keybraid_etsi::{ApiError, Request, StatusCode};
 use keybraid_model::first_lines;
@@ -34,6 +35,20 @@ pub async fn run(dir: &Path, manner: Manner) -> Result<bool> {
     println!("Machines that now convert their data folders: {}.", waiting.len());
     join_all(waiting.into_iter().map(|machine| timeout(START_LIMIT, start(&operator, machine)))).await;
     put_in_force(dir, manner, formats).await.context(Begun)
+}
+
+/// For a proposal with these `files`. A machine may have gone back to an earlier release since it was made.
+pub async fn check_all_know_formats(
+    dir: &Path,
+    files: &BTreeMap<SharedFile, String>,
+    force: bool,
+) -> Result<()> {
+    let (operator, wanted) = (Operator::open(dir)?, NetworkMap::parse(&files[&SharedFile::Map])?.formats);
+    if wanted != operator.map.formats {
+        let (known, _) = check_all_are_upgraded(&operator, force).await?;
+        ensure!(known.max(wanted) == known, "nothing was changed, since the machines do not know {wanted}");
+    }
+    Ok(())
 }
 
 /// Returns the formats that they know, and those of them that wait.
@@ -111,6 +126,8 @@ async fn put_in_force(dir: &Path, manner: Manner, formats: Formats) -> Result<bo
             break;
         }
     }
-    println!("The network has {formats}. No machine can go back to a release that lacks them.");
+    if Operator::open(dir)?.map.formats == formats {
+        println!("The network has {formats}. No machine can go back to a release that lacks them.");
+    }
     Ok(is_done)
 }

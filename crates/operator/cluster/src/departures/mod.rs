@@ -304,17 +304,18 @@ impl Departure {
             let cause = cause.unwrap_or_else(|| anyhow!("it was slow, so run this again"));
             return Err(cause.context("it is not dead, but has not answered"));
         }
-        if self.report.is_some() && !self.has_spread {
-            self.check_its_recordings_are_not_needed(deployment, all).await?;
-            self.check_its_book_is_copied(all)?;
-        }
-        let Some(survivor) = self.survivor else {
+        if self.survivor.is_none() {
             self.check_no_site_needs_its_vote(deployment).await?;
             if self.kind == Kind::Retired && all.last_machine_of(self.machine.node).is_none() {
                 self.check_its_disk_is_not_needed(deployment, all).await?;
             }
-            return self.check_nothing_is_only_here(deployment, all).await;
-        };
+            self.check_nothing_is_only_here(deployment, all).await?;
+        }
+        if self.report.is_some() && !self.has_spread {
+            self.check_its_recordings_are_not_needed(deployment, all).await?;
+            self.check_its_book_is_copied(all)?;
+        }
+        let Some(survivor) = self.survivor else { return Ok(()) };
         let partner = operator.map.machine_name(survivor);
         if self.report.is_some() {
             operator.machine_status(survivor).await.with_context(|| format!("{partner:?} must run first"))?;
