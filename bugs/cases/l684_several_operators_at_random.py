@@ -36,6 +36,8 @@ class Run:
         net.install_all()
         self.operators = Operators(net, *TEAMS[0], *TEAMS[1])
         self.operators.begin(has_rule=seed % 2 == 1)
+        self.has_spare = False
+        """It is never started. Of two, either might have had the other's keys, so only `--force` could retire them."""
         self.faults: list[str] = []
         self.revoked: set[str] = set()
         self.issued: dict[tuple[str, str], list[Key]] = {pair: [] for pair in PAIRS}
@@ -88,11 +90,11 @@ class Run:
                 self.change(team, "evacuate", "west", "--back", limit_s=limit_s)
             case "retire" if {"west", "s"} <= set(side):
                 self.change(team, "retire-node", "s")
-            case "add" if is_losing:
-                spare = f"spare{self.random.randrange(1000)}"
-                self.change(team, "add-node", spare, "--host", self.net.new_host(), "--link", f"{home}=200")
+            case "add" if is_losing and not self.has_spare:
+                self.has_spare = True
+                self.change(team, "add-node", "spare", "--host", self.net.new_host(), "--link", f"{home}=200")
                 self.admin(team[0], "pull")
-                self.change(team, "apply", self.with_recovery(team[0], spare))
+                self.change(team, "apply", self.with_recovery(team[0], "spare"))
 
     def take_keys(self) -> None:
         for (master, slave), known in self.issued.items():

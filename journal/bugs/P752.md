@@ -1,6 +1,6 @@
 # P752: `recovery`, `behind` and a tunnel's `peer` take two Unicode spellings for two names
 
-**Known issue.** `recovery`, `behind` and a tunnel's `peer` take two Unicode spellings for two names.
+**Known issue.** A peer's `name` in `gateway.toml`, and a tunnel's `peer`, must have the same Unicode spelling as in the directory.
 
 **Found by** a model trying what others' public reports describe.
 
@@ -14,6 +14,8 @@
 
 **Elsewhere.** `enrol --behind` takes the other spelling with exit 0 (run), and the gateway compares bytes (gateway/src/export.rs:95, serve.rs; read). A tunnel's `peer` in the other spelling never connects (run once): tls/src/verify.rs and tunnel/src/lines.rs compare bytes.
 
-**Fix to try.** Respell both there and in `enrol`. Compare peers' names in their normal form in the gateway and the agent, and derive tunnel keys from the certificates' names.
+**Fixed in part.** `apply` and `enrol` respell `recovery`, and `apply` an unchanged `behind` (`respell_terms`).
+
+**Fix to try for the rest.** Compare peers' names in their normal form in the gateway and the agent, and derive tunnel keys from the certificates' names.
 
 **Runs.** 2 of 2, and once by hand. The control holds.

@@ -14,6 +14,8 @@
 
 **The same mistake elsewhere** (read, not run). `machine/recovery/bequests.rs` has the same test, so a recovery node would wait for that machine too. The removal also destroys the second copy of `west`'s deeds, with no warning, and so does `retire-node` of a recorder whose node is down.
 
-**Fix to try.** Refuse to remove a machine, short of `--force`, while it holds the recording of a node that is silent. And take a second machine that is no longer paired as gone, in both places.
+**Fixed in part.** By [W683](W683.md)'s rule, a running recorder stays while it has a token or wrap of a node that is down. One that has none, or is dead or forced out, still leaves.
+
+**Fix to try for the rest.** Take a removed second machine as gone, in both places. That needs a record of the removal, since a machine whose map is behind also lacks a standby that was just added.
 
 **Runs.** `s614_recorder_was_a_removed_standby.py`: shown in 2 runs of 2. The control held.
