@@ -36,7 +36,7 @@ def upgraded(has_rule: bool) -> Iterator[tuple[Net, Operators]]:
         yield net, operators
 
 
-@bug("W951", "open", "finalised the network while west ran the earlier release", seconds=20)
+@bug("W951", "fixed", seconds=20)
 def approve_checks_no_release(control: bool) -> Faults:
     """West goes back between the proposal and its approval. In the control it does so before the proposal."""
     with upgraded(has_rule=True) as (net, operators):
@@ -54,7 +54,7 @@ def approve_checks_no_release(control: bool) -> Faults:
             yield "`approve` finalised the network while west ran the earlier release"
 
 
-@bug("W951", "open", "says that no machine can go back", seconds=20)
+@bug("W951", "fixed", seconds=20)
 def a_proposal_is_called_final(control: bool) -> Faults:
     """The control leaves the rule off."""
     with upgraded(has_rule=not control) as (net, operators):
