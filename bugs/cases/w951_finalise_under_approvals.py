@@ -8,8 +8,8 @@ import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from bugs.cases.l700_restore_under_approvals import Operators
 from bugs.rig import KEYBRAID, Faults, Net, bug, deploy, ring, stage
+from bugs.rig.operators import Operators
 
 LATER = KEYBRAID.with_name("examples") / "later-release"
 
