@@ -22,6 +22,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [hybrid-keys](decisions/hybrid-keys.md): hiding every key from its relays and keepers.
 - [renewing-masks](decisions/renewing-masks.md): erasing old masks, while any bundle still serves.
 - [recovery-sites](decisions/recovery-sites.md): fencing a lost site, and moving its applications with no operator.
+- [ending-an-estate](decisions/ending-an-estate.md): who ends a lost site's deeds.
+- [tokens-follow-a-move](decisions/tokens-follow-a-move.md): a retry at its master's next home.
 - [wrapped-keys](decisions/wrapped-keys.md): a second copy of keys within one node, and of tokens.
 - [deposits](decisions/deposits.md): such a key rests only on its keepers, across an upgrade too.
 - [recording-ahead](decisions/recording-ahead.md): why every reply still waits for a sync.
@@ -146,6 +148,5 @@ These patches there have not passed CI, and no other model has tried to break th
 | Patch | For |
 |---|---|
 | `S797-takeovers` | S797, A787, and a test of S798 |
-| `K611-recovery` | K611, L607, L623, W606, W624, and fuller pages for the recovery node's fixes |
 
 The script of W695 there needs a build of release 0.2.0.

@@ -17,7 +17,7 @@ SHAPE = Shape(
 )
 
 
-@bug("P933", "open", "within the site got catching_up", seconds=60)
+@bug("P933", "fixed", seconds=60)
 def while_the_recovery_node_is_down(control: bool) -> Faults:
     for _ in range(4):
         with deploy(SHAPE) as net:

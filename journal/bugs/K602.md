@@ -1,10 +1,8 @@
 # K602: a key that was read under a token is not finished, if its home learnt of that from another node
 
-**Known issue.** A key that was read under a token is not finished, if its home learnt of that from another node.
-
 **Found by** a model testing the core.
 
-**What happens.** Bob reads a key under an `Idempotency-Key`. He then collects 170 newer keys of the pair in 84 s. The first key should have been erased after 60 s, but he can still fetch it, so it is still on disk. Nothing ends it before its lifetime, an hour by default. This touches every key that he read in the minute before the trigger. No key is used twice.
+**How it showed.** Bob reads a key under an `Idempotency-Key`. He then collects 170 newer keys of the pair in 84 s. The first key should have been erased after 60 s, but he can still fetch it, so it is still on disk. Nothing ends it before its lifetime, an hour by default. This touches every key that he read in the minute before the trigger. No key is used twice.
 
 **Trigger.** Any of these:
 
@@ -18,6 +16,8 @@
 
 **The same mistake elsewhere** (read, not run). Only a key's source names strays. So a guest that was read under a token is never finished if its new home restarts while the source is lost or retired.
 
-**Fix to try.** Enter a key in `read` wherever it becomes `Read` at its slave's present home, and again in `on_return`. Tell a destination the owners of read keys too.
+**Fix.** A destination enters a key in `read` whenever it stores it as read, however it learnt of that. It is told the owners of read keys too. A new home takes the visits that it has stored for strays, so it needs no source to name them.
 
-**Runs.** `k602_read_keys_are_never_finished.py`: each of its scripts showed in 3 runs of 3. The control held.
+**Test.** The three tests marked K602 in `crates/lab/sim/tests/scripted/delivery/visits.rs`, and `bugs/cases/k602_read_keys_are_never_finished.py`.
+
+**Cost.** One look-up each time that a read key is stored.

@@ -1,19 +1,13 @@
 # L821: a master's retry erases the only wrap of a moved slave's key
 
-**Fixed.** A recovery node ends a lost site's deed only on its holder's word. The tests are in `crates/lab/sim/tests/scripted/recovery`.
-
 **Found by** a model following other models' leads.
 
-**What happens.** Alice has an acknowledged key for Anna, within `west`, under an `Idempotency-Key`. Her retry at the recovery node gets `catching_up`, and 3 s later the key is gone. Anna gets a final 400. With no retry she collects it.
+**How it showed.** The lost site was retired, and the slave moved on from the recovery node. After the master's retry there, the slave got a final 400.
 
-**Trigger.** `west` is lost and recovered at `east`. Then `evacuate --stopped`, `retire-node west`, `move anna --node south`, and the retry. Every command exits with 0.
+**Cause.** The retry asked the lost site for the key, and took its retirement to mean that the key was finished.
 
-**Promise broken.** "A retry gets the same keys, and every acknowledged key can be collected" (`docs/recovery.md`). `recovered` showed first, and the recovery node kept its disk.
+**Fix.** While a wrap's keepers are in service, only their word or a reading ends it. If a key's destination is retired, its source is asked. [The decision](../decisions/ending-an-estate.md) has the options.
 
-**Cause.** In `crates/site/core/src/stock/salvage.rs`, line 97 opens a wrap only while its slave lives here. Otherwise it asks the key's destination, which is the lost site. Line 149 takes that one's retirement for `Gone`, and line 49 then ends the heirloom.
+**Test.** `a_retry_ends_no_wrap_whose_slave_has_moved_on` in `crates/lab/sim/tests/scripted/recovery/estates.rs`.
 
-**The same mistake elsewhere** (read, not run). Line 149 also ends the token of a key whose slave's former home is retired (L605).
-
-**Fix to try.** A retired holder never ends a deed that is wrapped for this node. Answer `Awaited`, or fetch the key from the slave's present home.
-
-**Runs.** Shown in 2 runs of 2. The control held.
+**Cost.** That retry gets 503 until the key has ended, since keepers send a pad only to its slave's home.

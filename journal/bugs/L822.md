@@ -1,19 +1,15 @@
 # L822: a lost site that returns with another `mask.key` makes its recovery node erase the masks that it needs
 
-**Fixed.** A key within a site is acknowledged only once its recovery node has the mask, and that node keeps the masks that it needs. The tests are in `crates/lab/sim/tests/scripted/recovery`.
-
 **Found by** a model following other models' leads.
 
-**What happens.** A key within `west` waits at its recovery node, `east`, where Anna could collect it. Once `west` is back, she gets `catching_up` there instead. No alarm names the cause.
+**How it showed.** The lost site started on an empty disk with a new `mask.key`. A key that waited at the recovery node then got `catching_up`.
 
-**Trigger.** `west` is lost and recovered, and starts on an empty disk with a new `mask.key`. The manual says that a replacement needs the same file. But under approvals that is written on the machine, and so may be lost with it.
+**Cause.** Any masks from a later view replaced the stored ones.
 
-**Promise broken.** "Every acknowledged key can be collected" at a recovery node that keeps its disk (`docs/recovery.md`). This is arguable: `docs/keepers.md` warns that without the file, "keys from a lost disk get `catching_up`".
+**Fix.** Masks are erased only when the home goes on to its next, which it does only once no key needs an earlier or a foreign one. Any that a deed names is kept, and all are while the estate is incomplete.
 
-**Cause** (read). `keep_masks` in `crates/site/core/src/stock/estates.rs:54-56` replaces a home's masks with any from a later view, although heirlooms still name the old ones.
+After `evacuate --back` the site itself still could not open those wraps. It now asks their recovery node for the mask, keeps that in memory, and wraps the keys anew. A wrong answer ends no key.
 
-**The same mistake elsewhere.** None was looked for.
+**Test.** `a_site_that_returns_with_another_mask_erases_none_at_its_recovery_node` and `a_site_that_returns_with_another_mask_gets_its_old_one_from_its_recovery_node` in `crates/lab/sim/tests/scripted/recovery/masks.rs`.
 
-**Fix to try.** Keep each mask while an heirloom names it, or an estate is yet to be whole.
-
-**Runs.** Shown in 2 runs of 2. The control held.
+**Cost.** A replaced mask stays at the recovery node until the next renewal. It keeps at most 64 such.

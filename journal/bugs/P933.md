@@ -1,7 +1,5 @@
 # P933: a site that has lost its disk waits for its recovery node
 
-**Known issue.** A site that comes back with an empty disk while its recovery node is down refuses every `enc_keys` between its own applications, retries too, until that node is back. No alarm says why.
-
 **Found by** a model testing the core.
 
 **Promise broken.** A pair is served again 10 s after an old or empty disk (`docs/testing.md#rekeys`), and a token holds through a lost disk (`docs/api.md#lost-replies`). No page says that a call needs the recovery node to be up.
@@ -10,4 +8,8 @@
 
 **Cause.** Only west's own disk records that east has stored the mask (`Record::Estate`, in `crates/site/core/src/stock/estates.rs`). Without that, `awaits_heir` holds up every call in `Stocks::replay` (`stock/for_masters.rs`), before it looks for an earlier reply. A disk from 0.3.0 has no such record either (read, not run).
 
-**Fix to try.** Tell the recorder that record as a fact, or put it in the view. Let a retry through if its keys have their wraps. Raise an alarm while calls wait for a recovery node, and say so in `docs/recovery.md`.
+**Fix.** The recorder keeps that record as a fact, so it comes back with the deeds. Only a call that would take new keys waits for the recovery node.
+
+**Test.** `a_site_that_loses_its_disk_while_its_recovery_node_is_down_refuses_nothing` in `crates/lab/sim/tests/scripted/recovery/masks.rs`, and `bugs/cases/p933_*.py`.
+
+**Cost.** One more fact for each recovery node. A site that no recovery node has answered since an upgrade from 0.3.0 still waits for it, as [L604](L604.md) requires, and no alarm says so.

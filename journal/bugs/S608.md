@@ -1,26 +1,14 @@
 # S608: a dead former recorder stops every call with a token at the recovery node
 
-**Fixed.** The site and its recorders are asked side by side. The tests are in `crates/lab/sim/tests/scripted/recovery`.
-
 **Found by** a model testing the core.
 
-**What happens.** After a recovery, each `enc_keys` with an `Idempotency-Key` gets `catching_up` at the recovery node, even for a new token. That lasts for as long as one relay is down, although the site's last recorder ran throughout, and the site itself is back and ready. Calls with no token are served.
+**How it showed.** The recorder died, and the site a second later. Every call with a token got `catching_up` at the recovery node, even once the site was back.
 
-**Trigger.** Two plain kills. The site's recorder dies, and the site names another. A second later the site goes silent for long enough to be recovered. The window lasts until the site's next view, which is up to about 4 s.
+**Cause.** The view still named the dead recorder, and the recovery node asked recorders strictly in turn, and the site last.
 
-**Promise broken.** Such calls get 503 only "until the site is back", and only "if a recorder may have lost the site's record" (`docs/recovery.md#limits`). A pair is served again once its own nodes are up.
+**Fix.** A guarded site drops a former recorder from its view as soon as the new one has a whole copy. The recovery node asks all side by side, and a later giver's deed wins. The site's pages suffice. It gives them only once its keepers have answered, if its recorder may have forgotten too.
+The last recorder's `is_whole` is not enough by itself: it can also mean that this one was owed nothing.
 
-**Cause.** In `crates/site/core/src/`:
+**Test.** `a_dead_former_recorder_holds_up_no_token_and_no_wrap` and `a_site_that_is_back_answers_for_a_recorder_that_is_down` in `crates/lab/sim/tests/scripted/recovery/recorders.rs`.
 
-- `machine/choice.rs:195` (`plan`) asks for no view when the new recorder's copy becomes whole. So the dead one stays in `former`, and `succession.rs:162` (`recovered`) puts it in the recovery.
-- `machine/recovery/bequests.rs:66` (`poll`) asks the recorders strictly in turn, oldest first. It passes only one that is retired or gone. It turns to the site only after every recorder has *answered*, so silence stops it for good.
-
-**The same mistake elsewhere** (read, not run).
-
-- The recovery node fetches no wraps either. So while the site is down, no key within it can be collected, although the last recorder has them all.
-- It also happens with a single recorder, if that is down when a recovery node starts late or with an empty disk, even long after the site has returned.
-- A recorder that `remove-standby` has taken away is waited for too (S614).
-
-**Fix to try.** Ask the recorders and the site side by side. Take the estate as whole once the site, or a last recorder with a whole copy, has given all its pages. Drop a former recorder from the view as soon as the copy is stored.
-
-**Runs.** `s608_dead_former_recorder.py`: shown in 3 runs of 3. The control held.
+**Cost.** One more view for each change of a guarded site's recorder.

@@ -1,7 +1,5 @@
 # W932: a key that has only lapsed frees its token at the recovery node
 
-**Known issue.** If a slave's node misses a rise of `key_lifetime_s`, and the master's site is then lost, a retry at the recovery node gets a second key ten minutes after the old lifetime, while the first is still valid.
-
 **Found by** a model testing the core.
 
 **Promise broken.** A retry gets the same keys until they are finished (`docs/api.md#lost-replies`, `docs/recovery.md`). A rise holds for waiting keys too (`docs/configuration.md#nodetoml`).
@@ -10,6 +8,8 @@
 
 **Cause.** South drops the key by its own clock, which by design finishes nothing (`crates/site/core/src/stock/ledger/dropped.rs`), and tells Bob to try again. But after 30 s `presence` calls the key `Lapsed`, and `offer` (`stock/fetching.rs`) reports that as `Gone`. So the recovery node ends the deed, and frees the token. This is what is left of [L780](L780.md).
 
-**Fix to try.** Tell the recorder the site's lifetime as a fact, and let a recovery node end a lapsed key's deed only once that too is over.
+**Fix.** A dropped key's fate is unknown until its source has spoken or is retired, so `Lapsed` is gone. The site's lifetime as a recorded fact was rejected: a rise can miss the recorder too.
 
-**The script** takes 11 minutes, nearly all idle. Replace it with a test in virtual time.
+**Test.** `an_estate_is_erased_once_its_keys_have_expired_and_their_site_is_retired` in `crates/lab/sim/tests/scripted/recovery/estates.rs`. It replaces a test that demanded a free token after 11 minutes, which was this bug.
+
+**Cost.** While a site stays away and is not retired, a retry for one of its expired keys gets 503, and the recovery node keeps that deed, for up to 30 days. Other tokens are served.

@@ -24,7 +24,7 @@
 ## Limits
 
 - The CA's key, a bundle, a backup, a read-only `mask.key` and the disk's free blocks still give old masks. No scheme can help that while an old bundle must open new wraps.
-- A restart or takeover begins the 6 hours again, and the alarm's day. A node that never runs so long never renews, and does not say so.
+- A restart or takeover began the 6 hours again, and the alarm's day, until [K793](../bugs/K793.md).
 - A recovery node keeps its last three masks once its home stops sending them.
 
 [The review](../reviews/masks-and-callers.md) has the tests, and the cases past the fault budget.

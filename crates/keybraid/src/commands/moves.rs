@@ -57,7 +57,7 @@ pub fn conclude<'a>(
         let waits = format!("at {new:?}, but with no key as a master");
         match &finding.ceiling {
             Ok(ceiling) => {
-                deployment.close_stay(stay, *ceiling, finding.debt)?;
+                deployment.close_stay(stay, *ceiling, finding)?;
                 done.entry(format!("at {new:?}, where IDs carry on above those from {old:?}."))
             }
             Err(Unsettled::MayBeIssuing) => unfinished.entry(format!(

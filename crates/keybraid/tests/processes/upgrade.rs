@@ -1,6 +1,7 @@
 //! What each release left on disk, as `tests/released/make.sh` recorded it, under today's code.
 //! These files can never be made again: if a test fails, the code needs a migration.
 
+mod tokens;
 mod waiting;
 
 use std::collections::BTreeSet;
@@ -70,6 +71,7 @@ impl Released {
     async fn each(test: impl AsyncFn(Self)) {
         Self::each_before_format_5(&test).await;
         test(Self::signed("format-5", "127.0.45.1").await).await;
+        test(Self::signed("format-6", "127.0.46.1").await).await;
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -128,12 +130,8 @@ impl Released {
         serde_json::to_value(eventually(async || operator.status(id).await).await.status).unwrap()
     }
 
-    /// `key` is a line of `waiting.jsonl`.
     async fn assert_is_collected(&self, key: &Value) {
-        let request = Request::dec_keys(key["master"].as_str().unwrap(), &[&key["key_ID"]]);
-        let slave = self.app(&key["slave"]);
-        let collected = once_recovered(async || slave.send(&request).await?.keys()).await.unwrap();
-        assert_eq!(BASE64_STANDARD.encode(collected.keys[0].bytes.expose()), key["key"]);
+        assert_collects(&self.app(&key["slave"]), key).await;
     }
 
     /// East refuses the certificate that was revoked under this name.
@@ -159,6 +157,13 @@ impl Released {
             then.as_object().unwrap().iter().for_each(|(field, value)| assert_eq!(&now[field], value));
         }
     }
+}
+
+/// `key` is a line of `waiting.jsonl`.
+async fn assert_collects(slave: &App, key: &Value) {
+    let request = Request::dec_keys(key["master"].as_str().unwrap(), &[&key["key_ID"]]);
+    let collected = once_recovered(async || slave.send(&request).await?.keys()).await.unwrap();
+    assert_eq!(BASE64_STANDARD.encode(collected.keys[0].bytes.expose()), key["key"]);
 }
 
 fn unpack(name: &str) -> Scratch {
@@ -336,7 +341,7 @@ async fn two_exports_that_name_no_machine_are_not_taken_for_one_machines() {
 
 #[test]
 fn a_signed_export_still_verifies() {
-    for released in ["format-3", "format-4", "format-5"].map(unpack) {
+    for released in ["format-3", "format-4", "format-5", "format-6"].map(unpack) {
         let [ca, export] =
             ["operator/auditors/eve/ca.pem", "west.jsonl"].map(|name| released.path().join(name));
         let verdict = keybraid(&[

@@ -23,7 +23,13 @@ impl Mover {
     pub fn relocate(&mut self, application: &AppName, from: NodeId, to: NodeId) {
         let new = || History { home: from, earlier: Vec::new() };
         let history = self.histories.entry(application.clone()).or_insert_with(new);
-        history.earlier.push(Stay { node: from, ceiling: None, is_revoked: false, debt: None });
+        history.earlier.push(Stay {
+            node: from,
+            ceiling: None,
+            is_revoked: false,
+            debt: None,
+            recorders: None,
+        });
         history.home = to;
     }
 
@@ -103,6 +109,7 @@ impl Mover {
                 unix_ms: if self.has_clock { world.unix_ms() } else { 0 },
             };
             (stay.ceiling, stay.debt) = (Some(inquiry.ceiling()?), inquiry.debt());
+            stay.recorders = inquiry.recorders();
         }
         Ok(())
     }

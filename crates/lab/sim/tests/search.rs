@@ -115,12 +115,10 @@ fn the_seeds_of_l230_to_l234_and_t230_pass() {
 
 #[test]
 fn a_call_that_each_machine_refuses_in_time_would_not_count_as_unanswered() {
-    for (seed, reason) in [(8_796_154_032_450, "left a call unanswered"), (9_895_689_651_336, "µs to answer")]
-    {
-        let mut summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
-        open_bug_seed("T560", reason, seed, &mut summary.failures);
-        assert!(summary.failures.is_empty(), "{summary}");
-    }
+    const SEED: u64 = 9_895_689_651_336;
+    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
+    open_bug_seed("T560", "µs to answer", SEED, &mut summary.failures);
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[test]

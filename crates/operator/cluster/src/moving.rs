@@ -15,6 +15,7 @@ use crate::{NODES_AT_ONCE, OpenStay, Operator};
 pub struct Finding {
     pub ceiling: Result<u64, Unsettled>,
     pub debt: Option<Debt>,
+    pub recorders: Option<Vec<MachineId>>,
     /// Keys that only the old node has, or `None` if it did not answer.
     pub sole_copies: Option<u64>,
 }
@@ -119,6 +120,7 @@ impl Operator {
             Finding {
                 ceiling: inquiry.ceiling(),
                 debt: inquiry.debt(),
+                recorders: inquiry.recorders(),
                 sole_copies: own.map(|(_, said)| said.sole_copies),
             }
         };

@@ -83,6 +83,8 @@ pub struct FormerHome {
     pub revoked: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub debt: Option<keybraid_core::Debt>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub recorders: Option<Vec<keybraid_core::MachineId>>,
 }
 
 impl Serialize for Application {

@@ -147,6 +147,7 @@ impl AppIndex {
                 ceiling: home.ceiling,
                 is_revoked: home.revoked,
                 debt: home.debt,
+                recorders: home.recorders.clone(),
             })
         };
         let (home, earlier) =

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{self, Bug};
-use crate::{Debt, Moves, NodeId, quorum, serials};
+use crate::{Debt, MachineId, Moves, NodeId, quorum, serials};
 
 /// What one machine can say of an application's stay at some node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct Testimony {
     pub witnesses: Option<(u64, Vec<NodeId>)>,
     /// What the application owes at the sender's node.
     pub debt: Option<Debt>,
+    /// The sender, if it has any of that node's deeds.
+    pub recorder: Option<MachineId>,
 }
 
 impl Testimony {
@@ -74,6 +76,13 @@ impl Inquiry<'_> {
     /// The stay's [`debt`](crate::Stay::debt). Only the node itself knows it.
     pub fn debt(&self) -> Option<Debt> {
         self.heard.iter().filter(|(node, _)| *node == self.node).filter_map(|(_, said)| said.debt).max()
+    }
+
+    /// The stay's [`recorders`](crate::Stay::recorders).
+    pub fn recorders(&self) -> Option<Vec<MachineId>> {
+        let has_answered = self.heard.iter().any(|(node, said)| *node == self.node && said.is_leased);
+        let recorders = BTreeSet::from_iter(self.heard.iter().filter_map(|(_, said)| said.recorder));
+        (self.has_stopped && !has_answered).then(|| recorders.into_iter().collect())
     }
 
     /// The stay's [`ceiling`](crate::Stay::ceiling). It rests on what a restart of the node would.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::encoding;
 use crate::facts::Facts;
@@ -72,12 +73,19 @@ pub(crate) enum Record {
     Mask(NodeId),
     /// A capped master's, by a digest of its name.
     Debt(u64),
+    /// Likewise, a moved master's. None from here on is written before protocol 5 is in force, so release 0.3.0 meets none.
+    Stays(u64),
+    MaskAge,
 }
 
 impl Record {
     pub fn key(self) -> RecordKey {
         postcard::to_extend(&self, Vec::with_capacity(24)).expect("writing to a Vec cannot fail")
     }
+}
+
+pub(crate) fn name_digest(name: &str) -> u64 {
+    u64::from_le_bytes(*Sha256::digest(name).first_chunk().expect("a digest is longer"))
 }
 
 /// `None` if the bytes are damaged, or of a later release's kind.

@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::planted::{self, Bug};
-use crate::{NodeId, Recovery, Refuge, Refuges};
+use crate::{MachineId, NodeId, Recovery, Refuge, Refuges};
 
 /// A time that an application spent at a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stay {
     pub node: NodeId,
     /// No ID that the node issued to the application has a serial number this high. `None` until it is known.
@@ -24,6 +24,8 @@ pub struct Stay {
     pub is_revoked: bool,
     /// What it owed under its cap as it left, which is known with the ceiling.
     pub debt: Option<Debt>,
+    /// If the node was silent and an operator vouched for it, the machines that had its deeds then.
+    pub recorders: Option<Vec<MachineId>>,
 }
 
 /// The bits that a master has asked for beyond its cap, and the rate at which they are paid off.
@@ -57,7 +59,7 @@ impl History {
         unsettled.map(|stay| stay.node).chain([self.home]).collect()
     }
 
-    fn floor(&self) -> Option<u64> {
+    pub(crate) fn floor(&self) -> Option<u64> {
         self.earlier.iter().try_fold(0, |floor, stay| Some(stay.ceiling?.max(floor)))
     }
 }
@@ -106,7 +108,7 @@ impl Moves {
         let ceiling = Some(recovery.ceiling);
         for (name, Refuge { home, node, .. }) in self.refuges.recover(recovery) {
             let mut earlier = self.of(&name).map_or_else(Vec::new, |history| history.earlier.clone());
-            earlier.push(Stay { node: home, ceiling, is_revoked: false, debt: None });
+            earlier.push(Stay { node: home, ceiling, is_revoked: false, debt: None, recorders: None });
             self.insert(name, History { home: node, earlier });
         }
     }
@@ -114,6 +116,16 @@ impl Moves {
     /// `None` for one that has only ever been able to call one node.
     pub fn home(&self, application: &str) -> Option<NodeId> {
         self.of(application).map(|history| history.home).or_else(|| Some(self.refuges.of(application)?.home))
+    }
+
+    /// Those that have moved, and whose home or recovery node this is.
+    pub(crate) fn served_by(&self, node: NodeId) -> impl Iterator<Item = (&SmolStr, &History)> {
+        let sheltered = self.refuges.sheltered_by(node).filter_map(|name| Some((name, self.of(name)?)));
+        self.at(node).chain(sheltered.filter(move |(_, history)| history.home != node))
+    }
+
+    pub(crate) fn is_served_by(&self, application: &str, node: NodeId) -> bool {
+        self.home(application) == Some(node) || self.refuges.of(application).is_some_and(|it| it.node == node)
     }
 
     /// Whether any application that has left `home` has lived at `node`, or may have. It looks at every move.

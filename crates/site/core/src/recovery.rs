@@ -100,10 +100,24 @@ impl Refuges {
             .map_while(move |((at, node), _)| (*at == home).then_some(*node))
     }
 
+    /// The applications whose recovery node this is.
+    pub(crate) fn sheltered_by(&self, node: NodeId) -> impl Iterator<Item = &SmolStr> {
+        let homes = self.counts.keys().filter(move |(_, it)| *it == node);
+        homes
+            .flat_map(|(home, _)| self.at(*home))
+            .filter(move |(_, it)| it.node == node)
+            .map(|(name, _)| name)
+    }
+
+    /// Those of one home's applications, by their stamps.
+    pub(crate) fn at(&self, home: NodeId) -> impl Iterator<Item = (&SmolStr, Refuge)> {
+        let from_there = self.by_stamp.range((home, 0, SmolStr::default())..);
+        from_there.map_while(move |(at, _, name)| (*at == home).then(|| (name, self.by_name[name])))
+    }
+
     /// Returns those that it covers.
     pub(crate) fn recover(&mut self, recovery: &Recovery) -> Vec<(SmolStr, Refuge)> {
-        let from_there = self.by_stamp.range((recovery.node, 0, SmolStr::default())..);
-        let refuges = from_there.map(|(.., name)| (name.clone(), self.by_name[name]));
+        let refuges = self.at(recovery.node).map(|(name, refuge)| (name.clone(), refuge));
         let covered = Vec::from_iter(refuges.take_while(|(_, refuge)| recovery.covers(*refuge)));
         if !covered.is_empty() {
             self.recoveries.insert_mut(recovery.node, recovery.clone());

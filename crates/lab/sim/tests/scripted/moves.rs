@@ -1,5 +1,7 @@
 //! Applications that change node. The checker holds every pair's IDs to their order throughout.
 
+mod tokens;
+
 use keybraid_core::view::register::{self, Ballot, Verb};
 use keybraid_core::wire::{MachineMessage, Message, Packet, RestoringMessage, ViewMessage};
 use keybraid_core::{Denied, MILLISECOND, MachineId, NodeId, Refusal, SECOND, Served, Topology, Unsettled};

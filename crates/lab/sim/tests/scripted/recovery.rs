@@ -1,8 +1,11 @@
 //! `A` is lost, and its applications go to `R4`.
 
-mod estates;
+pub mod estates;
+mod finished;
+mod keepers;
 mod masks;
 mod recorders;
+mod returns;
 
 use keybraid_core::wire::{MachineMessage, Packet};
 use keybraid_core::{Denied, Event, Line, MILLISECOND, NodeId, Refusal, SECOND, Side};
@@ -43,6 +46,14 @@ fn guarded_on(links: &[(NodeId, NodeId)], has_standby: bool) -> (Net, Mover) {
 
 fn destroy(net: &mut Net) -> FaultId {
     net.begin(Fault::Kill(A, Crash { silent: true, disk: DiskFate::Empty, ..Crash::default() }))
+}
+
+fn bring_back(net: &mut Net, mover: &mut Mover) {
+    NAMES.iter().for_each(|name| mover.bring_back(&(*name).into()));
+    mover.tell_all(net.world());
+    net.wait(MILLISECOND);
+    NAMES.iter().for_each(|name| mover.settle(net.world(), name, false, |_| true).unwrap());
+    mover.tell_all(net.world());
 }
 
 fn is_recovered(net: &Net, at: NodeId) -> bool {

@@ -5,11 +5,12 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use keybraid_config::{Application, FormerHome, NodeSettings};
-use keybraid_core::{Debt, NodeId};
+use keybraid_core::NodeId;
+use keybraid_core::wire::WITH_FATES;
 
 use super::Deployment;
 use super::apply::home_of;
-use crate::files;
+use crate::{Finding, files};
 
 /// A stay that has ended, but whose ceiling is not known. Until it is, the application gets no key as a master.
 #[derive(Clone, Debug, PartialEq)]
@@ -188,10 +189,11 @@ impl Deployment {
         stays
     }
 
-    pub fn close_stay(&mut self, stay: &OpenStay, ceiling: u64, debt: Option<Debt>) -> Result<()> {
+    pub fn close_stay(&mut self, stay: &OpenStay, ceiling: u64, finding: &Finding) -> Result<()> {
         let place = self.place(&stay.application)?;
         let home = &mut self.applications[place].moved_from[stay.place];
-        (home.ceiling, home.debt) = (Some(ceiling), debt);
+        (home.ceiling, home.debt) = (Some(ceiling), finding.debt);
+        home.recorders = finding.recorders.clone().filter(|_| self.map.formats.protocol >= WITH_FATES);
         Ok(())
     }
 
@@ -240,7 +242,13 @@ pub(super) fn pass_through(application: &mut Application, nodes: impl IntoIterat
     for next in nodes {
         if application.node != next {
             let left = std::mem::replace(&mut application.node, next);
-            application.moved_from.push(FormerHome { node: left, ceiling: None, revoked: false, debt: None });
+            application.moved_from.push(FormerHome {
+                node: left,
+                ceiling: None,
+                revoked: false,
+                debt: None,
+                recorders: None,
+            });
         }
     }
 }

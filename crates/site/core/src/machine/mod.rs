@@ -259,7 +259,7 @@ impl Machine {
 
     /// As [`Node::testimony`]. A machine that may have been replaced does not speak for its node.
     pub fn testimony(&self, application: &str, home: crate::NodeId) -> crate::Testimony {
-        let Parts { port, notes, .. } = &self.parts;
+        let Parts { port, notes, recordings, .. } = &self.parts;
         let said = match self.node().filter(|_| self.is_serving()) {
             Some(node) => node.testimony(application, home),
             None => crate::Testimony::of_configuration(&port.config.moves, application),
@@ -273,6 +273,7 @@ impl Machine {
             witnesses: view
                 .filter(|_| !is_own || self.is_serving())
                 .map(|view| (view.name.number, view.witness_nodes())),
+            recorder: recordings.has_any_of(home).then(|| port.me()),
             ..said
         }
     }

@@ -5,7 +5,7 @@ use super::parts::Parts;
 use super::recovery::send;
 use super::{Machine, State};
 use crate::Input;
-use crate::wire::RecoveryMessage;
+use crate::wire::{RecoveryMessage, TokenPage, TokenQuestion};
 
 impl Machine {
     /// Call before each poll of the role, so that no node runs under a view whose recovery it has not heard of.
@@ -31,6 +31,7 @@ impl Machine {
             && let Some(node) = &mut active.node
         {
             recoveries.bequests.poll(port, peer_table, &recoveries.news, node);
+            recoveries.tokens.poll(port, peer_table, node);
             recoveries.masks.poll(port, peer_table, election.view(), node);
         }
         for message in std::mem::take(&mut port.own_recovery_mail) {
@@ -96,6 +97,33 @@ impl Machine {
             HasMask(name) if is_heir(port.config.id, from.machine.node) => {
                 let Some(node) = node else { return };
                 return node.on_mask_stored(from.machine.node, name);
+            }
+            AskTokens(TokenQuestion { name, recorded, mut masters, from: start }) => {
+                let (moves, asked) = (&port.config.moves, masters.len());
+                masters.retain(|it| moves.is_served_by(it, from.machine.node));
+                let page = match recorded {
+                    None => node.and_then(|it| it.page_of_tokens(&masters, &start)),
+                    Some(home) => (masters.len() == asked).then(|| {
+                        let (facts, rest) = recordings.page(home, &start, Default::default());
+                        let mut page = TokenPage { rest, ..TokenPage::default() };
+                        page.extend(facts, &masters, |_, deed| deed);
+                        page
+                    }),
+                };
+                let Some(page) = page else { return };
+                Tokens((name, start), page)
+            }
+            Tokens(question, page) => {
+                let Some(node) = node else { return };
+                return recoveries.tokens.on_page(port, node, from.machine.node, question, page);
+            }
+            AskMask(name) => {
+                let Some(mask) = node.and_then(|it| it.mask_of(from.machine.node, name)) else { return };
+                MaskBack(name, mask)
+            }
+            MaskBack(name, mask) => {
+                let Some(node) = node else { return };
+                return node.on_mask_back(port.now, (from.machine.node, name), mask);
             }
             Motion(..) | AskFacts(_) | Masks(..) | HasMask(_) => return,
         };

@@ -1,5 +1,7 @@
 //! What a machine gives its node as another's recovery node, or as a home that has one.
 
+use std::collections::BTreeSet;
+
 use super::Node;
 use crate::hybrid::Mixer;
 use crate::masks::MaskName;
@@ -38,6 +40,7 @@ impl Node {
         let common = &mut self.stocks.common;
         if common.ledger.renewal.at_heirs.insert(heir, name) != Some(name) {
             common.estates.store_ties(&mut self.env, heir, Some(name));
+            common.ledger.renewal.tell_heirs(&mut self.env);
             self.progress = true;
         }
     }
@@ -58,6 +61,21 @@ impl Node {
         let own_mask = common.estates.load_ties(node, value)?;
         common.ledger.renewal.at_heirs.extend(own_mask.map(|name| (node, name)));
         Some(())
+    }
+
+    pub(crate) fn mask_of(&self, home: NodeId, name: MaskName) -> Option<Mixer> {
+        self.stocks.common.estates.mask(home, name).cloned()
+    }
+
+    /// As a home: the masks that its wraps wait for, each with the recovery node that was sent it.
+    pub(crate) fn lacking_masks(&self) -> BTreeSet<(NodeId, MaskName)> {
+        self.stocks.common.ledger.lacking_masks(&self.env)
+    }
+
+    pub(crate) fn on_mask_back(&mut self, now: Now, name: (NodeId, MaskName), mask: Mixer) {
+        self.set_time(now);
+        self.stocks.common.ledger.on_mask_back(&mut self.env, name, mask);
+        self.progress = true;
     }
 
     pub(crate) fn has_masks_of(&self, home: NodeId) -> bool {

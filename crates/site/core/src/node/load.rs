@@ -35,6 +35,8 @@ impl Node {
             | Record::Visit(_) => self.stocks.load(env, record, value)?,
             Record::Estate(node) => self.load_ties(node, value)?,
             Record::Heirloom(..) | Record::Mask(_) => self.stocks.common.estates.load(env, record, value)?,
+            Record::Stays(_) => self.stocks.common.stays.load(value)?,
+            Record::MaskAge => self.stocks.common.ledger.renewal.load(value)?,
             Record::Blind(number) => env.blind.load(number, value)?,
             Record::Debts => self.service.caps.load_arrivals(env.now, value)?,
             Record::Debt(_) => self.service.caps.load(env, value)?,

@@ -5,6 +5,7 @@ mod load;
 mod packets;
 mod second;
 mod standing;
+mod tokens;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -53,6 +54,7 @@ pub struct Node {
     progress: bool,
     /// A master has asked this run for a key.
     has_masters: bool,
+    closing: Option<tokens::Closing>,
 }
 
 impl Node {
@@ -85,6 +87,7 @@ impl Node {
             next_expiry: env.now,
             env,
             progress: true,
+            closing: None,
             holds_commit: false,
             has_masters: false,
         };

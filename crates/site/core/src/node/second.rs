@@ -85,7 +85,7 @@ impl Node {
             bytes += name.len() + value.len();
             page.push((name, value));
         }
-        (page, deeds.into_keys().next().or(rest).map(|place| encoding::encode(&place).into()))
+        (page, deeds.into_keys().take(1).chain(rest).min().map(|place| encoding::encode(&place).into()))
     }
 
     /// Takes a fact from a recorder, before the first call. One that cannot be read is no fact.

@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sha2::{Digest, Sha256};
-
 use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::{AppName, Debt, IssueRequest, MILLISECOND, Micros, SECOND};
@@ -142,5 +140,5 @@ impl Caps {
 }
 
 fn record_of(master: &str) -> Record {
-    Record::Debt(u64::from_le_bytes(*Sha256::digest(master).first_chunk().expect("a digest is longer")))
+    Record::Debt(journal::name_digest(master))
 }

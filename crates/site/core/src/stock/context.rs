@@ -9,6 +9,7 @@ use super::keepers::{Keepers, Taken};
 use super::ledger::{Ending, Ledger};
 use super::order::Order;
 use super::regulars::Regulars;
+use super::stays::Stays;
 use crate::carrier::Carrier;
 use crate::env::Env;
 use crate::journal::Pending;
@@ -31,6 +32,7 @@ pub(crate) struct Common {
     pub serials: Serials,
     pub(super) seeker: Seeker,
     pub estates: Estates,
+    pub stays: Stays,
     pub(super) salvage: Salvage,
     pub(super) keepers: Keepers,
     pub(super) regulars: Regulars,

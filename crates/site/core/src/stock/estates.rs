@@ -1,5 +1,7 @@
 //! What a recovery node keeps of a lost one, its **estate**: the deeds that have a token or a wrap, and the wraps' mask.
 //!
+//! It also has the deeds with tokens from its masters' [earlier stays](super::stays).
+//!
 //! No deed is believed until its seal has been checked, as its key is [salvaged](super::salvage).
 //!
 //! A deed has no lifetime of its own. It **ends** on the word of a node that would hold its key, and keeps only its token.
@@ -14,7 +16,7 @@ use crate::hybrid::Mixer;
 use crate::journal::{self, Pending, Record};
 use crate::masks::MaskName;
 use crate::names::Incarnation;
-use crate::wire::{Deed, Facts, KeyClaim, Place};
+use crate::wire::{Deed, KeyClaim, Place};
 use crate::{Holding, KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, Secret, StockId};
 
 const DEEDS_PER_STEP: usize = 4096;
@@ -89,7 +91,7 @@ impl Estates {
         self.masks.contains_key(&node)
     }
 
-    fn mask(&self, node: NodeId, name: MaskName) -> Option<&Mixer> {
+    pub fn mask(&self, node: NodeId, name: MaskName) -> Option<&Mixer> {
         self.masks.get(&node)?.1.iter().find(|(known, _)| *known == name).map(|(_, mask)| mask)
     }
 
@@ -109,6 +111,10 @@ impl Estates {
             env.journal.put(Record::Heirloom(stock, id), &deed);
             self.insert(env, (stock, id), deed);
         })
+    }
+
+    pub fn deeds_from(&self, from: KeyId) -> impl Iterator<Item = (Place, Deed)> {
+        self.deeds.range(from..).map(|(id, (stock, deed))| ((*stock, *id), deed.clone()))
     }
 
     pub fn is_whole(&self, recovery: &Recovery) -> bool {
@@ -207,7 +213,7 @@ impl Estates {
 
     pub fn end(&mut self, env: &mut Env, untagged: KeyId) {
         if let Some((stock, deed)) = self.deeds.get(&untagged).filter(|(_, deed)| !has_ended(deed)) {
-            let (stock, deed) = (*stock, Deed { facts: Facts::call_only(&deed.facts), ..Deed::default() });
+            let (stock, deed) = (*stock, deed.ended());
             env.journal.put(Record::Heirloom(stock, untagged), &deed);
             self.insert(env, (stock, untagged), deed);
         }

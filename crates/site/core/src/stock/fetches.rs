@@ -9,11 +9,11 @@ use subtle::ConstantTimeEq;
 use super::ledger::{StoredKey, TagKey};
 use super::shared::Shared;
 use crate::env::Env;
-use crate::wire::{Deed, ForwardingMessage, StockId, WITH_FATES};
+use crate::wire::{Deed, Fates, ForwardingMessage, StockId, WITH_FATES};
 use crate::{KeyId, MILLISECOND, Micros, NodeId, SECOND};
 
-/// A holder's answer is good for this long from the question. A token outlives its keys by as much.
-pub(super) const ANSWER_LASTS: Micros = 3 * SECOND;
+/// A token outlives its keys by this long.
+pub(super) const ANSWER_LASTS: Micros = Fates::GOOD_FOR;
 pub(super) const ASK_EVERY: Micros = 200 * MILLISECOND;
 /// A key that no call has wanted for this long is forgotten.
 pub(super) const KEPT_UNWANTED: Micros = 3600 * SECOND;
@@ -55,6 +55,15 @@ pub(super) fn copy_of(stored: &StoredKey) -> Salvaged {
 /// The stock in whose session `holder` is asked for this key.
 pub(super) fn session_with(env: &Env, holder: NodeId, untagged: KeyId) -> Option<StockId> {
     Some(StockId { source: holder, destination: env.me(), grade: untagged.origin()?.1 })
+}
+
+/// If not, it is probed. Questions would pile up for a node that is down.
+pub(super) fn is_answering(env: &mut Env, Shared { channel, .. }: &mut Shared) -> bool {
+    let is_answering = channel.is_open() && env.now < channel.liveness.heard + ANSWER_LASTS;
+    if !is_answering {
+        channel.probe_every(env, ASK_EVERY);
+    }
+    is_answering
 }
 
 impl Salvage {
@@ -111,9 +120,7 @@ impl Salvage {
     }
 
     pub fn inquire(&mut self, env: &mut Env, shared: &mut Shared) {
-        // Questions would pile up for a node that is down.
-        if !shared.channel.is_open() || env.now >= shared.channel.liveness.heard + ANSWER_LASTS {
-            shared.channel.probe_every(env, ASK_EVERY);
+        if !is_answering(env, shared) {
             return;
         }
         for ids in Vec::from_iter(self.unasked.remove(&shared.id).unwrap_or_default()).chunks(IDS_PER_MESSAGE)

@@ -1,11 +1,11 @@
-//! Asks for the keys that a retry at a recovery node needs.
+//! What a recovery node makes of a holder's word on a key, and how a holder gives that word.
 
 use super::context::Common;
 use super::fetches::{ANSWER_LASTS, Salvaged, copy_of, is_sealed};
 use super::ledger::{Presence, StoredKey};
 use crate::env::Env;
 use crate::wire::{Deed, Fates, StockId, WITH_FATES};
-use crate::{KeyId, Micros, NodeId, SECOND};
+use crate::{KeyId, Micros, NodeId};
 
 impl Common {
     pub(super) fn on_fates(&mut self, env: &mut Env, from: NodeId, Fates { asked_at, held, gone }: Fates) {
@@ -60,11 +60,12 @@ impl Common {
         let Some(stock) = stock else { return Salvaged::Gone };
         match (ledger.presence(env, serials, (stock, untagged)), ledger.get(stock, untagged)) {
             (Presence::Held, Some(held)) if !is_meant(&held.stored) => Salvaged::Gone,
-            (Presence::Held, Some(held)) if ledger.time_left(env, untagged) > Some(ANSWER_LASTS + SECOND) => {
+            (Presence::Held, _) if ledger.is_withdrawn((stock, untagged)) => Salvaged::Awaited,
+            (Presence::Held, Some(held)) if ledger.time_left(env, untagged) > Some(Fates::OFFER_NEEDS) => {
                 copy_of(&held.stored)
             }
             (Presence::Held | Presence::Unknown, _) => Salvaged::Awaited,
-            (Presence::Finished | Presence::Lapsed | Presence::Lacking, _) => Salvaged::Gone,
+            (Presence::Finished | Presence::Lacking, _) => Salvaged::Gone,
         }
     }
 }

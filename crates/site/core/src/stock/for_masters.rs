@@ -60,16 +60,21 @@ impl Stocks {
         }
     }
 
-    /// What an earlier call with the same token got. No call goes on whose key would be lost with this site.
+    /// What an earlier call with the same token got. No call takes a key that would be lost with this site.
     pub fn replay(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
-        if request.slave_node == env.me() && self.common.ledger.awaits_heir(env, &request.slave) {
-            return Replay::Wait(WaitingFor::Recovery);
+        match self.look_up(env, request) {
+            Replay::New
+                if request.slave_node == env.me() && self.common.ledger.awaits_heir(env, &request.slave) =>
+            {
+                Replay::Wait(WaitingFor::Recovery)
+            }
+            found => found,
         }
+    }
+
+    fn look_up(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
         let Some(call) = request.call() else { return Replay::New };
-        // A lost site's deed may come after this node has answered the call, on the operator's word.
-        if self.common.ledger.unfinished_of(call).is_none()
-            && let Some(inherited) = self.replay_inherited(env, request)
-        {
+        if let Some(inherited) = self.replay_inherited(env, request) {
             return inherited;
         }
         self.common.ledger.name_memos(env, request, call);
@@ -148,7 +153,7 @@ impl Stocks {
         if !is_within_node {
             self.table.activate(env, stock).order(env, &mut self.common, order);
         } else if Ledger::needs_wraps(env) {
-            self.common.keepers.gather(env, order, Vec::new());
+            self.common.keepers.gather(env, &self.common.ledger, order, Vec::new());
         } else {
             self.issue_within_node(env, order, Vec::new());
         }

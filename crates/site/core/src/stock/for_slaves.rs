@@ -12,6 +12,7 @@
 
 use super::Stocks;
 use super::context::Common;
+use super::forwarding::Word;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
@@ -36,6 +37,7 @@ impl Stocks {
         let (master, slave) = (request.master.clone(), request.slave.clone());
         let claim = KeyClaim { id, master, slave, revoked, retry, refuse_single_path };
         self.common.ledger.on_stray_asked(&claim);
+        self.common.take_early_visits(env, id.untagged());
         let is_heirloom = self.awaits_heirloom(env, &claim);
         if let Some(place) = self.common.ledger.locate(env.me(), id.untagged()) {
             return self.examine(env, request, place, &claim);
@@ -96,13 +98,17 @@ impl Stocks {
             self.ask_for(env, place, untagged, !request.refuse_single_path);
             return Finding::Unsure(WaitingFor::Recovery);
         }
-        // No holder sends a key over one path for a pair that refuses that.
-        if place.is_for_guests() && !request.refuse_single_path && !request.is_blind {
+        if place.is_for_guests() {
+            // No holder sends a key over one path if it is shielded, or for a pair that refuses that.
+            let takes_one_path = !place.grade.shielded && !request.refuse_single_path && !request.is_blind;
             let tell = |env: &mut Env, to, ask| self.table.activate(env, to).tell(env, ask);
-            match self.common.seeker.may_be_marked(env, tell, untagged) {
-                None => return Finding::Unsure(WaitingFor::Recovery),
-                Some(true) => self.common.ledger.mark_single_path(env, place, untagged),
-                Some(false) => {}
+            match self.common.seeker.word_on(env, tell, claim, takes_one_path) {
+                Word::Awaited => return Finding::Unsure(WaitingFor::Recovery),
+                Word::Finished => return Finding::Denied(Denied::NotFound),
+                Word::Live { may_be_marked: true } => {
+                    self.common.ledger.mark_single_path(env, place, untagged)
+                }
+                Word::Live { may_be_marked: false } => {}
             }
         }
         if is_unconfirmed { Finding::Unconfirmed } else { Finding::Ready }

@@ -11,7 +11,7 @@
 //! So two nodes store a mark before the key takes one path, and every later home asks both. A guest goes unmarked only
 //! once all have answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::ledger::{Ending, Ledger, Presence, Stage, StoredKey};
 use super::shared::Shared;
@@ -47,8 +47,46 @@ impl Sighting {
     }
 }
 
+/// Whether the holders' answers show that a key is finished. Its source may not have heard that yet, and an ID does not
+/// name its destination. So a former home's word that it lacks the key counts once the source has named that home.
+#[derive(Clone, Default)]
+struct Verdict {
+    is_said: bool,
+    destination: Option<NodeId>,
+    would_hold: BTreeSet<NodeId>,
+}
+
+impl Verdict {
+    fn hear(&mut self, from: NodeId, id: KeyId, (sighting, at): (Sighting, Option<NodeId>)) {
+        match sighting {
+            Sighting::Finished => self.is_said = true,
+            Sighting::Lacking if at == Some(from) => _ = self.would_hold.insert(from),
+            _ if sighting.is_coming() && id.origin().is_some_and(|(source, _)| source == from) => {
+                self.destination = at
+            }
+            _ => {}
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        self.is_said || self.destination.is_some_and(|node| self.would_hold.contains(&node))
+    }
+}
+
+/// What its holders say of a guest.
+pub(super) enum Word {
+    /// It has been asked for.
+    Awaited,
+    Finished,
+    /// Whether some copy may have taken one path.
+    Live {
+        may_be_marked: bool,
+    },
+}
+
 #[derive(Default)]
 struct Search {
+    verdict: Verdict,
     started: Micros,
     holders: BTreeMap<NodeId, Holder>,
     is_reported: bool,
@@ -57,10 +95,6 @@ struct Search {
 }
 
 impl Search {
-    fn is_finished(&self) -> bool {
-        self.holders.values().any(|holder| holder.said == Some(Sighting::Finished))
-    }
-
     /// The other nodes that have yet to answer, each with when to ask it again.
     fn unheard(&self, me: NodeId) -> BTreeMap<NodeId, Micros> {
         let silent = self.holders.iter().filter(|(node, holder)| holder.said.is_none() && **node != me);
@@ -78,6 +112,7 @@ struct Promise {
     ends_at: Micros,
     /// The holders that have yet to say whether it has taken one path, each with when to ask it again.
     unheard: BTreeMap<NodeId, Micros>,
+    verdict: Verdict,
 }
 
 /// The new home's side.
@@ -191,6 +226,9 @@ impl Seeker {
                 None => is_unanswered = true,
             }
         }
+        if search.verdict.is_finished() {
+            return Denied::NotFound;
+        }
         if is_coming || is_unanswered {
             return Denied::Refused(if is_coming { Refusal::CatchingUp } else { Refusal::PeerUnreachable });
         }
@@ -208,19 +246,32 @@ impl Seeker {
         Denied::NotFound
     }
 
-    pub fn on_sighting(&mut self, env: &mut Env, from: NodeId, claim: KeyClaim, sighting: Sighting) {
-        let promise = self.promises.get_mut(&claim.id.untagged()).filter(|promise| promise.claim == claim);
-        if promise.and_then(|promise| promise.unheard.remove(&from)).is_some() && sighting == Sighting::Marked
-        {
-            self.visits.mark(env, &claim);
+    pub fn on_sighting(
+        &mut self,
+        env: &mut Env,
+        from: NodeId,
+        claim: KeyClaim,
+        answer @ (sighting, _): (Sighting, Option<NodeId>),
+    ) {
+        if let Some(promise) = self.promises.get_mut(&claim.id.untagged()).filter(|it| it.claim == claim) {
+            if promise.unheard.contains_key(&from) {
+                promise.verdict.hear(from, claim.id, answer);
+            }
+            if promise.verdict.is_finished() {
+                promise.ends_at = promise.ends_at.min(env.now + ANSWERS_LAST);
+            }
+            if promise.unheard.remove(&from).is_some() && sighting == Sighting::Marked {
+                self.visits.mark(env, &claim);
+            }
         }
         let search = self.searches.get_mut(&claim.slave).and_then(|searches| searches.get_mut(&claim));
         let Some(search) = search else { return };
         let Some(holder) = search.holders.get_mut(&from) else { return };
         holder.said = Some(sighting);
+        search.verdict.hear(from, claim.id, answer);
         let untagged = claim.id.untagged();
         // One holder may hear later than another that the key is finished, and ship it for nothing.
-        if search.is_finished() {
+        if search.verdict.is_finished() {
             if self.promises.get(&untagged).is_some_and(|promise| promise.claim == claim) {
                 self.call_off(untagged);
             }
@@ -235,6 +286,7 @@ impl Seeker {
                 arrived: None,
                 ends_at: Micros::MAX,
                 unheard,
+                verdict: search.verdict.clone(),
             });
         }
     }
@@ -256,38 +308,50 @@ impl Seeker {
             // If the key has come already, silence has it marked.
             return;
         }
-        self.on_sighting(env, from, claim, Sighting::Lacking);
+        self.on_sighting(env, from, claim, (Sighting::Lacking, None));
     }
 
     pub fn heirloom(&self, claim: &KeyClaim) -> Option<&Heirloom> {
-        self.search(claim).filter(|search| !search.is_finished())?.heirloom.as_deref()
+        self.search(claim).filter(|search| !search.verdict.is_finished())?.heirloom.as_deref()
     }
 
     fn search(&self, claim: &KeyClaim) -> Option<&Search> {
         self.searches.get(&claim.slave)?.get(claim)
     }
 
-    /// Whether some copy of this guest may have taken one path. `None` while a holder's word is awaited, which is asked for.
-    pub fn may_be_marked(
+    /// A holder that is silent is waited for only briefly, and only if its word could matter.
+    pub fn word_on(
         &mut self,
         env: &mut Env,
         mut tell: impl FnMut(&mut Env, StockId, ForwardingMessage) -> bool,
-        untagged: KeyId,
-    ) -> Option<bool> {
-        let is_marked = self.visits.is_marked(untagged);
-        let Promise { claim, since, arrived, unheard, .. } = self.promises.get_mut(&untagged)?;
-        if is_marked || unheard.is_empty() {
-            return Some(is_marked);
+        asked: &KeyClaim,
+        takes_one_path: bool,
+    ) -> Word {
+        let is_marked = self.visits.is_marked(asked.id.untagged());
+        let (Some(Promise { claim, since, arrived: Some(stays), unheard, verdict, .. }), Some((_, grade))) =
+            (self.promises.get_mut(&asked.id.untagged()), asked.id.origin())
+        else {
+            return Word::Awaited;
+        };
+        if verdict.is_finished() {
+            // It may be closed only to that token. The guest is about to go, and is then sought anew.
+            return if claim.retry == asked.retry { Word::Finished } else { Word::Awaited };
         }
-        let ((_, grade), stays) = (untagged.origin()?, (*arrived)? as u32);
-        for (&source, next_ask) in unheard {
-            let stock = StockId { source, destination: env.me(), grade };
-            if env.now >= *next_ask && tell(env, stock, ForwardingMessage::Seek(claim.clone(), stays, false))
-            {
-                *next_ask = env.now + ASK_EVERY;
+        let is_in_doubt = takes_one_path && !is_marked && !unheard.is_empty();
+        if is_in_doubt || verdict.destination.is_some_and(|node| unheard.contains_key(&node)) {
+            for (&source, next_ask) in unheard {
+                let stock = StockId { source, destination: env.me(), grade };
+                if env.now >= *next_ask
+                    && tell(env, stock, ForwardingMessage::Seek(claim.clone(), *stays as u32, false))
+                {
+                    *next_ask = env.now + ASK_EVERY;
+                }
+            }
+            if !env.reached(*since + HEAD_START + env.slack) {
+                return Word::Awaited;
             }
         }
-        env.reached(*since + HEAD_START + env.slack).then_some(true)
+        Word::Live { may_be_marked: is_in_doubt || takes_one_path && is_marked }
     }
 
     pub fn on_time_left(&mut self, env: &Env, from: NodeId, untagged: KeyId, left: Micros) {
@@ -319,8 +383,17 @@ impl Seeker {
         // Any home since the lost one may have let it take one path, and has then stored that itself.
         let mut unheard = search.map(|search| search.unheard(env.me())).unwrap_or_default();
         unheard.retain(|node, _| id.origin().is_some_and(|(source, _)| source != *node));
-        self.promises
-            .insert(id, Promise { claim, since: env.now, arrived: None, ends_at: Micros::MAX, unheard });
+        self.promises.insert(
+            id,
+            Promise {
+                claim,
+                since: env.now,
+                arrived: None,
+                ends_at: Micros::MAX,
+                unheard,
+                verdict: Verdict::default(),
+            },
+        );
         self.admit(env, ledger, env.me(), id, key);
     }
 
@@ -418,6 +491,12 @@ pub(super) fn sight(
     }
 }
 
+/// That of a key which this node has. For any other, this node if it would have the key were it its destination.
+pub(super) fn destination_of(env: &Env, ledger: &Ledger, untagged: KeyId) -> Option<NodeId> {
+    let inbound = StockId::holding(untagged, env.me()).filter(|stock| ledger.would_hold(*stock, untagged));
+    ledger.locate_own(env.me(), untagged).or(inbound).map(|stock| stock.destination)
+}
+
 /// So that a guest ends with its key, whatever the new home's setting.
 pub(super) fn tell_time_left(env: &Env, ledger: &Ledger, shared: &mut Shared, untagged: KeyId) {
     if let Some(left) = ledger.time_left(env, untagged) {
@@ -453,7 +532,7 @@ fn absence(
         match (stock.source == env.me()).then(|| ledger.presence(env, serials, (stock, id.untagged()))) {
             Some(Presence::Finished) => {}
             Some(Presence::Lacking) | None => sighting = Sighting::Lacking,
-            Some(Presence::Held | Presence::Lapsed | Presence::Unknown) => return None,
+            Some(Presence::Held | Presence::Unknown) => return None,
         }
     }
     Some(sighting)

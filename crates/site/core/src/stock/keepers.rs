@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use super::ledger::Ledger;
 use super::order::Order;
 use crate::env::Env;
 use crate::wire::{Place, StockId, Wrap};
@@ -95,8 +96,9 @@ impl Keepers {
         stocks
     }
 
-    pub fn gather(&mut self, env: &Env, order: Order, issued: Vec<Place>) {
-        let unasked = self.ranked(env, order.request.grade);
+    pub fn gather(&mut self, env: &Env, ledger: &Ledger, order: Order, issued: Vec<Place>) {
+        let mut unasked = self.ranked(env, order.request.grade);
+        unasked.retain(|stock| ledger.may_keep(env, &order.request.slave, stock.destination));
         let (unanswered, asked_at, pads, last_came_at, refusal) = Default::default();
         let gathering =
             Gathering { order, issued, unasked, unanswered, asked_at, pads, last_came_at, refusal };

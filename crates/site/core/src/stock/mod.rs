@@ -33,7 +33,9 @@ mod salvage;
 mod shared;
 mod shipping;
 mod source;
+mod stays;
 mod table;
+mod visited;
 mod visits;
 mod wrapping;
 
@@ -46,6 +48,7 @@ pub(crate) use ledger::MAX_STOCK_KEYS;
 pub(crate) use ledger::Replay;
 pub(crate) use ledger::{Ledger, Preload};
 pub(crate) use order::Order;
+pub(crate) use stays::Giver;
 use table::Table;
 
 use crate::carrier::{Carrier, CarrierEvent};
@@ -71,9 +74,9 @@ impl Stocks {
     pub fn new(now: Micros, ledger: Ledger) -> Self {
         let serials = Serials::new(now);
         let (table, seeker, events, one_copy_since) = Default::default();
-        let (estates, salvage) = Default::default();
+        let (estates, stays, salvage) = Default::default();
         let (keepers, regulars) = Default::default();
-        let common = Common { ledger, serials, seeker, estates, salvage, keepers, regulars, events };
+        let common = Common { ledger, serials, seeker, estates, stays, salvage, keepers, regulars, events };
         Self { table, common, bad_paths: Default::default(), one_copy_since, passes: None }
     }
 
@@ -108,6 +111,13 @@ impl Stocks {
             Record::Deed(stock, id) => {
                 Deed::decode(value).map(|deed| self.common.ledger.recall(env, (stock, id), deed))
             }
+            Record::Estate(heir) => {
+                let Common { ledger, estates, .. } = &mut self.common;
+                let name = journal::decode(value)?;
+                ledger.renewal.at_heirs.insert(heir, name);
+                estates.store_ties(env, heir, Some(name));
+                Some(())
+            }
             Record::UpgradedPart(_) => self.common.ledger.recall_upgrade(env, value),
             _ => None,
         }
@@ -137,6 +147,9 @@ impl Stocks {
 
     pub fn on_reconfigured(&mut self, env: &mut Env, before: &Config) {
         self.follow_moves(env, &before.moves);
+        if !std::sync::Arc::ptr_eq(&env.config.topology, &before.topology) {
+            self.common.ledger.follow_map(env);
+        }
         if env.config.moves.count() != before.moves.count() {
             self.common.ledger.follow_strays(env);
             // A new home is about to ask the sources for keys, of which some may have been read here.
@@ -147,14 +160,11 @@ impl Stocks {
         }
         self.common.seeker.follow_moves(env, &mut self.common.ledger);
         self.common.ledger.on_reconfigured(env, env.config.revocations != before.revocations);
-        let for_wraps = |it: &Config| {
-            (
-                it.topology.retired.len(),
-                it.moves.refuges.guard(it.id),
-                it.own_mask.as_ref().map(|masks| masks.at(0).0),
-            )
-        };
-        if for_wraps(&env.config) != for_wraps(before) {
+        let for_wraps =
+            |it: &Config| (it.topology.retired.len(), it.own_mask.as_ref().map(|masks| masks.at(0).0));
+        let has_new_refuges = !std::sync::Arc::ptr_eq(&env.config.moves, &before.moves)
+            && env.config.moves.refuges.at(env.me()).ne(before.moves.refuges.at(env.me()));
+        if for_wraps(&env.config) != for_wraps(before) || has_new_refuges {
             self.common.ledger.may_lack_wraps = true;
             self.common.ledger.review_deeds(env, None);
         }
@@ -173,6 +183,7 @@ impl Stocks {
 
     /// Every record has been loaded.
     pub fn on_loaded(&mut self, env: &mut Env) {
+        self.common.ledger.follow_map(env);
         self.common.ledger.on_loaded(env);
         self.common.ledger.stocks_with_keys(env.me()).for_each(|stock| _ = self.table.activate(env, stock));
         self.follow_moves(env, &env.config.moves);
@@ -365,7 +376,7 @@ impl Stocks {
     pub fn expire(&mut self, env: &mut Env) {
         self.common.ledger.expire(env);
         self.expire_salvage(env);
-        self.common.seeker.visits.expire(env);
+        self.common.review_visits(env);
         self.common.regulars.expire(env);
         for (stock, claims) in self.common.ledger.take_strays(env) {
             match stock.destination == env.me() {

@@ -1,4 +1,4 @@
-//! Brings a recovery node the keys that only a lost node's [estate](super::estates) tells of.
+//! Brings a home the keys that only a former one's [estate](super::estates) tells of.
 //!
 //! | Wanted by | Comes from |
 //! |---|---|
@@ -11,19 +11,27 @@
 use super::Stocks;
 use super::context::Common;
 use super::estates::{has_ended, holder_in};
-use super::fetches::{ANSWER_LASTS, Salvaged, is_sealed, session_with};
+use super::fetches::{ANSWER_LASTS, IDS_PER_MESSAGE, Salvaged, is_answering, is_sealed, session_with};
 use super::ledger::{Replay, Stage, StoredKey, TagKey, open_wrap};
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, KeyClaim, StockId, Wrap};
+use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, Issued, KeyClaim, StockId, WITH_FATES, Wrap};
 use crate::{AuditEvent, IssueRequest, KeyId, NodeId, Secret, Served, WaitingFor};
 
 impl Stocks {
-    /// What a lost node gave for this call. `None` if nothing.
+    /// What the master's former homes gave for this call. `None` if nothing, or if this node has answered it since.
+    /// IDs rise from stay to stay, so the latest answer has the highest.
     pub(super) fn replay_inherited(&mut self, env: &mut Env, request: &IssueRequest) -> Option<Replay> {
         let (estates, call) =
             (&self.common.estates, request.call().filter(|_| !planted::has(Bug::ForgetEstate))?);
-        if env.config.moves.refuges.recovery_of(&request.master).is_some_and(|it| !estates.is_whole(it)) {
+        let (moves, own) = (&env.config.moves, self.common.ledger.last_id_of(call));
+        let floor = moves.of(&request.master)?.floor();
+        if own.is_some_and(|own| own.is_none_or(|id| floor.is_some_and(|floor| id.serial() >= floor))) {
+            return None;
+        }
+        if moves.refuges.recovery_of(&request.master).is_some_and(|it| !estates.is_whole(it))
+            || self.common.stays.are_awaited(env, &request.master)
+        {
             return Some(Replay::Wait(WaitingFor::Recovery));
         }
         let deeds = estates.of_call(call).filter_map(|(stock, deed)| {
@@ -31,7 +39,9 @@ impl Stocks {
             (issued.master == request.master && issued.slave == request.slave)
                 .then(|| (issued, *stock, deed.clone()))
         });
-        let mut deeds = Vec::from_iter(deeds);
+        let mut deeds = Vec::from_iter(deeds.filter(|(issued, ..)| Some(issued.id) > own.flatten()));
+        let source = deeds.last()?.1.source;
+        deeds.retain(|(_, stock, _)| stock.source == source);
         // The recorder may have an earlier attempt's too. A batch that it has only a part of was never answered.
         let was_whole = deeds.iter().any(|(.., deed)| has_ended(deed));
         let earlier = deeds.len().checked_sub(request.count as usize).or(was_whole.then_some(0))?;
@@ -144,8 +154,23 @@ impl Stocks {
         let Some(mut key) = opened.filter(|key| is_sealed(deed, untagged, key)) else {
             return Salvaged::Gone;
         };
-        key.single_path |= facts.single_path || pads.iter().any(|pad| pad.single_path);
+        key.single_path |= facts.single_path;
         key.is_hybrid &= facts.is_hybrid;
+        // The slave may yet collect its source's copy, whose pads have not travelled.
+        if key.single_path && !facts.single_path {
+            let Issued { id, master, slave, .. } = issued.clone();
+            let claim = KeyClaim {
+                id,
+                master,
+                slave,
+                revoked: facts.revoked,
+                retry: None,
+                refuse_single_path: false,
+            };
+            if !self.common.seeker.visits.mark(env, &claim) {
+                return Salvaged::Awaited;
+            }
+        }
         Salvaged::Here(key.into())
     }
 
@@ -200,9 +225,15 @@ impl Stocks {
         let Common { estates, salvage, seeker, .. } = &mut self.common;
         salvage.renew(env);
         seeker.visits.finished().for_each(|id| estates.end(env, id));
-        seeker.visits.prolong(env.now, |id| estates.has_wrap(id));
         estates.erase_ended(env);
         estates.due_for_review(env.now).into_iter().for_each(|id| self.review(env, id));
         self.inquire(env);
+        for (stock, ids) in self.common.ledger.advance_withdrawals(env) {
+            let shared = &mut self.table.activate(env, stock).shared;
+            if env.config.topology.allows(WITH_FATES) && is_answering(env, shared) {
+                ids.chunks(IDS_PER_MESSAGE)
+                    .for_each(|ids| shared.send(ForwardingMessage::Withdraw(ids.to_vec())));
+            }
+        }
     }
 }

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::estates::Estates;
-use super::ledger::{Ending, Ledger};
 use super::shared::Shared;
 use crate::env::Env;
 use crate::journal::{self, Pending, Record};
@@ -38,6 +37,8 @@ pub(super) struct Visits {
     /// By untagged ID.
     entries: BTreeMap<KeyId, Entry>,
     owed: BTreeMap<StockId, Owed>,
+    /// What each home has told this holder of keys that have yet to come back. It is not acknowledged until they have.
+    pub(super) early: BTreeMap<(KeyId, NodeId), (KeyClaim, Visit)>,
 }
 
 impl Visits {
@@ -56,6 +57,12 @@ impl Visits {
 
     pub fn finished(&self) -> impl Iterator<Item = KeyId> {
         self.entries.iter().filter(|(_, entry)| entry.visit.is_finished).map(|(id, _)| *id)
+    }
+
+    /// The keys that were read under a token, and are not finished.
+    pub fn read(&self) -> impl Iterator<Item = &KeyClaim> {
+        let is_read = |it: &&Entry| !it.visit.read_under.is_empty() && !it.visit.is_finished;
+        self.entries.values().filter(is_read).map(|entry| &entry.claim)
     }
 
     pub fn is_marked(&self, untagged: KeyId) -> bool {
@@ -141,22 +148,16 @@ impl Visits {
         }
     }
 
-    /// These keys can still be rebuilt here, so their visits begin a new lifetime.
-    pub fn prolong(&mut self, now: Micros, is_needed: impl Fn(KeyId) -> bool) {
-        self.entries
-            .iter_mut()
-            .filter(|(id, _)| is_needed(**id))
-            .for_each(|(_, entry)| entry.changed_at = now);
-    }
-
-    /// Runs about once a second.
-    pub fn expire(&mut self, env: &mut Env) {
+    pub fn expire(&mut self, env: &mut Env, estates: &Estates) {
         let (now, lifetime) = (env.now, env.config.limits.key_lifetime_s.saturating_mul(SECOND));
         let is_over = |untagged: &KeyId, entry: &mut Entry| {
             let is_told = || self.owed.values().all(|owed| !owed.all.contains(untagged));
             let age = now - entry.changed_at;
             // A holder may have a longer lifetime than this node, and gives its keys a new one when it restarts.
-            age >= FINISHED_KEPT && (entry.visit.is_finished || age >= lifetime) && is_told()
+            age >= FINISHED_KEPT
+                && (entry.visit.is_finished || age >= lifetime)
+                && !estates.has_wrap(*untagged)
+                && is_told()
         };
         for (untagged, _) in Vec::from_iter(self.entries.extract_if(.., is_over)) {
             env.journal.delete(Record::Visit(untagged));
@@ -180,43 +181,4 @@ impl Visits {
 pub(super) fn holders(env: &Env, history: &History, source: NodeId) -> BTreeSet<NodeId> {
     let homes = history.former_homes().filter(|home| *home != env.me());
     homes.chain([source]).filter(|node| !env.is_retired(*node)).collect()
-}
-
-/// At a holder. The sender knows of `stays`, and is believed if the slave has ever lived there.
-pub(super) fn on_visited(
-    env: &mut Env,
-    (ledger, estates, visits): (&mut Ledger, &Estates, &mut Visits),
-    shared: &mut Shared,
-    (claim, stays, visit): (KeyClaim, u32, Visit),
-) {
-    let (moves, me, untagged) = (env.config.moves.clone(), env.me(), claim.id.untagged());
-    let Some(history) = moves.of(&claim.slave).filter(|history| history.earlier.len() >= stays as usize)
-    else {
-        return;
-    };
-    let has_lived_at = |node| history.home == node || history.former_homes().any(|home| home == node);
-    let copy = ledger.locate_own(me, untagged).filter(|stock| has_lived_at(stock.destination));
-    if let Some(stock) = copy.filter(|_| has_lived_at(shared.id.destination)) {
-        // It was lost with a disk, and the claim can be checked once it is back.
-        if ledger.get(stock, untagged).is_some_and(|held| held.stored.key.is_none()) {
-            return;
-        }
-        if ledger.check_claim(env, stock, &claim).is_ok() {
-            if visit.single_path {
-                ledger.mark_single_path(env, stock, untagged);
-            }
-            if visit.is_sent {
-                ledger.on_sent_elsewhere(stock, untagged);
-            }
-            visit.read_under.iter().for_each(|token| ledger.keep_for(env, stock, untagged, *token));
-            if visit.is_finished {
-                ledger.finish(env, stock, untagged, Ending::Collected);
-            }
-            ledger.store_changes(env);
-        }
-    }
-    if has_lived_at(shared.id.destination) && estates.heirloom(env, &claim).is_some() {
-        visits.merge(env, &claim, &visit);
-    }
-    shared.unsent.push_back(env.journal.once_durable(ForwardingMessage::Noted(untagged, visit).into()));
 }

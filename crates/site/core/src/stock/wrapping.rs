@@ -134,7 +134,7 @@ impl Stocks {
             awaits_bind: false,
             pad_for: None,
         };
-        self.common.keepers.gather(env, order, keys);
+        self.common.keepers.gather(env, &self.common.ledger, order, keys);
     }
 
     /// Returns whether any order has moved on.

@@ -106,6 +106,11 @@ impl Deed {
         Some((self.facts.issued.as_ref()?.retry?, self.facts.revoked))
     }
 
+    /// It keeps its token, and has no seal, since nobody is to get the key.
+    pub(crate) fn ended(&self) -> Self {
+        Self { facts: self.facts.call_only(), ..Self::default() }
+    }
+
     pub(crate) fn is_half(&self) -> bool {
         self.facts
             .wrap

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Deed;
-use crate::{AppName, KeyId, RetryToken, Revoked, Secret};
+use crate::{AppName, KeyId, Micros, NodeId, RetryToken, Revoked, SECOND, Secret};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ForwardingMessage {
@@ -11,7 +11,8 @@ pub enum ForwardingMessage {
     /// Only if it is true may a key that took two paths come over one.
     Seek(KeyClaim, u32, bool),
     /// Answers a `Seek`. A node that cannot say yet keeps silent.
-    Sighted(KeyClaim, Sighting),
+    /// One that has the key names its destination. One that lacks it names itself, if it would have any of its own.
+    Sighted(KeyClaim, Sighting, Option<NodeId>),
     /// What has become of a key that was sought for its slave, by a node that knows of this many earlier stays.
     Visited(KeyClaim, u32, Visit),
     /// Answers `Visited` once that is durable.
@@ -31,6 +32,10 @@ pub enum ForwardingMessage {
     /// A recovery node asks, at this time by its own clock, what has become of these keys.
     AskFates(u64, Vec<KeyId>),
     Fates(Fates),
+    /// Their source is about to end these keys or pads, so no recovery node is to be offered them.
+    Withdraw(Vec<KeyId>),
+    /// Answers that once it is durable.
+    Withdrawn(Vec<KeyId>),
 }
 
 /// It leaves out the keys of which the sender cannot say yet, and those that are about to end.
@@ -39,6 +44,13 @@ pub struct Fates {
     pub asked_at: u64,
     pub held: Vec<KeyId>,
     pub gone: Vec<KeyId>,
+}
+
+impl Fates {
+    /// A holder's answer is good for this long from the question.
+    pub(crate) const GOOD_FOR: Micros = 3 * SECOND;
+    /// So a holder offers only a key that has this long left, in which its slave can collect it too.
+    pub(crate) const OFFER_NEEDS: Micros = Self::GOOD_FOR + SECOND;
 }
 
 /// All that a slave's home needs to rebuild a key from within a lost node, apart from its pads.

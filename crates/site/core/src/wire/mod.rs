@@ -56,5 +56,5 @@ pub use hello::*;
 /// The last that this release speaks. Raise it for a new kind or field, which an older node would skip in silence.
 pub const PROTOCOL_VERSION: u32 = WITH_FATES;
 
-/// The first after release 0.3.0's. It has [`Fates`].
+/// The first after release 0.3.0's. It has [`Fates`] and [`TokenPage`].
 pub const WITH_FATES: u32 = 5;

@@ -1,14 +1,15 @@
-//! What passes between machines so that a lost site's applications can go to their recovery nodes. Only TLS protects it,
-//! and it holds no key or pad.
+//! What passes between machines so that a lost site's applications can go to their recovery nodes, and any master's tokens
+//! can follow it. Only TLS protects it, and it holds no key or pad.
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::RunId;
 use crate::hybrid::Mixer;
 use crate::masks::MaskName;
 use crate::names::Incarnation;
 use crate::view::register::{Answer, Request};
-use crate::{NodeId, Recovery};
+use crate::{AppName, NodeId, Recovery};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryMessage {
@@ -37,6 +38,44 @@ pub enum RecoveryMessage {
     Masks(Incarnation, Vec<(MaskName, Mixer)>),
     /// The answer, once the last of them is stored.
     HasMask(MaskName),
+    /// From a master's home or its recovery node.
+    AskTokens(TokenQuestion),
+    /// With the question's `name` and `from`.
+    Tokens(((RunId, u64), ByteBuf), TokenPage),
+    /// From a home that has a wrap for this node, and not the mask that it names.
+    AskMask(MaskName),
+    /// The one that the home had sent.
+    MaskBack(MaskName, Mixer),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TokenQuestion {
+    pub name: (RunId, u64),
+    /// A recorder is asked for this node's. Otherwise a node is asked for all that it has.
+    pub recorded: Option<NodeId>,
+    pub masters: Vec<AppName>,
+    pub from: ByteBuf,
+}
+
+/// Some deeds that have tokens.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TokenPage {
+    pub facts: Vec<(ByteBuf, ByteBuf)>,
+    /// Where to ask for more.
+    pub rest: Option<ByteBuf>,
+    /// What all the pages together cover.
+    pub reached: Vec<Reached>,
+}
+
+/// A master, one of its former homes, and how far the tokens from there are known.
+pub type Reached = (AppName, NodeId, Reach);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reach {
+    /// Up to the end of the stay that has this place in the master's history.
+    pub place: u32,
+    /// Otherwise only that home's recorders have given them.
+    pub is_from_home: bool,
 }
 
 /// Names a page of a recovered node's facts.

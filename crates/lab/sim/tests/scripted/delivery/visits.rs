@@ -128,6 +128,56 @@ fn a_slave_moves_on_from_a_key_that_it_read_at_a_former_home() {
     }
 }
 
+/// K602.
+#[test]
+fn a_slave_moves_on_from_a_key_that_it_read_while_it_was_away() {
+    let (mut net, mut mover, mut pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    pair.request.retry = Some([1; 16]);
+    move_slave(&mut net, &mut mover, &mut pair, R1);
+    net.collect_within(SECOND, &pair, &keys);
+    net.wait(3 * SECOND);
+    move_slave(&mut net, &mut mover, &mut pair, B);
+    net.rekey_for(70 * SECOND, &Pair::a_to_b());
+    assert_finished(&mut net, &pair, &keys);
+}
+
+/// K602.
+#[test]
+fn a_slave_moves_on_from_a_key_that_it_read_before_its_node_lost_its_disk() {
+    for home in [B, A] {
+        let (mut net, mut pair) = (Net::warm(), Pair::new(0, A, home));
+        let keys = net.ask(&pair).unwrap();
+        pair.request.retry = Some([1; 16]);
+        net.collect(&pair, &keys).unwrap();
+        net.wait(3 * SECOND);
+        net.restart(&[home], DiskFate::Empty);
+        net.wait(10 * SECOND);
+        net.rekey_for(70 * SECOND, &Pair::new(0, A, home));
+        assert_finished(&mut net, &pair, &keys);
+    }
+}
+
+/// K602.
+#[test]
+fn a_slave_moves_on_from_a_guest_of_an_earlier_run_whose_source_is_lost() {
+    let (mut net, mut mover, mut pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    pair.request.retry = Some([1; 16]);
+    move_slave(&mut net, &mut mover, &mut pair, R1);
+    net.collect_within(SECOND, &pair, &keys);
+    net.wait(3 * SECOND);
+    net.kill(A, DiskFate::Empty);
+    crate::moves::relocate(&mut net, &mut mover, "master-0", A, B);
+    net.restart(&[R1], DiskFate::Kept);
+    net.wait(3 * SECOND);
+    for _ in 0..75 {
+        net.rekey(&Pair::new(0, B, R1));
+        net.wait(SECOND);
+    }
+    assert!(!net.disk_holds(B, keys.keys[0].1.expose()));
+}
+
 #[test]
 fn a_key_that_was_read_at_a_former_home_stays_while_its_slave_asks_for_it_or_reads_no_other() {
     for to in [R1, A] {

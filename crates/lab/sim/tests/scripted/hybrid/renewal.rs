@@ -107,3 +107,17 @@ fn a_renewal_that_waits_for_a_silent_neighbour_raises_an_alarm() {
     net.end(outage);
     net.within(30 * SECOND, |net| !is_raised(net));
 }
+
+/// K793.
+#[test]
+fn the_runs_of_a_node_that_keeps_restarting_add_up() {
+    let mut net = Net::warm();
+    let mut tuning = Tuning::USUAL;
+    tuning.set("mask_s", 32.0).unwrap();
+    net.world().reconfigure(A, |config| config.limits.tuning = Box::leak(Box::new(tuning)));
+    for _ in 0..15 {
+        net.wait(10 * SECOND);
+        net.restart(&[A], DiskFate::Kept);
+    }
+    assert!(first_mask(&mut net) > 0);
+}

@@ -126,3 +126,22 @@ fn no_later_call_of_the_pair_overtakes_one_that_waits_for_its_keepers() {
     let [first, second] = [0, 1].map(|nth| net.finish_asking(&pairs[nth], calls[nth]).unwrap().unwrap());
     assert!(first.keys[0].0 < second.keys[0].0);
 }
+
+/// Both disks are too recent for the witnesses to notice.
+#[test]
+fn a_node_that_has_restarted_with_its_recorder_takes_no_token_for_new_while_a_keeper_is_silent() {
+    let (mut net, pair) = (settled(), with_token(within_a()));
+    let (disk, recorder) = (net.back_up(), net.recorder(A).unwrap());
+    let keys = net.ask(&pair).unwrap();
+    let down = KEEPERS.map(|node| net.kill(node, DiskFate::Kept));
+    net.restart(&[A, recorder], disk);
+    net.within(10 * SECOND, |net| net.try_rekey(&within_a()).is_ok());
+    keybraid_bugs::open_bug("W786", "it got other keys", || {
+        for _ in 0..10 {
+            assert!(refusal(&net.ask(&pair)).is_some(), "it got other keys");
+            net.wait(SECOND);
+        }
+        down.into_iter().for_each(|fault| net.end(fault));
+        assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+    });
+}

@@ -293,3 +293,13 @@ fn a_start_waits_for_no_silent_neighbour_once_the_lost_disks_keys_have_expired()
     net.wait(3 * SECOND);
     net.rekey(&with_token(within_a()));
 }
+
+/// K609.
+#[test]
+fn a_key_is_marked_if_its_pads_come_back_over_one_path() {
+    let (mut net, pair) = (Net::warm(), within_a());
+    let keys = net.ask(&pair).unwrap();
+    _ = [R2, R3].map(|other| remove_link(&mut net, A, other));
+    net.restart(&[A], DiskFate::Empty);
+    assert!(!keys.single_path && collect(&mut net, &pair, &keys).unwrap().single_path);
+}

@@ -68,12 +68,14 @@ fn a_key_stays_closed_to_other_tokens_for_as_long_as_its_wrap_lasts() {
     retire(&mut net, A);
     net.collect_within(SECOND, &pair, &keys);
     net.wait(40 * SECOND);
+    net.restart(&[HEIR], DiskFate::Kept);
+    net.wait(3 * SECOND);
     assert_eq!(net.collect(&recovered(&pairs()[2]), &keys).unwrap_err(), Denied::NotFound);
     net.collect_within(SECOND, &pair, &keys);
 }
 
 #[test]
-fn an_estate_is_erased_once_its_keys_have_expired_although_their_site_never_returns() {
+fn an_estate_is_erased_once_its_keys_have_expired_and_their_site_is_retired() {
     let (mut net, _) = guarded(false);
     set_lifetime(&mut net, &EVERY_NODE, 20);
     net.wait(SECOND);
@@ -83,6 +85,11 @@ fn an_estate_is_erased_once_its_keys_have_expired_although_their_site_never_retu
     assert_eq!(heirlooms(&mut net), 2);
     // A holder cannot see a key issued, and so keeps it for ten minutes more.
     net.wait(700 * SECOND);
+    // W932. The site may have raised their lifetime unheard, so nobody can say yet that they have ended.
+    assert!(calls.iter().all(|(first, pair)| !is_retried(&mut net, pair, first)));
+    net.rekey(&calls[0].1.clone().with(|it| it.retry = Some([9; 16])));
+    retire(&mut net, A);
+    net.wait(40 * SECOND);
     assert_eq!(heirlooms(&mut net), 0);
     for (first, pair) in &calls {
         assert_ne!(net.rekey(pair).keys, first.keys);
@@ -102,6 +109,28 @@ fn a_batch_that_is_partly_finished_keeps_its_token_until_all_is() {
         net.ask(&pair).map(|_| ())
     }));
     assert_eq!(replies, [Err(Denied::NotFound), Ok(())]);
+}
+
+/// L623.
+#[test]
+fn no_retry_gets_a_key_that_its_site_is_about_to_end() {
+    for pair in [0, 2] {
+        let (mut net, _) = guarded(false);
+        set_lifetime(&mut net, &EVERY_NODE, 20);
+        let (first, pair) = (net.ask(&with_token(pair)).unwrap(), recovered(&with_token(pair)));
+        let outage = net.kill(A, DiskFate::Kept);
+        net.wait(5 * SECOND);
+        net.end(outage);
+        net.wait(SECOND);
+        let mut last_offered = None;
+        net.within(40 * SECOND, |net| {
+            let has_expired = net.status(A).counters.keys_expired > 0;
+            last_offered = is_retried(net, &pair, &first).then_some(net.now()).or(last_offered);
+            has_expired
+        });
+        assert!(net.now() - last_offered.unwrap() >= SECOND / 2, "its slave had no time to collect it");
+        net.within(10 * SECOND, |net| net.try_rekey(&pair).is_ok());
+    }
 }
 
 /// L821.

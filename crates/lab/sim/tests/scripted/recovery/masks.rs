@@ -96,3 +96,74 @@ fn a_site_that_returns_with_another_mask_erases_none_at_its_recovery_node() {
     net.wait(10 * SECOND);
     net.collect_within(SECOND, &recovered(pair), &keys);
 }
+
+/// L822.
+#[test]
+fn a_site_that_returns_with_another_mask_gets_its_old_one_from_its_recovery_node() {
+    let ((mut net, mut mover), pair) = (guarded(false), &pairs()[2]);
+    let (keys, loss) = (net.ask(pair).unwrap(), destroy(&mut net));
+    net.wait(5 * SECOND);
+    give_mask(&mut net, Some(9));
+    net.end(loss);
+    net.wait(10 * SECOND);
+    bring_back(&mut net, &mut mover);
+    net.collect_within(SECOND, pair, &keys);
+}
+
+/// L604.
+#[test]
+fn a_key_waits_for_its_site_if_its_recovery_node_has_lost_the_mask() {
+    let ((mut net, _), pair) = (guarded(false), &pairs()[2]);
+    let (keys, loss) = (net.ask(pair).unwrap(), destroy(&mut net));
+    net.wait(5 * SECOND);
+    net.restart(&[HEIR], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    assert!(refusal(&net.collect(&recovered(pair), &keys)).is_some());
+    net.end(loss);
+    net.collect_within(15 * SECOND, &recovered(pair), &keys);
+}
+
+/// L693.
+#[test]
+fn waiting_keys_are_wrapped_for_a_recovery_node_whatever_its_stamp() {
+    let (mut net, pair) = (Net::warm(), &pairs()[2]);
+    let mut moves = keybraid_core::Moves::default();
+    let mut give_refuge = |net: &mut Net, name: &str, stamp| {
+        moves.refuges.set(name.into(), Some(keybraid_core::Refuge { home: A, node: HEIR, stamp }));
+        for node in EVERY_NODE {
+            net.world().reconfigure(node, |config| config.moves = moves.clone().into());
+        }
+        net.wait(5 * SECOND);
+    };
+    give_refuge(&mut net, "master-2", 9);
+    let keys = net.ask(pair).unwrap();
+    net.wait(5 * SECOND);
+    give_refuge(&mut net, "slave-2", 5);
+    destroy(&mut net);
+    net.wait(5 * SECOND);
+    net.collect_within(SECOND, &recovered(pair), &keys);
+}
+
+#[test]
+fn a_former_recovery_node_erases_its_masks() {
+    const MASK_RECORD: u8 = 29;
+    let has_masks = |net: &mut Net| net.world().disk(HEIR).keys().any(|name| name[0] == MASK_RECORD);
+    let (mut net, mut mover) = guarded(false);
+    assert!(has_masks(&mut net));
+    NAMES.iter().for_each(|name| mover.give_refuge(&(*name).into(), A, None));
+    mover.tell_all(net.world());
+    net.wait(60 * SECOND);
+    keybraid_bugs::open_bug("K793", "it has them", || assert!(!has_masks(&mut net), "it has them"));
+}
+
+/// P933.
+#[test]
+fn a_site_that_loses_its_disk_while_its_recovery_node_is_down_refuses_nothing() {
+    let ((mut net, _), pair) = (guarded(false), super::estates::with_token(2));
+    net.kill(HEIR, DiskFate::Kept);
+    net.wait(5 * SECOND);
+    let first = net.ask(&pair).unwrap();
+    net.restart(&[A], DiskFate::Empty);
+    super::estates::retry_within(&mut net, 10 * SECOND, &pair, &first);
+    net.rekey(&pairs()[2]);
+}

@@ -74,6 +74,7 @@ pub(super) fn merged(
         for (stay, other) in ours.moved_from.iter_mut().zip(&theirs.moved_from).take(same) {
             (stay.ceiling, stay.revoked) = (stay.ceiling.max(other.ceiling), stay.revoked || other.revoked);
             stay.debt = stay.debt.max(other.debt);
+            stay.recorders = stay.recorders.take().max(other.recorders.clone());
         }
     }
     if ours.recovery.is_none() {

@@ -148,6 +148,10 @@ impl Recordings {
         recording.whole_at == Some(view) || recording.intact_since.is_some_and(|since| since <= view)
     }
 
+    pub fn has_any_of(&self, node: NodeId) -> bool {
+        self.by_node.get(&node).is_some_and(|it| !it.facts.is_empty())
+    }
+
     /// Whether the node has sent facts in a later view.
     pub fn has_passed(&self, node: NodeId, view: Incarnation) -> bool {
         self.by_node.get(&node).is_some_and(|it| it.view > view)

@@ -1,4 +1,4 @@
-//! A home sends each of its recovery nodes the masks that open the wraps for that node.
+//! A home sends each of its recovery nodes the masks that open the wraps for that node, and asks for any that it has lost.
 
 use std::collections::BTreeMap;
 
@@ -6,22 +6,31 @@ use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::machine::recorder::repeat_at;
 use crate::view::register::View;
-use crate::wire::{MachineMessage, RecoveryMessage};
+use crate::wire::{MachineMessage, RecoveryMessage, WITH_FATES};
 use crate::{Micros, Node, NodeId, SECOND};
 
 /// So a recovery node that has lost its disk soon has the mask again, before a recovery or after.
 const SEND_EVERY: Micros = SECOND;
 
-/// For each recovery node: since when calls wait for its answer, and when it was last sent the masks.
 #[derive(Default)]
-pub(in crate::machine) struct MaskSender(BTreeMap<NodeId, (Option<Micros>, Option<Micros>)>);
+pub(in crate::machine) struct MaskSender {
+    /// For each recovery node: since when calls wait for its answer, and when it was last sent the masks.
+    heirs: BTreeMap<NodeId, (Option<Micros>, Option<Micros>)>,
+    next_ask: Micros,
+}
 
 impl MaskSender {
     pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable, view: &View, node: &Node) {
         let (moves, now) = (port.config.moves.clone(), port.time());
+        if now >= self.next_ask && port.config.topology.allows(WITH_FATES) {
+            self.next_ask = now + SEND_EVERY;
+            for (heir, name) in node.lacking_masks() {
+                peer_table.tell(port, heir, MachineMessage::Recovery(RecoveryMessage::AskMask(name).into()));
+            }
+        }
         for heir in moves.refuges.nodes_for(port.config.id) {
             let Some(own) = port.config.own_mask.clone() else { return };
-            let (awaited_since, sent_at) = self.0.entry(heir).or_default();
+            let (awaited_since, sent_at) = self.heirs.entry(heir).or_default();
             let due_at = |last| awaited_since.map_or(last + SEND_EVERY, |since| repeat_at(since, last));
             if !sent_at.is_none_or(|last| port.reached(due_at(last))) {
                 continue;

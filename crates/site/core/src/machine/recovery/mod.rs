@@ -9,15 +9,18 @@
 //! | [`News`] | Every machine's. It learns of recoveries, and turns them into moves. |
 //! | [`MaskSender`] | The site's. It sends its recovery nodes the masks of their wraps. |
 //! | [`Bequests`] | A recovery node's. It fetches the site's facts from its recorders. |
+//! | [`Tokens`] | Any home's. It fetches the tokens of its masters' earlier stays. |
 
 mod bequests;
 mod masks;
 mod news;
+mod tokens;
 mod watches;
 
 use bequests::Bequests;
 use masks::MaskSender;
 use news::News;
+use tokens::Tokens;
 use watches::Watches;
 
 use super::messages::ToPartner;
@@ -30,13 +33,14 @@ pub(super) struct Recoveries {
     pub watches: Watches,
     pub bequests: Bequests,
     pub masks: MaskSender,
+    pub tokens: Tokens,
 }
 
 impl Recoveries {
     /// Takes its own out of the stored records, and adds their moves to `config`.
     pub fn load(stored: &mut Vec<(RecordKey, Secret)>, config: &mut Config) -> Result<Self, DamagedRecord> {
-        let (watches, bequests, masks) = Default::default();
-        Ok(Self { news: News::load(stored, config)?, watches, bequests, masks })
+        let (watches, bequests, masks, tokens) = Default::default();
+        Ok(Self { news: News::load(stored, config)?, watches, bequests, masks, tokens })
     }
 }
 

@@ -6,7 +6,6 @@ use crate::stock::context::Context;
 use crate::stock::fetches::Salvaged;
 use crate::stock::forwarding;
 use crate::stock::restoring;
-use crate::stock::visits;
 use crate::wire::{ForwardingMessage, Heirloom, Sighting};
 
 impl End {
@@ -14,8 +13,12 @@ impl End {
         use ForwardingMessage::*;
         let (env, common, shared) = (&mut *cx.env, &mut *cx.common, &mut self.shared);
         match (message, &mut self.source) {
-            (Sighted(claim, seen), None) => common.seeker.on_sighting(env, shared.id.source, claim, seen),
+            (Sighted(claim, seen, at), None) => {
+                common.seeker.on_sighting(env, shared.id.source, claim, (seen, at))
+            }
             (Seek(claim, stays, allows_one_path), Some(_)) => {
+                common.take_early_visits(env, claim.id.untagged());
+                let at = forwarding::destination_of(env, &common.ledger, claim.id.untagged());
                 let has_one_path = |env: &Env| restoring::has_one_path(env, cx.carrier, shared);
                 // The node that made a wrap gets it back by itself.
                 let is_source = claim.id.origin().is_some_and(|(source, _)| source == shared.id.destination);
@@ -32,11 +35,11 @@ impl End {
                     Some(sighting) if sighting.is_coming() => {
                         self.ledger_sync.restoring.forward(claim.id.untagged(), allows_one_path);
                         let untagged = claim.id.untagged();
-                        shared.send(Sighted(claim, sighting));
+                        shared.send(Sighted(claim, sighting, at));
                         forwarding::tell_time_left(env, &common.ledger, shared, untagged);
                     }
                     Some(Sighting::Lacking) if visit.is_finished => {
-                        shared.deny(env, Sighted(claim, Sighting::Finished))
+                        shared.deny(env, Sighted(claim, Sighting::Finished, at))
                     }
                     Some(Sighting::Lacking) if heirloom.is_some() => {
                         if let Some(deed) = heirloom.cloned()
@@ -47,14 +50,13 @@ impl End {
                     }
                     // Silence has the new home mark the key.
                     Some(Sighting::Lacking) if visit.single_path => {}
-                    Some(sighting) => shared.deny(env, Sighted(claim, sighting)),
+                    Some(sighting) => shared.deny(env, Sighted(claim, sighting, at)),
                     None => {}
                 }
             }
             (Visited(claim, stays, visit), Some(_)) => {
                 forwarding::tell_time_left(env, &common.ledger, shared, claim.id.untagged());
-                let records = (&mut common.ledger, &common.estates, &mut common.seeker.visits);
-                visits::on_visited(env, records, shared, (claim, stays, visit))
+                common.on_visited(env, shared, (claim, stays, visit))
             }
             (Salvage(deed, allows_one_path), Some(_)) => match common.sight(env, shared.id, &deed) {
                 Some((id, Salvaged::Here(_))) => self.ledger_sync.restoring.forward(id, allows_one_path),
@@ -70,14 +72,21 @@ impl End {
                 fates => shared.deny(env, Fates(fates)),
             },
             (Fates(fates), None) => common.on_fates(env, shared.id.source, fates),
+            (Withdraw(ids), None) => {
+                ids.iter().for_each(|id| common.ledger.on_withdrawn(env, (shared.id, *id)));
+                shared.unsent.push_back(env.journal.once_durable(Withdrawn(ids).into()));
+            }
+            (Withdrawn(ids), Some(_)) => {
+                ids.into_iter().for_each(|id| common.ledger.on_withdrawal_stored(env, (shared.id, id)))
+            }
             (Lasts(id, left), None) => common.seeker.on_time_left(env, shared.id.source, id, left),
             (Strays(claims), None) => common.ledger.on_strays(env, shared.id, claims),
             (Noted(id, visit), None) => common.seeker.visits.on_noted(shared.id, id, &visit),
             (KnownMoves(count), None) => shared.known_moves = count,
             // These are for the other end.
             (Sighted(..) | Noted(..) | Lasts(..) | Strays(_) | KnownMoves(_) | Unsalvageable(_), Some(_))
-            | (HandedOn(..) | Fates(_), Some(_))
-            | (Seek(..) | Visited(..) | Salvage(..) | AskFates(..), None) => {}
+            | (HandedOn(..) | Fates(_) | Withdraw(_), Some(_))
+            | (Seek(..) | Visited(..) | Salvage(..) | AskFates(..) | Withdrawn(_), None) => {}
         }
     }
 }

@@ -145,6 +145,7 @@ impl Ledger {
     pub fn tell_deeds(&self, env: &mut Env, from: Option<Place>, most: usize) -> Option<Place> {
         if from.is_none() {
             self.tell_upgrade(env);
+            self.renewal.tell_heirs(env);
         }
         let me = env.me();
         let led =

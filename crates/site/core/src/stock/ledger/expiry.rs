@@ -145,7 +145,9 @@ impl Ledger {
         while ended < ENDED_PER_STEP
             && let Some((stock, untagged)) = env.journal.release_next(&mut self.sweeps.withdrawn)
         {
-            self.end(env, stock, untagged);
+            if !self.begin_withdrawal(env, (stock, untagged)) {
+                self.end(env, stock, untagged);
+            }
             stocks.push(stock);
             ended += 1;
         }
@@ -220,7 +222,7 @@ impl Ledger {
 
     /// The slave may have had the key just now. So a source has its destination erase it first, and learns that
     /// before it records the key as expired.
-    fn end(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+    pub(super) fn end(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
         let Some(held @ HeldKey { stored, .. }) = self.get(stock, untagged) else { return };
         let peer = stock.peer_of(env.me());
         // An old disk cannot tell whether the slave has had the key.

@@ -79,7 +79,7 @@ impl Ledger {
                 env.journal.delete(Record::Key(stock, untagged));
                 continue;
             };
-            if held.stored.promise == Promise::Withdrawn {
+            if held.stored.promise == Promise::Withdrawn && stock.source == env.me() {
                 self.sweeps.end_once_witnessed(env, stock, untagged);
             }
             self.claim_pads(stock, untagged);

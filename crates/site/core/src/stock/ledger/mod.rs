@@ -24,11 +24,13 @@ mod reclaiming;
 mod reconcile;
 mod renewal;
 mod retries;
+mod sides;
 mod stage;
 mod strays;
 mod sums;
 mod tag;
 mod terms;
+mod withdrawing;
 mod wraps;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -86,6 +88,7 @@ pub(crate) struct Ledger {
     deposits: BTreeMap<Place, Deposit>,
     pub reclaiming: reclaiming::Reclaiming,
     pub renewal: renewal::Renewal,
+    sides: sides::Sides,
     /// Some key within this node may have come to need a new wrap.
     pub may_lack_wraps: bool,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
@@ -104,6 +107,7 @@ pub(crate) struct Ledger {
     /// What recorders have sent of those so far, by the digest of the whole.
     recalled_upgrades: BTreeMap<[u8; 32], Revocations>,
     sweeps: Sweeps,
+    withdrawals: BTreeMap<Place, withdrawing::Withdrawal>,
     pub pace: reconcile::Pace,
 }
 

@@ -1,6 +1,7 @@
 //! Finds the keys of slaves that have moved, which need not be in the stock that their IDs name.
 
 use super::Ledger;
+use super::key::Call;
 use crate::env::Env;
 use crate::wire::StockId;
 use crate::{KeyId, NodeId};
@@ -39,6 +40,11 @@ impl Ledger {
         stock.destination != env.me()
             || env.config.moves.of(slave).is_some_and(is_back)
                 && self.find_account(stock).is_some_and(|account| untagged <= account.before_return)
+    }
+
+    /// The last that this node has given for a call that it knows. It has none while the call waits to be filled.
+    pub fn last_id_of(&self, call: Call) -> Option<Option<KeyId>> {
+        self.retries.keys_of(call).map(|(_, ids)| ids.last().copied())
     }
 
     /// The highest serial number of this source's that has been entered.

@@ -1,4 +1,5 @@
 //! Tells a destination whose its waiting keys are, so that a revocation erases them even if the source has forgotten.
+//! It must also know whose its [read](super::read) keys are, to see the slave move on.
 
 use super::{HeldKey, Issued, Ledger};
 use crate::env::Env;
@@ -20,9 +21,9 @@ impl Ledger {
 
     /// The destination does not know whose the key is. Returns whether it is to be told.
     pub fn tell_owner_again(&mut self, stock: StockId, untagged: KeyId) -> bool {
-        let is_known = self
-            .get(stock, untagged)
-            .is_some_and(|HeldKey { stored, .. }| !stored.stage.is_handed_over() && stored.issued.is_some());
+        let is_known = self.get(stock, untagged).is_some_and(|HeldKey { stored, .. }| {
+            (!stored.stage.is_handed_over() || stored.stage.is_read()) && stored.issued.is_some()
+        });
         if is_known {
             self.account(stock).untold_owners.push_front((0, untagged));
         }

@@ -96,6 +96,9 @@ impl Ledger {
         if let Some(held) = self.get_mut(stock, untagged) {
             held.has_own_record = true;
             env.journal.put(Record::Key(stock, untagged), &held.stored);
+            // Its reading, or its owner, may be news from another node.
+            let is_read_here = held.stored.stage.is_read() && stock.destination == env.me();
+            held.stored.issued.clone().filter(|_| is_read_here).inspect(|key| self.read.add_if_new(key));
             self.pages.keys_changed += 1;
             self.tell_deed(env, stock, untagged);
         }

@@ -4,18 +4,12 @@ use super::Ledger;
 use crate::env::Env;
 use crate::serials::Serials;
 use crate::wire::Place;
-use crate::{Micros, SECOND};
-
-/// A source that runs has ended a dropped key by then, or sent it again.
-const SOURCE_ANSWERS_WITHIN: Micros = 30 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Presence {
     /// It is whole, and on a disk that is current.
     Held,
     Finished,
-    /// It was [dropped](super::dropped) after its whole lifetime, and its source has not spoken since.
-    Lapsed,
     /// It will never be here, since the other end is retired. Another node may have it.
     Lacking,
     /// It may yet come back, or turn out to be finished. Nothing may be denied or acknowledged meanwhile.
@@ -37,9 +31,6 @@ impl Ledger {
                 true => Presence::Unknown,
                 false => Presence::Held,
             },
-            Some(held) if held.stored.dropped.is_some() && env.now >= held.since + SOURCE_ANSWERS_WITHIN => {
-                Presence::Lapsed
-            }
             None if peer.is_none() => {
                 let may_come = !serials.is_leased()
                     || self.awaits_pads(place)

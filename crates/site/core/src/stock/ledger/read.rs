@@ -39,6 +39,13 @@ impl ReadKeys {
         self.0.entry(key.pair()).or_default().add(key.id.untagged());
     }
 
+    pub fn add_if_new(&mut self, key: &Issued) {
+        let pair = self.0.entry(key.pair()).or_default();
+        if !pair.turns.contains_key(&key.id.untagged()) {
+            pair.add(key.id.untagged());
+        }
+    }
+
     pub fn renew(&mut self, key: &Issued) {
         let pair = self.0.get_mut(&key.pair()).filter(|pair| pair.turns.contains_key(&key.id.untagged()));
         pair.into_iter().for_each(|pair| pair.add(key.id.untagged()));

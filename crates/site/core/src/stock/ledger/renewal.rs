@@ -3,11 +3,16 @@
 //! No key is wrapped anew for that. It waits until the keys under earlier masks have ended, and until each
 //! recovery node has stored the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::hybrid::Mixer;
+use crate::journal::{self, Record};
 use crate::masks::{Epoch, MaskName, epoch_of};
+use crate::wire::WITH_FATES;
 use crate::{AlarmKind, AlarmSubject, Micros, NodeId, SECOND};
 
 /// How often, within the least length of an epoch, the keys are looked through.
@@ -23,24 +28,36 @@ pub(crate) struct Renewal {
     pub wanted: Epoch,
     /// The last that each recovery node has stored.
     pub at_heirs: BTreeMap<NodeId, MaskName>,
-    began_at: Micros,
-    /// When a key was last seen that might need an earlier mask.
-    needed_at: Micros,
+    /// Those that recovery nodes have sent back, until no wrap waits for one.
+    pub(super) lent: BTreeMap<(NodeId, MaskName), Mixer>,
+    age: Age,
     reviewed_at: Micros,
+}
+
+/// It is stored, so that the runs of a node that often restarts add up.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Age {
+    of: Epoch,
+    whole: Micros,
+    /// Since a key was last seen that might need an earlier mask.
+    unneeded: Micros,
 }
 
 impl Renewal {
     pub fn on_view(&mut self, now: Micros, epoch: Epoch) {
         if epoch != self.epoch {
-            *self = Self {
-                epoch,
-                wanted: epoch,
-                at_heirs: std::mem::take(&mut self.at_heirs),
-                began_at: now,
-                needed_at: now,
-                reviewed_at: now,
-            };
+            (self.epoch, self.wanted, self.reviewed_at) = (epoch, epoch, now);
         }
+    }
+
+    /// So that a site which has lost its disk need not hear its recovery nodes again.
+    pub fn tell_heirs(&self, env: &mut Env) {
+        self.at_heirs.iter().for_each(|(heir, name)| env.journal.tell(Record::Estate(*heir), || name));
+    }
+
+    /// Returns `None` if the record is damaged.
+    pub fn load(&mut self, value: &[u8]) -> Option<()> {
+        journal::decode(value).map(|age| self.age = age)
     }
 }
 
@@ -59,6 +76,22 @@ impl Ledger {
         [epoch.saturating_add(1), epoch].into_iter().any(|epoch| masks.at(epoch).0 == *stored)
     }
 
+    /// A node that is replaced with another `mask.key` cannot open its own wraps. Their recovery nodes can.
+    pub fn lacking_masks(&self, env: &Env) -> BTreeSet<(NodeId, MaskName)> {
+        let wraps = self.parked.wrapped().filter_map(|(_, deed)| deed.facts.wrap.as_deref());
+        let names =
+            BTreeSet::from_iter(wraps.filter_map(|wrap| Some((wrap.heir.as_ref()?.node, wrap.mask?))));
+        let is_own = |name| env.config.own_mask.as_ref().is_some_and(|masks| masks.named(name).is_some());
+        names.into_iter().filter(|it| !is_own(it.1) && !self.renewal.lent.contains_key(it)).collect()
+    }
+
+    pub fn on_mask_back(&mut self, env: &mut Env, name: (NodeId, MaskName), mask: Mixer) {
+        if self.lacking_masks(env).contains(&name) {
+            self.renewal.lent.insert(name, mask);
+            self.review_deeds(env, None);
+        }
+    }
+
     fn do_heirs_have(&self, env: &Env, epoch: Epoch) -> bool {
         let name = env.config.own_mask.as_ref().map(|masks| masks.at(epoch).0);
         let mut heirs = env.config.moves.refuges.nodes_for(env.me());
@@ -66,7 +99,11 @@ impl Ledger {
     }
 
     pub(super) fn review_masks(&mut self, env: &mut Env) {
-        let Renewal { epoch, began_at, needed_at, reviewed_at, .. } = self.renewal;
+        if self.parked.wrapped().next().is_none() {
+            self.renewal.lent.clear();
+        }
+        let Renewal { epoch, age, reviewed_at, .. } = self.renewal;
+        let reviewed_at = reviewed_at.max(env.started_at);
         let least = env.config.limits.tuning.mask_s as Micros * SECOND;
         if env.now < reviewed_at + least / REVIEWS {
             return;
@@ -83,15 +120,24 @@ impl Ledger {
                     .filter_map(|(_, held)| held.stored.wrap.as_ref()?.mask)
                     .any(|name| epoch_of(name) < epoch || Some(name) != present && !is_own(name));
         let next = epoch.saturating_add(1);
+        let (age, step) = (if age.of == epoch { age } else { Age::default() }, env.now - reviewed_at);
+        let age = Age {
+            of: epoch,
+            whole: age.whole + step,
+            unneeded: if is_needed { 0 } else { age.unneeded + step },
+        };
+        self.renewal.age = age;
+        if env.config.topology.allows(WITH_FATES) {
+            env.journal.put(Record::MaskAge, &age);
+        }
         if is_needed {
-            (self.renewal.needed_at, self.renewal.wanted) = (env.now, epoch);
-        } else if env.now >= needed_at.max(env.started_at) + least && self.do_heirs_have(env, next) {
+            self.renewal.wanted = epoch;
+        } else if age.unneeded >= least && self.do_heirs_have(env, next) {
             self.renewal.wanted = next;
         }
         let lifetime = env.config.limits.key_lifetime_s.saturating_mul(SECOND);
         let longest = lifetime.saturating_add(UNISSUED_LIFETIME + OVERDUE_AFTER * least);
-        let is_overdue =
-            env.config.own_mask.is_some() && env.now.saturating_sub(began_at.max(env.started_at)) > longest;
+        let is_overdue = env.config.own_mask.is_some() && age.whole > longest;
         env.set_alarm(AlarmKind::OldMask, AlarmSubject::Node(env.me()), is_overdue);
     }
 }

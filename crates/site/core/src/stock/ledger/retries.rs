@@ -191,7 +191,16 @@ impl Retries {
         }
     }
 
-    /// Likewise, one of this call's keys that have only just ended.
+    /// The deeds of the keys that have only just ended, from this ID on.
+    pub fn just_finished(&self, from: KeyId) -> impl Iterator<Item = (Place, Deed)> {
+        let places = self.forget_at.iter().filter(|(_, (_, id))| *id >= from);
+        let stocks = BTreeMap::from_iter(places.map(|&(_, (stock, id))| (id, stock)));
+        stocks
+            .into_iter()
+            .filter_map(|(id, stock)| Some(((stock, id), deed_of_ended(self.finished.get(&id)?))))
+    }
+
+    /// For a new recorder, one of this call's keys that have only just ended.
     pub(super) fn tell_finished(&self, env: &mut Env, call: Call) {
         let finished = |id: &KeyId| self.finished.get_key_value(&id.untagged());
         if let Some((stock, ids)) = self.keys_of(call)

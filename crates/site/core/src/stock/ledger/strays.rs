@@ -83,16 +83,18 @@ impl Ledger {
 
     /// At the stock's destination.
     pub fn on_strays(&mut self, env: &Env, stock: StockId, claims: Vec<KeyClaim>) {
-        for claim in claims {
-            let is_here = env.config.moves.of(&claim.slave).is_some_and(|history| history.home == env.me());
-            if is_here && claim.id.origin() == Some((stock.source, stock.grade)) {
-                let Strays { named, read, .. } = &mut self.strays;
-                let new = || {
-                    read.add(&as_issued(&claim));
-                    (claim.clone(), env.now)
-                };
-                named.entry(claim.id.untagged()).or_insert_with(new).1 = env.now;
-            }
+        let is_its_own = |claim: &KeyClaim| claim.id.origin() == Some((stock.source, stock.grade));
+        claims.into_iter().filter(is_its_own).for_each(|claim| self.on_stray(env, claim));
+    }
+
+    pub fn on_stray(&mut self, env: &Env, claim: KeyClaim) {
+        if env.config.moves.of(&claim.slave).is_some_and(|history| history.home == env.me()) {
+            let Strays { named, read, .. } = &mut self.strays;
+            let new = || {
+                read.add(&as_issued(&claim));
+                (claim.clone(), env.now)
+            };
+            named.entry(claim.id.untagged()).or_insert_with(new).1 = env.now;
         }
     }
 

@@ -5,6 +5,7 @@
 
 use subtle::ConstantTimeEq;
 
+use super::sides::Sides;
 use super::{Ending, HeldKey, Ledger, State, StoredKey, TagKey};
 use crate::env::Env;
 use crate::hybrid::Mixer;
@@ -58,7 +59,7 @@ pub(crate) fn open_wrap(
     let (tag_key, rest) = text.expose().split_first_chunk()?;
     let (key, check) = rest.split_at(rest.len().checked_sub(check_bytes)?);
     let is_right = check.ct_eq(&check_value(untagged, tag_key, key)[..check_bytes]);
-    let stored = StoredKey::new(Secret::copy_of(key), &TagKey(*tag_key), pads.len() == 1);
+    let stored = StoredKey::new(Secret::copy_of(key), &TagKey(*tag_key), is_marked(pads));
     bool::from(is_right).then(|| StoredKey { paths: paths_of(pads), ..stored })
 }
 
@@ -70,6 +71,10 @@ fn heir_of(env: &Env, slave: &str) -> Option<NodeId> {
 
 fn mask_for(own: &Mixer, heir: Option<NodeId>) -> Mixer {
     heir.map_or_else(|| own.clone(), |heir| own.for_heir(heir))
+}
+
+fn is_marked(pads: &[&StoredKey]) -> bool {
+    pads.len() == 1 || pads.iter().any(|pad| pad.single_path)
 }
 
 fn paths_of(pads: &[&StoredKey]) -> Shares {
@@ -103,6 +108,17 @@ impl Ledger {
         heir_of(env, slave).is_some_and(|heir| Self::needs_wraps(env) && !self.has_mask_at(env, heir))
     }
 
+    pub fn follow_map(&mut self, env: &Env) {
+        let sides = Sides::without(env.me(), &env.config.topology);
+        self.may_lack_wraps |= sides != self.sides;
+        self.sides = sides;
+    }
+
+    /// Whether a pad of this slave's key could outlast this node at that keeper.
+    pub fn may_keep(&self, env: &Env, slave: &str, keeper: NodeId) -> bool {
+        self.sides.suits(keeper, heir_of(env, slave))
+    }
+
     fn lacks_wrap_for(&self, env: &Env, held: &HeldKey, heir: Option<NodeId>) -> bool {
         let is_sound = |wrap: &Wrap| {
             !wrap.text.is_empty()
@@ -112,6 +128,7 @@ impl Ledger {
                     .own_mask
                     .as_ref()
                     .is_none_or(|masks| wrap.mask.and_then(|name| masks.named(name)).is_some())
+                && wrap.pads.iter().all(|pad| self.sides.suits(pad.0.destination, heir))
                 && wrap.pads.iter().all(|pad| !self.is_gone(env, *pad) && !env.is_retired(pad.0.destination))
         };
         held.stored.key.is_some()
@@ -142,8 +159,7 @@ impl Ledger {
         let seal =
             |(&(_, id), pad): (&Place, &&StoredKey)| Heir::facts_of_pad(id, slave).seal(id, &pad.tag_key.0);
         let heir = heir.map(|node| Heir { node, seals: pads.iter().zip(&parts).map(seal).collect() });
-        let (paths, is_marked) =
-            (paths_of(&parts), parts.len() == 1 || parts.iter().any(|pad| pad.single_path));
+        let (paths, is_marked) = (paths_of(&parts), is_marked(&parts));
         let (mask, key_bytes) = (name, key.len());
         let stored = &mut self.get_mut(own, untagged)?.stored;
         let former_pads = stored.wrap.take().map(|it| [it.former_pads, it.pads].concat()).unwrap_or_default();
@@ -198,12 +214,17 @@ impl Ledger {
         }
         let mask = env.config.own_mask.as_ref().and_then(|masks| masks.named(wrap.mask?));
         let pads = self.held_pads(&wrap.pads).filter(|pads| pads.iter().all(|pad| pad.key.is_some()));
-        let Some(pads) = pads.filter(|_| mask.is_some() || wrap.mask.is_none()) else {
-            return Unwrapped::Later;
+        let Some(pads) = pads else { return Unwrapped::Later };
+        let heir = wrap.heir.as_ref().map(|heir| heir.node);
+        let open = |mask: Option<&Mixer>| {
+            open_wrap(untagged, wrap, &pads, mask).map(|key| Unwrapped::Whole(key.into()))
         };
-        let mask = mask.map(|own| mask_for(&own, wrap.heir.as_ref().map(|heir| heir.node)));
-        open_wrap(untagged, wrap, &pads, mask.as_ref())
-            .map_or(Unwrapped::Never, |key| Unwrapped::Whole(key.into()))
+        if mask.is_none() && wrap.mask.is_some() {
+            // A wrong one ends no key, since the right file may yet be put back.
+            let lent = heir.zip(wrap.mask).and_then(|name| self.renewal.lent.get(&name));
+            return lent.and_then(|mask| open(Some(mask))).unwrap_or(Unwrapped::Later);
+        }
+        open(mask.map(|own| mask_for(&own, heir)).as_ref()).unwrap_or(Unwrapped::Never)
     }
 
     fn held_pads(&self, pads: &[Place]) -> Option<Vec<&StoredKey>> {

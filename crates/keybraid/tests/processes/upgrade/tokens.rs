@@ -1,0 +1,52 @@
+//! Release 0.3.0's tokens and wraps, at their home and at its recovery node.
+
+use super::*;
+
+/// Retries the call that got these lines of `waiting.jsonl`.
+async fn assert_is_retried(master: &App, token: &str, bits: u32, keys: &[Value]) {
+    let request = Request::enc_keys(keys[0]["slave"].as_str().unwrap(), keys.len() as u32, bits);
+    let request = request.with_idempotency_key(token);
+    let again = once_recovered(async || master.send(&request).await?.keys()).await.unwrap().keys;
+    let again = again.iter().map(|key| [key.id.to_string(), BASE64_STANDARD.encode(key.bytes.expose())]);
+    let then = keys.iter().map(|key| ["key_ID", "key"].map(|field| key[field].as_str().unwrap().to_owned()));
+    assert_eq!(Vec::from_iter(again), Vec::from_iter(then));
+}
+
+/// Then only its recorder and keepers have them.
+#[tokio::test]
+async fn they_outlive_a_disk_that_is_lost_before_its_first_start() {
+    let released = Released::signed("format-6", "127.0.46.1").await;
+    std::fs::remove_dir_all(released.path("machines/west/data")).unwrap();
+    let _links = released.start("links", "links");
+    let _nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
+
+    let waiting = released.json("waiting.jsonl");
+    assert_is_retried(&released.app(&"alice".into()), "waiting", 512, &waiting[3..5]).await;
+    for key in &waiting {
+        released.assert_is_collected(key).await;
+    }
+}
+
+/// `west` never returns, and the upgrade is not finalised.
+#[tokio::test]
+async fn a_recovery_node_still_answers_for_its_lost_site() {
+    let released = Released::signed("format-6-recovered", "127.0.46.3").await;
+    let _links = released.start("links", "links");
+    let _nodes = Vec::from_iter(released.machines[1..].iter().map(|machine| released.start("node", machine)));
+
+    let dir = released.path("operator");
+    let east = &Operator::open(&dir).unwrap().map.nodes[3].url;
+    let at_east = |name: &Value| {
+        let layout = Layout::new(&dir).unwrap();
+        let [cert, key] =
+            ["pem", "key"].map(|extension| dir.join(format!("apps/{}.{extension}", name.as_str().unwrap())));
+        App::calling(east, &layout, IdentityFiles { cert, key }.read().unwrap().credentials().unwrap())
+    };
+    let (waiting, carol) = (released.json("waiting.jsonl"), at_east(&"carol".into()));
+    assert_is_retried(&carol, "to-bob", 256, &waiting[..2]).await;
+    assert_is_retried(&carol, "to-anna", 256, &waiting[2..4]).await;
+    assert_is_retried(&carol, "recovered", 256, &released.json("recovered.jsonl")).await;
+    for key in &waiting {
+        assert_collects(&at_east(&key["slave"]), key).await;
+    }
+}

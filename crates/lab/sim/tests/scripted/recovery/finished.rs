@@ -1,0 +1,64 @@
+//! What has become of a key at one of its slave's homes holds at the next.
+
+use keybraid_model::{Conditions, Place};
+
+use super::*;
+use crate::moves::relocate;
+
+/// K611.
+#[test]
+fn a_site_that_is_replaced_revives_no_key_that_was_finished_at_its_recovery_node() {
+    let ((mut net, mut mover), pair) = (guarded(false), &pairs()[2]);
+    let (keys, loss) = (net.ask(pair).unwrap(), destroy(&mut net));
+    net.wait(5 * SECOND);
+    net.collect_within(SECOND, &recovered(pair), &keys);
+    let keeper = net.pads_of(&keys)[0].0.destination;
+    let pause = net.begin(Fault::Pause(keeper));
+    net.end(loss);
+    net.wait(20 * SECOND);
+    net.end(pause);
+    net.wait(20 * SECOND);
+    assert!(!net.disk_holds(A, keys.keys[0].1.expose()));
+    bring_back(&mut net, &mut mover);
+    assert_eq!(net.collect(pair, &keys).unwrap_err(), Denied::NotFound);
+}
+
+/// W606.
+#[test]
+fn a_key_that_was_read_is_not_given_out_again_although_its_source_has_not_heard() {
+    for (retry, restarts, is_slow) in [(None, false, false), (None, true, true), (Some([7; 16]), false, true)]
+    {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let keys = net.ask(&pair).unwrap();
+        net.begin(Fault::Line(
+            Conditions { loss: 1.0, ..Conditions::default() }.at(Place::Between(vec![A], vec![B])),
+        ));
+        net.collect(&pair.clone().with(|it| it.retry = retry), &keys).unwrap();
+        net.wait(3 * SECOND);
+        if restarts {
+            net.restart(&[B], DiskFate::Kept);
+        }
+        net.wait(3 * SECOND);
+        relocate(&mut net, &mut Mover::default(), "slave-0", B, R1);
+        if is_slow {
+            net.begin(Fault::SlowDisk { node: B, sync_time: 10 * MILLISECOND });
+        }
+        let pair = pair.with(|it| it.slave_node = R1);
+        net.within(SECOND, |net| {
+            net.collect(&pair, &keys).expect_err("it was given out again") == Denied::NotFound
+        });
+    }
+}
+
+/// W624.
+#[test]
+fn a_shielded_key_is_not_marked_because_a_former_home_is_silent() {
+    let (mut net, pair) =
+        (Net::warm_with(&[THREE_PATHS, &[(R1, R2)]].concat(), Default::default()), Pair::a_to_b());
+    let pair = pair.with(|it| it.grade.shielded = true);
+    let keys = net.ask(&pair).unwrap();
+    relocate(&mut net, &mut Mover::default(), "slave-0", B, R1);
+    net.kill(B, DiskFate::Kept);
+    net.wait(2 * SECOND);
+    assert!(!net.collect_within(SECOND, &pair.with(|it| it.slave_node = R1), &keys).single_path);
+}

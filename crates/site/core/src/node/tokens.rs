@@ -1,0 +1,155 @@
+//! What a machine asks of its node as tokens pass from a master's former homes to its next.
+
+use std::collections::BTreeMap;
+
+use serde_bytes::ByteBuf;
+
+use super::Node;
+use crate::journal::{self, Pending, Record};
+use crate::stock::Giver;
+use crate::wire::{Deed, Place, Reached, TokenPage};
+use crate::{AppName, KeyId, Now, encoding};
+
+/// One answer looks at no more pages of facts than this, and ends once it has as many bytes.
+const PART: (usize, usize) = (16, 8 << 10);
+const DEEDS_PER_PAGE: usize = 64;
+
+/// Where to go on.
+#[derive(serde::Serialize, serde::Deserialize)]
+enum Cursor {
+    Own(ByteBuf),
+    Finished(KeyId),
+    Inherited(KeyId),
+}
+
+/// A commit that began once this many moves were known. When the witnesses have noted it, every member has the deeds of
+/// the stays that those ended, and no other run has led since.
+pub(super) struct Closing(u64, Pending);
+
+/// The giver's side.
+impl Node {
+    /// `None` while this run cannot say that it has all.
+    pub(crate) fn page_of_tokens(&mut self, masters: &[AppName], from: &[u8]) -> Option<TokenPage> {
+        let count = self.env.config.moves.count();
+        if !self.is_ready() || !self.has_every_deed() {
+            return None;
+        }
+        self.closing.take_if(|Closing(known, _)| *known != count);
+        let closing = self.closing.get_or_insert_with(|| Closing(count, self.env.journal.once_witnessed(())));
+        if !self.env.journal.is_done(&closing.1) {
+            self.progress = true;
+            return None;
+        }
+        let (me, stays) = (self.env.me(), &self.stocks.common.stays);
+        let held = |master: &AppName| {
+            let master = master.clone();
+            Vec::from_iter(stays.held(&self.env, &master).map(|(node, it)| (master.clone(), node, it)))
+        };
+        let mut page = TokenPage { reached: masters.iter().flat_map(held).collect(), ..Default::default() };
+        let left = page.reached.iter().filter(|(_, node, _)| *node == me);
+        let left = Vec::from_iter(left.map(|(master, ..)| master.clone()));
+        let mut cursor = Some(match from.is_empty() {
+            true if left.is_empty() => Cursor::Inherited(Default::default()),
+            true => Cursor::Own(ByteBuf::new()),
+            false => postcard::from_bytes(from).ok()?,
+        });
+        for _ in 0..PART.0 {
+            cursor = match cursor.take_if(|_| page.bytes() < PART.1) {
+                None => break,
+                Some(Cursor::Own(from)) => {
+                    let (facts, rest) = self.page_of_facts(&from);
+                    page.extend(facts, &left, |place, deed| {
+                        match self.stocks.common.ledger.is_withdrawn(place) {
+                            true => deed.ended(),
+                            false => deed,
+                        }
+                    });
+                    Some(rest.map_or(Cursor::Finished(Default::default()), Cursor::Own))
+                }
+                Some(Cursor::Finished(from)) => {
+                    let rest = page.take_some(self.stocks.common.ledger.retries.just_finished(from), &left);
+                    Some(rest.map_or(Cursor::Inherited(Default::default()), Cursor::Finished))
+                }
+                Some(Cursor::Inherited(from)) => {
+                    let rest = page.take_some(self.stocks.common.estates.deeds_from(from), masters);
+                    rest.map(Cursor::Inherited)
+                }
+            };
+        }
+        Some(TokenPage { rest: cursor.map(|it| encoding::encode(&it).into()), ..page })
+    }
+}
+
+/// The asker's side.
+impl Node {
+    pub(crate) fn config(&self) -> &crate::Config {
+        &self.env.config
+    }
+
+    pub(crate) fn wanted_tokens(&self) -> BTreeMap<Giver, Vec<AppName>> {
+        self.stocks.common.stays.wanted(&self.env)
+    }
+
+    pub(crate) fn is_news_of_tokens(&self, (master, node, reach): &Reached) -> bool {
+        self.stocks.common.stays.is_news(&self.env, master, *node, *reach)
+    }
+
+    /// Each must be from a former home of its master's. This node has its own already.
+    pub(crate) fn inherit_tokens(&mut self, now: Now, masters: &[AppName], page: &TokenPage) {
+        self.set_time(now);
+        let moves = self.env.config.moves.clone();
+        for (name, value) in &page.facts {
+            let Some(((stock, _), _, master)) = TokenPage::read(name, value, masters) else { continue };
+            let is_former = |it: &crate::History| it.former_homes().any(|home| home == stock.source);
+            if stock.source != self.env.me() && moves.of(&master).is_some_and(is_former) {
+                self.stocks.common.estates.inherit(&mut self.env, stock.source, name, value);
+            }
+        }
+    }
+
+    pub(crate) fn on_tokens_given(&mut self, (master, node, reach): &Reached) {
+        self.stocks.common.stays.on_given(&mut self.env, master, *node, *reach);
+        self.service.news.of_this_node = true;
+        self.progress = true;
+    }
+}
+
+impl TokenPage {
+    /// Adds the facts that are deeds with these masters' tokens, as `amend` has them.
+    pub(crate) fn extend(
+        &mut self,
+        facts: Vec<(ByteBuf, ByteBuf)>,
+        masters: &[AppName],
+        amend: impl Fn(Place, Deed) -> Deed,
+    ) {
+        for (name, value) in facts {
+            if let Some((place, deed, _)) = Self::read(&name, &value, masters) {
+                self.facts.push((name, encoding::encode(&amend(place, deed)).into()));
+            }
+        }
+    }
+
+    /// The same for the first few of these. Returns the ID of the next.
+    fn take_some(
+        &mut self,
+        mut deeds: impl Iterator<Item = (Place, Deed)>,
+        masters: &[AppName],
+    ) -> Option<KeyId> {
+        let as_fact =
+            |((stock, id), deed)| (Record::Deed(stock, id).key().into(), encoding::encode(&deed).into());
+        self.extend(deeds.by_ref().take(DEEDS_PER_PAGE).map(as_fact).collect(), masters, |_, deed| deed);
+        deeds.next().map(|((_, id), _)| id)
+    }
+
+    fn read(name: &[u8], value: &[u8], masters: &[AppName]) -> Option<(Place, Deed, AppName)> {
+        let (Record::Deed(stock, id), deed) = (journal::decode(name)?, Deed::decode(value)?) else {
+            return None;
+        };
+        let master = deed.facts.issued.as_ref().filter(|it| it.retry.is_some())?.master.clone();
+        masters.contains(&master).then_some(((stock, id), deed, master))
+    }
+
+    fn bytes(&self) -> usize {
+        self.facts.iter().map(|(name, value)| name.len() + value.len()).sum()
+    }
+}

@@ -1,0 +1,107 @@
+//! Which of a master's earlier stays this node has the tokens of. Until it has all, it takes none for new.
+//!
+//! The tokens themselves are deeds in the [estates](super::estates). A master's recovery node gathers them too, so that a
+//! recovery waits for no former home.
+
+use std::collections::BTreeMap;
+
+use crate::env::Env;
+use crate::journal::{self, Record, name_digest};
+use crate::wire::{Reach, WITH_FATES};
+use crate::{AppName, MachineId, NodeId, Stay};
+
+/// Who is asked for a master's tokens.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Giver {
+    /// For its own, and those that it has been given.
+    Home(NodeId),
+    /// For those of a home that an operator has vouched for.
+    Recorders(NodeId, Vec<MachineId>),
+}
+
+/// For each master, how far the tokens of each former home are here.
+#[derive(Default)]
+pub(crate) struct Stays(BTreeMap<AppName, BTreeMap<NodeId, Reach>>);
+
+impl Stays {
+    /// Returns `None` if the record is damaged.
+    pub fn load(&mut self, value: &[u8]) -> Option<()> {
+        let (master, reached) = journal::decode(value)?;
+        self.0.insert(master, reached);
+        Some(())
+    }
+
+    /// Whether a token that is unknown here may be one that this master has used elsewhere.
+    pub fn are_awaited(&self, env: &Env, master: &str) -> bool {
+        self.lacking(env, master)
+            .any(|(place, stay)| self.needs_recorders(master, place, stay) != Some(false))
+    }
+
+    /// The masters to ask each giver about. A present home is asked since it may have those of a silent one.
+    pub fn wanted(&self, env: &Env) -> BTreeMap<Giver, Vec<AppName>> {
+        let mut wanted = BTreeMap::<_, Vec<_>>::new();
+        for (master, history) in env.config.moves.served_by(env.me()) {
+            for (place, stay) in self.lacking(env, master) {
+                let recorders = stay.recorders.clone();
+                let recorders = recorders.filter(|_| self.needs_recorders(master, place, stay) == Some(true));
+                let present = Some(history.home).filter(|home| *home != env.me());
+                let homes = present.into_iter().chain([stay.node]).map(Giver::Home);
+                for giver in homes.chain(recorders.map(|it| Giver::Recorders(stay.node, it))) {
+                    let masters = wanted.entry(giver).or_default();
+                    masters.extend((masters.last() != Some(master)).then(|| master.clone()));
+                }
+            }
+        }
+        wanted
+    }
+
+    /// What this node's own deeds and its estates cover.
+    pub fn held(&self, env: &Env, master: &str) -> impl Iterator<Item = (NodeId, Reach)> {
+        let left = env.config.moves.of(master).filter(|history| history.home != env.me());
+        let own = left.and_then(|history| history.earlier.iter().rposition(|stay| stay.node == env.me()));
+        let given = self.0.get(master).into_iter().flatten().map(|(node, reach)| (*node, *reach));
+        given.chain(own.map(|place| (env.me(), Reach { place: place as u32, is_from_home: true })))
+    }
+
+    /// Whether that is of a stay whose tokens are lacking, and adds to what is here.
+    pub fn is_news(&self, env: &Env, master: &str, node: NodeId, reach: Reach) -> bool {
+        self.reach(master, node) < Some(reach)
+            && self.lacking(env, master).any(|(place, stay)| (place, stay.node) == (reach.place, node))
+    }
+
+    /// Call once the deeds have been written.
+    pub fn on_given(&mut self, env: &mut Env, master: &AppName, node: NodeId, reach: Reach) {
+        if self.is_news(env, master, node, reach) {
+            let reached = self.0.entry(master.clone()).or_default();
+            reached.insert(node, reach);
+            env.journal.put(Record::Stays(name_digest(master)), &(master, &*reached));
+        }
+    }
+
+    fn reach(&self, master: &str, node: NodeId) -> Option<Reach> {
+        self.0.get(master)?.get(&node).copied()
+    }
+
+    /// `None` unless an operator has vouched for that home.
+    fn needs_recorders(&self, master: &str, place: u32, stay: &Stay) -> Option<bool> {
+        let has_theirs = self.reach(master, stay.node).is_some_and(|it| it.place >= place);
+        Some(!stay.recorders.as_ref()?.is_empty() && !has_theirs)
+    }
+
+    /// The last stay at each other node that has yet to give its tokens. A recovery brings its own.
+    fn lacking<'a>(&'a self, env: &'a Env, master: &'a str) -> impl Iterator<Item = (u32, &'a Stay)> {
+        let moves = &env.config.moves;
+        let history = moves.of(master).filter(|_| env.config.topology.allows(WITH_FATES));
+        history.into_iter().flat_map(move |history| {
+            let lost = moves.refuges.recovery_of(master).map(|it| it.node);
+            (0..).zip(&history.earlier).filter(move |&(place, stay)| {
+                let node = stay.node;
+                self.reach(master, node) < Some(Reach { place, is_from_home: true })
+                    && !stay.is_revoked
+                    && ![Some(env.me()), Some(history.home), lost].contains(&Some(node))
+                    && !env.is_retired(node)
+                    && history.earlier[place as usize + 1..].iter().all(|later| later.node != node)
+            })
+        })
+    }
+}
