@@ -1,7 +1,5 @@
 # P738: over a line of 10 Mbit/s, `audit query` gets nothing from ten healthy nodes
 
-**Known issue.** Over a line of 10 Mbit/s, `audit query` gets nothing from ten healthy nodes.
-
 **Found by** a model testing storage.
 
 **What happens.** Ten sites have about 6,000 entries each. Over an operator's line of 10 Mbit/s, `audit query --since 1h` prints 0 of 61,440 entries, says `no answer` of all ten nodes, and exits with 1.
@@ -15,6 +13,10 @@ By arithmetic, Tidewater's 48 sites need over 100 Mbit/s for a query with no fil
 
 **The same elsewhere (not tried).** `report` also asks many machines at once, under the same limit.
 
-**Fix to try.** Time a call out only when no byte has come for 5 s. Or ask again, one at a time, each machine whose reply had begun.
-
 **Runs.** 2 of 2. The control, at 1,000 Mbit/s, held.
+
+**Fix.** A machine whose first page fails is asked for an empty one. If it answers, it is asked again alone.
+
+**Test.** The script.
+
+**Cost.** The first round still wastes 5 s on a narrow line, and a silent machine is waited for twice. `report` was not tried.

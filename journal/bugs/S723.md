@@ -1,7 +1,5 @@
 # S723: after a full disk, a lower `[audit] megabytes` cannot start a node that was erasing a reserve
 
-**Known issue.** After a full disk, a lower `[audit] megabytes` cannot start a node that was erasing a reserve.
-
 **Found by** a model testing storage.
 
 **What happens.** The trail, of 9 MB, has nearly filled a volume. The node discards a link's reserve of 6 MB, the default size at 20 kbit/s, and stops with `the disk is full`. The operator sets `megabytes = 1`, as the manual says.
@@ -18,6 +16,12 @@ and `reserve` gives back 2 MB (`reserve.rs:11`). The commit is in the journal, s
 **The same elsewhere.** `drop_backlog` runs only if the reserve file was given back (`folder.rs:94-96`), which needs under 2 MB free. If a fold that needs 3 MB fails with 2.4 MB free, a start keeps the reserve file, drops nothing, and fails again whatever the limit.
 That was seen once, with no reserve of key at all, on a link of 4 Mbit/s under load. A start with a lower limit also failed with no reserve on a link of 16 Mbit/s.
 
-**Fix to try.** Fold in steps of bounded size when room is short, with the step noted in the summary: applying a commit's writes twice is harmless. Drop the backlog and give the reserve file back whenever a start's fold finds the disk full. Use incremental vacuum, so that a lower limit gives space back.
-
 **Runs.** 2 of 2. In the control the trail takes the last byte, and the node starts.
+
+**Fix.** A fold that finds the disk full drops the trail's backlog, and then goes on in transactions of about 256 KiB. All writes go first, and no commit counts as folded until they have, so a crash only repeats them. That holds for a running node too, which now survives the erasure.
+
+**Test.** The script.
+
+**Cost.** A start syncs both journals first.
+
+**What failed.** The first try took every pack to hold 14 KiB. A reserve's are far larger, so the steps were too. They now go by each pack's real size.

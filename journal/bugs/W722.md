@@ -1,7 +1,5 @@
 # W722: a report charges a pair for the time down of a site that it has left
 
-**Known issue.** A report charges a pair for the time down of a site that it has left.
-
 **Found by** a model testing storage.
 
 **What happens.** Alice is moved from `west` to `south`, and `west` is then stopped for 30 s, as in the runbook for maintenance. Every rekey succeeds, and the report has no episode. It gives the pair an availability of 61%, and exits with 0. The class, the applications and the far site get that figure too.
@@ -19,6 +17,10 @@
 - A pair that has moved, changed class or been revoked counts twice in each group's mean.
 - `node/src/history/notes.rs:78` takes the sites when it counts, up to a second after the call, so keys from just before a move go to the wrong site. That was seen.
 
-**Fix to try.** Record in each sheet from when to when a pair had those sites. Give each pair one availability, from the union of its episodes and each site's time down within its stay, and take groups' means over pairs.
-
 **Runs.** 2 of 2. The control, with Alice at `south` from the start, held.
+
+**Fix.** A sheet says from when a pair had its sites, and a change of the directory begins a new row. A pair has one availability, from its episodes and each site's time down within its stay. A group has the mean of its pairs.
+
+**Test.** `a_site_is_down_for_a_pair_only_while_that_is_there`, `a_sheet_says_from_when_a_pair_had_its_sites`, and the script.
+
+**Limit.** A pair with no call in the hour of its move counts at its old site until its next call. Keys from the second before a move can count at the new site.

@@ -1,7 +1,5 @@
 # W728: settings that a node takes at its start are in no trail
 
-**Known issue.** Settings that a node takes at its start are in no trail.
-
 **Found by** a model testing storage.
 
 **What happens.** `quota_keys` and `[audit] days` are changed in `node.toml`, and the node is restarted. The new values are in force, and the trail has only `stopped` and `started`. The same edit with SIGHUP is recorded, with its old and new values.
@@ -15,6 +13,10 @@ So a cut of the trail's own retention leaves no trace.
 
 **The same elsewhere (by reading).** A certificate that is replaced while the node is down; unsigned maps and applications; and a change by `sync` or SIGHUP, if a crash comes after the files are written and before the entry is.
 
-**Fix to try.** Keep the last entered settings and `Revision` in the data folder, and enter the difference at each start.
-
 **Runs.** 2 of 2. The control held.
+
+**Fix.** The data folder's `installed.json` has the settings, certificate and unsigned files that were last entered. Each start and each change enters the difference from those, so a crash between a change and its entry loses nothing either.
+
+**Test.** The script.
+
+**Limit.** The first start with no such file, as after an upgrade or a lost disk, has nothing to compare with.

@@ -1,7 +1,5 @@
 # W764: `plan` takes keys within a site for free, and reports ample supply in a shortage
 
-**Known issue.** `plan` takes keys within a site for free, and reports ample supply in a shortage.
-
 **Found by** a model doing a bank's daily work.
 
 **What happens.** A site with no standby has 8 kbit/s of links. One pair within it asks for 5.1 kbit/s, and another asks for 0.5 to a far site. About a third of the first pair's calls get `shortage`. Both `plan scenario.toml` and `plan --dir --peak` give a **supply of over 15**, and `--peak` adds "No single lost link or node would cause a shortage". Plain `plan --dir`, which measures the stocks, gives the true 0.59.
@@ -14,6 +12,10 @@
 
 **The same elsewhere (by reading).** `generate --supply` and the checker's excuses for a shortage, if they rest on this bound. Guarantees under-book such keys: see P760. An episode of shortage within a site has no `links` in `report`, which was seen.
 
-**Fix to try.** In `phase.rs`, turn a pair whose keys are wrapped into two demands, one to each of the site's best keepers, of its key's size plus 64 bits and with its shielding. For a covered site with no recovery node, count that among the single losses, since it begins when a machine fails.
-
 **Runs.** 2 of 2, and `--peak` once by hand. The control, a shortage between two sites, held.
+
+**Fix.** `Phase::demands` turns keys within a site into a pad, 64 bits longer, with each of its two best neighbours, unless it has a standby and no recovery node. A measured network leaves such traffic out, since its stocks already have those pads.
+
+**Test.** `keys_within_a_site_take_two_pads_unless_it_has_a_standby`, and the script. `traffic_that_cannot_be_carried_is_explained` demanded the bug, and now uses a site with no link.
+
+**Not changed.** The single losses do not include a machine of a covered site, after which it wraps its keys too. An auditor's folder does not say which sites have recovery nodes.

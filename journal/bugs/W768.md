@@ -1,7 +1,5 @@
 # W768: in a shortage, `plan --peak` counts retries as demand, and a batch as one key
 
-**Known issue.** In a shortage, `plan --peak` counts retries as demand, and a batch as one key.
-
 **Found by** a model doing a bank's daily work.
 
 **What happens.** One pair asks at a steady rate, and is short for part of the hour.
@@ -24,6 +22,8 @@ The second is the unsafe way: an upgrade that is sized by it leaves the shortage
 
 **The same elsewhere.** `asked_bits` in the report's `hours`, and so the choice of the busiest hour.
 
-**Fix to try.** Count the bits that a pair is served within each episode. Take its usual rate from the rest, and add only what the episode lacks of that. Limit it by refused bits, not calls.
-
 **Runs.** Each case 2 of 2. Both controls, with no shortage, held.
+
+**Fix.** An episode records the bits that were refused and those that were served within it. It lacks what the pair's rate outside episodes would have given, less what it got: at least a call's worth a second, and at most what was refused.
+
+**Test.** `a_shortage_lacks_what_was_asked_for_whatever_the_batches_and_retries`, and both scripts.

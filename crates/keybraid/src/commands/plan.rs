@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use keybraid_cluster::{Begun, Measured, Operator, guarantee_report, measure};
 use keybraid_core::Limits;
-use keybraid_model::{Exposure, Scenario};
+use keybraid_model::{Exposure, GuaranteeReport, Scenario};
 use keybraid_plan::{Options, Plan};
 
 use super::scenario::load_scenario;
@@ -48,9 +48,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (mut scenario, exposure, retired, mut is_whole) = match (&args.scenario, &args.dir) {
+    let (mut scenario, running, mut is_whole) = match (&args.scenario, &args.dir) {
         (_, Some(dir)) => measured(dir, Duration::from_secs(args.seconds.max(3)))?,
-        (file, None) => (load_scenario(file.as_ref().expect("one of the two is required"))?, None, 0, true),
+        (file, None) => (load_scenario(file.as_ref().expect("one of the two is required"))?, None, true),
     };
     if let (Some(dir), Some(since)) = (&args.dir, args.peak) {
         let (traffic, is_recorded) = super::report::peak_traffic(dir, since)?;
@@ -67,11 +67,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         &|doing| line.set_message(doing.to_string()),
     );
     drop(line);
-    plan.nodes -= retired;
-    if let Some(dir) = &args.dir {
-        plan.guarantees = guarantee_report(&Operator::open(dir)?.map, &[])?;
+    if let Some(Running { exposure, guarantees, retired }) = running {
+        (plan.exposure, plan.guarantees, plan.nodes) = (exposure, guarantees, plan.nodes - retired);
     }
-    plan.exposure = exposure.or(plan.exposure);
     let output = if args.json { serde_json::to_string(&plan)? + "\n" } else { plan.text() };
     if let Some(path) = &args.html {
         let failure = || format!("cannot write {}", path.display());
@@ -82,13 +80,27 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::from(u8::from(!is_whole)))
 }
 
-/// Also returns how many of the nodes are retired, and there only so that the rest keep their numbers, and whether
-/// the rest were all measured.
+/// What a network knows, and its scenario does not.
+struct Running {
+    exposure: Option<Exposure>,
+    guarantees: GuaranteeReport,
+    /// These nodes are there only so that the rest keep their numbers.
+    retired: usize,
+}
+
+/// Also returns whether every node in service was measured.
 #[tokio::main(flavor = "current_thread")]
-async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Option<Exposure>, usize, bool)> {
+async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Option<Running>, bool)> {
     let operator = Operator::open(dir)?;
-    let Measured { scenario, notes, is_whole } = measure(&operator, period).await?;
+    let Measured { scenario, notes, is_whole, failing } = measure(&operator, period).await?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
-    let retired = operator.map.nodes.iter().filter(|node| node.retired).count();
-    Ok((scenario, operator.exposure().await.0, retired, is_whole))
+    let nodes = &operator.map.nodes;
+    let failing =
+        failing.iter().map(|ends| [ends.leader, ends.follower].map(|end| &*nodes[end.index()].name));
+    let running = Running {
+        exposure: operator.exposure().await.0,
+        guarantees: guarantee_report(&operator.map, &Vec::from_iter(failing))?,
+        retired: nodes.iter().filter(|node| node.retired).count(),
+    };
+    Ok((scenario, Some(running), is_whole))
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use keybraid_config::admin_api::StatusReport;
-use keybraid_config::{MapNode, NetworkMap};
+use keybraid_config::{Application, MapNode, NetworkMap, parse_directory};
 use keybraid_core::{AlarmKind, AlarmSubject, LinkEnds, LinkSpec, LinkStatus, NodeId, Role};
-use keybraid_model::{Link, Network, Node, Scenario, Traffic};
+use keybraid_model::{Link, Network, Node, RecoverySites, Scenario, Traffic};
 
 use crate::Operator;
 
@@ -23,6 +23,8 @@ pub struct Measured {
     pub notes: Vec<String>,
     /// Every node had an active machine that answered, each time.
     pub is_whole: bool,
+    /// The links that are left out, or do not give what is booked on them.
+    pub failing: BTreeSet<LinkEnds>,
 }
 
 /// The answer of each node whose active machine gave one. No other machine knows its links or its demand.
@@ -60,17 +62,24 @@ pub async fn measure(operator: &Operator, period: Duration) -> Result<Measured> 
         (name, false) => format!("node {name:?} does not answer or has no active machine, and is left out"),
     };
     let mut notes = missed.iter().map(note).collect();
-    let node = |entry: &MapNode| Node { name: entry.name.clone(), at_km: entry.at_km, ..Node::default() };
+    let node = |entry: &MapNode| Node {
+        name: entry.name.clone(),
+        at_km: entry.at_km,
+        standby: entry.standby.is_some(),
+        ..Node::default()
+    };
     let (nodes, links) = (map.nodes.iter().map(node).collect(), links(map, &first, &last, &mut notes)?);
     let mut scenario = Scenario::new(
         Network { name: map.name.clone(), nodes, links, ..Network::default() },
         period.as_secs_f64(),
     );
+    scenario.recovery = recovery_sites(operator)?;
     for ((from, to, priority, shielded), bytes_per_s) in demand {
         // Nodes count bytes, not pairs, so this is the number of pairs that would rekey once a second.
         let keys_per_s = bytes_per_s / 32.0;
         let pairs = keys_per_s.round().max(1.0);
-        if keys_per_s >= LEAST_REKEY_HZ && last.contains_key(&from) && last.contains_key(&to) {
+        // What a site's own keys take is in its stocks with their keepers.
+        if keys_per_s >= LEAST_REKEY_HZ && from != to && last.contains_key(&from) && last.contains_key(&to) {
             let rekey_hz = keys_per_s / pairs;
             scenario.traffic.push(Traffic {
                 rekey_hz,
@@ -80,7 +89,29 @@ pub async fn measure(operator: &Operator, period: Duration) -> Result<Measured> 
             });
         }
     }
-    Ok(Measured { scenario, notes, is_whole: missed.is_empty() })
+    let mut failing = BTreeSet::from_iter(map.topology()?.links().iter().map(|spec| spec.ends));
+    scenario.network.links.iter().for_each(|link| _ = failing.remove(&link.link_ends()));
+    failing.extend(last.values().flat_map(|report| &report.status.alarms).filter_map(
+        |alarm| match alarm.about {
+            AlarmSubject::Link(ends) if alarm.kind == AlarmKind::GuaranteeAtRisk => Some(ends),
+            _ => None,
+        },
+    ));
+    Ok(Measured { scenario, notes, is_whole: missed.is_empty(), failing })
+}
+
+/// None, from an auditor's folder, which has no applications.
+fn recovery_sites(operator: &Operator) -> Result<Vec<RecoverySites>> {
+    let (path, ids) = (operator.layout.applications(), operator.map.ids()?);
+    let text = if path.exists() { std::fs::read_to_string(path)? } else { String::new() };
+    let mut sites = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+    for line in parse_directory(&text) {
+        let (_, Application { node, recovery, .. }) = line?;
+        if let Some((node, at)) = ids.get(&*node).zip(recovery.and_then(|name| ids.get(&*name))) {
+            sites.entry(*node).or_default().insert(*at);
+        }
+    }
+    Ok(sites.into_iter().map(|(node, at)| RecoverySites { node, at: at.into_iter().collect() }).collect())
 }
 
 fn links(map: &NetworkMap, first: &Sample, last: &Sample, notes: &mut Vec<String>) -> Result<Vec<Link>> {

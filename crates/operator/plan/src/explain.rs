@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keybraid_model::{Network, Traffic, first_few};
 
 use crate::flow::{Flow, Solution};
-use crate::phase::{Phase, need};
+use crate::phase::Phase;
 
 const MOST_LISTED: usize = 8;
 
@@ -15,7 +15,7 @@ pub(crate) fn explain(phase: &Phase, flow: &Flow, solution: &Solution) -> Vec<St
     let costs = flow.needs().zip(&solution.costs);
     let needy: BTreeSet<_> =
         costs.filter(|(_, cost)| **cost >= scarce_price).map(|((need, _), _)| need).collect();
-    let traffic: Vec<_> = phase.entries().filter(|traffic| needy.contains(&need(traffic))).collect();
+    let traffic: Vec<_> = phase.entries().filter(|traffic| phase.needs_any(traffic, &needy)).collect();
     let network = &phase.scenario.network;
     let mut sentences = if solution.bound.upper == 0.0 {
         no_route(network, &traffic)

@@ -1,9 +1,14 @@
 //! The stretches of a scenario between changes of traffic or faults.
 
+use std::collections::BTreeSet;
+
 use keybraid_core::{LinkEnds, NodeId};
 use keybraid_model::{Fault, FaultKind, Scenario, Traffic};
 
 use crate::flow::{Bound, Flow, Need, Routing};
+
+/// A pad is this much longer than the key that it wraps.
+const PAD_OVERHEAD_BITS: f64 = 64.0;
 
 #[derive(Clone, Debug)]
 pub struct Phase<'a> {
@@ -90,10 +95,33 @@ impl<'a> Phase<'a> {
     }
 
     pub(crate) fn flow(&self) -> Flow {
-        Flow::new(&self.capacities, self.entries().map(|traffic| (need(traffic), traffic.bits_per_s())))
+        Flow::new(&self.capacities, self.entries().flat_map(|traffic| self.demands(traffic)))
     }
-}
 
-pub(crate) fn need(traffic: &Traffic) -> Need {
-    Need::new(traffic.from, traffic.to, if traffic.shielded { Routing::NodeDisjoint } else { Routing::Path })
+    /// What the links must carry for it, in bits a second. A key within a site takes a pad with each of two neighbours,
+    /// unless a standby keeps it.
+    pub(crate) fn demands(&self, traffic: &Traffic) -> Vec<(Need, f64)> {
+        let routing = if traffic.shielded { Routing::NodeDisjoint } else { Routing::Path };
+        let (network, site) = (&self.scenario.network, traffic.from);
+        if traffic.to != site {
+            return vec![(Need::new(site, traffic.to, routing), traffic.bits_per_s())];
+        }
+        if network.node(site).standby && self.scenario.recovery.iter().all(|it| it.node != site) {
+            return Vec::new();
+        }
+        let far_end = |ends: LinkEnds| match [ends.leader, ends.follower] {
+            [near, far] | [far, near] if near == site => Some(far),
+            _ => None,
+        };
+        let mut keepers =
+            Vec::from_iter(self.capacities.iter().filter_map(|(ends, rate)| Some((far_end(*ends)?, *rate))));
+        keepers.sort_by(|a, b| b.1.total_cmp(&a.1));
+        keepers.truncate(if keepers.get(1).is_some_and(|(_, rate)| *rate > 0.0) { 2 } else { 1 });
+        let rate = traffic.bits_per_s() * (1.0 + PAD_OVERHEAD_BITS / f64::from(traffic.key_bits));
+        keepers.into_iter().map(|(keeper, _)| (Need::new(site, keeper, routing), rate)).collect()
+    }
+
+    pub(crate) fn needs_any(&self, traffic: &Traffic, needs: &BTreeSet<Need>) -> bool {
+        self.demands(traffic).iter().any(|(need, _)| needs.contains(need))
+    }
 }

@@ -153,7 +153,13 @@ impl<'a> Plan<'a> {
             guarantees: GuaranteeReport::new(
                 &network.topology(),
                 &scenario.guarantees(),
-                &[].into(),
+                &phases
+                    .last()
+                    .iter()
+                    .flat_map(|last| &last.capacities)
+                    .filter(|it| it.1 == 0.0)
+                    .map(|it| it.0)
+                    .collect(),
                 |node| network.node(node).name.clone(),
             ),
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::flow::{FINE_GAP, Flow};
-use crate::phase::{Phase, need};
+use crate::phase::Phase;
 
 /// Traffic that needs scarce links is cut to this much of what they can carry, which takes them
 /// out of the way of the next shortage.
@@ -49,7 +49,7 @@ impl Phase<'_> {
             });
         }
         let traffic =
-            self.traffic.iter().filter(|entry| needy.contains(&need(&self.scenario.traffic[**entry])));
+            self.traffic.iter().filter(|entry| self.needs_any(&self.scenario.traffic[**entry], &needy));
         Some(Shortage {
             supply: supply?,
             links: links.into_iter().collect(),

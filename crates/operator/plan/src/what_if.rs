@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rayon::prelude::*;
 
 use crate::flow::{Bound, Flow, Need, Routing, Solution};
-use crate::phase::{Phase, need};
+use crate::phase::Phase;
 use crate::report::STUDIED_LINKS;
 
 /// The least share of each key that takes a second path.
@@ -41,14 +41,21 @@ pub(crate) fn upgrades(flow: &Flow, solution: &Solution) -> Vec<(usize, Bound)> 
 pub(crate) fn with_second_path(phase: &Phase) -> (Bound, u32) {
     let second = |need| Need { routing: Routing::LinkDisjoint, ..need };
     let plain = || phase.entries().filter(|traffic| !traffic.shielded);
-    let probe = Flow::new(&phase.capacities, plain().map(|traffic| (second(need(traffic)), 1.0)));
+    let probe = Flow::new(
+        &phase.capacities,
+        plain().flat_map(|traffic| phase.demands(traffic)).map(|(need, _)| (second(need), 1.0)),
+    );
     let lone: BTreeSet<Need> = probe.stranded().collect();
-    let demands = phase.entries().flat_map(|traffic| {
-        let (need, rate) = (need(traffic), traffic.bits_per_s());
-        let share = if traffic.shielded || lone.contains(&second(need)) { 0.0 } else { SECOND_PATH_SHARE };
+    let demands = phase.entries().flat_map(|traffic| phase.demands(traffic)).flat_map(|(need, rate)| {
+        let share = if need.routing == Routing::NodeDisjoint || lone.contains(&second(need)) {
+            0.0
+        } else {
+            SECOND_PATH_SHARE
+        };
         [(need, rate * (1.0 - 2.0 * share)), (second(need), rate * share)]
     });
-    let lone_pairs =
-        plain().filter(|traffic| lone.contains(&second(need(traffic)))).map(|traffic| traffic.pairs);
+    let lone_pairs = plain()
+        .filter(|traffic| phase.demands(traffic).iter().any(|(need, _)| lone.contains(&second(*need))))
+        .map(|traffic| traffic.pairs);
     (Flow::new(&phase.capacities, demands).solve().bound, lone_pairs.sum())
 }

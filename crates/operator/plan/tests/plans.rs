@@ -101,7 +101,7 @@ fn traffic_that_cannot_be_carried_is_explained() {
         text("traffic = [{ from = 'a', to = 'c', pairs = 1, shielded = true }]")
             .contains("no relay in common")
     );
-    assert!(text("traffic = [{ from = 'a', to = 'a', pairs = 1 }]").contains("no pair needs a link"));
+    assert!(text("traffic = [{ from = 'f', to = 'f', pairs = 1 }]").contains("no pair needs a link"));
     assert_eq!(bound(&[], &[]).lower, f64::INFINITY);
 }
 
@@ -119,4 +119,14 @@ fn json_names_the_bottleneck_and_html_keeps_names_as_text() {
     );
     let html = plan.html();
     assert!(html.contains("<svg") && html.contains("&lt;script&gt;") && !html.contains("<script>"));
+}
+
+/// W764. Each of two links carries 320 bits for each key.
+#[test]
+fn keys_within_a_site_take_two_pads_unless_it_has_a_standby() {
+    let mut within = scenario(&["ab", "ac"], "traffic = [{ from = 'a', to = 'a', pairs = 100 }]");
+    assert_eq!(supplies(&within), ["0 0.800"]);
+    assert_eq!(phases(&within)[0].shortage().unwrap().traffic, [0]);
+    within.network.nodes[0].standby = true;
+    assert_eq!(supplies(&within), ["0 inf"]);
 }

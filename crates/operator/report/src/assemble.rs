@@ -7,7 +7,8 @@ use keybraid_types::Refusal;
 
 use crate::episodes::episodes;
 use crate::site::Site;
-use crate::time::share_without;
+use crate::stays::Stays;
+use crate::time::{share_without, within};
 use crate::{Asked, Group, Missing, PairUse, Report, SiteUse, Time, Use, peak, word};
 
 /// An episode costs its pair this long after its last refusal, as `Retry-After` does.
@@ -18,12 +19,13 @@ const STARTS_WITHIN: Millis = 60_000;
 #[derive(Default)]
 struct Sum {
     totals: Totals,
-    availabilities: Vec<Option<f64>>,
+    /// By pair.
+    availabilities: BTreeMap<[Name; 2], Option<f64>>,
 }
 
 impl Sum {
     fn used(&self) -> Use {
-        let sum: Option<f64> = self.availabilities.iter().copied().sum();
+        let sum: Option<f64> = self.availabilities.values().copied().sum();
         Use { totals: self.totals, availability: sum.map(|sum| sum / self.availabilities.len() as f64) }
     }
 }
@@ -55,23 +57,29 @@ impl Report {
         for (pair, totals) in sites.values().flat_map(Site::sheets).flat_map(|sheet| &sheet.totals) {
             *lines.entry(pair).or_default() += *totals;
         }
+        let stays = Stays::new(sites.values());
+        let availability = |names| {
+            let mut lost = refused.get(&names).cloned().unwrap_or_default();
+            for (site, stay) in stays.of(names) {
+                if within(stay, period).is_some() {
+                    lost.extend(down.get(site)?.iter().filter_map(|down| within(*down, stay)));
+                }
+            }
+            share_without(lost, period)
+        };
         let mut pairs: BTreeMap<[&Name; 2], Sum> = BTreeMap::new();
         let [mut classes, mut by_site, mut applications] = [(); 3].map(|()| BTreeMap::<Name, Sum>::new());
         for (pair, totals) in lines {
-            let (names, ends) =
-                ([&pair.master, &pair.slave], pair.sites.iter().filter(|site| !site.is_empty()));
-            let lost: Option<Vec<&[Span]>> =
-                ends.clone().map(|site| down.get(site).map(Vec::as_slice)).collect();
-            let own = refused.get(&names).map_or(&[][..], Vec::as_slice);
-            let availability = lost.and_then(|lost| share_without([&lost.concat(), own].concat(), period));
+            let names = [&pair.master, &pair.slave];
+            let availability = availability(names);
             let add = |sum: &mut Sum| {
                 sum.totals += totals;
-                sum.availabilities.push(availability);
+                sum.availabilities.insert(names.map(Name::clone), availability);
             };
             add(pairs.entry(names).or_default());
             add(classes.entry(word(pair.class).into()).or_default());
             names.into_iter().for_each(|name| add(applications.entry(name.clone()).or_default()));
-            BTreeSet::from_iter(ends)
+            BTreeSet::from_iter(pair.sites.iter().filter(|site| !site.is_empty()))
                 .into_iter()
                 .for_each(|site| add(by_site.entry(site.clone()).or_default()));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_history::{Condition, EPISODE_GAP, Name, Refusals, SAMPLE_EVERY, Span};
+use keybraid_history::{Condition, EPISODE_GAP, GIVEN_UP_AFTER, Name, Refusals, SAMPLE_EVERY, Span};
 use keybraid_types::Refusal;
 
 use crate::site::Site;
@@ -14,8 +14,17 @@ pub fn episodes(site: &Site, period: Span) -> Vec<Episode> {
     let kind = |it: &Refusals| (it.pair.master.clone(), it.pair.slave.clone(), it.is_slave, it.reason);
     let mut pieces = Vec::from_iter(site.sheets().flat_map(|sheet| sheet.refusals.iter().cloned()));
     pieces.sort_by_cached_key(|it| (kind(it), it.span));
+    let up = site.up();
+    // A machine that does not serve ends each piece early, since another may be serving.
+    let is_down_between = |last: Span, next: Span| {
+        let first_after = up.get(up.partition_point(|it| it.until <= last.until));
+        last.touches(next, GIVEN_UP_AFTER) && first_after.is_none_or(|it| it.from >= next.from)
+    };
     pieces.dedup_by(|next, last| {
-        let is_one = kind(next) == kind(last) && (next.goes_on || last.span.touches(next.span, EPISODE_GAP));
+        let is_one = kind(next) == kind(last)
+            && (next.goes_on
+                || last.span.touches(next.span, EPISODE_GAP)
+                || is_down_between(last.span, next.span));
         if is_one {
             last.span.cover(next.span);
             last.calls += next.calls;

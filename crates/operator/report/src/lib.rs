@@ -4,6 +4,7 @@ mod assemble;
 mod episodes;
 mod peak;
 mod site;
+mod stays;
 mod tables;
 #[cfg(test)]
 mod tests;

@@ -27,6 +27,10 @@ impl Site {
         }
     }
 
+    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+        self.runs.values()
+    }
+
     pub fn sheets(&self) -> impl Iterator<Item = &Sheet> {
         self.runs.values().map(|run| &run.sheet)
     }

@@ -19,7 +19,16 @@ fn up(span: Span) -> Sheet {
 }
 
 fn refusing(reason: Refusal, span: Span, calls: u64) -> Sheet {
-    let refusals = vec![Refusals { pair: pair(), is_slave: false, reason, span, calls, goes_on: false }];
+    let refusals = vec![Refusals {
+        pair: pair(),
+        is_slave: false,
+        reason,
+        span,
+        calls,
+        goes_on: false,
+        bits: 0,
+        served_bits: 0,
+    }];
     Sheet { refusals, totals: vec![(pair(), Totals { refused: calls, ..Totals::default() })], ..up(PERIOD) }
 }
 
@@ -27,7 +36,7 @@ fn refusing(reason: Refusal, span: Span, calls: u64) -> Sheet {
 fn says(site: &str, runs: Vec<(i64, u64, Sheet)>) -> Asked {
     let runs = runs
         .into_iter()
-        .map(|(id, versions, sheet)| (id, Run { versions, sheet, hours: Vec::new() }))
+        .map(|(id, versions, sheet)| (id, Run { versions, sheet, ..Run::default() }))
         .collect();
     Asked {
         site: site.into(),
@@ -76,6 +85,35 @@ fn time_down_counts_against_a_site_once_and_a_pairs_own_cap_does_not() {
     assert_eq!(Vec::from_iter(report.sites.iter().map(|it| it.down_s)), [Some(100.0), Some(0.0)]);
     assert_eq!((report.classes[0].used.availability, report.classes[0].used.totals.refused), (Some(0.85), 7));
     assert_eq!((report.events[0].kind, report.events[0].from), ("down", Time(100_000)));
+}
+
+/// W722.
+#[test]
+fn a_site_is_down_for_a_pair_only_while_that_is_there() {
+    let home = |site: &str, from_s: u64, times_up: [Span; 2]| {
+        let pair = Pair { sites: [site.into(), "east".into()], ..pair() };
+        let stay =
+            Stay { from: from_s * 1000, names: ["alice".into(), "bob".into()], sites: pair.sites.clone() };
+        let conditions = times_up.map(|span| (Condition::Serving, span)).into();
+        let sheet = Sheet { totals: vec![(pair, Totals::default())], conditions, ..Sheet::default() };
+        let mut asked = says(site, vec![(1, 1, sheet)]);
+        asked.answer.as_mut().unwrap().runs.get_mut(&1).unwrap().stays.push(stay);
+        asked
+    };
+    let west = home("west", 5, [span(0, 490), span(900, 1000)]);
+    let report = Report::new(PERIOD, vec![west, home("south", 500, [span(0, 100), span(300, 1000)]), east()]);
+    assert_eq!([&report.pairs[0].used, &report.classes[0].used].map(|it| it.availability), [Some(0.99); 2]);
+}
+
+/// W730.
+#[test]
+fn refusals_far_apart_are_one_episode_only_if_no_machine_served_in_between() {
+    let episodes = |times_up: Span| {
+        let once = |at| Sheet { conditions: vec![], ..refusing(Refusal::CatchingUp, span(at, at), 1) };
+        let west = says("west", vec![(1, 1, once(100)), (2, 1, once(130)), (3, 1, up(times_up))]);
+        Report::new(PERIOD, vec![west, east()]).episodes.len()
+    };
+    assert_eq!([span(0, 90), span(0, 200)].map(episodes), [1, 2]);
 }
 
 #[test]

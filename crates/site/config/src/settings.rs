@@ -199,7 +199,11 @@ impl NodeSettings {
 
     /// Each setting that differs, with its old and its new value.
     pub fn changes_since(&self, old: &Self) -> Vec<String> {
-        let [was, is] = [old, self].map(Self::by_name);
+        Self::changes_between(&old.by_name(), &self.by_name())
+    }
+
+    /// The same, for two that are given [by name](Self::by_name).
+    pub fn changes_between(was: &BTreeMap<String, Value>, is: &BTreeMap<String, Value>) -> Vec<String> {
         let names =
             BTreeSet::from_iter(was.keys().chain(is.keys()).filter(|name| was.get(*name) != is.get(*name)));
         let shown = |value: Option<&Value>| value.map_or("none".into(), Value::to_string);
@@ -210,7 +214,7 @@ impl NodeSettings {
     }
 
     /// With those that have their defaults.
-    fn by_name(&self) -> BTreeMap<String, Value> {
+    pub fn by_name(&self) -> BTreeMap<String, Value> {
         let mut all = json!(Self { devices: Vec::new(), ..self.clone() });
         (all["limits"], all["server"], all["audit"]) =
             (json!(self.limits), json!(self.server), json!(self.audit));

@@ -61,6 +61,8 @@ fn sheet(machine: &Name, site: &Name, hour: u32, pairs: &[(u64, Pair)]) -> Sheet
             if (number + hour).is_multiple_of(HOURS_BETWEEN_EPISODES) {
                 let (pair, reason, span) = (pair.clone(), Refusal::Shortage, span(9000));
                 sheet.refusals.push(Refusals {
+                    bits: 0,
+                    served_bits: 0,
                     pair,
                     is_slave: false,
                     reason,

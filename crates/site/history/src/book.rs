@@ -145,7 +145,7 @@ impl Book {
         )?;
         let mut rows = query.query([hour(period.from), hour(period.until.saturating_sub(1))])?;
         let mut totals: HashMap<i64, BTreeMap<Pair, Totals>> = HashMap::new();
-        let mut listed = 0;
+        let (mut listed, mut last_sites) = (0, HashMap::new());
         while let Some(row) = rows.next()? {
             let (head, Some(mut sheet)) = (head(row)?, unpack(row.get_ref(3)?.as_blob()?)) else {
                 answer.damaged += 1;
@@ -153,6 +153,10 @@ impl Book {
             };
             let (run, sums) = (answer.runs.entry(head.run).or_default(), totals.entry(head.run).or_default());
             sheet.estimate_unmet();
+            let mut is_news = |it: &Stay| {
+                last_sites.insert((head.run, it.names.clone()), it.sites.clone()).as_ref() != Some(&it.sites)
+            };
+            run.stays.extend(sheet.stays(head.hour).into_iter().filter(&mut is_news));
             let mut all = Totals::default();
             sheet.totals.iter().for_each(|(_, totals)| all += *totals);
             run.hours.extend((!sheet.totals.is_empty()).then_some((head.hour, all)));
@@ -229,7 +233,17 @@ mod tests {
         sheet.conditions[0].1 = Span { from: 0, until: HOUR };
         let (pair, reason) = (sheet.totals[0].0.clone(), keybraid_types::Refusal::Shortage);
         let span = Span { from: 0, until: HOUR / 4 - 1 };
-        sheet.refusals.push(Refusals { pair, is_slave: false, reason, span, calls: 1 << 20, goes_on: false });
+        let (calls, bits, served_bits) = (1 << 20, 0, 0);
+        sheet.refusals.push(Refusals {
+            pair,
+            is_slave: false,
+            reason,
+            span,
+            calls,
+            goes_on: false,
+            bits,
+            served_bits,
+        });
         let mut book = book();
         book.put(&Page::new(Head { hour: 0, run: 1, version: 1 }, &sheet).unwrap()).unwrap();
         assert_eq!(book.answer(ALWAYS).unwrap().runs[&1].hours[0].1.unmet_bits, 1800 * 512);
@@ -291,7 +305,13 @@ mod tests {
             };
             let mut context = std::task::Context::from_waker(std::task::Waker::noop());
             let sum = std::pin::pin!(Answer::in_parts(period, ask)).poll(&mut context);
-            let json = |answer: Result<Answer>| serde_json::to_string(&answer.unwrap()).unwrap();
+            // Each part says anew where the pairs are.
+            let json = |answer: Result<Answer>| {
+                let mut answer = answer.unwrap();
+                let mut seen = std::collections::HashSet::new();
+                answer.runs.values_mut().for_each(|run| run.stays.retain(|it| seen.insert(it.names.clone())));
+                serde_json::to_string(&answer).unwrap()
+            };
             assert_eq!(sum.map(json), json(book.answer(period)).into());
         }
     }

@@ -1,6 +1,6 @@
 //! The record's form, in the admin API and, but for its totals, on disk. A later release may add fields, with defaults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keybraid_types::{Priority, Refusal};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,11 @@ pub const SAMPLE_EVERY: Millis = 1000;
 pub const LONGEST_SILENCE: Millis = 3000;
 /// Refusals no further apart are one episode, even if the pair was served in between.
 pub const EPISODE_GAP: Millis = 5000;
+/// A pair that has not been served has given up once it is silent for this long.
+pub const GIVEN_UP_AFTER: Millis = 600_000;
 const USUAL_KEY_BITS: u64 = 256;
+/// A shorter time outside episodes says little of a pair's rate.
+const LEAST_USUAL_S: u64 = 10;
 /// A call has a few seconds, and a machine's work grows with the period.
 const ASKED_AT_ONCE: Millis = 48 * HOUR;
 
@@ -45,7 +49,7 @@ impl Span {
     }
 }
 
-/// With the class and the sites that it had when a machine first saw it in that hour.
+/// With its class and sites, so it has a line for each that it has had.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pair {
     pub master: Name,
@@ -91,6 +95,12 @@ pub struct Refusals {
     pub calls: u64,
     /// It carries on from the hour before.
     pub goes_on: bool,
+    /// What those calls asked for. Release 0.3.0 recorded neither this nor the next.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub bits: u64,
+    /// What the master got between the first and the last.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub served_bits: u64,
 }
 
 /// Something that holds at a machine for a time.
@@ -125,27 +135,47 @@ pub struct Sheet {
     pub conditions: Vec<(Condition, Span)>,
     /// Keys, refusals and conditions that a full sheet or answer had no room for.
     pub left_out: u64,
+    /// Rows of `totals`, each with a time from which its pair had those sites. Any other had them as the hour began.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub began: Vec<(usize, Millis)>,
 }
 
 impl Sheet {
-    /// Retries are no demand. So an episode counts for no more keys than its pair got in as long a time outside
-    /// episodes, or than one a second if that is more.
+    /// Retries are no demand. So an episode lacks only what its pair would have got at its rate outside episodes, or one
+    /// call's worth a second if that is more.
     pub(crate) fn estimate_unmet(&mut self) {
         let serving = self.conditions.iter().filter(|it| it.0 == Condition::Serving);
         let up_s = serving.map(|it| it.1.length()).sum::<Millis>() / 1000;
-        let mut short = BTreeMap::<&Pair, (u64, u64)>::new();
+        let mut short = BTreeMap::<&Pair, Vec<&Refusals>>::new();
         for episode in self.refusals.iter().filter(|it| !it.is_slave && it.reason == Refusal::Shortage) {
-            let (calls, seconds) = short.entry(&episode.pair).or_default();
-            *calls += episode.calls;
-            *seconds += episode.span.length() / 1000 + 1;
+            short.entry(&episode.pair).or_default().push(episode);
         }
         for (pair, totals) in &mut self.totals {
-            let Some(&(calls, seconds)) = short.get(pair) else { continue };
-            // Some of its keys came during episodes, so a short time outside them says little.
-            let usual = totals.keys * seconds / up_s.saturating_sub(seconds).max(seconds);
+            let Some(episodes) = short.get(pair) else { continue };
+            let sum = |part: &dyn Fn(&Refusals) -> u64| episodes.iter().map(|it| part(it)).sum::<u64>();
             let key_bits = totals.bits.checked_div(totals.keys).unwrap_or(USUAL_KEY_BITS);
-            totals.unmet_bits = calls.min(usual.max(seconds)) * key_bits;
+            let (seconds, served) = (sum(&|it| it.span.length() / 1000 + 1), sum(&|it| it.served_bits));
+            let refused = sum(&|it| if it.bits == 0 { it.calls * key_bits } else { it.bits });
+            let lacking = match up_s.saturating_sub(seconds) {
+                usual_s @ LEAST_USUAL_S.. => {
+                    (totals.bits.saturating_sub(served) * seconds / usual_s).saturating_sub(served)
+                }
+                _ => totals.bits,
+            };
+            totals.unmet_bits = refused.min(lacking.max(refused / sum(&|it| it.calls).max(1) * seconds));
         }
+    }
+
+    /// In the order of time.
+    pub(crate) fn stays(&self, hour: u32) -> Vec<Stay> {
+        let has_begun = BTreeSet::from_iter(self.began.iter().map(|(row, _)| *row));
+        let carried_on = (0..self.totals.len()).filter(|row| !has_begun.contains(row));
+        let stay = |(row, from): (usize, Millis)| {
+            let (Pair { master, slave, sites, .. }, _) = self.totals.get(row)?;
+            Some(Stay { from, names: [master.clone(), slave.clone()], sites: sites.clone() })
+        };
+        let all = carried_on.map(|row| (row, Millis::from(hour) * HOUR)).chain(self.began.iter().copied());
+        all.filter_map(stay).collect()
     }
 }
 
@@ -197,10 +227,22 @@ pub struct Run {
     pub sheet: Sheet,
     /// Each hour's pairs together.
     pub hours: Vec<(u32, Totals)>,
+    #[serde(default)]
+    pub stays: Vec<Stay>,
+}
+
+/// A pair had these sites from this time, until it had others.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stay {
+    pub from: Millis,
+    /// The master and the slave.
+    pub names: [Name; 2],
+    pub sites: [Name; 2],
 }
 
 impl Run {
-    fn add(&mut self, Self { versions, sheet, hours }: Self) {
+    fn add(&mut self, Self { versions, sheet, hours, stays }: Self) {
+        self.stays.extend(stays);
         self.versions += versions;
         self.hours.extend(hours);
         self.sheet.machine = sheet.machine;

@@ -6,8 +6,6 @@ use keybraid_types::Refusal;
 
 use crate::sheet::*;
 
-/// A pair that has not been served has given up once it is silent for this long.
-const GIVEN_UP_AFTER: Millis = 600_000;
 const MAX_PAIRS: usize = 50_000;
 /// Past this, a pair's latest episode grows in place of a new one. Counts stay exact, and times get coarser.
 const MAX_EPISODES: usize = 10_000;
@@ -29,7 +27,9 @@ struct Latest {
     /// In this hour's sheet.
     index: Option<usize>,
     refused_at: Millis,
+    /// Since then, or it may have been by a machine that this one does not hear.
     is_served: bool,
+    served_bits: u64,
 }
 
 impl Latest {
@@ -41,7 +41,10 @@ impl Latest {
 pub struct Tally {
     head: Head,
     sheet: Sheet,
+    /// Each pair's present row.
     rows: HashMap<Names, usize>,
+    /// The sites that pairs had as the last hour ended.
+    last_sites: HashMap<Names, [Name; 2]>,
     episodes: HashMap<Names, Vec<Latest>>,
     /// What held at the last sample, and where this hour's sheet has it.
     holding: BTreeMap<Condition, Option<usize>>,
@@ -58,6 +61,7 @@ impl Tally {
             head: Head { hour: (now / HOUR) as u32, run, version: 0 },
             sheet: Sheet { machine, ..Sheet::default() },
             rows: HashMap::new(),
+            last_sites: HashMap::new(),
             episodes: HashMap::new(),
             holding: BTreeMap::new(),
             sampled_at: now,
@@ -71,7 +75,7 @@ impl Tally {
         self.head.run
     }
 
-    /// One side of a pair has had a key. `describe` is called at most once an hour for each pair.
+    /// One side of a pair has had a key. `describe` is called once an hour for each pair.
     pub fn served(
         &mut self,
         now: Millis,
@@ -85,7 +89,10 @@ impl Tally {
             true => Totals { collected: 1, ..Totals::default() },
             false => Totals { keys: 1, bits: bits.into(), ..Totals::default() },
         };
-        self.partner_served(names, is_slave);
+        for latest in self.episodes.get_mut(names).into_iter().flatten().filter(|it| it.is_slave == is_slave)
+        {
+            (latest.is_served, latest.served_bits) = (true, latest.served_bits + u64::from(bits));
+        }
     }
 
     /// The node's other machine counts that key, but it ends an episode here too.
@@ -95,12 +102,13 @@ impl Tally {
         }
     }
 
+    /// `bits` is what a master asked for.
     pub fn refused(
         &mut self,
         now: Millis,
         names: &Names,
         is_slave: bool,
-        reason: Refusal,
+        (reason, bits): (Refusal, u64),
         describe: impl FnOnce() -> Pair,
     ) {
         let Some(row) = self.row(now, names, describe) else { return };
@@ -110,15 +118,35 @@ impl Tally {
         let earlier = all.iter().position(|it| (it.is_slave, it.reason) == (is_slave, reason));
         let earlier = earlier.map(|at| all.swap_remove(at));
         let goes_on = earlier.as_ref().is_some_and(|it| it.lasts(now));
-        let index = earlier.and_then(|it| it.index).filter(|_| goes_on || refusals.len() >= MAX_EPISODES);
+        let index =
+            earlier.as_ref().and_then(|it| it.index).filter(|_| goes_on || refusals.len() >= MAX_EPISODES);
+        let served_bits = earlier.filter(|_| index.is_some() && !is_slave).map_or(0, |it| it.served_bits);
         let index = index.unwrap_or_else(|| {
             let pair = totals[row].0.clone();
-            refusals.push(Refusals { pair, is_slave, reason, span: Span::at(now), calls: 0, goes_on });
+            refusals.push(Refusals {
+                pair,
+                is_slave,
+                reason,
+                span: Span::at(now),
+                calls: 0,
+                goes_on,
+                bits: 0,
+                served_bits: 0,
+            });
             refusals.len() - 1
         });
         refusals[index].calls += 1;
+        refusals[index].bits += bits;
+        refusals[index].served_bits += served_bits;
         refusals[index].span.cover(Span::at(now));
-        all.push(Latest { is_slave, reason, index: Some(index), refused_at: now, is_served: false });
+        all.push(Latest {
+            is_slave,
+            reason,
+            index: Some(index),
+            refused_at: now,
+            is_served: false,
+            served_bits: 0,
+        });
     }
 
     /// All that holds now. What also held at the last sample has held since.
@@ -128,6 +156,9 @@ impl Tally {
         let mut held = std::mem::take(&mut self.holding);
         held.retain(|_, _| now.abs_diff(last) <= LONGEST_SILENCE);
         self.samples += 1;
+        if !conditions.contains(&Condition::Serving) {
+            self.episodes.values_mut().flatten().for_each(|latest| latest.is_served = true);
+        }
         let listed = &mut self.sheet.conditions;
         for condition in conditions {
             let room = match condition {
@@ -158,6 +189,21 @@ impl Tally {
         }));
     }
 
+    /// The directory has changed. A pair that has other sites now, or another class, begins a row.
+    pub fn describe_again(&mut self, now: Millis, describe: impl Fn(&Names) -> Pair) {
+        self.turn_to(now);
+        let described = self.rows.iter().map(|(names, row)| (describe(names), &self.sheet.totals[*row].0));
+        let is_changed =
+            |(new, old): &(Pair, &Pair)| new != *old && new.sites.iter().all(|site| !site.is_empty());
+        for pair in Vec::from_iter(described.filter(is_changed).map(|(new, _)| new)) {
+            let names = [pair.master.clone(), pair.slave.clone()];
+            if self.sheet.totals.len() < MAX_PAIRS {
+                self.rows.remove(&names);
+                self.row(now, &names, || pair);
+            }
+        }
+    }
+
     pub fn leave_out(&mut self, count: u64) {
         self.sheet.left_out += count;
     }
@@ -184,13 +230,17 @@ impl Tally {
         if let Some(row) = self.rows.get(names) {
             return Some(*row);
         }
-        if self.rows.len() >= MAX_PAIRS {
+        if self.sheet.totals.len() >= MAX_PAIRS {
             self.sheet.left_out += 1;
             return None;
         }
-        self.rows.insert(names.clone(), self.sheet.totals.len());
-        self.sheet.totals.push((describe(), Totals::default()));
-        Some(self.rows.len() - 1)
+        let (row, pair) = (self.sheet.totals.len(), describe());
+        self.rows.insert(names.clone(), row);
+        self.sheet
+            .began
+            .extend((self.last_sites.remove(names).as_ref() != Some(&pair.sites)).then_some((row, now)));
+        self.sheet.totals.push((pair, Totals::default()));
+        Some(row)
     }
 
     fn turn_to(&mut self, now: Millis) {
@@ -198,6 +248,8 @@ impl Tally {
         if hour == self.head.hour {
             return;
         }
+        self.last_sites =
+            self.rows.drain().map(|(names, row)| (names, self.sheet.totals[row].0.sites.clone())).collect();
         let blank = Sheet { machine: self.sheet.machine.clone(), ..Sheet::default() };
         self.head.version += 1;
         self.unsaved.push((self.head, std::mem::replace(&mut self.sheet, blank)));
@@ -207,7 +259,6 @@ impl Tally {
         // A clock that has gone back will meet hours that this run has filled.
         let run = self.head.run.wrapping_add((hour < self.head.hour).into());
         self.head = Head { hour, run, version: 0 };
-        self.rows.clear();
         self.holding.values_mut().for_each(|index| *index = None);
         self.episodes.retain(|_, all| {
             all.retain(|latest| latest.lasts(now));
@@ -227,7 +278,7 @@ mod tests {
     }
 
     fn refuse(tally: &mut Tally, now: Millis, master: &str) {
-        tally.refused(now, &[master.into(), "bob".into()], false, Refusal::Shortage, || pair(master));
+        tally.refused(now, &[master.into(), "bob".into()], false, (Refusal::Shortage, 256), || pair(master));
     }
 
     fn serve(tally: &mut Tally, now: Millis, is_slave: bool) {
@@ -258,6 +309,49 @@ mod tests {
             tally.sheets()[0].1.totals[0].1,
             Totals { keys: 2, bits: 512, collected: 1, refused: 5, unmet_bits: 0 }
         );
+    }
+
+    /// W730.
+    #[test]
+    fn a_machine_that_does_not_serve_cannot_say_that_a_pair_went_without() {
+        let mut tally = Tally::new("west".into(), 1, 0);
+        refuse(&mut tally, 0, "alice");
+        tally.sample(1000, [].into());
+        refuse(&mut tally, 20_000, "alice");
+        assert_eq!(episodes(&mut tally).len(), 2);
+    }
+
+    /// W768. For 100 s a pair gets every other of its calls, and then all.
+    #[test]
+    fn a_shortage_lacks_what_was_asked_for_whatever_the_batches_and_retries() {
+        for (keys, tries) in [(1, 1), (64, 1), (1, 15)] {
+            let (mut tally, names) = (Tally::new("west".into(), 1, 0), ["alice".into(), "bob".into()]);
+            for now in (0..200_000).step_by(200) {
+                tally.sample(now, [Condition::Serving].into());
+                let refusal = (Refusal::Shortage, keys * 256);
+                match now < 100_000 && now % 400 == 0 {
+                    true => {
+                        (0..tries).for_each(|_| tally.refused(now, &names, false, refusal, || pair("alice")))
+                    }
+                    false => (0..keys).for_each(|_| serve(&mut tally, now, false)),
+                }
+            }
+            let (_, mut sheet) = tally.sheets().remove(0);
+            sheet.estimate_unmet();
+            let calls = sheet.totals[0].1.unmet_bits / (keys * 256);
+            assert!((240..=260).contains(&calls), "{calls} calls of {keys} keys, with {tries} tries");
+        }
+    }
+
+    /// W722.
+    #[test]
+    fn a_sheet_says_from_when_a_pair_had_its_sites() {
+        let mut tally = Tally::new("west".into(), 1, 0);
+        [7, HOUR + 7].into_iter().for_each(|now| serve(&mut tally, now, false));
+        tally.describe_again(HOUR + 9, |_| Pair { sites: ["south".into(), "east".into()], ..pair("alice") });
+        let stays = tally.sheets().into_iter().flat_map(|(head, sheet)| sheet.stays(head.hour));
+        let stays = Vec::from_iter(stays.map(|it| (it.from, it.sites[0].clone())));
+        assert_eq!(stays, [(7, "west".into()), (HOUR, "west".into()), (HOUR + 9, "south".into())]);
     }
 
     #[test]

@@ -1,19 +1,41 @@
 //! Enters each change of configuration in the audit trail, with who made it. That includes those made
 //! while the node was down, since an edition carries its history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use keybraid_config::{Change, Delta, Loaded, Vouched};
+use keybraid_config::{Change, Delta, Loaded, NodeSettings, Revision, Vouched};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Event;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 /// In the data folder, so that it is as old as the trail is. If it lags, a change is entered twice.
 const ENTERED_FILE: &str = "editions.txt";
 
+/// Holds the [`Installed`] that was last entered, as JSON.
+const INSTALLED_FILE: &str = "installed.json";
+
+/// The files that no edition need cover.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Installed {
+    revision: Revision,
+    settings: BTreeMap<String, Value>,
+}
+
+impl Installed {
+    fn of(config: &Loaded) -> Self {
+        let Revision { edition, settings, certificate, .. } = config.revision.clone();
+        let own = Revision { settings, certificate, ..Revision::default() };
+        let revision = if edition == 0 { config.revision.clone() } else { own };
+        Self { revision, settings: config.settings.by_name() }
+    }
+}
+
 pub struct ChangeTrail {
+    installed: Option<Installed>,
     audit: AuditReader,
     path: PathBuf,
     /// The IDs of editions.
@@ -24,13 +46,40 @@ impl ChangeTrail {
     pub fn open(audit: AuditReader, data: &Path, config: &Loaded) -> Self {
         let path = data.join(ENTERED_FILE);
         let entered = std::fs::read_to_string(&path).unwrap_or_default().lines().map(Into::into).collect();
-        let mut trail = Self { audit, path, entered };
+        let installed =
+            std::fs::read(data.join(INSTALLED_FILE)).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        let mut trail = Self { installed, audit, path, entered };
         trail.record(None, config);
         trail
     }
 
     /// `before` is what a running node had, and who brought the change. Blocks until it is durable.
     pub fn record(&mut self, before: Option<(&Loaded, &str)>, new: &Loaded) {
+        self.record_editions(before, new);
+        self.record_installed(
+            new,
+            before.map_or("whoever edited its files while it was stopped", |(_, by)| by),
+        );
+    }
+
+    fn record_installed(&mut self, config: &Loaded, by: &str) {
+        let new = Installed::of(config);
+        let event = self.installed.as_ref().and_then(|old| unsigned_change(old, &new, by));
+        if self.installed.as_ref() == Some(&new) || event.is_some_and(|event| !self.enter(vec![event])) {
+            return;
+        }
+        let (path, text) =
+            (self.path.with_file_name(INSTALLED_FILE), serde_json::to_vec(&new).expect("plain data"));
+        let draft = path.with_extension("new");
+        let write = |mut file: File| file.write_all(&text).and_then(|()| file.sync_all());
+        if let Err(cause) = File::create(&draft).and_then(write).and_then(|()| std::fs::rename(&draft, &path))
+        {
+            tracing::warn!("cannot write {}: {cause}", path.display());
+        }
+        self.installed = Some(new);
+    }
+
+    fn record_editions(&mut self, before: Option<(&Loaded, &str)>, new: &Loaded) {
         let last =
             before.and_then(|(old, _)| old.editions.in_force.as_ref().filter(|_| new.only_amends(old)));
         let last = last.filter(|last| self.entered.contains(last.id())).zip(new.editions.in_force.as_ref());
@@ -72,7 +121,6 @@ impl ChangeTrail {
             }
             held.insert(mark);
         }
-        events.extend(before.and_then(|(old, by)| unsigned_change(old, new, by)));
         if events.is_empty() {
             return;
         }
@@ -131,9 +179,9 @@ fn events_of(change: &Change) -> Vec<Event> {
 }
 
 /// A change to files that no edition covers.
-fn unsigned_change(before: &Loaded, after: &Loaded, by: &str) -> Option<Event> {
+fn unsigned_change(before: &Installed, after: &Installed, by: &str) -> Option<Event> {
     let (old, new) = (&before.revision, &after.revision);
-    let is_unsigned = new.edition == 0;
+    let is_unsigned = !new.map.is_empty();
     let files = [
         ("settings", old.settings != new.settings),
         ("certificate", old.certificate != new.certificate),
@@ -145,7 +193,7 @@ fn unsigned_change(before: &Loaded, after: &Loaded, by: &str) -> Option<Event> {
         files.into_iter().filter(|(_, differs)| *differs).map(|(name, _)| name).collect();
     let mut event =
         Event::new("changed", by).with("what", format!("install this node's {}", changed.join(", ")));
-    if let settings @ [_, ..] = &after.settings.changes_since(&before.settings)[..] {
+    if let settings @ [_, ..] = &NodeSettings::changes_between(&before.settings, &after.settings)[..] {
         event = event.with("settings", settings.join(", "));
     }
     if old.certificate != new.certificate {

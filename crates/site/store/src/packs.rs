@@ -82,12 +82,20 @@ impl Packs {
     }
 
     /// Into parts that each write or delete about `bytes`. Those that free space come first.
-    pub fn split<'a>(&self, changes: Changes<'a>, bytes: usize) -> Vec<Changes<'a>> {
+    pub fn split<'a>(
+        &self,
+        connection: &Connection,
+        changes: Changes<'a>,
+        bytes: usize,
+    ) -> rusqlite::Result<Vec<Changes<'a>>> {
+        let mut length = connection.prepare("SELECT length(sealed) FROM packs WHERE id = ?")?;
         let mut placed = Vec::from_iter(changes.into_iter().map(|it| (self.places.get(&it.0[..]), it)));
         placed.sort_unstable_by_key(|(pack, (key, _))| (pack.is_none(), *pack, *key));
         let (mut parts, mut part, mut size) = (Vec::new(), Changes::new(), 0);
         for together in placed.chunk_by(|(first, _), (next, _)| first.is_some() && first == next) {
-            size += together[0].0.map_or(0, |_| PACK_BYTES);
+            if let Some(pack) = together[0].0 {
+                size += length.query_row([pack], |row| row.get::<_, u32>(0))? as usize;
+            }
             for &(_, (key, value)) in together {
                 size += value.map_or(0, |value| key.len() + value.len());
                 part.insert(key, value);
@@ -98,7 +106,7 @@ impl Packs {
             }
         }
         parts.push(part);
-        parts
+        Ok(parts)
     }
 
     fn insert(&mut self, connection: &Connection, records: &[Record]) -> Result<(), Failure> {

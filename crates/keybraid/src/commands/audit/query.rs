@@ -108,9 +108,7 @@ impl Query {
         let first_query = self.filters(0);
         // No call is under way while entries are printed, since a slow reader would use up its time.
         for some in machines.chunks(MACHINES_AT_ONCE) {
-            let first_pages =
-                join_all(some.iter().map(|machine| page(operator, *machine, &first_query))).await;
-            for (&machine, mut first) in some.iter().zip(first_pages.into_iter().map(Some)) {
+            for (&machine, mut first) in some.iter().zip(first_pages(operator, some, &first_query).await) {
                 if machine == MachineId::first(machine.node) {
                     answer.expect_copies(operator.machines_of(machine.node).count() > 1);
                 }
@@ -240,6 +238,21 @@ impl Query {
         }
         Ok(is_whole)
     }
+}
+
+/// `None` for a machine that is to be asked again alone: it answers, so its page may have lost out on a shared line.
+async fn first_pages(
+    operator: &Operator,
+    machines: &[MachineId],
+    query: &AuditQuery,
+) -> Vec<Option<Result<AuditAnswer>>> {
+    let pages = join_all(machines.iter().map(|machine| page(operator, *machine, query))).await;
+    let nothing = AuditQuery { from: u64::MAX, since_ms: Some(u64::MAX), ..AuditQuery::default() };
+    let judge = async |(machine, first): (&MachineId, Result<_>)| {
+        let is_crowded_out = first.is_err() && page(operator, *machine, &nothing).await.is_ok();
+        (!is_crowded_out).then_some(first)
+    };
+    join_all(machines.iter().zip(pages).map(judge)).await
 }
 
 async fn page(operator: &Operator, machine: MachineId, query: &AuditQuery) -> Result<AuditAnswer> {

@@ -22,7 +22,7 @@ pub use alarm_log::log_alarm;
 use alarm_log::log_changes;
 use conditions::conditions;
 pub use notes::Notes;
-use notes::unix_ms;
+use notes::{describe, unix_ms};
 
 const FILE: &str = "history.db";
 const EVERY: Duration = Duration::from_millis(SAMPLE_EVERY);
@@ -56,12 +56,16 @@ impl History {
         self,
         status: impl Fn() -> F,
     ) -> Result<()> {
-        let (mut recent, mut active) = (Vec::new(), Vec::new());
+        let (mut recent, mut active, mut described) = (Vec::new(), Vec::new(), self.config.borrow().clone());
         while let Some(report) = status().await {
             let (this, config) = (self.clone(), self.config.borrow().clone());
+            let has_changed = !Arc::ptr_eq(&std::mem::replace(&mut described, config.clone()), &config);
             let sample = move || {
                 let mut tally = this.tally();
                 let now = this.notes.count(&config, &mut tally);
+                if has_changed {
+                    tally.describe_again(now, |names| describe(&config, names));
+                }
                 tally.sample(now, conditions(&config, &report, &recent));
                 if tally.is_due() {
                     this.is_due.notify_one();

@@ -33,15 +33,18 @@ struct Note {
 }
 
 enum Outcome {
-    Served { bits: u32 },
+    Served {
+        bits: u32,
+    },
     PartnerServed,
-    Refused(Refusal),
+    /// With the bits that a master asked for.
+    Refused((Refusal, u64)),
 }
 
 impl Notes {
     /// Keys are counted from the trail, where a call that is retried, or sent to both machines, has one entry.
-    /// Both machines store it, and the one that `runs_the_node` counts it.
-    pub fn note_trail(&self, trail: &[AuditEntry], runs_the_node: bool) {
+    /// Both machines store it, and the one that `made` it counts it.
+    pub fn note_trail(&self, trail: &[AuditEntry], made: bool) {
         if trail.is_empty() {
             return;
         }
@@ -52,19 +55,20 @@ impl Notes {
                 at,
                 names: [key.master.clone(), key.slave.clone()],
                 is_slave: key.event == AuditEvent::Delivered,
-                outcome: if runs_the_node {
-                    Outcome::Served { bits: key.key_bits }
-                } else {
-                    Outcome::PartnerServed
-                },
+                outcome: if made { Outcome::Served { bits: key.key_bits } } else { Outcome::PartnerServed },
             });
         }
     }
 
     /// By the machine that answers the call.
-    pub fn note_refusal(&self, [caller, peer]: [AppName; 2], is_slave: bool, reason: Refusal) {
+    pub fn note_refusal(&self, [caller, peer]: [AppName; 2], is_slave: bool, reason: Refusal, bits: u64) {
         let names = if is_slave { [peer, caller] } else { [caller, peer] };
-        self.waiting().add(Note { at: unix_ms(), names, is_slave, outcome: Outcome::Refused(reason) });
+        self.waiting().add(Note {
+            at: unix_ms(),
+            names,
+            is_slave,
+            outcome: Outcome::Refused((reason, bits)),
+        });
     }
 
     /// Returns a time that no note so far is after, and no later one before, so that an hour turns only once.
@@ -97,7 +101,7 @@ impl Notes {
 }
 
 /// A name that has just been revoked has no site.
-fn describe(config: &Loaded, names: &[AppName; 2]) -> Pair {
+pub(super) fn describe(config: &Loaded, names: &[AppName; 2]) -> Pair {
     let (ends, [master, slave]) = (names.each_ref().map(|name| config.directory.find(name)), names.clone());
     let sites = ends.map(|end| end.map_or("", |end| config.name(end.node)).into());
     let grade = ends[0].map(|own| own.grade_with(ends[1].unwrap_or(own))).unwrap_or_default();

@@ -185,9 +185,13 @@ impl KeyService {
             Ask::Supply | Ask::NewKeys { .. } => None,
         };
         let (is_slave, wants_keys) = (sources.is_some(), !matches!(call.ask, Ask::Supply));
+        let bits = match call.ask {
+            Ask::NewKeys { count, key_bytes, .. } => 8 * u64::from(count) * u64::from(key_bytes),
+            Ask::Supply | Ask::Collect(_) => 0,
+        };
         let note = |rejection: &Rejection| {
             if let (Rejection::Refused(reason), true) = (rejection, wants_keys) {
-                self.engine.history.note_refusal([caller.clone(), peer.clone()], is_slave, *reason);
+                self.engine.history.note_refusal([caller.clone(), peer.clone()], is_slave, *reason, bits);
             }
         };
         let outcome = match gateway {

@@ -214,7 +214,8 @@ impl Database {
     ) -> Result<(), StoreError> {
         self.reload()?;
         self.drop_backlog()?;
-        for changes in self.packs.split(changes, STEP_BYTES as usize) {
+        let steps = self.packs.split(&self.connection, changes, STEP_BYTES as usize);
+        for changes in steps.map_err(StoreError::sqlite(&self.path))? {
             self.transact(&Work { changes, ..Work::default() })?;
         }
         let mut bytes = 0;
