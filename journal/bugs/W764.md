@@ -19,3 +19,5 @@
 **Test.** `keys_within_a_site_take_two_pads_unless_it_has_a_standby`, and the script. `traffic_that_cannot_be_carried_is_explained` demanded the bug, and now uses a site with no link.
 
 **Not changed.** The single losses do not include a machine of a covered site, after which it wraps its keys too. An auditor's folder does not say which sites have recovery nodes.
+
+`generate --supply` still sets the supply of traffic between sites, so that no generated workload changes. Its test, `every_recipe_gives_valid_files_at_its_supply`, now says so.

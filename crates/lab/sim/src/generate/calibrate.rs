@@ -14,7 +14,10 @@ const MAX_STEPS: usize = 20;
 /// range cannot make up, the rekey rates do.
 pub(crate) fn set_supply(scenario: &mut Scenario, supply: f64) -> Result<(), Error> {
     for step in 0..MAX_STEPS {
-        let phases = keybraid_plan::phases(scenario);
+        // What keys within a site cost depends on standbys, which are added later.
+        let mut between_sites = scenario.clone();
+        between_sites.traffic.retain(|traffic| traffic.from != traffic.to);
+        let phases = keybraid_plan::phases(&between_sites);
         let surplus = phases.iter().map(|phase| phase.supply().lower).fold(f64::INFINITY, f64::min) / supply;
         if (surplus - 1.0).abs() <= TOLERANCE {
             return Ok(());

@@ -54,7 +54,7 @@ proptest! {
         prop_assert_eq!(scenario.faults.len(), recipe.faults.len());
 
         scenario.faults.clear();
-        scenario.traffic.retain(|traffic| traffic.priority != Priority::Bulk);
+        scenario.traffic.retain(|traffic| traffic.priority != Priority::Bulk && traffic.from != traffic.to);
         let supply = least_supply(&scenario);
         prop_assert!((supply / recipe.supply - 1.0).abs() < 0.005, "{supply}");
     }
