@@ -131,7 +131,8 @@ class Run:
     def is_settled(self) -> bool:
         teams = [team[::order] for team in TEAMS for order in (1, -1)]
         self.said = [self.change((by, approver), "pull") for by, approver in teams]
-        return all(code == 0 for code, _ in self.said) and len(set(map(signed, self.operators.dirs.values()))) == 1
+        editions = {(folder / "edition/edition.json").read_text() for folder in self.operators.dirs.values()}
+        return all(code == 0 for code, _ in self.said) and len(editions) == 1
 
     def outcomes(self, app: str, other: str, verb: str, body: object = None) -> Iterable[object]:
         replies = (self.operators.caller(app, node).call(other, verb, body) for node in HOMES)
