@@ -1,0 +1,13 @@
+# A935: nodes pass on only about 60 revocations during a race
+
+**Known issue.** After about 60 `revoke` commands during one race, a machine that was down never hears of the later ones, and serves those applications until `pull`. The command says that the others pass it on.
+
+**Found by** a model testing the fixes to the operator's commands.
+
+**Promise broken.** A node that was down catches up before it serves, and enforces the revocations of both sides of a race (`docs/operations.md#how-a-change-spreads`).
+
+**How it showed.** During a race east was stopped, and 70 of its applications were revoked, one to a command. East came back and was ready, and the last 8 still got keys 10 s later. With 20 the control held. In a run by hand, `pull` then exited with 0, but `sync` with 2 until a second `pull`.
+
+**Cause.** Without approvals, `revoke_alone` (`crates/operator/cluster/src/deployment/approvals.rs`) signs a separate edition for each command. It repeats none of its signer's earlier ones, and `Edition::supersedes` lets only those under approvals take each other's place. Nodes show each other just `MAX_EDITIONS`, which is 64 (`crates/site/config/src/spread/gate.rs`), and `survey` reads no more than that.
+
+**Fix to try.** Have each such edition follow its signer's earlier ones and repeat their revocations, so that it takes their place.
