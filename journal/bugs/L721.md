@@ -20,3 +20,9 @@ The master's node gets the deed back from its recorder, and sets `is_untrailed` 
 **Fix to try.** Enter the key at the destination in `on_owner`, and at the source as soon as a deed brings back a key that its disk lacked. Put the time and the certificate in the deed. Or send the entries to the recorder with the facts, which mends keys within a node too.
 
 **Runs.** 2 of 2, and once more by hand. The control held.
+
+**Unfinished.** [A patch](../unfinished/L721-recorder-copies.patch) is meant to close this and [L785](L785.md). Under protocol 5, a node sends its `issued` and `delivered` entries to its recorder in the messages that replies already wait for.
+The recorder stores them in its own trail, as `issued-copy` and `delivered-copy`, and a query shows a copy only if it finds no original. Entries that a recorder may not have stored go to the next.
+
+It compiles, and the six tests in `scripted/trail.rs` pass, two of them new. Nothing else was run with it: not the scripts, the fault search, the scenarios, the golden bytes or any real process. The manual is not rewritten.
+Still to weigh: copies shorten a recorder's retention, a lying node can fill its trail, a copy can name a key whose commit failed, and a node with no witness has no recorder.
