@@ -77,7 +77,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A new value for each request. A retry with the same value gets the same keys.
+      description: A new value for each request. A retry with the same value gets the same keys, for as long as api.md says under "Lost replies".
       schema: { type: string }
   responses:
     Keys:
@@ -86,7 +86,7 @@ components:
         application/json:
           schema: { $ref: "#/components/schemas/KeyContainer" }
     Denial:
-      description: A final answer. Do not ask again.
+      description: A final answer from this site. After a 401 with no `keybraid_served_here` in its details, ask a recovery site.
       content:
         application/json:
           schema: { $ref: "#/components/schemas/Denial" }
@@ -176,6 +176,12 @@ components:
       required: [message]
       properties:
         message: { type: string }
+        details:
+          type: array
+          items:
+            type: object
+            properties:
+              keybraid_served_here: { const: true }
     Refusal:
       type: object
       required: [message, details]

@@ -7,7 +7,7 @@ use crate::{ContainerExtension, Secret, Uuid};
 pub struct Key {
     pub id: Uuid,
     pub bytes: Secret,
-    /// It took only one path, so every relay on that saw all of it.
+    /// It took only one path, so only its hybrid layer hides it from each relay on that.
     pub single_path: bool,
     /// It may have been collected before, so what it opens may be a recording.
     pub possible_repeat: bool,

@@ -23,7 +23,7 @@ class Key:
     id: UUID
     bytes: builtins.bytes = field(repr=False)
     single_path: bool
-    """It took only one path, so every relay on that saw all of it."""
+    """It took only one path, so only its hybrid layer hides it from each relay on that."""
     possible_repeat: bool
     """It may have been collected before, so what it opens may be a recording."""
     shielded: bool
