@@ -26,14 +26,14 @@ def desk_b_collects(ca: Cert, old: Path, renewed: Path, control: bool) -> bool:
         return collects("desk.b.example")
 
 
-@bug("A953", "open", "has collected the key of desk.b.example", seconds=10)
+@bug("A953", "fixed", seconds=10)
 def narrowed_by_a_renewal(control: bool) -> Faults:
     ca = Cert("CN=member A", is_ca=True)
     if desk_b_collects(ca, ca.file, constrained(ca, "a.example"), control):
         yield "a certificate from A's constrained CA has collected the key of desk.b.example"
 
 
-@bug("A953", "open", "is shut out", seconds=15)
+@bug("A953", "fixed", seconds=15)
 def widened_by_a_renewal(control: bool) -> Faults:
     ca = Cert("CN=member A", is_ca=True)
     old = constrained(ca, "a.example")

@@ -22,7 +22,7 @@ at west ping -c 60 -i 0.05 -W 0.1 -I 10.1.0.1 10.2.0.1 >/dev/null 2>&1 || true
 """
 
 
-@bug("K956", "open", "packets left in clear", seconds=10, root=True, programs=[*PROGRAMS, "ping"])
+@bug("K956", "fixed", seconds=10, root=True, programs=[*PROGRAMS, "ping"])
 def each_file_is_at_the_top_of_a_volume(control: bool) -> Faults:
     """In the control their paths differ."""
     yield from faults_of(SITES + CONTAINERS, control)

@@ -10,7 +10,7 @@ at west nft 'add table ip service; add chain ip service out { type nat hook outp
 """
 
 
-@bug("K967", "open", "goes on in clear", seconds=10, root=True, programs=PROGRAMS)
+@bug("K967", "fixed", seconds=10, root=True, programs=PROGRAMS)
 def from_before_the_guard(control: bool) -> Faults:
     """A logger has connected to an address that is translated into the far subnet. In the control it connects after the guard."""
     yield from faults_of(SITES + SERVICE + CONNECTION.replace("tcp/10.2.0.1", "tcp/172.16.0.1"), control)

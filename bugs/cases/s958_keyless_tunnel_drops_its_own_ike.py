@@ -18,7 +18,7 @@ WATCH = """
 """
 
 
-@bug("S958", "open", "no IKE packet left west", seconds=20, root=True, programs=["swanctl", "nft", "ip"])
+@bug("S958", "fixed", seconds=20, root=True, programs=["swanctl", "nft", "ip"])
 def from_host_to_host(control: bool) -> Faults:
     """The tunnel is between the gateways' own addresses. The control leaves out west's wider tunnel."""
     with up(diamond()) as net:

@@ -9,7 +9,7 @@ from bugs.rig import Faults, bug, diamond, scratch, up, wait_for, within
 from bugs.rig.tunnels import Site
 
 
-@bug("S965", "open", "the tunnel passes nothing", seconds=30, root=True, programs=PROGRAMS)
+@bug("S965", "fixed", seconds=30, root=True, programs=PROGRAMS)
 def that_comes_with_another_identity(control: bool) -> Faults:
     """West's agent becomes Anna, and its folder is replaced at the same path. The control edits the file in place."""
     with up(diamond()) as net:

@@ -28,7 +28,7 @@ grep -q second received || echo "fault: the answers of an accepted connection ar
 """
 
 
-@bug("S968", "open", "are dropped", seconds=15, root=True, programs=PROGRAMS)
+@bug("S968", "fixed", seconds=15, root=True, programs=PROGRAMS)
 def while_a_session_goes_on(control: bool) -> Faults:
     """The server stops listening once it has accepted. In the control it listens on."""
     yield from faults_of(SITES + SESSION, control)

@@ -27,7 +27,7 @@ def replay(package: Any, bob: Any, id: str) -> Faults:
         yield "the client returned a key a second time"
 
 
-@bug("W955", "open", "returned a key a second time", seconds=10)
+@bug("W955", "fixed", seconds=10)
 def after_an_outage(control: bool) -> Faults:
     """Bob's node is paused. He asks for a batch, then for a part, which the control leaves out, and then gets the batch."""
     with bobs_client() as (net, package, bob, ids):
@@ -41,7 +41,7 @@ def after_an_outage(control: bool) -> Faults:
         yield from replay(package, bob, ids[0])
 
 
-@bug("W955", "open", "returned a key a second time", seconds=5)
+@bug("W955", "fixed", seconds=5)
 def beside_a_spent_id(control: bool) -> Faults:
     """A batch with a finished key's ID fails, and Bob asks for its other ID alone. Both messages come twice.
 

@@ -8,7 +8,7 @@ from bugs.cases.s649_settlement_never_starts_at_a_far_site import EXAMPLES
 from bugs.rig import Faults, bug, diamond, stage, up, wait_for
 
 
-@bug("W959", "open", "accepted the start of one stream and the rest of another", seconds=10)
+@bug("W959", "fixed", seconds=10)
 def that_lies_between_their_ids(control: bool) -> Faults:
     """The second sender's challenge is the XOR of the two first IDs. In the control it is nil."""
     stage((EXAMPLES / "settlement-sender").exists(), "`cargo build -p keybraid --examples` has been run")

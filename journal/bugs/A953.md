@@ -1,7 +1,5 @@
 # A953: the upgrade swaps a renewed CA's name constraints for its earlier ones
 
-**Known issue.** If release 0.3.0 was given a CA's renewed certificate before its earlier one, as in one file with the newest first, the upgrade silently puts the earlier one's constraints in force. The CA can then certify another member's application, or its own are shut out.
-
 **Found by** a model testing upgrades.
 
 **Promise broken.** A CA with name constraints certifies only SAE IDs within them (`docs/certificates.md`). The changelog says that a renewed CA's constraints bind.
@@ -10,6 +8,8 @@
 
 **Cause.** The fix of [A703](A703.md). Release 0.3.0 stored certificates in the file's order, and obeyed the first for a key. `Trust::terms_of` obeys the last (`crates/site/tls/src/trust.rs`), and `check_id` applies its constraints in place of the line's own (`validate.rs`). Only the new `updated_by` sorts a file by date.
 
-**Fix to try.** Have `updated_by` mark the binding certificate in `ca.pem`, by a comment that 0.3.0 passes over. With no mark, take the one with the latest start date.
+**Fix.** A stored file with several certificates for one key now says that the last binds. Without that line, the one with the latest start date does, and of two as old, one with name constraints.
 
-**Test.** `bugs/cases/a953_upgrade_swaps_a_cas_constraints.py`.
+**Cost.** Nothing that a rekey waits for.
+
+**Test.** `bugs/cases/a953_upgrade_swaps_a_cas_constraints.py`, which showed the bug before the fix.

@@ -12,6 +12,8 @@ By reading, with the kernel's ESP such a connection stays in clear once the tunn
 
 **Fix.** Each writing of the table lists the machine's own connections to far subnets, by `ss`, and their packets count as no answers.
 
+[K967](K967.md) and [S968](S968.md) changed which are listed, and when.
+
 **Rejected.** `ct direction` turns on connection tracking for all that the gateway forwards. A list of listeners would shut out one that starts after the guard.
 
 **Cost.** One run of `ss` a second at an IPsec gateway.

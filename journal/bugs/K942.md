@@ -11,6 +11,8 @@ By reading, one shared path is enough, such as the default `state`, since `is_le
 
 **Fix.** One mark now covers the inode of the file's folder, and the other the agent's name. A container differs in both, while a moved file or a new identity keeps one.
 
+That was not enough: [K956](K956.md) has the present rule.
+
 **Cost.** Nothing that a rekey waits for.
 
 **Test.** `bugs/cases/k942_two_agents_share_a_table.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # K956: two agents overwrite each other's firewall if each file is at the top of a volume
 
-**Known issue.** Two agents in containers on one network remove each other's firewall if their files have the same path, each at the top of its own file system. Give the files different paths.
-
 **Found by** a model testing the fixes to the clients and tunnels.
 
 **Promise.** The [firewall](../../docs/tunnels.md#the-firewall) drops a tunnel's traffic that is about to leave in clear, and outlives its agent.
@@ -10,4 +8,8 @@
 
 **Cause.** It is a remainder of [K942](K942.md). `Firewall::new` (`crates/tunnel/src/devices/firewall.rs`) tells containers apart by the inode number of the folder, which is unique only within a file system. The top of each `tmpfs` has 1, and that of each ext4 volume 2. `is_left_over` deletes a table that shares either mark.
 
-**Fix to try.** Remove a table only if it guards an interface or a subnet of this file, or has both marks. That also mends [S965](S965.md). Adding the device number would mend only this one.
+**Fix.** The table's name has four marks: two paths, the agent's name, and what it guards. An earlier run's table shares a path, and one of the other two. Inodes are no longer used.
+
+**Cost.** Whoever changes both the name and the subnets at once must delete the old table.
+
+**Test.** `bugs/cases/k956_containers_volumes_share_an_inode.py`, which showed the bug before the fix.

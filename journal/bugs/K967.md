@@ -1,7 +1,5 @@
 # K967: a translated connection from before the guard goes on in clear
 
-**Known issue.** A gateway's own TCP connection from before the firewall goes on in clear, if address translation sends it into an IPsec tunnel's far subnet.
-
 **Found by** a model testing the fixes to the clients and tunnels.
 
 **Promise.** The [firewall](../../docs/tunnels.md#the-firewall) drops what an IPsec gateway itself sends to a far subnet in clear, from any address.
@@ -10,4 +8,8 @@
 
 **Cause.** It is a remainder of [K940](K940.md). `dialled_from` (`crates/tunnel/src/devices/connections.rs`) picks connections by the peer that `ss` shows, which is the address before translation.
 
-**Fix to try.** Drop what has `ct direction original` and `ct status dnat` too. Such a connection is always tracked from its start.
+**Fix.** Every connection from before the table is listed, whatever its peer, and its packets are judged by where they really go.
+
+**Cost.** Nothing that a rekey waits for.
+
+**Test.** `bugs/cases/k967_translated_connection_goes_on.py`, which showed the bug before the fix.

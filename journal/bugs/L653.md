@@ -14,7 +14,7 @@
 
 **Runs.** 2 of 2. The control, with the IDs in the same order, holds.
 
-**Fix.** Half of a collection's token now stands for the header alone (`slaves_token.rs`), so a retry may name its IDs in any order, or only some. The other half is the start of the token of release 0.3.0, which is still used until `finalise`, so a retry is known across an upgrade. Our client lends a failed collection's token to any call with one of its IDs.
+**Fix.** Half of a collection's token now stands for the header alone (`slaves_token.rs`), so a retry may name its IDs in any order, or only some. The other half is the start of the token of release 0.3.0, which is still used until `finalise`, so a retry is known across an upgrade. Our client lends a failed collection's token to a call for some or all of its IDs ([W955](W955.md)).
 
 **Rejected.** Sorting the IDs leaves a retry for a part. Asking the core twice, once with each token, doubles the wait for a 400 and can turn it into an endless 503.
 

@@ -1,7 +1,5 @@
 # S958: a tunnel inside a wider one drops its own IKE
 
-**Known issue.** An IPsec tunnel never comes up if its subnets hold both gateways' own addresses, and another tunnel has a wider far subnet.
-
 **Found by** a model testing the fixes to the clients and tunnels.
 
 **Promise.** The firewall [spares IKE and ESP](../../docs/tunnels.md#strongswan).
@@ -10,4 +8,8 @@
 
 **Cause.** [K947](K947.md)'s fix. The chain `keyless` (`crates/tunnel/src/devices/table.rs`) lacks `beneath_ipsec`, and a key is in use only once it has a session. A tunnel for `0.0.0.0/0` is wider than any other.
 
-**Fix to try.** Begin that chain with `beneath_ipsec`.
+**Fix.** That chain first spares what IPsec itself needs.
+
+**Cost.** Nothing that a rekey waits for.
+
+**Test.** `bugs/cases/s958_keyless_tunnel_drops_its_own_ike.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # S968: an IPsec gateway's answers stop when their server stops listening
 
-**Known issue.** If a server on an IPsec gateway stops listening, its open TCP sessions from a far subnet to an address outside `local_ts` hang.
-
 **Found by** a model testing the fixes to the clients and tunnels.
 
 **Promise.** The firewall [spares answers by TCP](../../docs/tunnels.md#strongswan) from an address outside `local_ts`.
@@ -10,4 +8,8 @@
 
 **Cause.** [K940](K940.md)'s fix. `dialled_in` (`crates/tunnel/src/devices/connections.rs`) takes every connection whose port has no listener for one that the machine has opened.
 
-**Fix to try.** No new connection can be opened in clear once the table is up. So look only when it has to be created, and afterwards only drop ports from that list.
+**Fix.** Connections are listed when an agent starts or finds no table, and afterwards the list only shrinks.
+
+**Cost.** A session whose listener has closed by then is still taken for the machine's own.
+
+**Test.** `bugs/cases/s968_answers_stop_with_their_listener.py`, which showed the bug before the fix.

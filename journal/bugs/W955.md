@@ -1,7 +1,5 @@
 # W955: our client gives a replayed ID its key after a failed collection
 
-**Known issue.** After a failed collection of several keys, our client can return one of them twice, marked as a possible repeat.
-
 **Found by** a model testing the fixes to the clients and tunnels.
 
 **Promise.** Each key can be collected once, and a replayed ID does not get it again under the token of the first call (`crates/client/src/tokens.rs`).
@@ -10,4 +8,8 @@
 
 **Cause.** [L653](L653.md)'s fix. `Tokens::lend` takes only the first entry that overlaps, and a dropped `Loan` puts back every ID that it named. So an ID stays with a token under which its key has been returned, and the node now accepts that token for any list.
 
-**Fix to try.** On success, remove the returned IDs from every entry. Lend a token only to a call whose IDs that token still owes, or which adds none that it has returned. One way is to keep the returned IDs with the token, and ask for those under a new one.
+**Fix.** A token is lent again only to a call whose IDs it all still owes, and a returned ID leaves every entry.
+
+**Cost.** A retry that adds other IDs gets a new token, as in release 0.3.0.
+
+**Test.** `bugs/cases/w955_failed_collection_lets_a_replay_in.py`, which showed the bug before the fix.

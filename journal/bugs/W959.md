@@ -1,7 +1,5 @@
 # W959: a chosen challenge joins two settlement streams
 
-**Known issue.** In the settlement example, whoever answers the sender can make the receiver accept the start of one stream and the rest of another.
-
 **Found by** a model testing the fixes to the clients and tunnels.
 
 **Promise.** Two streams cannot be spliced (`crates/keybraid/examples/settlement/stream.rs`).
@@ -10,4 +8,8 @@
 
 **Cause.** [S649](S649.md)'s fix. `take_challenge` XORs the challenge into the stream's ID, and nothing authenticates the challenge, so it can select any ID.
 
-**Fix to try.** Seal each message with the first ID and the challenge side by side.
+**Fix.** The first ID and the challenge are sealed side by side.
+
+**Cost.** Nothing that a rekey waits for.
+
+**Test.** `bugs/cases/w959_challenge_splices_two_streams.py`, which showed the bug before the fix.

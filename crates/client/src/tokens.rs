@@ -1,8 +1,8 @@
 //! The `Idempotency-Key` of each collection that has yet to return its keys.
 //!
 //! A node that takes a reply for read gives those keys again only to the same token. So a collection that failed
-//! or was cancelled must be repeated under its first. A token is never derived from the IDs, and serves each ID
-//! in one call at a time, or a replayed ID would get its key too.
+//! or was cancelled must be repeated under its first. A token is never derived from the IDs, and is lent again
+//! only for IDs that it has yet to return, or a replayed ID would get its key too.
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -21,10 +21,11 @@ pub(crate) struct Tokens(Mutex<VecDeque<(Collection, Uuid)>>);
 impl Tokens {
     pub fn lend(&self, master: &str, ids: &[Uuid]) -> Loan<'_> {
         let mut kept = self.kept();
-        let overlaps = |(of, owed): &Collection| of == master && owed.iter().any(|id| ids.contains(id));
-        let earlier = kept.iter().position(|(other, _)| overlaps(other)).and_then(|at| kept.remove(at));
-        let ((master, mut rest), token) =
-            earlier.unwrap_or_else(|| ((master.into(), Vec::new()), Uuid::new_v4()));
+        let has_all = |(of, owed): &Collection| of == master && ids.iter().all(|id| owed.contains(id));
+        let closest = (0..kept.len()).filter(|at| has_all(&kept[*at].0)).min_by_key(|at| kept[*at].0.1.len());
+        let ((master, mut rest), token) = closest
+            .and_then(|at| kept.remove(at))
+            .unwrap_or_else(|| ((master.into(), Vec::new()), Uuid::new_v4()));
         rest.retain(|id| !ids.contains(id));
         kept.extend((!rest.is_empty()).then(|| ((master.clone(), rest), token)));
         Loan { tokens: self, collection: Some((master, ids.to_vec())), token }
@@ -45,7 +46,11 @@ pub(crate) struct Loan<'a> {
 impl Loan<'_> {
     /// The caller has its keys.
     pub fn spend(mut self) {
-        self.collection = None;
+        let Some((master, returned)) = self.collection.take() else { return };
+        self.tokens.kept().retain_mut(|((of, owed), _)| {
+            owed.retain(|id| *of != master || !returned.contains(id));
+            !owed.is_empty()
+        });
     }
 }
 

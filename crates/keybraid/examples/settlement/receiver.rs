@@ -35,10 +35,10 @@ async fn main() -> Result<()> {
     socket.write_all(WAIT.as_bytes()).await?;
     let key = collect(opening.key_id).await?;
     let challenge = if key.possible_repeat { Uuid::new_v4() } else { Uuid::nil() };
-    let mut cipher = Cipher::new(key.id, key)?;
+    let mut cipher = Cipher::new([key.id, Uuid::nil()], key)?;
     open(&cipher, &mut opening)?;
     socket.write_all(format!("{challenge}\n").as_bytes()).await?;
-    cipher.take_challenge(challenge);
+    cipher.stream[1] = challenge;
 
     let (mut keys, mut payments) = (1, 0);
     loop {

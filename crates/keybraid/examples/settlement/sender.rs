@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use keybraid_client::{Client, Error, Key};
+use keybraid_client::{Client, Error, Key, Uuid};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -38,14 +38,14 @@ async fn main() -> Result<()> {
     socket.set_nodelay(true)?;
     let (client, peer) = (args.application.client()?, args.application.peer);
     let key = insist(|| client.new_key(&peer)).await?;
-    let (mut cipher, mut answer) = (Cipher::new(key.id, key)?, String::new());
+    let (mut cipher, mut answer) = (Cipher::new([key.id, Uuid::nil()], key)?, String::new());
     send(&mut socket, &cipher, 0, Vec::new()).await?;
     let mut answers = BufReader::new(&mut socket);
     let _ = timeout(ANSWER_WITHIN, answers.read_line(&mut answer)).await;
     if answer == WAIT {
         answer.clear();
         answers.read_line(&mut answer).await?;
-        cipher.take_challenge(answer.trim_end().parse().context("the receiver has gone")?);
+        cipher.stream[1] = answer.trim_end().parse().context("the receiver has gone")?;
     }
 
     let (supply, mut next_key) = mpsc::channel(1);

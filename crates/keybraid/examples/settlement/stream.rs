@@ -56,25 +56,21 @@ pub struct Message {
 
 pub struct Cipher {
     /// The ID of the stream's first key, and the challenge. Every message is sealed with it, so two streams cannot be spliced.
-    pub stream: Uuid,
+    pub stream: [Uuid; 2],
     pub key_id: Uuid,
     pub aead: LessSafeKey,
 }
 
 impl Cipher {
-    pub fn new(stream: Uuid, key: Key) -> Result<Self> {
+    pub fn new(stream: [Uuid; 2], key: Key) -> Result<Self> {
         let aead = UnboundKey::new(&AES_256_GCM, key.bytes.expose())
             .map_err(|_| anyhow!("the key is not 256 bits"))?;
         Ok(Self { stream, key_id: key.id, aead: LessSafeKey::new(aead) })
     }
 
-    pub fn take_challenge(&mut self, challenge: Uuid) {
-        self.stream = Uuid::from_u128(self.stream.as_u128() ^ challenge.as_u128());
-    }
-
-    pub fn nonce_and_aad(&self, sequence: u64) -> (Nonce, Aad<Uuid>) {
+    pub fn nonce_and_aad(&self, sequence: u64) -> (Nonce, Aad<Vec<u8>>) {
         let mut nonce = [0; 12];
         nonce[4..].copy_from_slice(&sequence.to_be_bytes());
-        (Nonce::assume_unique_for_key(nonce), Aad::from(self.stream))
+        (Nonce::assume_unique_for_key(nonce), Aad::from(self.stream.map(Uuid::into_bytes).concat()))
     }
 }

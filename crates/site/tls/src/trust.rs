@@ -16,6 +16,8 @@ use crate::{Certificate, Error, Identity, Role, constraints, joined, now_unix_s,
 const CHAIN_ONLY: &str = "# Keybraid does not trust the next certificate. It only completes the chain.";
 /// Likewise, and a list of roles follows it. A CA without it may certify every role.
 const ONLY_FOR: &str = "# Keybraid trusts the next certificate only for these roles:";
+/// Begins a file in which a key has several certificates. Without it their order says nothing, so the newest binds.
+const IN_ORDER: &str = "# Of several certificates for one key, Keybraid obeys the last.";
 /// There are several ways up from a CA once those above it have been renewed, or have signed one another.
 const MAX_LINES_OF_A_CA: usize = 16;
 
@@ -51,6 +53,10 @@ struct Anchors {
     roots: RootCertStore,
 }
 
+fn has_renewals(cas: &[Certificate]) -> bool {
+    BTreeSet::from_iter(cas.iter().map(|ca| &ca.key_id)).len() < cas.len()
+}
+
 impl Trust {
     /// Each file holds one CA or several.
     pub fn load(paths: impl IntoIterator<Item = impl AsRef<Path>>) -> Result<Self, Error> {
@@ -79,6 +85,13 @@ impl Trust {
         }
         if contents.trusted.is_empty() {
             return Err(Error::invalid("none of its certificates is marked as trusted"));
+        }
+        for cas in [&mut contents.trusted, &mut contents.above] {
+            if !pem.contains(IN_ORDER) && has_renewals(cas) {
+                cas.sort_by_key(|ca| {
+                    (ca.not_before_unix_s, matches!(ca.parsed().name_constraints(), Ok(Some(_))))
+                });
+            }
         }
         Self::new(contents)
     }
@@ -168,7 +181,9 @@ impl Trust {
             None => ca.to_pem(),
         });
         let above = self.0.contents.above.iter().map(|ca| format!("{CHAIN_ONLY}\n{}", ca.to_pem()));
-        trusted.chain(above).chain(self.lists().map(RevocationList::to_pem)).collect()
+        let is_ordered = has_renewals(self.authorities()) || has_renewals(&self.0.contents.above);
+        let head = is_ordered.then(|| format!("{IN_ORDER}\n"));
+        head.into_iter().chain(trusted).chain(above).chain(self.lists().map(RevocationList::to_pem)).collect()
     }
 
     pub fn authorities(&self) -> &[Certificate] {

@@ -12,9 +12,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::iter::successors;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,14 +84,14 @@ impl Lease {
 type Leases = BTreeMap<Gate, Lease>;
 
 pub(crate) struct Firewall {
-    /// They name the table: digests of where the agent's file is, and of its `state` and its name. No two running
-    /// agents share either, even in containers, so a table with one of them is an earlier run's.
-    marks: [String; 2],
+    /// They name the table: digests of where the agent's file and its `state` are, of its name, and of what it guards.
+    /// Agents in containers can share the first two, but not the others. So a table with one of each is an earlier run's.
+    marks: [String; 4],
     /// Release 0.3.0 named the table after the certificate.
     former_name: Option<String>,
     tunnels: BTreeMap<String, Rules>,
-    /// Those of the IPsec tunnels.
-    far: BTreeSet<IpNet>,
+    /// The ports of the connections that the machine had opened before the table. It can open none in clear afterwards.
+    dialled_from: Mutex<Option<BTreeSet<u16>>>,
     leases: Mutex<Leases>,
     /// Where each host that the agent calls was last found.
     called: watch::Sender<HashMap<String, Vec<SocketAddr>>>,
@@ -113,13 +112,14 @@ impl Firewall {
                 .any(|it| successors(it.supernet(), IpNet::supernet).any(|it| far.contains(&it)));
             rules.is_inside_another = is_inside;
         }
-        let folder = config.file.parent().and_then(|folder| folder.metadata().ok()).map_or(0, |it| it.ino());
-        let place = mark_of(&config.file.join(folder.to_string()));
-        let holder = name.map_or(place.clone(), |name| mark_of(&config.state.join(hex::encode(name))));
+        let guarded =
+            tunnels.values().map(|it| (&it.gate, Vec::from_iter(it.flows.iter().map(|flow| &flow.far))));
+        let guarded = digest(format!("{:?}", BTreeSet::from_iter(guarded)).as_bytes());
+        let holder = name.map_or(guarded.clone(), |name| digest(name.as_bytes()));
         let leases = tunnels.values().map(|rules| (rules.gate.clone(), Lease::default())).collect();
         Ok(Self {
-            marks: [place, holder],
-            far,
+            marks: [mark_of(&config.file), mark_of(&config.state), holder, guarded],
+            dialled_from: Mutex::default(),
             former_name: name.map(|name| name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_")),
             tunnels,
             leases: Mutex::new(leases),
@@ -199,14 +199,11 @@ impl Firewall {
             let earlier =
                 chains.lines().filter_map(|line| line.strip_suffix(" {")).filter(|it| self.is_left_over(it));
             let mut script = String::from_iter(earlier.map(|table| format!("delete {table}\n")));
-            let is_far = |host: IpAddr| {
-                successors(Some(host.into()), IpNet::supernet).any(|it| self.far.contains(&it))
-            };
-            let dialled_from =
-                if self.far.is_empty() { BTreeSet::new() } else { connections::dialled_from(is_far).await? };
+            let name = format!("{PREFIX}{}", self.marks.join("_"));
+            let dialled_from = self.dialled_from(chains.contains(&name)).await?;
             let now = clock::now();
             if !self.tunnels.is_empty() {
-                let (name, tunnels) = (format!("{PREFIX}{}", self.marks.join("_")), self.tunnels.values());
+                let tunnels = self.tunnels.values();
                 script +=
                     &table::script(&name, &Vec::from_iter(tunnels), &self.moment(leases, now, dialled_from));
             }
@@ -217,11 +214,23 @@ impl Firewall {
         Ok(())
     }
 
+    async fn dialled_from(&self, has_table: bool) -> Result<BTreeSet<u16>> {
+        let mut known = self.dialled_from.lock().await;
+        let ports = match known.as_ref().filter(|_| has_table) {
+            _ if !self.guards_ipsec() => BTreeSet::new(),
+            Some(ports) if ports.is_empty() => BTreeSet::new(),
+            Some(ports) => ports & &connections::dialled_from().await?,
+            None => connections::dialled_from().await?,
+        };
+        Ok(known.insert(ports).clone())
+    }
+
     fn is_left_over(&self, table: &str) -> bool {
         let Some(name) = table.strip_prefix(&format!("table inet {PREFIX}")) else { return false };
-        let [has_file, has_state] = [name.starts_with(&self.marks[0]), name.ends_with(&self.marks[1])];
-        let is_in_use = has_file && has_state && !self.tunnels.is_empty();
-        !is_in_use && (has_file || has_state || self.former_name.as_deref() == Some(name))
+        let [file, state, holder, guarded] =
+            std::array::from_fn(|at| name.split('_').nth(at) == Some(&*self.marks[at]));
+        let is_in_use = file && state && holder && guarded && !self.tunnels.is_empty();
+        !is_in_use && ((file || state) && (holder || guarded) || self.former_name.as_deref() == Some(name))
     }
 
     fn moment<'a>(&self, leases: &'a Leases, now: Millis, dialled_from: BTreeSet<u16>) -> Moment<'a> {
@@ -244,7 +253,11 @@ impl Firewall {
 }
 
 pub(crate) fn mark_of(path: &Path) -> String {
-    hex::encode(&Sha256::digest(PathBuf::from_iter(path.components()).as_os_str().as_bytes())[..4])
+    digest(PathBuf::from_iter(path.components()).as_os_str().as_bytes())
+}
+
+fn digest(bytes: &[u8]) -> String {
+    hex::encode(&Sha256::digest(bytes)[..4])
 }
 
 #[cfg(test)]

@@ -48,7 +48,7 @@ pub(super) struct Moment<'a> {
     /// The agent's node and peers.
     pub called: BTreeSet<SocketAddr>,
     pub needs_dns: bool,
-    /// The ports of the machine's own connections to far subnets, whose packets are no answers.
+    /// The ports of the machine's own connections from before the table, whose packets are no answers.
     pub dialled_from: BTreeSet<u16>,
     /// Whether each tunnel has a key in use.
     pub is_keyed: Vec<bool>,
@@ -169,6 +169,7 @@ impl Table {
             }
         }
         if !drops.is_empty() {
+            self.add("keyless", beneath_ipsec("oif", "saddr", "sport"));
             self.add("keyless", closest_first("daddr", &[ways_out, drops].concat()));
             self.add("outward", "jump keyless");
         }
