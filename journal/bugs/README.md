@@ -44,9 +44,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K382](K382.md): a lease covered a WireGuard device that had lost its key
 - [K420](K420.md): a collected key stayed at its master's node
 - [K490](K490.md) (**open**): WireGuard peers that are replaced as their agents stop pass traffic
-- [K602](K602.md) (**open**): a key that was read under a token is not finished, if its home learnt of that from another node
-- [K609](K609.md) (**open**): a key within one node comes back over one path, and has no mark
-- [K611](K611.md) (**open**): replacing a lost site brings its finished keys back to life
+- [K602](K602.md): a key that was read under a token is not finished, if its home learnt of that from another node
+- [K609](K609.md): a key within one node comes back over one path, and has no mark
+- [K611](K611.md): replacing a lost site brings its finished keys back to life
 - [K612](K612.md): one key goes to two pairs, by a retry at the recovery node and then by the standby
 - [K642](K642.md): an IPsec gateway's own traffic left in clear while strongSwan was down
 - [K643](K643.md): an IPsec session from before the agent goes on carrying the tunnel, with no PPK
@@ -60,7 +60,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K741](K741.md): a saved ruleset brought back an old firewall table
 - [K744](K744.md): with over 40 local subnets, a valid tunnel.toml got no firewall
 - [K789](K789.md): a keeper or a former home can choose the key for a token that it guesses
-- [K793](K793.md): a node that restarts within every 6 hours never renews its mask, with no alarm
+- [K793](K793.md) (**open**): a node that restarts within every 6 hours never renews its mask, with no alarm
 - [K794](K794.md): a tunnel is no longer guarded once its file is bad, or has dropped it
 - [K795](K795.md): a collected key is never erased, within the fault budget
 - [K820](K820.md): a false `rolled-back`, and perhaps a key issued twice
@@ -71,8 +71,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K944](K944.md): an IPsec hub's own traffic to a part of a spoke leaves in clear
 - [K947](K947.md): an IPsec tunnel with no session sends its traffic to another tunnel's peer
 - [K948](K948.md) (**open**): a WireGuard rekey hands a tunnel's packets to another peer
+- [K956](K956.md): two agents overwrite each other's firewall if each file is at the top of a volume
+- [K957](K957.md) (**open**): a new IPsec child's traffic takes a wider tunnel
 - [K960](K960.md) (**open**): an IPsec session that starts between two looks carries a tunnel's traffic
 - [K961](K961.md): a WireGuard tunnel's traffic left by another tunnel
+- [K967](K967.md): a translated connection from before the guard goes on in clear
 
 ## Saved data is lost
 
@@ -188,12 +191,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L561](L561.md): a master got keys that a change of devices had just erased
 - [L600](L600.md): a site that returns erases the key that a retry got at its recovery node
 - [L604](L604.md): a key within a site is acknowledged before the recovery node has its mask
-- [L605](L605.md) (**open**): retiring a slave's former home leaves its waiting keys on one disk, with no warning
-- [L607](L607.md) (**open**): a key within a site rests on keepers that the site's loss cuts off
+- [L605](L605.md): retiring a slave's former home leaves its waiting keys on one disk, with no warning
+- [L607](L607.md): a key within a site rests on keepers that the site's loss cuts off
 - [L613](L613.md): a site with a standby returns without the deeds that its recovery node has used
 - [L620](L620.md): a home that comes back erases the key that a retry got at its recovery node
 - [L621](L621.md): across a gateway, a master gets a dead key after its slave has been enrolled again
-- [L623](L623.md) (**open**): a recovery node gives a retry a key that has expired
+- [L623](L623.md): a recovery node gives a retry a key that has expired
 - [L628](L628.md): after `take-over`, an old disk erases a key between two nodes that a retry has had
 - [L629](L629.md): after a pause, a book's clock races, and ends new keys at once
 - [L648](L648.md): `/entropy` does not count as a first SKIP call
@@ -203,22 +206,22 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L673](L673.md): across a gateway, a master gets keys that its SKIP slave is refused
 - [L674](L674.md): a book that has not been copied gives no warning, so a later lost disk loses relayed keys
 - [L679](L679.md): a void of all is repeated for 10 s, and destroys keys that were relayed after it
-- [L680](L680.md) (**open**): a recovery node is replaced while it has the only copy of a recovered slave's keys
-- [L684](L684.md) (**open**): `pull` forgets a recovery that took place on the losing side of a race
-- [L687](L687.md) (**open**): `pull` drops a move that was in force at a machine which is down, if its partner answers
-- [L692](L692.md) (**open**): `pull` merges only the part of a losing side that answering nodes hold, and drops its later moves
-- [L693](L693.md) (**open**): a recovery node that is set by a slower clock does not cover the keys that are waiting
-- [L700](L700.md) (**open**): no backup can be restored under approvals
-- [L702](L702.md) (**open**): after 1,000 changes on one side, the other side of a race vanishes unlisted
+- [L680](L680.md): a recovery node is replaced while it has the only copy of a recovered slave's keys
+- [L684](L684.md): `pull` forgets a recovery that took place on the losing side of a race
+- [L687](L687.md): `pull` drops a move that was in force at a machine which is down, if its partner answers
+- [L692](L692.md): `pull` merges only the part of a losing side that answering nodes hold, and drops its later moves
+- [L693](L693.md): a recovery node that is set by a slower clock does not cover the keys that are waiting
+- [L700](L700.md): no backup can be restored under approvals
+- [L702](L702.md): after 1,000 changes on one side, the other side of a race vanishes unlisted
 - [L721](L721.md) (**open**): one lost disk erases the record of who got a key between two nodes, until its slave collects it
-- [L727](L727.md) (**open**): one bad disk block makes a running node's whole trail unreadable, old and new
-- [L729](L729.md) (**open**): a clock that is far ahead for a moment erases history, and the report does not say so
+- [L727](L727.md): one bad disk block makes a running node's whole trail unreadable, old and new
+- [L729](L729.md): a clock that is far ahead for a moment erases history, and the report does not say so
 - [L731](L731.md): a gateway's crossings are on one disk, although its node is covered
 - [L736](L736.md) (**open**): a change made offline is in no trail, if a large batch follows it
-- [L737](L737.md) (**open**): with many pairs, a kill costs the history far more than a second
+- [L737](L737.md): with many pairs, a kill costs the history far more than a second
 - [L747](L747.md): the Python client lost a key when its retry was cancelled as it started
 - [L780](L780.md): a recovery node ends a lost site's wraps and tokens by its own `key_lifetime_s`
-- [L781](L781.md) (**open**): `retire-node` of a stopped site destroys the keys within it, with exit 0 and no `--force`
+- [L781](L781.md): `retire-node` of a stopped site destroys the keys within it, with exit 0 and no `--force`
 - [L782](L782.md) (**open**): a fire at a site with a standby loses its tokens and the keys within it, where a site with one machine loses nothing
 - [L783](L783.md): a raise of the lifetime is lost, and the slave gets 400
 - [L784](L784.md): a gateway ignores a raise of the lifetime, so a relayed key gets 400
@@ -228,8 +231,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L823](L823.md): a site with no `mask.key` acknowledges keys that its recovery node cannot open
 - [L910](L910.md): a jump of a gateway's clock voids a relayed key
 - [L915](L915.md): a signal during a blocking Python collection loses its keys
-- [L921](L921.md) (**open**): an open `batch` pipe spreads an unchecked removal
-- [L922](L922.md) (**open**): a recorder is replaced with a lost site's only wraps
+- [L921](L921.md): an open `batch` pipe spreads an unchecked removal
+- [L922](L922.md): a recorder is replaced with a lost site's only wraps
+- [L936](L936.md) (**open**): a stopped node is retired with the only copy of a key for another node
 - [L971](L971.md): a void that fails still ends a slave's retry
 
 ## A revocation does not hold, or one caller stops a node
@@ -306,24 +310,27 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A662](A662.md): a revoked master's keys can still be collected behind a gateway
 - [A672](A672.md): a machine that `replace` has revoked still gets errands, and its word makes a key `relayed`
 - [A677](A677.md): a peer whose certificate has expired is served for as long as it keeps its connection
-- [A688](A688.md) (**open**): a name that is revoked and enrolled again in one batch keeps its guarantees
-- [A700](A700.md) (**open**): one operator's revocation is lost once his certificate has expired
-- [A701](A701.md) (**open**): the rule pins an application's earlier key, and shuts out its present one
-- [A702](A702.md) (**open**): an auditor's certificate works although nobody has approved it
+- [A688](A688.md): a name that is revoked and enrolled again in one batch keeps its guarantees
+- [A700](A700.md): one operator's revocation is lost once his certificate has expired
+- [A701](A701.md): the rule pins an application's earlier key, and shuts out its present one
+- [A702](A702.md): an auditor's certificate works although nobody has approved it
 - [A703](A703.md): name constraints that come with a CA's renewal are ignored
 - [A704](A704.md): `revoke-cert` revokes only the first CA of a file that `trust-ca` took whole
-- [A705](A705.md) (**open**): a revoked P-256 key works again with its point compressed
-- [A706](A706.md) (**open**): if the edition that turns approvals on loses a race, the machines that took it obey nobody again
+- [A705](A705.md): a revoked P-256 key works again with its point compressed
+- [A706](A706.md): if the edition that turns approvals on loses a race, the machines that took it obey nobody again
 - [A746](A746.md): `trust-ca` silently drops a part of a joined file, so a revoked certificate gets keys
-- [A753](A753.md) (**open**): after a CA changes its key, its CRL revokes nothing that the old key signed
+- [A753](A753.md): after a CA changes its key, its CRL revokes nothing that the old key signed
 - [A787](A787.md) (**open**): any two nodes can feign a recovery, and choose an `up_to` that no true one outranks
 - [A788](A788.md): with a read-only configuration, one lost disk undoes a node's revocations until it catches up (A58's remainder)
-- [A791](A791.md): a CA that is constrained only by IP address or directory name can certify any application
+- [A791](A791.md) (**open**): a CA that is constrained only by IP address or directory name can certify any application
 - [A792](A792.md): under approvals, one operator can crowd out another's revocation, and one is refused while a race is unsettled and a machine is down
-- [A920](A920.md) (**open**): `apply` does not take a revoked name out of `peers`
+- [A920](A920.md): `apply` does not take a revoked name out of `peers`
+- [A934](A934.md) (**open**): `revoke` before `pull` spares a name that was enrolled again
+- [A935](A935.md) (**open**): nodes pass on only about 60 revocations during a race
+- [A937](A937.md) (**open**): a revocation made during a race is lost once its signer expires
 - [A945](A945.md): `revoke-cert` on a holder's chain lifts its CA's name constraints
 - [A950](A950.md) (**open**): after a gateway has gone back to 0.3.0, a revocation leaves its earlier keys alive abroad
-- [A953](A953.md) (**open**): the upgrade swaps a renewed CA's name constraints for its earlier ones
+- [A953](A953.md): the upgrade swaps a renewed CA's name constraints for its earlier ones
 - [A972](A972.md): a revocation while the gateway's disk is lost voids nothing
 
 ## Wrong answers
@@ -446,10 +453,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W571](W571.md): a site that had run out of key was forecast to last 10 s
 - [W580](W580.md): a site that came back from a recovery gave a retry a second key
 - [W603](W603.md): a retry gets a final 400 if the recorder had only part of its batch
-- [W606](W606.md) (**open**): a finished key is given out again at its slave's next home
+- [W606](W606.md): a finished key is given out again at its slave's next home
 - [W610](W610.md): a site with an empty disk tells its recovery node that a live key is gone
 - [W615](W615.md): `move` to the home of a recovered application exits with 0, and does nothing
-- [W624](W624.md) (**open**): a moved slave's shielded key is marked as single-path
+- [W624](W624.md): a moved slave's shielded key is marked as single-path
 - [W625](W625.md): a home that returns on an empty disk disowns a live key, so a retry gets a second one
 - [W626](W626.md): a retry gets a final 400 if the recorder has only part of its batch
 - [W640](W640.md): with a recovery site in its URL, our client turns a 401 into `catching_up`
@@ -459,47 +466,52 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W669](W669.md): an ID falls across a gateway after a standby has come and gone
 - [W670](W670.md): an asynchronous void gets 202, and is then neither done nor acknowledged
 - [W671](W671.md): three answers differ from ETSI GS QKD 020 V1.1.1
-- [W676](W676.md) (**open**): `audit query --id` finds nothing for a key that came from a peer
+- [W676](W676.md): `audit query --id` finds nothing for a key that came from a peer
 - [W677](W677.md) (**open**): a master is given a ready key that the far Keybraid has already expired or erased
 - [W678](W678.md): one changed bit in `crossings.db` gives the slave a different key, with 200
 - [W679](W679.md): `status` and the metrics show nothing while every call across a gateway is refused
-- [W681](W681.md) (**open**): `evacuate --back` brings nobody back to a home that they reached by an earlier evacuation
+- [W681](W681.md): `evacuate --back` brings nobody back to a home that they reached by an earlier evacuation
 - [W682](W682.md): `finalise` from a stale copy of the directory converts the data folders while a machine still runs 0.2.0
-- [W683](W683.md) (**open**): a running recorder is taken out with the only record of a node's retries
-- [W685](W685.md) (**open**): `move` and `evacuate` exit with 0 and do nothing for an application that has been recovered
-- [W686](W686.md) (**open**): after two moves race, a moved master's IDs fall at a site whose two machines are on different sides
-- [W694](W694.md) (**open**): `pull` silently undoes a `finalise` that lost a race
+- [W683](W683.md): a running recorder is taken out with the only record of a node's retries
+- [W685](W685.md): `move` and `evacuate` exit with 0 and do nothing for an application that has been recovered
+- [W686](W686.md): after two moves race, a moved master's IDs fall at a site whose two machines are on different sides
+- [W694](W694.md): `pull` silently undoes a `finalise` that lost a race
 - [W695](W695.md): the upgrade from 0.2.0 loses the tokens of keys within a node that had lost its disk
-- [W700](W700.md) (**open**): `admin certs` never sees an application's certificate that was installed under approvals
-- [W701](W701.md) (**open**): `sync` exits with 0 while a machine lacks one operator's revocation
-- [W702](W702.md) (**open**): a delta exits with 0 while its node awaits an edition and serves nobody
+- [W700](W700.md): `admin certs` never sees an application's certificate that was installed under approvals
+- [W701](W701.md): `sync` exits with 0 while a machine lacks one operator's revocation
+- [W702](W702.md): a delta exits with 0 while its node awaits an edition and serves nobody
 - [W703](W703.md): a name's new holder inherits the revoked one's guarantee
-- [W704](W704.md) (**open**): `pull` says that it took a change which lost a race
-- [W705](W705.md) (**open**): `approve` skips the checks on a machine that does not answer, and acknowledged keys get a final 400
-- [W720](W720.md) (**open**): an old or empty disk goes unnoticed by `audit` if its machine has a partner
-- [W722](W722.md) (**open**): a report charges a pair for the time down of a site that it has left
-- [W724](W724.md) (**open**): retention overtakes an export, which exits with 0 and is then called a forgery
+- [W704](W704.md): `pull` says that it took a change which lost a race
+- [W705](W705.md): `approve` skips the checks on a machine that does not answer, and acknowledged keys get a final 400
+- [W720](W720.md): an old or empty disk goes unnoticed by `audit` if its machine has a partner
+- [W722](W722.md): a report charges a pair for the time down of a site that it has left
+- [W724](W724.md): retention overtakes an export, which exits with 0 and is then called a forgery
 - [W725](W725.md) (**open**): a hand-over takes keys out of the report
-- [W728](W728.md) (**open**): settings that a node takes at its start are in no trail
-- [W730](W730.md) (**open**): two refusals at a standby that is cut off become one long episode, although the pair was served between them
-- [W732](W732.md) (**open**): `audit query` finds nothing for a key that is in the trail, and exits with 0
+- [W728](W728.md): settings that a node takes at its start are in no trail
+- [W730](W730.md): two refusals at a standby that is cut off become one long episode, although the pair was served between them
+- [W732](W732.md): `audit query` finds nothing for a key that is in the trail, and exits with 0
 - [W751](W751.md): `admin batch` exits with 0 and does nothing, for a file whose lines end in CR
 - [W763](W763.md) (**open**): a guarantee ends when its slave is recovered, and `status` says that it holds
-- [W764](W764.md) (**open**): `plan` takes keys within a site for free, and reports ample supply in a shortage
-- [W765](W765.md) (**open**): after a cut, `plan --dir` says that a guarantee "survives the loss of any link"
-- [W767](W767.md) (**open**): while one site is down, no alert tells of a dead machine at any other
-- [W768](W768.md) (**open**): in a shortage, `plan --peak` counts retries as demand, and a batch as one key
-- [W783](W783.md): nineteen places in the manual contradict each other
+- [W764](W764.md): `plan` takes keys within a site for free, and reports ample supply in a shortage
+- [W765](W765.md): after a cut, `plan --dir` says that a guarantee "survives the loss of any link"
+- [W767](W767.md): while one site is down, no alert tells of a dead machine at any other
+- [W768](W768.md): in a shortage, `plan --peak` counts retries as demand, and a batch as one key
+- [W783](W783.md): nineteen places in the manual contradicted each other
 - [W786](W786.md) (**open**): a retry gets a second key after `move`, after a minute across a gateway, or after `evacuate --stopped`
 - [W790](W790.md) (**open**): after a restart, an ID with other bytes is called `relayed`, so the two ends differ
 - [W799](W799.md): the trail says `expired` where it cannot know (W38)
+- [W900](W900.md) (**open**): a clock that is behind for a moment makes the history seem to begin early
+- [W906](W906.md) (**open**): a batch that was half collected under 0.3.0 gets a second set of keys
+- [W907](W907.md) (**open**): after an old disk, a half-collected batch gets a second set of keys
 - [W914](W914.md): a node goes on after a failed sync of `crossings.db`, and looks healthy
-- [W923](W923.md) (**open**): `--offline` skips the checks on retiring a lost site
-- [W924](W924.md) (**open**): the trail omits changes to two-person control
-- [W925](W925.md) (**open**): a machine's trail lacks approvers and lost races
+- [W923](W923.md): `--offline` skips the checks on retiring a lost site
+- [W924](W924.md): the trail omits changes to two-person control
+- [W925](W925.md): a machine's trail lacks approvers and lost races
 - [W931](W931.md): a node that recalls half a batch answers its retry with 400
-- [W932](W932.md) (**open**): a key that has only lapsed frees its token at the recovery node
-- [W951](W951.md) (**open**): under approvals, `finalise` takes effect with no check of the machines' releases
+- [W932](W932.md): a key that has only lapsed frees its token at the recovery node
+- [W951](W951.md): under approvals, `finalise` takes effect with no check of the machines' releases
+- [W955](W955.md): our client gives a replayed ID its key after a failed collection
+- [W959](W959.md): a chosen challenge joins two settlement streams
 - [W970](W970.md): `relayed` for a key that a refused call had named, and that has been dropped
 
 ## Limits of the design
@@ -636,35 +648,40 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S675](S675.md) (**open**): with a slow peer, a pair gets no key at all
 - [S677](S677.md): one refused pair turns every pair's keys to the peer's silent machine
 - [S678](S678.md): while a gateway's disk hangs, its peer's calls get no answer
-- [S689](S689.md) (**open**): a backup has `gateway.toml` but not the files that it names, so the restored bundle cannot start
-- [S690](S690.md) (**open**): a race whose losing side names a new recovery node can never be settled, and then no revocation can be made
-- [S691](S691.md) (**open**): `pull` retires a node that is an application's recovery node, and the next restart of its home sends it there
-- [S700](S700.md) (**open**): whoever has missed the machines' new keys cannot catch up
-- [S701](S701.md) (**open**): an approved removal that must wait stops every other approval
-- [S702](S702.md) (**open**): operators cannot renew their certificates under approvals, and are locked out when those expire
-- [S703](S703.md) (**open**): `pull --force` can never be approved, and trying it stops all approvals
-- [S704](S704.md) (**open**): a machine whose new key loses a race is shut out
-- [S705](S705.md) (**open**): a race cannot be settled once the smaller side's signer has expired
-- [S723](S723.md) (**open**): after a full disk, a lower `[audit] megabytes` cannot start a node that was erasing a reserve
-- [S735](S735.md) (**open**): an export that is cut within a character makes the collector's whole file unreadable
+- [S689](S689.md): a backup has `gateway.toml` but not the files that it names, so the restored bundle cannot start
+- [S690](S690.md): a race whose losing side names a new recovery node can never be settled, and then no revocation can be made
+- [S691](S691.md): `pull` retires a node that is an application's recovery node, and the next restart of its home sends it there
+- [S700](S700.md): whoever has missed the machines' new keys cannot catch up
+- [S701](S701.md): an approved removal that must wait stops every other approval
+- [S702](S702.md): operators cannot renew their certificates under approvals, and are locked out when those expire
+- [S703](S703.md): `pull --force` can never be approved, and trying it stops all approvals
+- [S704](S704.md): a machine whose new key loses a race is shut out
+- [S705](S705.md): a race cannot be settled once the smaller side's signer has expired
+- [S723](S723.md): after a full disk, a lower `[audit] megabytes` cannot start a node that was erasing a reserve
+- [S735](S735.md): an export that is cut within a character makes the collector's whole file unreadable
 - [S742](S742.md): an agent that gets a new SAE ID is blocked for good by its own old table
 - [S743](S743.md): a large set in the machine's own firewall stopped every tunnel
 - [S745](S745.md): a WireGuard peer with thousands of `AllowedIPs` gets no key
 - [S748](S748.md): WireGuard that restarts with its saved key passes nothing until the next rekey
 - [S749](S749.md): adding a child to an IPsec tunnel stops the children that were up
 - [S750](S750.md): a forked Python process's own client never connects, if its parent was waiting for DNS
-- [S766](S766.md) (**open**): the runbook for a lost site stops the streams that were recovered
+- [S766](S766.md): the runbook for a lost site stops the streams that were recovered
 - [S796](S796.md) (**open**): fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
 - [S797](S797.md): takeovers are worse than in 0.2.0
 - [S798](S798.md) (**open**): a site that can serve nobody is never recovered if its lines lose 40% to 60%
+- [S905](S905.md) (**open**): keys of refused calls stop a pair once the slow disk is replaced
 - [S911](S911.md): across a gateway, our client stays with a cut-off machine although its partner serves
 - [S916](S916.md): one odd member spoils a device's whole reply
 - [S943](S943.md): an IPsec session to an excepted subnet stops whenever the tunnel has no key
-- [S946](S946.md) (**open**): `revoke-cert` on a trusted CA's chain with a missing link revokes the root
+- [S946](S946.md): `revoke-cert` on a trusted CA's chain with a missing link revokes the root
 - [S952](S952.md) (**open**): a peer's key from before an upgrade cannot be collected after a lost site
 - [S954](S954.md) (**open**): a gateway's upgraded standby relays no key, which stops the peer's streams
+- [S958](S958.md): a tunnel inside a wider one drops its own IKE
 - [S962](S962.md): with two IPsec children, a gateway cannot send to its own subnets
 - [S964](S964.md): `revoke-cert` on a CA's chain with a missing link revokes the root
+- [S965](S965.md): an old table blocks an agent that has a new folder and a new name
+- [S966](S966.md) (**open**): a new IPsec child stops its tunnel after a boot
+- [S968](S968.md): an IPsec gateway's answers stop when their server stops listening
 
 ## Not served in 200 ms, or not refused at once
 
@@ -751,7 +768,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P561](P561.md): a call is refused early when both of its sites change machine
 - [P667](P667.md): when one of a gateway's two machines stops, every pair misses a rekey
 - [P678](P678.md): on a 50 ms line to its gateway, a pair misses a rekey every minute
-- [P738](P738.md) (**open**): over a line of 10 Mbit/s, `audit query` gets nothing from ten healthy nodes
+- [P738](P738.md): over a line of 10 Mbit/s, `audit query` gets nothing from ten healthy nodes
 - [P752](P752.md) (**open**): `recovery`, `behind` and a tunnel's `peer` take two Unicode spellings for two names
 - [P760](P760.md) (**open**): a guarantee within one site is booked for less link key than it burns
 - [P761](P761.md) (**open**): guaranteed pairs that ask at the same moment are refused in a shortage
@@ -761,7 +778,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P800](P800.md) (**open**): very slow links elsewhere make an ample link refuse its only pair
 - [P913](P913.md): one revoked pair spoils a peer's whole acknowledgement
 - [P930](P930.md) (**open**): with two witnesses, a recovery node lets one other node stop the site
-- [P933](P933.md) (**open**): a site that has lost its disk waits for its recovery node
+- [P933](P933.md): a site that has lost its disk waits for its recovery node
 - [P973](P973.md): a repeat gets 503 while the slave's node runs release 0.3.0
 
 ## Checks that judge wrongly
