@@ -17,7 +17,7 @@ def recorder_of_west(net: Net) -> str | None:
     return None if number is None else str(json.loads((net.dir / "map.json").read_text())["nodes"][number]["name"])
 
 
-@bug("P930", "open", "the slave got catching_up", seconds=25)
+@bug("P930", "fixed", seconds=25)
 def in_a_network_of_three(control: bool) -> Faults:
     bob = {"name": "bob", "recovery": None if control else "east"}
     with deploy(ring(west=[bob], east=["at-east"], south=["at-south"])) as net:

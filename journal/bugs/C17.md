@@ -1,6 +1,8 @@
 # C17: a slave that takes a whole reply and drops it loses the key
 
-**A limit,** which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md). A slave that takes a whole reply, drops it and reuses the connection loses the key, unless it sends an `Idempotency-Key`. No node can tell that from a replay.
+**Known issue.** A slave that takes a whole reply, drops it and reuses the connection loses the key, unless it sends an `Idempotency-Key`. No node can tell that from a replay.
+
+It is a limit, which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md).
 
 **Found by** a model testing the delivery of keys. **Open, and no node can fix it.**
 
@@ -12,4 +14,4 @@ are: a lost key costs one rekey, and a repeated one lets a recorded session be r
 
 [L1](L1.md), [L3](L3.md), [L35](L35.md), [L40](L40.md) and [L41](L41.md) removed the cases that can be told apart, and those in Keybraid's own clients and recipes.
 
-**Test.** `a_key_goes_only_to_its_slave_and_only_once` on real processes, which sends the same bytes.
+**Test.** `a_key_goes_only_to_its_slave_and_only_once` on real processes, which sends the same bytes. `a_slave_that_drops_a_whole_reply_would_get_the_key_again` in `crates/lab/sim/tests/scripted/delivery/resending.rs` is expected to fail.

@@ -1,6 +1,8 @@
 # L15: two copies of one machine put IDs out of order
 
-**A limit,** which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md). IDs can fall if both of a pair's nodes have a second copy, and the originals reach only each other.
+**Known issue.** IDs can fall if both of a pair's nodes have a second copy, and the originals reach only each other.
+
+It is a limit, which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md).
 
 **Found by** a model testing the calls of applications.
 

@@ -1,6 +1,8 @@
 # L21: a SKIP slave was refused its master's single-path key
 
-**A limit,** which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md). A single-path key that is issued before its SKIP slave's first call is refused to that slave, unless it was enrolled to accept or refuse one path.
+**Known issue.** A single-path key that is issued before its SKIP slave's first call is refused to that slave, unless it was enrolled to accept or refuse one path.
+
+It is a limit, which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md).
 
 **Found by** a model testing the delivery of keys. With default terms, an ETSI 014 master got a key over one path, and its SKIP slave a final 401.
 

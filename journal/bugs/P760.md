@@ -1,7 +1,5 @@
 # P760: a guarantee within one site is booked for less link key than it burns
 
-**Known issue.** A guarantee within one site is booked for less link key than it burns.
-
 **Found by** a model doing a bank's daily work.
 
 **What happens.** Alice and Anna are both at `west`, which has no standby and links of 8 kbit/s. `admin guarantee alice anna 5376` exits with 0. They ask at that rate, and there is no other traffic.
@@ -23,6 +21,8 @@ The same guarantee to a far slave loses nothing in either case.
 
 **The same elsewhere (by reading).** The unbooked key comes out of other guarantees' room on those links. Keepers are chosen by their links' rates (`keepers.rs:89-96`), not by what was booked. `plan` takes such keys for free: see W764.
 
-**Fix to try.** Book such a pair as two guarantees, one to each keeper, with the pair's own `lanes` and 1.5 times its rate, each with a true backup. Or else stop ordering a second pad while it needs a link that the first is short of.
+**Fix.** Such a guarantee is booked as two, one to each keeper, at 1.5 times its rate, with the pair's own lanes and a true backup. Booking and wrapping rank keepers by one function.
 
-**Runs.** Each case 2 of 2, and once by hand: 72 and 43 of 1,257 shielded calls, and 13 and 8 plain ones. Both controls, with a far slave, held.
+**Cost.** A site with two links can guarantee a third of what it was allowed to. One that was overbooked is marked at risk, or suspended, at the next change.
+
+**Test.** `a_rate_fits_if_the_paths_that_are_left_after_a_loss_can_carry_it` in `crates/site/core/src/policy/booking.rs`.

@@ -1,7 +1,5 @@
 # P762: another pair's keys that are sent again take a guarantee's link key
 
-**Known issue.** Another pair's keys that are sent again take a guarantee's link key.
-
 **Found by** a model doing a bank's daily work.
 
 **What happens.** Alice, at `west`, has a guarantee to Bob, at `east`, and asks at half of its rate. An unrelated pair has 100 kB of uncollected keys between `west` and a third site, `far`.
@@ -19,6 +17,8 @@
 
 **The same elsewhere (by reading).** A recovery or an evacuation fetches keys in the same way, so a lost site can break the guarantees of the sites that survive.
 
-**Fix to try.** Hide `held[0]` from `Essential` shipments of keys, unless their own stock is guaranteed. Guarantees book at most 70% of a link, so those keys still get through. A session's seed can keep the present claim.
+**Fix.** In a network with guarantees, keys that are sent again go as critical traffic with no rate of their own. They still outrank the classes, but leave what links hold for guarantees. A guaranteed stock's own keys keep the old claim.
 
-**Runs.** The move 3 of 3, and once by hand. The lost disk 2 of 3, but once with a single refusal, so it is `by-timing`. It needs `far`'s links to be faster than the shared ones. Both controls held.
+**Cost.** Such a backlog follows more slowly over booked links.
+
+**Tests.** `a_critical_slaves_backlog_follows_it_…` in `crates/lab/sim/tests/scripted/guarantees.rs`, and `bugs/cases/p762_resent_keys_outrank_a_guarantee.py`.

@@ -1,6 +1,6 @@
 # P930: with two witnesses, a recovery node lets one other node stop the site
 
-**Known issue.** In a network of three nodes, a site with a recovery node refuses every collection while its recorder is down, even if it has a standby. So a key cannot be collected while its master's node is down.
+**Open, with no test in CI yet.** A site with a recovery node and only two witnesses refuses every collection while the first is down, if the second was silent in the minute before. Read, not run.
 
 **Found by** a model testing the core.
 
@@ -10,4 +10,7 @@
 
 **Cause.** Every reply at a guarded site waits for its recorder (`crates/site/core/src/service/replies.rs`, `UncheckedSlave`). Naming another takes most of the witnesses (`view/register/quorum.rs`, `has_named`), and of two that is both. A recovery also needs both, so this network gains little from the guard: it survives west's loss, and no longer its recorder's.
 
-**Fix to try.** With exactly two witnesses a recovery needs both, so the site and either one could choose the next view. Failing that, have `enrol --recovery` and `apply` refuse a site with two witnesses, and advise an arbiter.
+**Fix.** Of two witnesses the first breaks a tie, so only its loss leaves no quorum. A guarded site now has the second as its recorder, and goes back to that when it returns. The quorums are unchanged.
+A recorder that was replaced for being slow is still the last choice for a minute, so a second failure within that time stops the site as before.
+
+**Test.** `crates/lab/sim/tests/scripted/witnesses/only_two.rs`.

@@ -1,6 +1,6 @@
 # S614: a node waits for ever for a recorder that `remove-standby` has taken away
 
-**Known issue.** A node waits for ever for a recorder that `remove-standby` has taken away.
+**Known issue.** If a standby is removed before `admin finalise`, a stopped node whose recorder it was waits for it until `admin take-over`.
 
 **Found by** a model testing the core.
 
@@ -16,6 +16,8 @@
 
 **Fixed in part.** By [W683](W683.md)'s rule, a running recorder stays while it has a token or wrap of a node that is down. One that has none, or is dead or forced out, still leaves.
 
-**Fix to try for the rest.** Take a removed second machine as gone, in both places. That needs a record of the removal, since a machine whose map is behind also lacks a standby that was just added.
+**Fix.** The map records each node whose standby has been removed, and neither a restart nor a recovery node waits for that machine. That the map merely has no standby would not do: it may be from before one was added.
 
-**Runs.** `s614_recorder_was_a_removed_standby.py`: shown in 2 runs of 2. The control held.
+**Limits.** Release 0.3.0's commands would refuse that record, so a removal before `admin finalise` leaves none, and `take-over` ends the wait.
+
+**Tests.** `a_restart_waits_for_no_standby_that_the_map_says_was_removed` in `crates/lab/sim/tests/scripted/recorders.rs`, and `bugs/cases/s614_recorder_was_a_removed_standby.py`.

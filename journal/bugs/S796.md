@@ -1,10 +1,19 @@
 # S796: fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
 
-**Known issue.** Fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced. Seeds 8796190027047 and 10995116280190 give a false `quota`. Five more failures were not recorded.
+**Known issue.** About a dozen seeds in `journal/reviews/last-check-seeds.md` fail and are untraced. In most, a pair on far or lossy lines goes without keys for over 30 s. Five more failures were not recorded.
 
 **Found by** a model reading the journal against the code.
 
-**Replayed** with the fix of [S797](S797.md), and not traced. Of the 15 seeds in that page's table, only 97034217 passes. So does 4398143512595, which lost a raise of the lifetime.
-Seed 8796190027047 still gives a false `quota`, and in 10995116280190 a pair now gets no keys.
+**Traced** after the fix of [S797](S797.md), with which 97034217 passes.
 
-**Test.** `a_pair_with_no_uncollected_keys_would_not_be_refused_for_its_quota` in `crates/lab/sim/tests/search.rs`.
+| Seed | Cause |
+|---|---|
+| 8796190027047 | [W561](W561.md), which is fixed |
+| 8796190025315 | [S560](S560.md): repeated pages of deposits put a witness's line 24 s behind |
+| 8796190035346 | No wrong answer. After a spell of 40% loss, the copy first connects 0.9 s into the second that the check allows, at a round trip of 150 ms. It is told that it has been replaced 0.13 s too late. |
+| 3298631887412 | Nineteen machines are paused in turn, so it is probably [P8](P8.md) |
+| 9895701650483 | The link that it "cannot use" is carrying key, at a round trip of 150 ms. Not traced further. |
+
+In 10995116280190 a pair now gets no keys, as in [S460](S460.md). The rest are not traced.
+
+**Test.** `a_rekey_would_outlast_the_loss_of_a_machine_at_each_site` in `crates/lab/sim/tests/search.rs`.

@@ -1,7 +1,5 @@
 # W763: a guarantee ends when its slave is recovered, and `status` says that it holds
 
-**Known issue.** A guarantee ends when its slave is recovered, and `status` says that it holds.
-
 **Found by** a model doing a bank's daily work.
 
 **What happens.** Alice has a guarantee to Bob, who has a recovery node, as `docs/production.md` advises. Bob's site restarts cleanly, which takes long enough to recover him. It is then back, and every link is sound. In the next shortage **nearly every one of Alice's calls is refused**, at half of her guaranteed rate. `status` gives the guarantee as `in_force`, with no `risk`: "survives the loss of any link". `guarantee-at-risk` is not raised.
@@ -14,6 +12,6 @@
 
 **The same elsewhere.** For a recovered *master* the lapse is documented, but the reports are as wrong. While its site was down, `status` called the guarantee merely "at risk", and `plan --dir` said that it "survives the loss of any link". By reading, `status` says that too once the site is back.
 
-**Fix to try.** Raise `guarantee-at-risk` while either end of a guarantee is recovered, list it as "not in force", and name the slave in the manual. Better, book the recovery nodes' paths as a further backup.
+**Fix.** `guarantee-at-risk` is raised while either application is at its recovery node, and `status` lists the guarantee as not in force. The guarantee itself still lapses, since no room is booked there. `plan --dir` does not look at recoveries.
 
-**Runs.** 2 of 2, and once by hand. The control, with no restart, held.
+**Tests.** `an_alarm_lasts_while_either_application_is_at_its_recovery_node` in `crates/lab/sim/tests/scripted/guarantees.rs`, and `bugs/cases/w763_guarantee_lapses_after_a_recovery.py`.

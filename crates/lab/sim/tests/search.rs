@@ -138,10 +138,18 @@ fn the_seeds_of_p561_pass() {
 }
 
 #[test]
-fn a_pair_with_no_uncollected_keys_would_not_be_refused_for_its_quota() {
-    const SEED: u64 = 8_796_190_027_047;
+fn the_seeds_of_w561_and_s560_pass() {
+    for seed in [8_796_190_027_047, 10_995_213_278_445, 8_796_190_022_311] {
+        let summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
+}
+
+#[test]
+fn a_rekey_would_outlast_the_loss_of_a_machine_at_each_site() {
+    const SEED: u64 = 3_298_631_887_412;
     let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
-    open_bug_seed("S796", "FalseQuota", SEED, &mut summary.failures);
+    open_bug_seed("S796", "missed a rekey", SEED, &mut summary.failures);
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
@@ -150,22 +158,6 @@ fn ids_would_rise_at_a_machine_that_wakes_after_its_copy_has_served() {
     const SEED: u64 = 5_497_643_140_049;
     let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
     open_bug_seed("W560", "IdOrder", SEED, &mut summary.failures);
-    assert!(summary.failures.is_empty(), "{summary}");
-}
-
-#[test]
-fn keys_that_expire_without_a_quorum_would_fill_no_quota() {
-    const SEED: u64 = 10_995_213_278_445;
-    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
-    open_bug_seed("W561", "FalseQuota", SEED, &mut summary.failures);
-    assert!(summary.failures.is_empty(), "{summary}");
-}
-
-#[test]
-fn deeds_would_come_back_from_keepers_over_a_lossy_line() {
-    const SEED: u64 = 8_796_190_022_311;
-    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
-    open_bug_seed("S560", "gets no keys", SEED, &mut summary.failures);
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

@@ -48,6 +48,7 @@ pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
         only_auditor_keys: _,
         format: _,
         is_upgrading: _,
+        removed_standbys: _,
     } = new;
     let mut found = of_rules(old.approvals.as_ref(), approvals.as_ref());
     if old.formats != *formats {

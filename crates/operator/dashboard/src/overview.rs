@@ -32,6 +32,9 @@ pub struct Overview {
     /// The pairs behind any `quota` alarm.
     pub full_quotas: Vec<FullQuota>,
     pub refused: RefusedPairs,
+    /// The applications that a recovery has moved.
+    #[serde(skip)]
+    pub recovered: BTreeSet<String>,
     /// In the order of their numbers.
     pub nodes: Vec<NodeView>,
     pub links: Vec<LinkView>,
@@ -210,7 +213,7 @@ impl Overview {
         );
         let forecasts = supply::weigh(&mut nodes, &mut links, &routes);
         let recoveries = readings.iter().filter_map(Readings::latest).flat_map(|it| &it.status.recoveries);
-        recovered::count(&mut nodes, applications.unwrap_or_default(), recoveries);
+        let recovered = recovered::count(&mut nodes, applications.unwrap_or_default(), recoveries);
         let is_vacated = |id: NodeId| nodes.get(id.index()).is_some_and(NodeView::is_vacated);
         routes.retain(|route| !is_vacated(route.from) && !is_vacated(route.to));
         let mut warnings = Vec::from_iter(forecasts.iter().filter_map(Forecast::warning));
@@ -237,6 +240,7 @@ impl Overview {
             forecasts,
             full_quotas,
             refused,
+            recovered,
             expiring,
             simulated: source.is_simulated(),
             totals,

@@ -1,18 +1,18 @@
 //! Which of a lost site's applications are served at their recovery nodes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use keybraid_config::Application;
 use keybraid_core::Recovery;
 
 use crate::{NodeState, NodeView};
 
-/// Sets each node's `recovered`, from the `recoveries` that the machines report.
+/// Sets each node's `recovered`, from the `recoveries` that the machines report. Returns the names of all that have moved.
 pub(crate) fn count<'a>(
     nodes: &mut [NodeView],
     applications: &[Application],
     recoveries: impl Iterator<Item = &'a Recovery>,
-) {
+) -> BTreeSet<String> {
     let mut latest = HashMap::new();
     for Recovery { node, up_to, .. } in recoveries.filter(|it| it.node.index() < nodes.len()) {
         let stamp = latest.entry(node.index()).or_default();
@@ -24,12 +24,15 @@ pub(crate) fn count<'a>(
             !it.state.is_down() && !it.is_cut_off && it.state != NodeState::Retired || it.is_out_of_sight()
         })
     };
+    let mut names = BTreeSet::new();
     let counts = Vec::from_iter(latest.into_iter().map(|(home, up_to)| {
         let moved =
             applications.iter().filter(|app| app.node == nodes[home].name && app.recovery_since <= up_to);
+        names.extend(moved.clone().filter(|app| app.recovery.is_some()).map(|app| app.name.clone()));
         (home, moved.filter(|app| app.recovery.as_ref().is_some_and(can_serve)).count())
     }));
     counts.into_iter().for_each(|(home, count)| nodes[home].recovered = Some(count));
+    names
 }
 
 impl NodeView {

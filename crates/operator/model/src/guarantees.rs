@@ -151,6 +151,17 @@ impl GuaranteeReport {
         }
     }
 
+    /// Room is booked between an application's homes, and not its recovery node.
+    pub fn without(mut self, recovered: &BTreeSet<String>) -> Self {
+        for pair in &mut self.pairs {
+            if let Some(name) = [&pair.master, &pair.slave].into_iter().find(|it| recovered.contains(*it)) {
+                (pair.in_force, pair.risk) = (false, Some(format!("{name:?} is at its recovery node")));
+            }
+        }
+        self.pairs.sort_by_key(|pair| pair.risk.is_none());
+        self
+    }
+
     pub fn summary(&self) -> String {
         let kbps = self.pairs.iter().map(|pair| f64::from(pair.bits_per_s)).sum::<f64>() / 1000.0;
         let at_risk = self.pairs.iter().filter(|pair| pair.risk.is_some()).count();

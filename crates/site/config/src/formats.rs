@@ -43,6 +43,11 @@ impl Formats {
         NEWEST.set(self).expect("nothing has asked yet");
     }
 
+    /// Whether release 0.3.0 may still be in use. Its commands refuse a map with a member that they do not know.
+    pub fn are_of_0_3_0(self) -> bool {
+        self == Self::default()
+    }
+
     pub fn check_known(self) -> Result<()> {
         let newest = Self::newest();
         ensure!(

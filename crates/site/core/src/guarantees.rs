@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LinkEnds, NodeId};
+use crate::{LinkEnds, Moves, NodeId};
 
 /// A rate for one pair of applications. A map keeps it in this form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct Guarantee {
     /// The master's and the slave's.
     pub nodes: [NodeId; 2],
     pub lanes: Lanes,
-    /// Their rates add up to the guarantee's. Without any, the pair has only its own class.
+    /// Their rates add up to the guarantee's, or within a site to that of its pads. Without any, the pair has only its own class.
     pub bookings: Vec<Booked>,
     /// If it is not [protected](Self::is_protected), the link that lacks room or a way around it.
     pub short: Option<LinkEnds>,
@@ -55,6 +55,15 @@ impl Guarantee {
     /// With no room booked yet.
     pub fn new([master, slave]: [String; 2], nodes: [NodeId; 2], lanes: Lanes, bits_per_s: u32) -> Self {
         Self { master, slave, bits_per_s, nodes, lanes, bookings: Vec::new(), short: None }
+    }
+
+    /// The rate that it needs to each node that its keys or their pads go to.
+    pub(crate) fn burns(&self) -> u32 {
+        match self.nodes[0] == self.nodes[1] {
+            // A pad is half as long again as a key of 128 bits.
+            true => self.bits_per_s.saturating_add(self.bits_per_s.div_ceil(2)),
+            false => self.bits_per_s,
+        }
     }
 
     /// Whether it has room after the loss of any one link.
@@ -148,7 +157,23 @@ impl Guarantees {
         self.bits_per_s.get(&link).copied().unwrap_or(0)
     }
 
-    pub(crate) fn has_unprotected(&self, home: NodeId) -> bool {
-        self.unprotected.contains(&home)
+    /// Whether none has any room.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.bits_per_s.is_empty()
+    }
+
+    /// Whether a master that lives at this node, or was recovered to it, has one that is not protected. A recovery of
+    /// either application leaves its paths behind.
+    pub(crate) fn is_at_risk(&self, node: NodeId, moves: &Moves) -> bool {
+        let refuges = &moves.refuges;
+        let is_recovered = |name: &String| refuges.recovery_of(name).is_some();
+        let of_masters_at = |home| self.by_master.get(&home).into_iter().flat_map(|it| it.values().flatten());
+        self.unprotected.contains(&node)
+            || refuges.recoveries().next().is_some()
+                && of_masters_at(node).any(|it| is_recovered(&it.master) || is_recovered(&it.slave))
+            || refuges.recoveries().any(|lost| {
+                refuges.nodes_for(lost.node).any(|heir| heir == node)
+                    && of_masters_at(lost.node).any(|it| moves.home(&it.master) == Some(node))
+            })
     }
 }

@@ -75,6 +75,7 @@ mod policy;
 mod pool;
 pub mod quorum;
 mod recovery;
+mod repeating;
 mod revocations;
 mod round_trip;
 mod serials;

@@ -2,6 +2,7 @@
 
 pub(crate) mod areas;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use areas::{Area, Areas};
@@ -28,6 +29,8 @@ pub struct Topology {
     drained: BTreeSet<NodeId>,
     /// The nodes that an operator has removed for good. One that only has no links may still hold keys.
     pub retired: BTreeSet<NodeId>,
+    /// The nodes whose standby an operator has removed. One that only has none may have got one in a later map.
+    pub removed_standbys: BTreeSet<NodeId>,
     /// Every list of witnesses that the operator has signed for a node which may be [recovered](crate::Recovery).
     pub witness_lists: BTreeMap<NodeId, Vec<Vec<NodeId>>>,
     /// The links that earlier maps had. Either end may still keep pads of the other's keys.
@@ -119,6 +122,12 @@ impl Topology {
         let mut all = Vec::from_iter(path.windows(2).map(|hop| self.generation(hop[0], hop[1]).unwrap_or(0)));
         while all.pop_if(|last| *last == 0).is_some() {}
         all
+    }
+
+    /// Of two neighbours that are as sound, the higher keeps the node's pads.
+    pub(crate) fn merit_as_keeper(&self, node: NodeId, neighbour: NodeId) -> impl Ord + use<> {
+        let rate = self.link_index(node, neighbour).map(|it| self.links[it].bytes_per_s);
+        (!self.is_drained(neighbour), rate, Reverse(neighbour))
     }
 
     pub fn is_drained(&self, node: NodeId) -> bool {

@@ -6,8 +6,10 @@ use keybraid_core::{
     AlarmKind, AlarmSubject, Guarantee, Guarantees, Lanes, MILLISECOND, Priority, SECOND, Served, book,
 };
 use keybraid_model::LinkFault;
-use keybraid_sim::world::DiskFate;
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::{Delivery, DiskFate};
 
+use crate::moves::relocate;
 use crate::net::*;
 
 /// Returns whether it survives the loss of a link.
@@ -94,4 +96,50 @@ fn an_alarm_lasts_while_a_booked_link_is_cut_or_too_slow() {
     }
     assert!(!guarantee(&mut net, &Pair::a_to_b(), 35_000));
     assert_eq!(at_risk(&net), [AlarmSubject::Node(A)]);
+}
+
+#[test]
+fn an_alarm_lasts_while_either_application_is_at_its_recovery_node() {
+    for (name, lost, told) in [("slave-0", B, A), ("master-0", A, R4)] {
+        let (mut net, mut mover) = (Net::warm(), Mover::default());
+        let is_raised = |net: &Net| {
+            let alarms = net.status(told).alarms;
+            alarms
+                .iter()
+                .any(|it| (it.kind, it.about) == (AlarmKind::GuaranteeAtRisk, AlarmSubject::Node(told)))
+        };
+        assert!(guarantee(&mut net, &Pair::a_to_b(), 1000));
+        mover.give_refuge(&name.into(), lost, Some(R4));
+        mover.tell_all(net.world());
+        net.wait(5 * SECOND);
+        assert!(!is_raised(&net));
+        net.kill(lost, DiskFate::Kept);
+        net.within(10 * SECOND, |net| is_raised(net));
+    }
+}
+
+#[test]
+fn a_critical_slaves_backlog_follows_it_without_taking_a_guarantees_key() {
+    let (mut net, pair) = (Net::warm(), of_class(0, Priority::Normal, 32));
+    assert!(guarantee(&mut net, &pair, 5120));
+    let mut batch = of_class(1, Priority::Critical, 1024).with(|it| it.slave_node = R1);
+    let mut backlog = Vec::new();
+    while backlog.len() < 300 {
+        backlog.extend(net.ask(&batch).ok());
+        net.wait(100 * MILLISECOND);
+    }
+    net.rekey_for(5 * SECOND, &pair);
+    relocate(&mut net, &mut Mover::default(), "slave-1", R1, B);
+    batch.request.slave_node = B;
+    let mut refused = 0;
+    for _ in 0..300 {
+        let next = net.now() + 100 * MILLISECOND;
+        for keys in backlog.iter().take(4) {
+            net.world().call(B, batch.collection(keys), Delivery::Whole);
+        }
+        backlog.rotate_left(4);
+        refused += u32::from(net.try_rekey(&pair).is_err());
+        net.wait(next.saturating_sub(net.now()));
+    }
+    assert_eq!(refused, 0);
 }

@@ -1,7 +1,9 @@
 //! A lone machine and the witness that confirms its replies and keeps its facts.
 
+use std::sync::Arc;
+
 use keybraid_core::wire::{CheckMessage, MachineMessage, Message, Packet, RecorderMessage};
-use keybraid_core::{MILLISECOND, NodeId, Refusal, SECOND};
+use keybraid_core::{MILLISECOND, NodeId, Refusal, SECOND, Side};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
@@ -381,4 +383,31 @@ fn a_recovery_node_gets_the_tokens_from_the_site_once_that_has_let_its_recorder_
     net.end(heir);
     net.wait(5 * SECOND);
     calls.iter().for_each(|(pair, first)| assert_eq!(retry(&mut net, pair).keys, first.keys));
+}
+
+#[test]
+fn a_restart_waits_for_no_standby_that_the_map_says_was_removed() {
+    let mut net = Net::warm();
+    net.world().reconfigure(A, |config| config.witnesses = vec![R1, R2, R3]);
+    [R1, R2, R3].into_iter().for_each(|node| net.world().add_standby(node));
+    net.wait(5 * SECOND);
+    // A witness's second machine is named while its first is away.
+    let away = [R1, R2, R3].map(|node| {
+        let away = net.begin(Fault::Kill(node, Crash::default()).at(Which::Side(Side::First)));
+        net.wait(5 * SECOND);
+        net.rekey_for(SECOND, &Pair::a_to_b());
+        away
+    });
+    let (recorder, down) = (net.recorder(A).unwrap(), net.kill(A, DiskFate::Kept));
+    away.into_iter().for_each(|fault| net.end(fault));
+    net.wait(5 * SECOND);
+    net.world().remove_standby(recorder);
+    net.end(down);
+    net.wait(5 * SECOND);
+    // A removal before `admin finalise` leaves no record, and such a map might be from before that machine was added.
+    let awaited = net.status(A).machine.awaited_recorder;
+    keybraid_bugs::open_bug("S614", "it waits", || assert_eq!(awaited, None, "it waits"));
+    net.world()
+        .reconfigure(A, |config| Arc::make_mut(&mut config.topology).removed_standbys = [recorder].into());
+    net.within(5 * SECOND, |net| net.try_rekey(&Pair::a_to_b()).is_ok());
 }

@@ -222,5 +222,6 @@ fn ids_fall_only_if_the_slaves_node_was_falsely_taken_over_too() {
     net.wait(100 * MILLISECOND);
     // The checker is not told of this call.
     let last = net.call(A, Request::Issue(pair.request.clone()), Delivery::Whole);
-    assert!(last.unwrap().expect("two nodes that reach each other serve").keys[0].0 < earlier.keys[0].0);
+    let has_fallen = last.unwrap().is_ok_and(|last| last.keys[0].0 < earlier.keys[0].0);
+    keybraid_bugs::open_bug("L15", "an ID fell", || assert!(!has_fallen, "an ID fell"));
 }

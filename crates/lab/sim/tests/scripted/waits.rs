@@ -141,7 +141,7 @@ fn a_backlog_that_ends_at_a_restart_holds_up_no_call() {
 }
 
 #[test]
-fn a_backlog_would_come_back_from_a_far_recorder_within_half_a_minute() {
+fn a_backlog_comes_back_from_a_far_recorder_within_half_a_minute() {
     let is_served = |round_trip_ms: f64| {
         let (mut net, pair) = (with_backlog(), Pair::new(1, A, B));
         net.begin(Fault::Line(
@@ -155,7 +155,7 @@ fn a_backlog_would_come_back_from_a_far_recorder_within_half_a_minute() {
         net.now() < limit
     };
     assert!(is_served(2.0));
-    open_bug("S560", "it still refuses", || assert!(is_served(150.0), "it still refuses every call"));
+    assert!(is_served(150.0), "it still refuses every call");
 }
 
 #[test]

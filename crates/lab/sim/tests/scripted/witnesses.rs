@@ -1,5 +1,6 @@
 //! A source that restarts while most of its witnesses are out of reach.
 
+mod only_two;
 mod unrecovered;
 
 use keybraid_core::wire::{BindingMessage, ChannelId, Message, Packet, StockId};

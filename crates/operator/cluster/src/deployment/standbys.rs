@@ -42,6 +42,9 @@ impl Deployment {
         self.unsaved.settings.remove(&standby);
         self.unsaved.removals.extend([self.bundle(standby).folder, request.cert, request.key]);
         self.map.nodes[node.index()].standby = None;
+        if !self.map.formats.are_of_0_3_0() {
+            self.map.removed_standbys.insert(self.name(node).into());
+        }
         Ok(())
     }
 

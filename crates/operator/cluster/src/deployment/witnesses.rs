@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use keybraid_config::{Formats, MapNode, NetworkMap, NodeSettings};
+use keybraid_config::{MapNode, NetworkMap, NodeSettings};
 use keybraid_core::NodeId;
 use keybraid_model::{Candidate, Candidates};
 
@@ -48,8 +48,7 @@ impl Deployment {
     /// Copies into the map the witnesses of each node that may be recovered, so that all know whose word to take for that.
     /// No list is removed, since the node may never hear of the next.
     pub(super) fn list_witnesses(&mut self) -> Result<()> {
-        // Release 0.3.0's commands would refuse the map.
-        if self.map.formats == Formats::default() {
+        if self.map.formats.are_of_0_3_0() {
             return Ok(());
         }
         let guarded = self.applications.iter().filter(|app| app.recovery.is_some() && !app.revoked);

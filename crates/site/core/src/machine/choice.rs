@@ -8,6 +8,7 @@ use super::parts::{LATELY, Parts};
 use super::port::Port;
 use super::recorder::Session;
 use crate::masks::Masks;
+use crate::quorum::is_quorum;
 use crate::succession::Keeping;
 use crate::view::register::Member;
 use crate::wire::{Incarnation, Position, RecorderMessage};
@@ -198,29 +199,42 @@ impl Recorder {
         )
     }
 
-    /// A neighbour gives way to a near witness that is none, at a moment when the next view is sure to be chosen.
+    /// A neighbour gives way to a near witness that is none, and a [vital](is_vital) one to any, at a moment when the next view is sure to be chosen.
     fn better(&self, parts: &Parts, node: Option<&Node>) -> Option<Member> {
         let Parts { port, election, .. } = parts;
-        let may_change = self.session.as_ref().is_some_and(|it| {
-            it.is_whole() && port.time() >= it.began + KEPT_FOR && is_neighbour(port, it.recorder)
-        }) && election.is_heard_since(port.time().saturating_sub(LATELY));
-        let is_better = |it: &Member| !is_neighbour(port, *it) && election.round_trip(it.machine) <= NEAR;
+        let session = self.session.as_ref()?;
+        let must_go = is_vital(parts, session.recorder);
+        let may_change = session.is_whole()
+            && port.time() >= session.began + KEPT_FOR
+            && (must_go || is_neighbour(port, session.recorder))
+            && election.is_heard_since(port.time().saturating_sub(LATELY));
+        let is_better = |it: &Member| {
+            !is_vital(parts, *it)
+                && (must_go || !is_neighbour(port, *it) && election.round_trip(it.machine) <= NEAR)
+        };
         may_change.then(|| self.choose(parts, node))?.filter(is_better)
     }
 
     /// The best of the witnesses that answer. A neighbour may keep a part of the same keys, and if it fails the node's pairs
     /// should only take another path. A peer's applications may want their keys while that is down.
-    fn choose(&self, Parts { port, election, .. }: &Parts, node: Option<&Node>) -> Option<Member> {
+    fn choose(&self, parts: &Parts, node: Option<&Node>) -> Option<Member> {
+        let Parts { port, election, .. } = parts;
         let named = election.view().recorders.member.map(|it| it.machine);
         let rank = |&(it, silence): &(Member, Micros)| {
             let is_silent = silence > 0 && !election.is_seeking() || silence >= SILENCE;
             let is_shunned = self.shunned_until.get(&it).is_some_and(|until| port.time() < *until);
             let (distance, is_new) = (election.round_trip(it.machine) / NEAR, Some(it.machine) != named);
             let is_peer = node.is_some_and(|node| node.has_stock_with(it.machine.node));
-            (is_silent, is_shunned, distance, is_neighbour(port, it), is_new, is_peer)
+            (is_silent, is_shunned, is_vital(parts, it), distance, is_neighbour(port, it), is_new, is_peer)
         };
         election.candidates(port.time()).min_by_key(rank).map(|(it, _)| it)
     }
+}
+
+/// Whether no view can be chosen without it, as with the first of two. A guarded site could not replace such a recorder,
+/// and so would give out nothing while that was down.
+fn is_vital(parts: &Parts, witness: Member) -> bool {
+    parts.wanted_guard().is_some() && !is_quorum(parts.election.witnesses(), |it| it != witness.machine.node)
 }
 
 fn is_neighbour(port: &Port, witness: Member) -> bool {

@@ -113,6 +113,14 @@ impl Port {
         self.machines.paired.contains(&node)
     }
 
+    /// Whether an operator has said that it will never answer again.
+    pub fn is_gone(&self, MachineId { node, side }: MachineId) -> bool {
+        let topology = &self.config.topology;
+        self.machines.gone.contains(&node)
+            || topology.retired.contains(&node)
+            || side == Side::Second && topology.removed_standbys.contains(&node)
+    }
+
     pub fn has_partner(&self) -> bool {
         self.is_paired(self.config.id)
     }

@@ -50,6 +50,8 @@ impl Machine {
         let node = if let State::Active(active) = &mut self.state { active.node.as_mut() } else { None };
         let is_heir = |home, heir| port.config.moves.refuges.nodes_for(home).any(|it| it == heir);
         let answer = match message {
+            // It can serve nobody, so it is as good as lost.
+            Hail if disk.has_hung(port.time()) => return,
             Hail => Hailed,
             Hailed => return recoveries.watches.on_hailed(from.machine.node),
             Motion(lost, request) if recoveries.watches.may_move(notes, lost, from.machine) => {

@@ -427,7 +427,7 @@ impl Node {
             stocks.expire(env);
         }
         stocks.tick(env);
-        let is_at_risk = env.config.topology.guarantees.has_unprotected(env.me());
+        let is_at_risk = env.config.topology.guarantees.is_at_risk(env.me(), &env.config.moves);
         env.set_alarm(AlarmKind::GuaranteeAtRisk, AlarmSubject::Node(env.me()), is_at_risk);
         self.review_recoveries();
         self.review_frozen();

@@ -23,8 +23,13 @@ pub fn book(topology: &Topology, all: &mut [Guarantee]) {
     let empty = Book { topology, loads: Loads::default(), steepness: STEEPNESS };
     let booked_rate =
         |it: &Guarantee| it.bookings.iter().map(|booked| u64::from(booked.bits_per_s)).sum::<u64>();
+    let needed_rate = |it: &Guarantee| u64::from(it.burns()) * targets(topology, it).len() as u64;
     let is_whole = |it: &Guarantee| {
-        booked_rate(it) == it.bits_per_s.into() && it.links().all(|link| exists(topology, link))
+        let goes_there =
+            |booked: &Booked| booked.paths[0].last().is_some_and(|to| targets(topology, it).contains(to));
+        booked_rate(it) == needed_rate(it)
+            && it.bookings.iter().all(goes_there)
+            && it.links().all(|link| exists(topology, link))
     };
     let (kept, fresh): (Vec<usize>, Vec<usize>) =
         (0..all.len()).partition(|&at| all[at].is_protected() && is_whole(&all[at]));
@@ -53,6 +58,17 @@ pub fn book(topology: &Topology, all: &mut [Guarantee]) {
         (suspended, [&kept, &fresh].map(|of| of.iter().filter(|&&at| !all[at].is_protected()).count()))
     };
     all.clone_from_slice(&ways.iter().min_by_key(|(_, all)| losses(all)).expect("there are three").1);
+}
+
+/// The nodes that its keys go to, or if it is within a site the keepers of their pads.
+fn targets(topology: &Topology, guarantee: &Guarantee) -> Vec<NodeId> {
+    let [from, to] = guarantee.nodes;
+    if from != to {
+        return vec![to];
+    }
+    let mut neighbours = Vec::from_iter(topology.neighbours(from).iter().map(|(node, _)| *node));
+    neighbours.sort_by_key(|it| (topology.is_on_ring(from, *it), topology.merit_as_keeper(from, *it)));
+    neighbours.into_iter().rev().take(2).collect()
 }
 
 fn exists(topology: &Topology, link: LinkEnds) -> bool {
@@ -135,11 +151,22 @@ impl Book<'_> {
 
     /// Takes the cheapest room, even if that is more than there is.
     fn place(&mut self, guarantee: &mut Guarantee) {
+        (guarantee.bookings, guarantee.short) = (Vec::new(), None);
+        for to in targets(self.topology, guarantee) {
+            let (nodes, names) = ([guarantee.nodes[0], to], Default::default());
+            let mut leg = Guarantee::new(names, nodes, guarantee.lanes, guarantee.burns());
+            self.place_leg(&mut leg);
+            guarantee.short = guarantee.short.or(leg.short);
+            guarantee.bookings.append(&mut leg.bookings);
+        }
+    }
+
+    /// The same, between two nodes.
+    fn place_leg(&mut self, guarantee: &mut Guarantee) {
         let room_at =
             |node| self.topology.neighbours(node).iter().map(|&(_, link)| self.room(link)).sum::<f64>();
         let piece = PIECE * room_at(guarantee.nodes[0]).min(room_at(guarantee.nodes[1]));
         let (mut left, mut bookings) = (guarantee.bits_per_s, Vec::<Booked>::new());
-        guarantee.short = None;
         for pieces in (1..=((f64::from(left) / piece).ceil() as u32).clamp(1, MOST_PIECES)).rev() {
             let Some(booked) = self.cheapest(guarantee, left.div_ceil(pieces)) else { break };
             left -= booked.bits_per_s;
@@ -162,12 +189,6 @@ impl Book<'_> {
         let (topology, [from, to]) = (self.topology, guarantee.nodes);
         let cost = |hop: Hop| Some(self.cost(hop.link, self.loads.bits_per_s(ends(hop)), bits_per_s));
         let mut booked = Booked { bits_per_s, paths: self.working_paths(guarantee, cost)?, backup: None };
-        if from == to {
-            // Such a key has a share from each of two neighbours, and can do without one.
-            let can_lose_one = booked.paths.len() > 1 && guarantee.lanes == Lanes::One;
-            let spare = || self.cheapest_neighbours(from, cost).nth(2);
-            return Some(Booked { backup: can_lose_one.then(|| vec![from]).or_else(spare), ..booked });
-        }
         let working = Vec::from_iter(booked.working_links());
         let is_shared_relay = |node: NodeId| {
             guarantee.lanes == Lanes::Shielded
@@ -194,22 +215,11 @@ impl Book<'_> {
 
     fn working_paths(&self, guarantee: &Guarantee, cost: impl Cost) -> Option<Vec<Vec<NodeId>>> {
         let [from, to] = guarantee.nodes;
-        if from == to {
-            return Some(Vec::from_iter(self.cheapest_neighbours(from, cost).take(2)))
-                .filter(|it| !it.is_empty());
-        }
         let first = paths::cheapest(self.topology, from, to, &cost)?;
         match guarantee.lanes {
             Lanes::One => Some(vec![first]),
             lanes => paths::disjoint_pair(self.topology, &first, lanes == Lanes::Two, cost).map(Vec::from),
         }
-    }
-
-    fn cheapest_neighbours(&self, from: NodeId, cost: impl Cost) -> impl Iterator<Item = Vec<NodeId>> {
-        let priced = |&(to, link): &(NodeId, usize)| Some((cost(Hop { from, to, link })?, to));
-        let mut all = Vec::from_iter(self.topology.neighbours(from).iter().filter_map(priced));
-        all.sort_by(|a, b| a.0.total_cmp(&b.0));
-        all.into_iter().map(move |(_, to)| vec![from, to])
     }
 
     /// Under 1, as a price must be. Past twice its room a link gets no dearer, since nothing could fit by then.
@@ -258,7 +268,9 @@ mod tests {
         assert!(fits(wanted(0, 1, 10_500)) && !fits(wanted(0, 1, 11_300)));
         let shielded = |bits_per_s| Guarantee { lanes: Lanes::Shielded, ..wanted(0, 1, bits_per_s) };
         assert!(fits(shielded(5500)) && !fits(shielded(5700)));
-        assert!(fits(wanted(2, 2, 5500)) && !fits(wanted(2, 2, 5700)));
+        // After a loss, one link carries two pads for each key.
+        assert!(fits(wanted(2, 2, 1850)) && !fits(wanted(2, 2, 1900)));
+        assert!(!fits(Guarantee { lanes: Lanes::Shielded, ..wanted(2, 2, 10) }));
     }
 
     #[test]

@@ -3,7 +3,6 @@
 //! Each is an ordinary bound key from the stock with one neighbour, its **keeper**, and a key has two.
 //! If only one neighbour can keep a pad, the key has only that, and is marked as having taken one path.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::ledger::Ledger;
@@ -90,8 +89,7 @@ impl Keepers {
     pub fn ranked(&self, env: &Env, grade: Grade) -> Vec<StockId> {
         let (topology, faults, mut stocks) = (&env.config.topology, &self.faults, stocks(env, grade));
         stocks.sort_by_key(|&stock @ StockId { source, destination, .. }| {
-            let rate = topology.link_index(source, destination).map(|it| topology.links()[it].bytes_per_s);
-            (faults.is_sound(env, stock), !topology.is_drained(destination), rate, Reverse(destination))
+            (faults.is_sound(env, stock), topology.merit_as_keeper(source, destination))
         });
         stocks
     }

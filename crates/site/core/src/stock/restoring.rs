@@ -228,7 +228,7 @@ impl Restoring {
     fn ship_some(&mut self, cx: &mut Context, shared: &mut Shared, turn: Turn) -> Option<u32> {
         let (priority, bytes_per_s) = (shared.id.grade.priority, (SECOND / MICROS_PER_BYTE) as u32);
         let claim = match turn {
-            Turn::Urgent => Claim::Essential,
+            Turn::Urgent => urgent_claim(cx.env, shared),
             Turn::Guests => Claim::Share { priority, bytes_per_s, is_doubtful: false },
             Turn::HandedOver(priority) => Claim::Share { priority, bytes_per_s: 0, is_doubtful: false },
         };
@@ -326,8 +326,16 @@ fn takes_one_path(key: &StoredKey, is_wished: bool) -> bool {
 
 /// Whether a key that a slave waits for could go now, but only over one path.
 pub(super) fn has_one_path(env: &Env, carrier: &Carrier, shared: &Shared) -> bool {
-    let route = find_route(env, carrier, shared, Claim::Essential, LEAST_PART_BYTES);
+    let route = find_route(env, carrier, shared, urgent_claim(env, shared), LEAST_PART_BYTES);
     route.is_some_and(|route| route.second.is_none())
+}
+
+/// It outranks every class, but leaves what links hold for other pairs' guarantees.
+fn urgent_claim(env: &Env, shared: &Shared) -> Claim {
+    match env.config.topology.guarantees.is_empty() || shared.id.grade.priority == Priority::Guaranteed {
+        true => Claim::Essential,
+        false => Claim::Share { priority: Priority::Critical, bytes_per_s: 0, is_doubtful: false },
+    }
 }
 
 fn find_route(env: &Env, carrier: &Carrier, shared: &Shared, claim: Claim, least: u32) -> Option<Route> {

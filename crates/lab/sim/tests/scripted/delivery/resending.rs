@@ -130,5 +130,17 @@ fn a_marked_key_from_before_its_first_call_is_refused_to_a_slave_that_cannot_see
         let blind = Request::Collect(CollectRequest { is_blind: true, ..request });
         net.call(B, blind, Delivery::Whole).unwrap().err()
     });
-    assert_eq!(denial, Some(Denied::SinglePath));
+    assert!(matches!(denial, None | Some(Denied::SinglePath)), "{denial:?}");
+    keybraid_bugs::open_bug("L21", "was refused", || assert!(denial.is_none(), "the slave was refused"));
+}
+
+/// The threat model states this limit.
+#[test]
+fn a_slave_that_drops_a_whole_reply_would_get_the_key_again() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.rekey(&pair);
+    // The checker is not told of this call.
+    let denial = net.call(B, pair.collection(&keys), Delivery::Whole).unwrap().err();
+    assert!(matches!(denial, None | Some(Denied::NotFound)), "{denial:?}");
+    keybraid_bugs::open_bug("C17", "the key is lost", || assert!(denial.is_none(), "the key is lost"));
 }

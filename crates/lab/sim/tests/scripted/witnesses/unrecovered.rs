@@ -22,10 +22,9 @@ fn is_recovered_after(strike: impl FnOnce(&mut Net)) -> bool {
 }
 
 #[test]
-fn a_site_whose_disk_has_hung_would_be_recovered() {
-    assert!(is_recovered_after(|net| _ = net.kill(A, DiskFate::Kept)));
-    let is_recovered = is_recovered_after(|net| _ = net.begin(Fault::HungDisk(A)));
-    open_bug("S798", "not recovered", || assert!(is_recovered, "not recovered"));
+fn a_site_whose_disk_has_hung_is_recovered() {
+    assert!(!is_recovered_after(|_| {}));
+    assert!(is_recovered_after(|net| _ = net.begin(Fault::HungDisk(A))));
 }
 
 #[test]

@@ -16,19 +16,15 @@ pub(super) use recordings::Recordings;
 pub(super) use session::Session;
 
 use super::port::Port;
+use crate::MachineId;
+pub(super) use crate::repeating::repeat_at;
 use crate::wire::{MachineMessage, RecorderMessage};
-use crate::{MILLISECOND, MachineId, Micros};
 
 /// Facts go in messages of about this size, so that no confirmation waits long behind one on a slow line.
 const PART_BYTES: usize = 8 << 10;
-/// A question that something waits for is repeated after the first, and then ever less often, up to the second.
-const REPEAT: [Micros; 2] = [20 * MILLISECOND, 200 * MILLISECOND];
+/// A backlog goes in pages of this size after its first part, since each takes a round trip.
+const PAGE_BYTES: usize = 64 << 10;
 
 fn send(port: &mut Port, to: MachineId, line: Option<u64>, message: RecorderMessage) {
     port.send(to, line, MachineMessage::Recorder(message.into()));
-}
-
-/// When to repeat a question that has been open `since` then, and was `last` put then.
-pub(super) fn repeat_at(since: Micros, last: Micros) -> Micros {
-    last + (last.saturating_sub(since) / 2).clamp(REPEAT[0], REPEAT[1])
 }

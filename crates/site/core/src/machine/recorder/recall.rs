@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde_bytes::ByteBuf;
 
-use super::{repeat_at, send};
+use super::send;
 use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::planted::{self, Bug};
+use crate::repeating::repeat_page_at;
 use crate::view::register::View;
 use crate::wire::{Incarnation, Position, RecorderMessage, Sealing};
 use crate::{MILLISECOND, MachineId, Micros, Node, NodeId, SECOND};
@@ -23,10 +24,13 @@ const FACTS_PER_STEP: usize = 512;
 const STEP_SPACING: Micros = MILLISECOND;
 
 /// A question that a recorder has yet to answer.
+#[derive(Default)]
 struct Open {
     from: ByteBuf,
     since: Micros,
     asked_at: Option<Micros>,
+    /// The page before it took this long.
+    took: Micros,
 }
 
 #[derive(Default)]
@@ -55,8 +59,7 @@ impl Recall {
         if self.aim.replace((view.name, disk, is_spared)) != Some((view.name, disk, is_spared)) {
             let former = view.recorders.former.iter().filter(|(_, until)| disk <= *until).map(|(it, _)| *it);
             let asked = former.chain(view.recorders.member.filter(|_| !is_spared).map(|it| it.machine));
-            self.open =
-                asked.map(|it| (it, Open { from: ByteBuf::new(), since: now, asked_at: None })).collect();
+            self.open = asked.map(|it| (it, Open { since: now, ..Open::default() })).collect();
             // What a recorder of an earlier view has sent may be the last copy. It counts as the oldest.
             self.facts.retain(|it, _| !self.open.contains_key(it));
             self.until = self.facts.keys().map(|it| (*it, Position::default())).collect();
@@ -65,10 +68,9 @@ impl Recall {
         if planted::has(Bug::SkipSeal) {
             self.open.clear();
         }
-        let (gone, retired) = (port.machines.gone.clone(), &port.config.topology.retired);
-        self.open.retain(|it, _| !gone.contains(&it.node) && !retired.contains(&it.node));
-        for (machine, Open { from, since, asked_at }) in &mut self.open {
-            if asked_at.is_none_or(|at| port.reached(repeat_at(*since, at))) {
+        self.open.retain(|it, _| !port.is_gone(*it));
+        for (machine, Open { from, since, asked_at, took }) in &mut self.open {
+            if asked_at.is_none_or(|at| port.reached(repeat_page_at(*since, at, *took))) {
                 let question = Sealing { view: view.name, run: port.run, from: from.clone() };
                 send(
                     port,
@@ -76,7 +78,7 @@ impl Recall {
                     peer_table.line_to(*machine),
                     RecorderMessage::Seal { question, since: disk },
                 );
-                port.reached(repeat_at(*since, *asked_at.insert(now)));
+                port.reached(repeat_page_at(*since, *asked_at.insert(now), *took));
             }
         }
         self.open.is_empty() && port.reached(self.next_step)
@@ -105,10 +107,11 @@ impl Recall {
         let is_current = question.run == port.run && self.aim.is_some_and(|(view, ..)| view == question.view);
         if is_current && self.open.get(&from).is_some_and(|open| open.from == question.from) {
             self.facts.entry(from).or_default().extend(facts);
-            self.open.remove(&from);
+            let took = self.open.remove(&from).map_or(0, |open| port.time() - open.since);
             let rest = rest.filter(|rest| *rest > question.from);
-            self.open
-                .extend(rest.map(|rest| (from, Open { from: rest, since: port.time(), asked_at: None })));
+            self.open.extend(
+                rest.map(|rest| (from, Open { from: rest, since: port.time(), asked_at: None, took })),
+            );
         }
     }
 

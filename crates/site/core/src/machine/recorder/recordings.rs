@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde_bytes::{ByteBuf, Bytes};
 
-use super::{PART_BYTES, send};
+use super::{PAGE_BYTES, PART_BYTES, send};
 use crate::encoding::encode_secret;
 use crate::journal::{self, LAZY_DELAY, Record};
 use crate::machine::api::Line;
@@ -166,8 +166,9 @@ impl Recordings {
     ) -> (Vec<(ByteBuf, ByteBuf)>, Option<ByteBuf>) {
         let (mut facts, mut bytes, mut rest) = (Vec::new(), 0, None);
         let recorded = self.by_node.get(&node).into_iter().flat_map(|it| it.facts.range(from.to_vec()..));
+        let most_bytes = if from.is_empty() { PART_BYTES } else { PAGE_BYTES };
         for (seen, (name, fact)) in recorded.enumerate() {
-            if bytes >= PART_BYTES || seen >= FACTS_PER_STEP {
+            if bytes >= most_bytes || seen >= FACTS_PER_STEP {
                 rest = Some(ByteBuf::from(name.clone()));
                 break;
             }

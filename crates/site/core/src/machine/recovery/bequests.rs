@@ -10,7 +10,7 @@ use serde_bytes::ByteBuf;
 use super::{News, send};
 use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
-use crate::machine::recorder::repeat_at;
+use crate::repeating::repeat_page_at;
 use crate::wire::{Bequest, Incarnation, MachineMessage, RecoveryMessage, RunId};
 use crate::{MachineId, Micros, Node, NodeId, Recovery};
 
@@ -24,6 +24,8 @@ struct Giver {
     is_in_doubt: bool,
     /// When the question was first put, and last.
     asked: Option<(Micros, Micros)>,
+    /// Its last page took this long.
+    took: Micros,
 }
 
 impl Giver {
@@ -64,8 +66,7 @@ impl Bequests {
         if news.all().next().is_none() {
             return;
         }
-        let (config, gone, now) = (port.config.clone(), port.machines.gone.clone(), port.time());
-        let is_gone = |node| gone.contains(&node) || config.topology.retired.contains(&node);
+        let (config, now) = (port.config.clone(), port.time());
         let refuges = &config.moves.refuges;
         for recovery in news.all() {
             let is_heir = refuges.recoveries().any(|it| it.node == recovery.node)
@@ -83,9 +84,12 @@ impl Bequests {
             }
             for giver in fetch.givers.iter_mut().filter(|it| is_heir || it.recorder.is_some()) {
                 let Some(from) = &giver.from else { continue };
-                if giver.recorder.is_some_and(|it| is_gone(it.node)) {
+                if giver.recorder.is_some_and(|it| port.is_gone(it)) {
                     (giver.from, giver.is_in_doubt) = (None, true);
-                } else if giver.asked.is_none_or(|(since, last)| port.reached(repeat_at(since, last))) {
+                } else if giver
+                    .asked
+                    .is_none_or(|(since, last)| port.reached(repeat_page_at(since, last, giver.took)))
+                {
                     let question =
                         RecoveryMessage::AskFacts(Bequest { node: recovery.node, view, from: from.clone() });
                     match giver.recorder {
@@ -95,7 +99,7 @@ impl Bequests {
                         }
                     }
                     let (since, _) = *giver.asked.insert((giver.asked.map_or(now, |(since, _)| since), now));
-                    port.reached(repeat_at(since, now));
+                    port.reached(repeat_page_at(since, now, giver.took));
                 }
             }
             self.0.insert(recovery.node, fetch);
@@ -130,6 +134,7 @@ impl Bequests {
             }
         }
         giver.is_in_doubt |= !is_whole;
+        giver.took = giver.asked.map_or(0, |(since, _)| port.time() - since);
         (giver.from, giver.asked) = (rest.filter(|rest| *rest != question.from), None);
     }
 }

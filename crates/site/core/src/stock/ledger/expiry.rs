@@ -214,6 +214,8 @@ impl Ledger {
             && !stored.stage.may_be_delivered()
             && !stored.is_revoked(env);
         if is_on_offer && std::mem::replace(&mut stored.promise, Promise::Withdrawn) != Promise::Withdrawn {
+            // It ends only once the witnesses answer, and must fill no quota meanwhile.
+            stored.issued.clone().iter().for_each(|issued| self.pairs.pass(issued));
             self.store_alone(env, stock, untagged);
             self.sweeps.end_once_witnessed(env, stock, untagged);
         }

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Ledger;
 use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::repeating::repeat_page_at;
 use crate::view::register::Memos;
 use crate::wire::{Deed, Deposit, Packet, Place, ReclaimMessage};
 use crate::{IssueRequest, KeyId, MILLISECOND, Micros, NodeId, SECOND, WaitingFor};
 
-/// A question is repeated after the first if a call waits for it, and otherwise after the second.
+/// A question is repeated no sooner than the first if a call waits for it, and otherwise than the second.
 const REPEAT: [Micros; 2] = [20 * MILLISECOND, 2 * SECOND];
 /// A node that is silent for this long holds up no more tokens, unless it is [needed](Memos::Needed). Otherwise each
 /// restart would stop pairs for as long as any neighbour is down.
@@ -30,6 +31,8 @@ struct Question {
     asked_at: Micros,
     /// Of its earlier answers.
     bytes: usize,
+    /// The last of those took this long.
+    took: Micros,
 }
 
 #[derive(Default)]
@@ -117,10 +120,12 @@ impl Reclaiming {
         }
         let Some(nonce) = self.first_serial else { return Some(env.now) };
         let question = self.open.entry(node).or_insert_with(|| Question::put(env, node, nonce, None, 0));
-        if env.now >= question.asked_at + repeat_after {
+        let due =
+            |it: &Question| repeat_page_at(it.since, it.asked_at, it.took).max(it.asked_at + repeat_after);
+        if env.now >= due(question) {
             question.send(env, node);
         }
-        env.wake_at(question.asked_at + repeat_after);
+        env.wake_at(due(question));
         Some(question.since)
     }
 
@@ -141,7 +146,7 @@ impl Reclaiming {
 
 impl Question {
     fn put(env: &mut Env, to: NodeId, nonce: u64, from: Option<Place>, bytes: usize) -> Self {
-        let mut question = Self { nonce, from, since: env.now, asked_at: 0, bytes };
+        let mut question = Self { nonce, from, since: env.now, asked_at: 0, bytes, took: 0 };
         question.send(env, to);
         question
     }
@@ -164,6 +169,7 @@ impl Ledger {
         let Some(question) = self.reclaiming.open.get(&node).filter(|it| it.nonce == nonce) else { return };
         let bytes = deposits.iter().fold(question.bytes, |sum, it| sum + size_of::<Deed>() + it.deed.len());
         let rest = rest.filter(|_| rest > question.from && !deposits.is_empty() && bytes <= MOST_BYTES);
+        let took = env.now - question.since;
         for deposit in deposits {
             self.reclaiming
                 .complete(env, node, &deposit)
@@ -172,7 +178,7 @@ impl Ledger {
         }
         let Reclaiming { keepers, open, heard, halves, .. } = &mut self.reclaiming;
         if rest.is_some() {
-            open.insert(node, Question::put(env, node, nonce + 1, rest, bytes));
+            open.insert(node, Question { took, ..Question::put(env, node, nonce + 1, rest, bytes) });
             return;
         }
         open.remove(&node);
