@@ -30,6 +30,7 @@ struct Copying {
     /// The pair's terms, and the book's losses.
     cause: (u64, u64),
     is_inward: bool,
+    peer: String,
     /// By the machine that is copied.
     tasks: Vec<(String, JoinHandle<()>)>,
 }
@@ -50,6 +51,13 @@ impl Drop for Copying {
 impl Copies {
     pub fn unfinished(&self) -> usize {
         lock(&self.pairs).values().filter(|it| it.is_inward && it.awaited().next().is_some()).count()
+    }
+
+    /// Whether the book may lack some key that this peer has sent for another pair.
+    pub fn lacks_another_pairs(&self, route: &Route) -> bool {
+        let is_in_doubt =
+            |it: &Copying| it.is_inward && it.peer == route.peer && it.awaited().next().is_some();
+        lock(&self.pairs).iter().any(|(pair, copying)| *pair != route.pair && is_in_doubt(copying))
     }
 
     pub fn awaited(&self) -> BTreeSet<String> {
@@ -100,7 +108,10 @@ impl Gateway {
                 (machine.name.clone(), tokio::spawn(self.clone().copy_book(route.clone(), machine.clone())))
             };
             let (cause, tasks) = ((route.terms, losses), others.map(copy).collect());
-            all.insert(route.pair.clone(), Copying { cause, is_inward: route.is_inward, tasks });
+            all.insert(
+                route.pair.clone(),
+                Copying { cause, is_inward: route.is_inward, peer: route.peer.clone(), tasks },
+            );
         }
         false
     }

@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
-use keybraid_etsi::{ClientError, Request};
+use keybraid_etsi::{ClientError, StatusCode};
 use keybraid_types::MAX_KEYS_PER_REQUEST;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::book::{Change, Row, Tenant};
-use crate::lines::Lines;
+use crate::lines::{Lines, Post};
 use crate::messages::{self, MAX_IDS};
 use crate::ready::Mark;
-use crate::{Failure, Gateway, Machine, Pads, Pair, Revoked, Route, lock};
+use crate::trail::CROSSINGS_IN_AN_ERRAND;
+use crate::{Crossing, Failure, Gateway, Machine, Pads, Pair, Revoked, Route, Token, lock};
 
 /// On a machine's `api_listen`, for other machines' certificates.
 pub const PATH: &str = "/gateway/v1/errand";
@@ -33,7 +34,11 @@ pub(crate) enum Task {
     Export {
         ids: Vec<Uuid>,
         may_repeat: bool,
+        #[serde(default)]
+        token: Option<Token>,
     },
+    /// For this machine's trail.
+    Record(Vec<Crossing>),
     Mark,
     /// The peer has voided all of the pair's keys, and some may be ready.
     ClearShelf,
@@ -60,7 +65,7 @@ pub struct Report {
     /// Its book has yet to catch up, so a row that it lacks may exist.
     #[serde(default)]
     pub(crate) is_behind: bool,
-    /// The peer has voided the keys that were to be exported.
+    /// The peer has voided the keys that were to be exported, or their token has had others.
     #[serde(default)]
     pub(crate) are_void: bool,
     /// How long the peer keeps those that it has relayed, if it says.
@@ -89,6 +94,9 @@ impl Errand {
                 if ids.len() > MAX_IDS =>
             {
                 Err(Failure::Invalid(format!("an errand may name {MAX_IDS} keys")))
+            }
+            Task::Record(crossings) if crossings.len() > CROSSINGS_IN_AN_ERRAND => {
+                Err(Failure::Invalid(format!("an errand may have {CROSSINGS_IN_AN_ERRAND} crossings")))
             }
             _ => Ok(errand),
         }
@@ -121,7 +129,7 @@ impl Gateway {
             Task::Book(Change::Page { .. }) => has_book,
             Task::Book(Change::Claim { .. }) => is_home && route.is_inward,
             // So a former home's book gains nothing once it has been copied.
-            Task::Book(_) => is_gateway && route.is_held_here(),
+            Task::Book(_) | Task::Record(_) => is_gateway && route.is_held_here(),
         };
         if !may_ask {
             return Err(Failure::Forbidden(format!("{caller:?} may not ask that about this pair")));
@@ -129,7 +137,10 @@ impl Gateway {
         let mut report = Report::default();
         match task {
             Task::Book(change) => return self.serve_book(&route, change).await,
-            Task::Export { ids, may_repeat } => return self.pass_on(route, ids, may_repeat).await,
+            Task::Export { ids, may_repeat, token } => {
+                return self.pass_on(route, ids, may_repeat, token).await;
+            }
+            Task::Record(crossings) => self.host.record(&route, crossings).await?,
             Task::Evict { .. } => {}
             Task::Mark => report.mark = self.state.shelves.mark(&route.pair),
             Task::ClearShelf => self.state.shelves.clear(&route.pair),
@@ -220,13 +231,18 @@ impl Gateway {
         peer: &str,
         errand: &Errand,
     ) -> Result<Result<Report, Failure>, ClientError> {
-        let request = Request::post(PATH, serde_json::to_vec(errand).expect("an errand is plain data"));
+        let request = Post::new(PATH, serde_json::to_vec(errand).expect("an errand is plain data"));
         let (lines, endpoint) = (self.lines_to(machine, peer), || self.host.endpoint(machine));
-        lines.send(endpoint, |server| self.host.is_machine(server, machine), &request).await?.json()
+        let answer = lines.send(endpoint, |server| self.host.is_machine(server, machine), &request).await?;
+        match answer.status {
+            StatusCode::OK => Ok(serde_json::from_slice(answer.body.expose()).map_err(std::io::Error::from)?),
+            status => Err(std::io::Error::other(format!("status {status}")).into()),
+        }
     }
 
     pub(crate) fn lines_to(&self, machine: &Machine, peer: &str) -> Arc<Lines> {
-        lock(&self.state.lines).entry((machine.clone(), peer.into())).or_default().clone()
+        let new = || Arc::new(Lines::new(&machine.url, self.state.wire.clone()));
+        lock(&self.state.lines).entry((machine.clone(), peer.into())).or_insert_with(new).clone()
     }
 
     /// Each answer as it comes.

@@ -5,17 +5,19 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use keybraid_etsi::{Reply, Request, StatusCode};
+use futures_util::future::OptionFuture;
+use keybraid_etsi::StatusCode;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
-use uuid::{Builder, Uuid, Version};
+use uuid::Uuid;
 
+use crate::bindings::{Label, Token};
 use crate::book::{Change, Duty, Entry};
 use crate::errand::{Report, Task};
-use crate::lines::PATIENCE;
+use crate::lines::{Answer, PATIENCE, Post};
 use crate::messages::{Ack, KEYS_PATH, Keys, Status, VOID_PATH, Void};
 use crate::peer::{Backoff, PERSISTENCE, Peer, is_final};
-use crate::{Crossing, Failure, Gateway, Pair, Route, lock};
+use crate::{Crossing, Failure, Gateway, Kind, Pair, Route, lock};
 
 /// A key that the peer has accepted is sent again if no acknowledgement has come in this time.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
@@ -37,6 +39,7 @@ struct Batch {
     may_repeat: bool,
     /// The IDs that are not yet relayed. It never changes once it is empty or has failed.
     awaited: watch::Sender<Result<HashSet<Uuid>, Failure>>,
+    label: Label,
     /// As the peer has stated it.
     lifetime_s: OnceLock<u64>,
 }
@@ -101,9 +104,16 @@ impl Gateway {
         route: Route,
         own_ids: Vec<Uuid>,
         may_repeat: bool,
+        token: Option<Token>,
     ) -> Result<Report, Failure> {
+        let first = own_ids.iter().copied().min().unwrap_or_default();
         let (batch, is_new) = self.batch_of(&route, own_ids, may_repeat)?;
-        let mut outcome = batch.outcome().await;
+        let binding = OptionFuture::from(token.map(|token| self.bind_token(&route, token, first)));
+        let relaying = async {
+            batch.outcome().await?;
+            self.bind_label(&route, batch.label).await
+        };
+        let mut outcome = tokio::try_join!(relaying, async { binding.await.transpose() }).map(drop);
         // The peer may have voided them since it said `relayed`.
         if !is_new && outcome.is_ok() {
             let rows = self.state.book.apply(&route, Change::Look(batch.ids.clone()), false).await?;
@@ -129,7 +139,8 @@ impl Gateway {
     ) -> Result<(Arc<Batch>, bool), Failure> {
         let (exports, peer) =
             (&self.state.exports, self.state.peers.get(&route.peer).ok_or(Failure::UNREACHABLE)?.clone());
-        let ids = Vec::from_iter(own_ids.iter().map(|id| label(&peer, *id)));
+        let label = self.label(route, &peer);
+        let ids = Vec::from_iter(own_ids.iter().map(|id| label.of(*id)));
         let mut batches = lock(&exports.batches);
         if let Some(batch) = ids.iter().find_map(|id| batches.get(id)) {
             let is_same = batch.pair == route.pair && batch.ids == ids;
@@ -142,6 +153,7 @@ impl Gateway {
             ids,
             may_repeat,
             awaited,
+            label,
             lifetime_s: OnceLock::new(),
         });
         batches.extend(batch.ids.iter().map(|id| (*id, batch.clone())));
@@ -158,11 +170,12 @@ impl Gateway {
         let sending = async {
             let keys =
                 self.host.clone().collect(route.pair.clone(), own_ids.clone(), batch.may_repeat).await?;
-            let crossing = |id: &Uuid| Crossing { kind: "exported", id: label(peer, *id), own_id: Some(*id) };
-            let recording = self.host.record(route, own_ids.iter().map(crossing).collect());
+            let crossing =
+                |id: &Uuid| Crossing { kind: Kind::Exported, id: batch.label.of(*id), own_id: Some(*id) };
+            let recording = self.record(route, own_ids.iter().map(crossing).collect());
             tokio::try_join!(self.enter(route, &batch.ids, &own_ids, route.keep_s()), recording)?;
-            let keys = keys.into_iter().map(|(id, key)| (label(peer, id), key)).collect();
-            let request = Request::post(KEYS_PATH, Keys::encode(&route.pair, keys, peer.own_callback()));
+            let keys = keys.into_iter().map(|(id, key)| (batch.label.of(id), key)).collect();
+            let request = Post::new(KEYS_PATH, Keys::encode(&route.pair, keys, peer.own_callback()));
             self.send(peer, batch, &request, &mut may_be_kept).await
         };
         let outcome = timeout(PERSISTENCE, sending).await.unwrap_or(Err(Failure::UNREACHABLE));
@@ -190,7 +203,7 @@ impl Gateway {
         batch.ids.iter().for_each(|id| drop(lock(&exports.batches).remove(id)));
     }
 
-    /// No key leaves before its ID is stored here, and on its way to a second machine. Fails with
+    /// No key leaves before its ID is stored here, and at a second machine if one answers. Fails with
     /// [`Failure::NotFound`] if the peer has voided any.
     async fn enter(&self, route: &Route, ids: &[Uuid], own_ids: &[Uuid], keep_s: u32) -> Result<(), Failure> {
         let entry = |(id, own): (&Uuid, &Uuid)| Entry {
@@ -200,11 +213,8 @@ impl Gateway {
             ..Entry::default()
         };
         let put = Change::Put { entries: ids.iter().zip(own_ids).map(entry).collect(), keep_s };
-        let mut others =
-            Vec::from_iter(route.gateway.iter().chain(route.holders()).filter(|it| !it.is_this_one).cloned());
-        others.sort_by_key(|machine| self.lines_to(machine, &route.peer).is_silent());
-        drop(self.ask_first_running(others, route.names(), Task::Book(put.clone())));
-        let rows = self.state.book.apply(route, put, false).await?;
+        let copy = self.tell_another(route, Task::Book(put.clone()));
+        let rows = tokio::join!(self.state.book.apply(route, put, false), copy).0?;
         if self.host.is_revoked(&route.pair, route.revoked) {
             return Err(Failure::UNSURE);
         }
@@ -216,7 +226,7 @@ impl Gateway {
         &self,
         peer: &Peer,
         batch: &Batch,
-        request: &Request,
+        request: &Post,
         may_be_kept: &mut bool,
     ) -> Result<(), Failure> {
         let (began, mut backoff, mut machine) = (Instant::now(), Backoff::FIRST, peer.preferred());
@@ -253,7 +263,7 @@ impl Gateway {
         ids: Vec<Uuid>,
     ) -> Result<bool, Failure> {
         let (request, mut machine) =
-            (Request::post(VOID_PATH, Void::encode(pair, ids, peer.own_callback())), peer.preferred());
+            (Post::new(VOID_PATH, Void::encode(pair, ids, peer.own_callback())), peer.preferred());
         let is_answer = |status: StatusCode| status.is_success() || is_final(status);
         for _ in &peer.settings.urls {
             let reply = peer.call(&mut machine, &request, is_answer).await;
@@ -278,14 +288,7 @@ impl Gateway {
     }
 }
 
-fn acks_in(reply: Option<Reply>) -> Vec<Ack> {
+fn acks_in(reply: Option<Answer>) -> Vec<Ack> {
     let reply = reply.filter(|reply| reply.status == StatusCode::OK);
-    reply.and_then(|reply| Ack::parse_all(reply.body()).ok()).unwrap_or_default()
-}
-
-fn label(peer: &Peer, id: Uuid) -> Uuid {
-    match peer.settings.version_4_ids {
-        true => Builder::from_u128(id.as_u128()).with_version(Version::Random).into_uuid(),
-        false => id,
-    }
+    reply.and_then(|reply| Ack::parse_all(reply.body.expose()).ok()).unwrap_or_default()
 }

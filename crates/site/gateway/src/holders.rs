@@ -2,9 +2,11 @@
 //! back: the run that was sent a key can give it out, and a key is void or unknown only on the word of all.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use keybraid_types::Secret;
+use tokio::time::timeout;
 use uuid::Uuid;
 
 use crate::book::{Change, Entry, Fate, Row};
@@ -13,6 +15,8 @@ use crate::{Failure, Gateway, Machine, Pair, Route};
 
 /// A peer may repeat a key for as long as its own lifetime, however short ours is.
 pub const LEAST_KEEP_S: u32 = 7200;
+
+const SECOND_COPY_WAIT: Duration = Duration::from_millis(100);
 
 impl Route {
     pub(crate) fn holders(&self) -> impl Iterator<Item = &Machine> {
@@ -41,6 +45,25 @@ impl Gateway {
     /// Each holder's answer as it comes.
     pub(crate) fn ask_holders(&self, route: &Route, change: Change) -> Answers {
         self.ask_each(&Vec::from_iter(route.holders().cloned()), route, &Task::Book(change))
+    }
+
+    /// Has one other holder do this, the gateway's partner for choice. It tries the next when one is slow, and goes on
+    /// after [`SECOND_COPY_WAIT`] with nobody waiting.
+    pub(crate) fn tell_another(&self, route: &Route, task: Task) -> impl Future<Output = ()> + use<> {
+        let mut others = Vec::from_iter(route.holders().filter(|it| !it.is_this_one).cloned());
+        others.sort_by_key(|it| (self.lines_to(it, &route.peer).is_silent(), !route.gateway.contains(it)));
+        let (gateway, route) = (self.clone(), route.clone());
+        let telling = tokio::spawn(async move {
+            let mut answers = Answers::new();
+            for machine in others {
+                answers.extend(gateway.ask_each(&[machine], &route, &task));
+                if let Ok(Some((_, Ok(_)))) = timeout(SECOND_COPY_WAIT / 2, answers.next()).await {
+                    return;
+                }
+            }
+            while let Some((_, Err(_))) = answers.next().await {}
+        });
+        async { _ = timeout(SECOND_COPY_WAIT, telling).await }
     }
 
     /// At the slave's node: the entries for these IDs, in their order. Collect their pads, and then [`open`](Self::open) them.

@@ -9,7 +9,7 @@ use keybraid_types::{Refusal, Secret};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::Pads;
+use crate::{Crossing, Pads};
 
 /// How often the master's name has been revoked, and the slave's.
 pub type Revoked = [u32; 2];
@@ -66,17 +66,6 @@ impl Failure {
     pub(crate) const UNREACHABLE: Self = Self::Refused(Refusal::PeerUnreachable);
     pub(crate) const OVERLOADED: Self = Self::Refused(Refusal::Overloaded);
     pub(crate) const UNSURE: Self = Self::Refused(Refusal::CatchingUp);
-}
-
-/// For the audit trail.
-#[derive(Clone, Copy, Debug)]
-pub struct Crossing {
-    /// `exported`, `imported` or `voided`.
-    pub kind: &'static str,
-    /// As the applications know it.
-    pub id: Uuid,
-    /// As our nodes' entries about keys have it.
-    pub own_id: Option<Uuid>,
 }
 
 pub trait Host: Send + Sync {

@@ -16,7 +16,7 @@ use uuid::Uuid;
 use crate::book::{Change, Entry, Fate, Row};
 use crate::errand::Task;
 use crate::messages::Status;
-use crate::{Crossing, Failure, Gateway, Machine, Pair, Route, lock};
+use crate::{Crossing, Failure, Gateway, Kind, Machine, Pair, Route, lock};
 
 /// As many of the longest keys as fit in a request to a node.
 const ENTRIES_IN_AN_ERRAND: usize = 32;
@@ -161,8 +161,8 @@ impl Gateway {
         let pads = Vec::from_iter(entries.iter().map(|entry| entry.pad));
         let storing = async {
             let crossing =
-                |entry: &Entry| Crossing { kind: "imported", id: entry.id, own_id: Some(entry.pad) };
-            self.host.record(route, entries.iter().map(crossing).collect()).await?;
+                |entry: &Entry| Crossing { kind: Kind::Imported, id: entry.id, own_id: Some(entry.pad) };
+            self.record(route, entries.iter().map(crossing).collect()).await?;
             self.state.book.apply(route, Change::Put { entries, keep_s: route.keep_s() }, false).await
         };
         storing.await.inspect_err(|_| self.host.pass(pads))
@@ -259,7 +259,7 @@ impl Gateway {
         route: &Route,
         change: Change,
     ) -> Result<(Vec<Row>, bool), Failure> {
-        let only_reads = !matches!(change, Change::Put { .. });
+        let only_reads = !matches!(change, Change::Put { .. } | Change::Bind { .. });
         let (mut answers, mut rows) = (self.ask_holders(route, change), Vec::new());
         let (mut heard, mut caught_up) = (Vec::new(), Vec::new());
         loop {
@@ -281,8 +281,11 @@ impl Gateway {
         }
     }
 
-    /// Those of these new IDs that the gateway's other machine may have taken in.
+    /// Those of these new IDs that the gateway's other machine may have taken in, or that another pair may have had.
     async fn possible_twins(&self, route: &Route, ids: Vec<Uuid>) -> HashSet<Uuid> {
+        if self.state.copies.lacks_another_pairs(route) {
+            return HashSet::from_iter(ids);
+        }
         if route.gateway.len() == 1 {
             return HashSet::new();
         }

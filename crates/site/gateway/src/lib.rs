@@ -9,6 +9,7 @@
 //! - Ending: a key lives as long as its pad (`pads`). A peer's `voids` end both. What is owed to the peer or to a
 //!   silent machine is stored, and retried by the `chores`.
 
+mod bindings;
 mod book;
 mod catch_up;
 mod chores;
@@ -27,6 +28,7 @@ mod serve;
 pub mod settings;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod voids;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -37,19 +39,23 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::Context;
 use keybraid_tls::Credentials;
 
+pub use bindings::Token;
 pub use book::Entry;
-pub use host::{Crossing, Failure, Host, Machine, Pair, Revoked, Route};
+pub use host::{Failure, Host, Machine, Pair, Revoked, Route};
 pub use pads::{Pad, Pads};
 pub use ready::Order;
 pub use settings::Settings;
+pub use trail::{Crossing, Kind};
 
 /// Every machine has one, since any may serve an application whose partner is foreign. Only a gateway's has peers.
 pub struct State {
     peers: BTreeMap<String, Arc<peer::Peer>>,
     book: book::Book,
+    wire: Option<Arc<dyn lines::Wire>>,
     copies: catch_up::Copies,
     imports: import::Imports,
     exports: export::Exports,
+    labels: bindings::Labels,
     shelves: ready::Shelves,
     /// To our own network's machines, and by peer, so that a slow peer holds up no other.
     lines: Mutex<HashMap<(Machine, String), Arc<lines::Lines>>>,
@@ -65,16 +71,20 @@ impl State {
         let mut peers = BTreeMap::new();
         for settings in settings.peers {
             let name = settings.name.clone();
-            let peer =
-                peer::Peer::new(settings, node).with_context(|| format!("the gateway's peer {name:?}"))?;
+            let peer = peer::Peer::new(settings, node, None);
+            let peer = peer.with_context(|| format!("the gateway's peer {name:?}"))?;
             peers.insert(name, Arc::new(peer));
         }
-        Ok(Self::with(peers, data))
+        Ok(Self::with(peers, book::Book::new(data), None))
     }
 
-    fn with(peers: BTreeMap<String, Arc<peer::Peer>>, data: &Path) -> Self {
-        let (copies, imports, exports, shelves, lines, owing, news) = Default::default();
-        Self { peers, book: book::Book::new(data), copies, imports, exports, shelves, lines, owing, news }
+    fn with(
+        peers: BTreeMap<String, Arc<peer::Peer>>,
+        book: book::Book,
+        wire: Option<Arc<dyn lines::Wire>>,
+    ) -> Self {
+        let (copies, imports, exports, labels, shelves, lines, owing, news) = Default::default();
+        Self { peers, book, wire, copies, imports, exports, labels, shelves, lines, owing, news }
     }
 
     /// Each peer, with whether the last call to it failed.

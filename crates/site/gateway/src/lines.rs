@@ -1,11 +1,13 @@
 //! Kept connections to one server, each with one call at a time.
 
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use keybraid_etsi::{ClientError, Connection, Endpoint, Reply, Request};
+use futures_util::future::BoxFuture;
+use keybraid_etsi::{ClientError, Connection, Endpoint, Request, StatusCode};
 use keybraid_tls::Identity;
+use keybraid_types::Secret;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
@@ -20,7 +22,25 @@ pub const PATIENCE: Duration = Duration::from_secs(2);
 /// A server that has failed to answer is passed over for this long, where there is a choice.
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
 
+/// A request. Its body may hold key.
+pub struct Post {
+    pub path: String,
+    pub body: Secret,
+}
+
+pub struct Answer {
+    pub status: StatusCode,
+    pub body: Secret,
+}
+
+/// Carries calls in place of HTTPS, as the fault search does.
+pub trait Wire: Send + Sync {
+    fn post<'a>(&'a self, url: &'a str, post: &'a Post) -> BoxFuture<'a, Result<Answer, ClientError>>;
+}
+
 pub struct Lines {
+    url: String,
+    wire: Option<Arc<dyn Wire>>,
     idle: Mutex<Vec<Line>>,
     room: Semaphore,
     failed_at: Mutex<Option<Instant>>,
@@ -32,23 +52,32 @@ struct Line {
     used: Instant,
 }
 
-impl Default for Lines {
-    fn default() -> Self {
-        Self { idle: Mutex::default(), room: Semaphore::new(MAX_CONNECTIONS), failed_at: Mutex::default() }
+impl Post {
+    pub fn new(path: &str, body: Vec<u8>) -> Self {
+        Self { path: path.into(), body: body.into() }
     }
 }
 
 impl Lines {
+    pub fn new(url: &str, wire: Option<Arc<dyn Wire>>) -> Self {
+        let (idle, failed_at) = Default::default();
+        Self { url: url.into(), wire, idle, room: Semaphore::new(MAX_CONNECTIONS), failed_at }
+    }
+
     /// Nothing is sent to a server, or believed from it, unless it `is_expected` at that moment. If a kept connection
     /// has died, the server may get the request twice.
     pub async fn send(
         &self,
         endpoint: impl FnOnce() -> Result<Endpoint, ClientError>,
         is_expected: impl Fn(&Identity) -> bool,
-        request: &Request,
-    ) -> Result<Reply, ClientError> {
+        post: &Post,
+    ) -> Result<Answer, ClientError> {
         let call = async {
             let _room = self.room.acquire().await;
+            if let Some(wire) = &self.wire {
+                return wire.post(&self.url, post).await;
+            }
+            let request = &Request::post(&post.path, post.body.expose());
             if let Some(kept) = self.take() {
                 match self.send_on(kept, &is_expected, request).await {
                     Err(ClientError::Io(_)) => {}
@@ -84,7 +113,7 @@ impl Lines {
         mut line: Line,
         is_expected: &impl Fn(&Identity) -> bool,
         request: &Request,
-    ) -> Result<Reply, ClientError> {
+    ) -> Result<Answer, ClientError> {
         let check = || match is_expected(&line.server) {
             true => Ok(()),
             false => Err(io::Error::other(format!("{} is not who should be at that address", line.server))),
@@ -95,7 +124,7 @@ impl Lines {
         if line.connection.is_reusable() {
             lock(&self.idle).push(Line { used: Instant::now(), ..line });
         }
-        Ok(reply)
+        Ok(Answer { status: reply.status, body: reply.body().to_vec().into() })
     }
 }
 
@@ -103,7 +132,7 @@ impl Lines {
 mod tests {
     use std::cell::Cell;
 
-    use keybraid_https::{ServeLimits, Server, StatusCode, listen, response};
+    use keybraid_https::{ServeLimits, Server, listen, response};
     use keybraid_tls::{Authority, Role, api_client, api_server};
 
     use super::*;
@@ -118,13 +147,14 @@ mod tests {
         let server = Server::new(api_server(&own, &trust).unwrap(), ServeLimits::default());
         tokio::spawn(server.serve(listener, async |_, _| response::json(StatusCode::OK, &())));
 
-        let (lines, opened) = (Lines::default(), Cell::new(0));
+        let (lines, opened) = (Lines::new(&url, None), Cell::new(0));
         let endpoint = || {
             opened.update(|count| count + 1);
             Endpoint::new(&url, api_client(&own, &trust, Role::Node).unwrap())
         };
-        let send =
-            async |is_expected| lines.send(endpoint, |_| is_expected, &Request::get("/")).await.is_ok();
+        let send = async |is_expected| {
+            lines.send(endpoint, |_| is_expected, &Post::new("/", Vec::new())).await.is_ok()
+        };
         assert!(send(true).await);
         tokio::time::pause();
         tokio::time::advance(2 * MAX_IDLE).await;

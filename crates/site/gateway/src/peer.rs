@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use http::Uri;
-use keybraid_etsi::{Endpoint, Reply, Request, StatusCode};
+use keybraid_etsi::{Endpoint, StatusCode};
 use keybraid_https::{ServeLimits, Server};
 use keybraid_tls::{
     ClientConfig, Credentials, Identity, Role, ServerConfig, Trust, gateway_client, gateway_server,
@@ -15,7 +15,7 @@ use keybraid_types::Refusal;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::lines::Lines;
+use crate::lines::{Answer, Lines, Post, Wire};
 use crate::messages::{ACK_PATH, Ack};
 use crate::serve::Problem;
 use crate::settings::PeerSettings;
@@ -58,7 +58,11 @@ fn tls(
 }
 
 impl Peer {
-    pub fn new(settings: PeerSettings, node: &Credentials) -> anyhow::Result<Self> {
+    pub fn new(
+        settings: PeerSettings,
+        node: &Credentials,
+        wire: Option<Arc<dyn Wire>>,
+    ) -> anyhow::Result<Self> {
         let (server, client, trust) = tls(&settings, node)?;
         for url in settings.urls.iter().chain([&settings.own_url]) {
             Endpoint::new(url, client.clone())?;
@@ -75,7 +79,7 @@ impl Peer {
         Ok(Self {
             server: Server::new(server, limits),
             tls: Mutex::new((client, trust)),
-            lines: settings.urls.iter().map(|_| Lines::default()).collect(),
+            lines: settings.urls.iter().map(|url| Lines::new(url, wire.clone())).collect(),
             preferred: 0.into(),
             is_failing: false.into(),
             inward: Arc::new(Semaphore::new(MAX_KEYS_IN_FLIGHT)),
@@ -160,7 +164,7 @@ impl Peer {
     /// Fails if another try could do better.
     pub async fn acknowledge(&self, callback: &str, acks: &[Ack]) -> Result<(), Failure> {
         let Ok((machine, path)) = self.machine_at(callback) else { return Ok(()) };
-        let request = Request::post(&path, serde_json::to_vec(acks).expect("they are plain data"));
+        let request = Post::new(&path, serde_json::to_vec(acks).expect("they are plain data"));
         let reply = self.call_machine(machine, &request, |status| status.is_success()).await;
         reply
             .filter(|reply| reply.status.is_success() || is_final(reply.status))
@@ -178,9 +182,9 @@ impl Peer {
     pub async fn call(
         &self,
         machine: &mut usize,
-        request: &Request,
+        request: &Post,
         is_usual: fn(StatusCode) -> bool,
-    ) -> Option<Reply> {
+    ) -> Option<Answer> {
         let (reply, next) =
             (self.call_machine(*machine, request, is_usual).await, (*machine + 1) % self.lines.len());
         match &reply {
@@ -196,9 +200,9 @@ impl Peer {
     async fn call_machine(
         &self,
         machine: usize,
-        request: &Request,
+        request: &Post,
         is_usual: fn(StatusCode) -> bool,
-    ) -> Option<Reply> {
+    ) -> Option<Answer> {
         let url = &self.settings.urls[machine];
         let endpoint = || Endpoint::new(url, lock(&self.tls).0.clone());
         let outcome = self.lines[machine].send(endpoint, |server| self.is(server), request).await;

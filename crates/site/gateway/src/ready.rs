@@ -18,7 +18,7 @@ use uuid::Uuid;
 use crate::errand::{Report, Task};
 use crate::lines::PATIENCE;
 use crate::messages::USUAL_LIFETIME_S;
-use crate::{Failure, Gateway, Pair, Route, lock};
+use crate::{Failure, Gateway, Pair, Route, Token, lock};
 
 /// How long a call waits for its own keys before it looks for others.
 const OWN_KEYS_WAIT: Duration = Duration::from_millis(50);
@@ -37,7 +37,7 @@ type SharedShelf = Arc<(Mutex<Shelf>, Notify)>;
 pub struct Order {
     pub keys: Keys,
     /// Its retry gets the same keys, so it can neither take another call's nor leave its own.
-    pub may_repeat: bool,
+    pub token: Option<Token>,
     pub came: Instant,
     pub deadline: Instant,
     /// It is dropped unused if the master will never get the keys.
@@ -183,11 +183,10 @@ impl Gateway {
         Ok(())
     }
 
-    /// Keys that the peer has relayed, under the IDs that the slave will know. Fails with
-    /// [`Failure::NotFound`] if it has voided those of the order.
+    /// Keys that the peer has relayed, under the IDs that the slave will know.
     pub async fn export(&self, route: &Route, order: Order) -> Result<Keys, Failure> {
         let (shelf, deadline, may_repeat) =
-            (self.state.shelves.of(&route.pair), order.deadline, order.may_repeat);
+            (self.state.shelves.of(&route.pair), order.deadline, order.token.is_some());
         let (last, key) = order.keys.iter().max_by_key(|(id, _)| *id).ok_or(Failure::UNSURE)?;
         let (last, kind) = (*last, (route.terms, order.keys.len(), key.len()));
         let (machine, highest) = {
@@ -222,10 +221,14 @@ impl Gateway {
                 Some(keys) = others => Ok(keys),
             }
         };
-        timeout_at(deadline, either).await.unwrap_or_else(|_| {
-            lock(&shelf.0).machine = machine + 1;
-            Err(Failure::UNREACHABLE)
-        })
+        match timeout_at(deadline, either).await {
+            Ok(Err(Failure::NotFound)) => Err(Failure::UNREACHABLE),
+            Ok(outcome) => outcome,
+            Err(_) => {
+                lock(&shelf.0).machine = machine + 1;
+                Err(Failure::UNREACHABLE)
+            }
+        }
     }
 
     /// `None` if this machine has a partner that does not answer.
@@ -245,13 +248,14 @@ impl Gateway {
         order: Order,
         ([first, last], kind): ([Uuid; 2], Kind),
     ) -> oneshot::Receiver<Result<Keys, Failure>> {
-        let Order { keys, may_repeat, came, on_relayed, .. } = order;
+        let Order { keys, token, came, on_relayed, .. } = order;
+        let may_repeat = token.is_some();
         let (ids, keys): (Vec<Uuid>, Vec<Secret>) = keys.into_iter().unzip();
         let (shelf, mut machines) = (self.state.shelves.of(&route.pair), route.gateway.clone());
         machines.rotate_left(machine);
         machines.sort_by_key(|machine| self.lines_to(machine, &route.peer).is_silent());
         let machine = route.gateway.iter().position(|it| *it == machines[0]).unwrap_or(machine);
-        let asking = self.ask_first_running(machines, route.names(), Task::Export { ids, may_repeat });
+        let asking = self.ask_first_running(machines, route.names(), Task::Export { ids, may_repeat, token });
         let ((caller, own), own_lifetime_s) = (oneshot::channel(), route.key_lifetime_s);
         lock(&shelf.0).in_flight += 1;
         tokio::spawn(async move {

@@ -12,6 +12,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::book::{Duty, Row};
+use crate::lines::Post;
 use crate::messages::{
     ACK_PATH, Ack, KEYS_PATH, Keys, MAX_IDS, Status, UNCONFIRMED, VERSIONS_PATH, VOID_PATH, Void,
 };
@@ -71,14 +72,8 @@ impl Gateway {
                 listen(address).with_context(|| format!("cannot listen for peer {name:?} on {address}"))?;
             tokio::spawn(close_lapsed(peer.clone()));
             let (gateway, server, peer) = (self.clone(), peer.server.clone(), peer.clone());
-            // A task of its own, so that a caller that hangs up cannot leave a key half stored.
-            tokio::spawn(server.serve(listener, move |caller, request| {
-                let serving = tokio::spawn(gateway.clone().serve_peer(peer.clone(), caller, request));
-                async {
-                    let response = timeout(DEADLINE, serving).await.ok().and_then(Result::ok);
-                    response.unwrap_or_else(|| Problem::from(Failure::OVERLOADED).into())
-                }
-            }));
+            let serve = move |caller, request| gateway.clone().serve_peer(peer.clone(), caller, request);
+            tokio::spawn(server.serve(listener, serve));
             tracing::info!("this machine is a gateway to {name:?}, on https://{address}");
         }
         Ok(())
@@ -95,9 +90,9 @@ impl Gateway {
             ("GET", VERSIONS_PATH) => {
                 Ok(json(StatusCode::OK, &json!({ "versions": ["v1"], "capabilities": ["synchronous_mode"] })))
             }
-            ("POST", KEYS_PATH) => self.on_keys(&peer, request.body()).await,
-            ("POST", VOID_PATH) => self.on_void(&peer, request.body()).await,
-            ("POST", ACK_PATH) => self.on_acks(&peer, request.body()).await,
+            ("POST", path @ (KEYS_PATH | VOID_PATH | ACK_PATH)) => {
+                self.on_post(&peer, Post::new(path, request.body().to_vec())).await
+            }
             (_, VERSIONS_PATH) => Ok(allowing("GET", misplaced(StatusCode::METHOD_NOT_ALLOWED, "use GET"))),
             (_, KEYS_PATH | VOID_PATH | ACK_PATH) => {
                 Ok(allowing("POST", misplaced(StatusCode::METHOD_NOT_ALLOWED, "use POST")))
@@ -108,6 +103,23 @@ impl Gateway {
             self.host.note_refused(format!("{caller} of peer {:?}", peer.settings.name), why);
         }
         answer.unwrap_or_else(Response::from)
+    }
+
+    /// In a task of its own, so that a caller that hangs up cannot leave a key half stored.
+    pub(crate) async fn on_post(
+        &self,
+        peer: &Arc<Peer>,
+        Post { path, body }: Post,
+    ) -> Result<Response, Problem> {
+        let (gateway, peer) = (self.clone(), peer.clone());
+        let serving = tokio::spawn(async move {
+            match &*path {
+                KEYS_PATH => gateway.on_keys(&peer, body.expose()).await,
+                VOID_PATH => gateway.on_void(&peer, body.expose()).await,
+                _ => gateway.on_acks(&peer, body.expose()).await,
+            }
+        });
+        timeout(DEADLINE, serving).await.ok().and_then(Result::ok).unwrap_or(Err(Failure::OVERLOADED.into()))
     }
 
     /// A peer speaks only for its own applications. It is not told which of ours exist.

@@ -85,8 +85,10 @@ async fn a_row_outlives_its_time_unless_its_pad_is_known_to_have_ended() {
     let [first, second] = [1, 2].map(Uuid::from_u128);
     for (held, expected) in [(Some(vec![first]), vec![first]), (None, vec![first, second])] {
         let folder = tempfile::tempdir().unwrap();
-        let gateway =
-            Gateway { state: State::with(BTreeMap::new(), folder.path()).into(), host: Arc::new(Core(held)) };
+        let gateway = Gateway {
+            state: State::with(BTreeMap::new(), book::Book::new(folder.path()), None).into(),
+            host: Arc::new(Core(held)),
+        };
         let route = gateway.host.route(Pair { master: "zoe".into(), slave: "alice".into() }).unwrap();
         let apply = async |change| gateway.state.book.apply(&route, change, true).await.unwrap();
         let entries = [first, second].map(|id| Entry { id, pad: id, ..Entry::default() }).into();

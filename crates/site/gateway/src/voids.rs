@@ -10,7 +10,7 @@ use uuid::Uuid;
 use crate::book::{Change, Duty, Fate, Row};
 use crate::errand::Task;
 use crate::messages::{MAX_IDS, Status};
-use crate::{Crossing, Failure, Gateway, Machine, Route};
+use crate::{Crossing, Failure, Gateway, Kind, Machine, Route};
 
 /// A void that has been stored.
 pub struct Accepted {
@@ -62,9 +62,10 @@ impl Gateway {
             self.unshelve(route, named).await.map(|()| outcomes)?
         };
         let voided = outcomes.iter().filter(|(_, status)| *status == Status::Voided);
-        let crossings = Vec::from_iter(voided.map(|&(id, _)| Crossing { kind: "voided", id, own_id: None }));
+        let crossings =
+            Vec::from_iter(voided.map(|&(id, _)| Crossing { kind: Kind::Voided, id, own_id: None }));
         if !crossings.is_empty() {
-            self.host.record(route, crossings).await?;
+            self.record(route, crossings).await?;
         }
         Ok(outcomes)
     }

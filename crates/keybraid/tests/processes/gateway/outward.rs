@@ -70,6 +70,18 @@ async fn a_synchronous_peer_can_have_version_4_ids() {
 }
 
 #[tokio::test]
+async fn a_late_change_to_version_4_ids_lets_no_id_fall() {
+    let mut peer = Awkward::start(false, "version_4_ids = false").await;
+    let mut pair = alice_and_zoe(&peer);
+    let (first, _) = pair.issue().await;
+    let file = peer.net.layout().node("border").config().with_file_name("gateway.toml");
+    std::fs::write(&file, std::fs::read_to_string(&file).unwrap().replace("= false", "= true")).unwrap();
+    super::replace_disk(&mut peer.net, "border");
+    let (later, _) = pair.issue().await;
+    assert!(later.id > first.id && later.id.get_version_num() == 8 && peer.was_sent(&later));
+}
+
+#[tokio::test]
 async fn a_peer_that_is_slower_than_a_call_is_served_in_order_by_both_machines() {
     let peer = Awkward::start(true, "").await;
     *peer.habit.lock().unwrap() = SLOW;

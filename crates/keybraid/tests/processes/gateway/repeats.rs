@@ -36,7 +36,11 @@ async fn an_id_fails_for_another_pair_although_no_running_machine_remembers_it()
         assert_eq!(peer.outcome(KEYS, &first).await, "relayed");
         peer.net.kill("north");
         super::catching_up::lose_books(&mut peer.net, ["border"]);
-        assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "failed", "one ID went to two pairs");
+        let (outcome, alice) = (peer.outcome(KEYS, &sending([&key])).await, peer.net.app("alice"));
+        if let Ok(got) = once_recovered(async || alice.dec_keys("zoe", &key).await).await {
+            assert!(got.extension.possible_repeat, "it had no mark");
+        }
+        assert_eq!(outcome, "failed", "one ID went to two pairs");
     };
     keybraid_bugs::open_bug_async("K664", "one ID went to two pairs", test).await;
 }

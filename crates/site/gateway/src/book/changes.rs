@@ -28,6 +28,10 @@ impl Chapter<'_> {
                 let void = |id| self.void(self.find(id)?.unwrap_or_else(|| self.barred(id)), keep_s);
                 ids.into_iter().map(void).collect()
             }
+            Change::Bind { id, pad, keep_s } => match self.find(id)? {
+                None => self.keep(Stored { pad: Some(pad), ..self.barred(id) }, keep_s).map(|row| vec![row]),
+                Some(row) => Ok(vec![row]),
+            },
             Change::VoidAll => {
                 let all = self.unvoided(Uuid::max(), i64::MAX)?.into_iter().map(|row| self.void(row, 0));
                 all.collect::<Result<Vec<_>>>().map(|rows| rows.into_iter().take(MAX_IDS).collect())

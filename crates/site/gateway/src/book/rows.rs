@@ -91,6 +91,12 @@ pub enum Change {
     Unvoided {
         up_to: Uuid,
     },
+    /// Remembers a value under a name, as the pad of a row with no key. The first stands.
+    Bind {
+        id: Uuid,
+        pad: Uuid,
+        keep_s: u32,
+    },
     /// The pair's last [`ROWS_IN_A_PAGE`] before this place, the latest first.
     Page {
         before: i64,

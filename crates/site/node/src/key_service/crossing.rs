@@ -6,7 +6,7 @@ use std::time::Duration;
 use keybraid_config::Loaded;
 use keybraid_core::{KeyId, Refusal};
 use keybraid_gateway::messages::MIN_KEY_BYTES;
-use keybraid_gateway::{Failure, Gateway, Host, Order, Pair};
+use keybraid_gateway::{Failure, Gateway, Host, Order, Pair, Token};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Answer, Ask, Call, KeyService, Receipt, Rejection};
@@ -24,27 +24,6 @@ impl KeyService {
         Gateway { state: self.crossings.clone(), host: self.clone() }
     }
 
-    /// A token whose keys the peer has voided gets others, as it does after a revocation here. Each retry finds those by
-    /// the same steps.
-    pub(super) async fn decide_across(
-        self: &Arc<Self>,
-        config: &Loaded,
-        mut call: Call,
-    ) -> Result<(Answer, Option<Receipt>), Rejection> {
-        let came = Instant::now() - call.turn.waited;
-        loop {
-            if let Some(answer) = self.cross(config, call.clone()).await? {
-                return Ok(answer);
-            }
-            call.turn.waited = came.elapsed();
-            match &mut call.retry {
-                // No header can hold this byte.
-                Some(token) if call.turn.waited < DEADLINE => token.push(0),
-                _ => return Err(self.refuse_across(config, &Asker::of(&call), Refusal::PeerUnreachable)),
-            }
-        }
-    }
-
     /// Counts a refusal that the core has not seen, and has the status name its pair.
     fn refuse_across(&self, config: &Loaded, asker: &Asker, reason: Refusal) -> Rejection {
         *self.refused_across.lock().expect("no holder panics").entry(reason).or_default() += 1;
@@ -55,13 +34,12 @@ impl KeyService {
         Rejection::Refused(reason)
     }
 
-    /// `None` if the keys that the core has for a master's call are void.
-    async fn cross(
+    pub(super) async fn decide_across(
         self: &Arc<Self>,
         config: &Loaded,
         mut call: Call,
-    ) -> Result<Option<(Answer, Option<Receipt>)>, Rejection> {
-        let (came, may_repeat) = (Instant::now() - call.turn.waited, call.retry.is_some());
+    ) -> Result<(Answer, Option<Receipt>), Rejection> {
+        let (came, retry) = (Instant::now() - call.turn.waited, call.retry_token());
         let asker = Asker::of(&call);
         let pair = Pair { master: asker.pair[0].to_string(), slave: asker.pair[1].to_string() };
         let reject = |failure: Failure| match failure {
@@ -100,7 +78,7 @@ impl KeyService {
         }
         let (mut served, mut receipt) = match self.decide(config, call).await? {
             (Answer::Keys(served), receipt) => (served, receipt),
-            supply => return Ok(Some(supply)),
+            supply => return Ok(supply),
         };
         if route.is_inward {
             let mut keys = Vec::from_iter(served.keys.into_iter().map(|(id, key)| (id.0, key)));
@@ -109,28 +87,27 @@ impl KeyService {
             served.keys = keys.into_iter().map(|(id, key)| (KeyId(id), key)).collect();
         } else {
             // Otherwise a refusal would erase the keys, and the retry would begin again with others.
-            receipt.iter_mut().filter(|_| may_repeat).for_each(Receipt::written);
+            receipt.iter_mut().filter(|_| retry.is_some()).for_each(Receipt::written);
             let mut receipt = receipt.take();
             // The core may have served the call on later terms, and no ready key is good for those.
             if self.route(route.pair.clone()).ok().map(|now| now.terms) != Some(route.terms) {
                 return Err(reject(UNSURE));
             }
+            let keep_s = route.key_lifetime_s.try_into().unwrap_or(u32::MAX);
             let order = Order {
                 keys: served.keys.into_iter().map(|(id, key)| (id.0, key)).collect(),
-                may_repeat,
+                token: retry.map(|digest| Token { digest, keep_s }),
                 came,
                 deadline: came + DEADLINE,
                 on_relayed: Box::new(move || receipt.iter_mut().for_each(Receipt::written)),
             };
-            served.keys = match gateway.export(&route, order).await {
-                Err(Failure::NotFound) => return Ok(None),
-                keys => keys.map_err(reject)?.into_iter().map(|(id, key)| (KeyId(id), key)).collect(),
-            };
+            let keys = gateway.export(&route, order).await.map_err(reject)?;
+            served.keys = keys.into_iter().map(|(id, key)| (KeyId(id), key)).collect();
         }
         self.refused.note_service(&asker);
         // Both gateways have seen all of it.
         served.single_path = true;
-        Ok(Some((Answer::Crossed(served), receipt)))
+        Ok((Answer::Crossed(served), receipt))
     }
 }
 

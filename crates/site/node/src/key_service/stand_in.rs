@@ -10,7 +10,7 @@ use keybraid_config::Loaded;
 use keybraid_core::{Input, KeyId, MachineId, NodeId, Progress, Refusal, Secret, Side};
 use keybraid_etsi::{ClientError, Endpoint};
 use keybraid_gateway::messages::is_sae_id;
-use keybraid_gateway::{Crossing, Failure, Host, Machine, Pad, Pads, Pair, Revoked, Route};
+use keybraid_gateway::{Crossing, Failure, Host, Kind, Machine, Pad, Pads, Pair, Revoked, Route};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::{Caller, Event};
 use keybraid_tls::{Identity, Role, api_client, now_unix_s};
@@ -175,6 +175,11 @@ impl Host for KeyService {
 
     fn record(&self, route: &Route, crossings: Vec<Crossing>) -> BoxFuture<'static, Result<(), Failure>> {
         let event = |Crossing { kind, id, own_id }| {
+            let kind = match kind {
+                Kind::Exported => "exported",
+                Kind::Imported => "imported",
+                Kind::Voided => "voided",
+            };
             let event = Event::new(kind, format_args!("the gateway to {:?}", route.peer)).with("id", id);
             let event = event.with("master", &route.pair.master).with("slave", &route.pair.slave);
             own_id.into_iter().fold(event, |event, own_id| event.with("own_id", own_id))
