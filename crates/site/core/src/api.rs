@@ -99,6 +99,9 @@ pub enum Input {
     /// A gateway's peer has voided the keys that these hide. Those that this node issued to the pair under no token are
     /// erased, unless the slave may have had them.
     GiveUp { pair: [AppName; 2], ids: Vec<KeyId> },
+    /// A gateway stands in for this slave, and wants no key that it has read and then left for a minute. Repeat this
+    /// every few seconds.
+    MoveOn { pair: [AppName; 2] },
     /// An application asked for `status` toward this node, so a request is likely to follow.
     Expect { node: NodeId, grade: Grade, pair: [AppName; 2] },
     /// A master's enrolment names its slave, so it may ask at any time. Repeat this every ten minutes.

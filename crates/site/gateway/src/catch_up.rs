@@ -47,6 +47,13 @@ impl Drop for Copying {
     }
 }
 
+impl Copies {
+    /// The pairs with a foreign slave whose books this machine keeps.
+    pub fn outward(&self) -> Vec<Pair> {
+        lock(&self.pairs).iter().filter(|(_, it)| !it.is_inward).map(|(pair, _)| pair.clone()).collect()
+    }
+}
+
 /// Only the rows of a peer's keys count, since no other hides a key.
 impl Copies {
     pub fn unfinished(&self) -> usize {

@@ -15,11 +15,13 @@ use crate::{Failure, Gateway, Pair, lock};
 pub const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Between two tries of a queue that keeps failing.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+const MOVE_ON_EVERY: Duration = Duration::from_secs(2);
 
 impl Gateway {
     pub(crate) async fn do_chores(self) {
         self.state.book.exists().await;
         tokio::spawn(self.clone().keep_sweeping());
+        tokio::spawn(self.clone().keep_moving_on());
         let mut workers = HashMap::<Queue, JoinHandle<()>>::new();
         let mut evictions = HashMap::<Tenant, JoinHandle<_>>::new();
         loop {
@@ -104,6 +106,14 @@ impl Gateway {
             }
         }
         Ok(true)
+    }
+
+    /// The core would keep an exported key until its pair had spent a minute on newer ones.
+    async fn keep_moving_on(self) {
+        while !self.state.peers.is_empty() {
+            sleep(MOVE_ON_EVERY).await;
+            self.state.copies.outward().iter().for_each(|pair| self.host.move_on(pair));
+        }
     }
 
     async fn keep_sweeping(self) {

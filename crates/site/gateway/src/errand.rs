@@ -142,7 +142,7 @@ impl Gateway {
             }
             Task::Record(crossings) => self.host.record(&route, crossings).await?,
             Task::Evict { .. } => {}
-            Task::Mark => report.mark = self.state.shelves.mark(&route.pair),
+            Task::Mark => report.mark = self.state.shelves.mark(&route.pair, self.host.company().map(|it| it.run)),
             Task::ClearShelf => self.state.shelves.clear(&route.pair),
             Task::Unshelve(ids) => self.state.shelves.void(&route.pair, ids),
             Task::Pads(ids) => {

@@ -9,6 +9,7 @@ use keybraid_types::Secret;
 use tokio::time::timeout;
 use uuid::Uuid;
 
+use crate::planted::{self, Bug};
 use crate::book::{Change, Entry, Fate, Row};
 use crate::errand::{Answers, Task};
 use crate::{Failure, Gateway, Machine, Pair, Route};
@@ -68,7 +69,7 @@ impl Gateway {
 
     /// At the slave's node: the entries for these IDs, in their order. Collect their pads, and then [`open`](Self::open) them.
     pub async fn look_up(&self, route: &Route, ids: &[Uuid]) -> Result<Vec<Entry>, Failure> {
-        self.claim(route, ids, true).await
+        self.claim(route, ids, !planted::has(Bug::ClaimFirst)).await
     }
 
     /// Turns the pads into the peer's keys, and returns whether the slave may have had any under another pad. From now on

@@ -68,6 +68,16 @@ impl Failure {
     pub(crate) const UNSURE: Self = Self::Refused(Refusal::CatchingUp);
 }
 
+/// Which runs can have answered this node's applications lately.
+#[derive(Clone, Copy, Debug)]
+pub struct Company {
+    pub run: u64,
+    /// The run of the node's other machine, if this one is in session with it.
+    pub partner: Option<u64>,
+    /// The node has given no key to any other run since then.
+    pub since: std::time::Instant,
+}
+
 pub trait Host: Send + Sync {
     /// Fails unless exactly one of the two is foreign, and they may share keys through a gateway.
     fn route(&self, pair: Pair) -> Result<Route, Failure>;
@@ -80,6 +90,9 @@ pub trait Host: Send + Sync {
 
     /// Whether either of the pair has been revoked since it had these counts.
     fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool;
+
+    /// `None` while this machine has no role.
+    fn company(&self) -> Option<Company>;
 
     fn endpoint(&self, machine: &Machine) -> Result<Endpoint, ClientError>;
 
@@ -107,6 +120,10 @@ pub trait Host: Send + Sync {
 
     /// Erases those that this node issued and no slave may have had, if this machine is the active one.
     fn give_up(&self, pair: Pair, pads: Vec<Uuid>);
+
+    /// Finishes the exported keys that were collected to be repeated, and that no retry has wanted for a minute. It counts
+    /// from the first such call after their collection.
+    fn move_on(&self, pair: &Pair);
 
     /// They can still be collected, but leave their pair's quota.
     fn pass(&self, pads: Vec<Uuid>);

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
+use crate::planted::{self, Bug};
 use crate::book::{Change, Entry, Fate, Row};
 use crate::errand::Task;
 use crate::messages::Status;
@@ -249,7 +250,7 @@ impl Gateway {
     }
 
     fn is_revoked(&self, route: &Route, entry: &Entry) -> bool {
-        entry.revoked.is_some_and(|then| self.host.is_revoked(&route.pair, then))
+        entry.revoked.is_some_and(|then| self.host.is_revoked(&route.pair, then)) && !planted::has(Bug::IgnoreCounts)
     }
 
     /// Hears a machine of our application's, one more, and any that are nearly as quick. Returns their rows, and whether a

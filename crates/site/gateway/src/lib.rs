@@ -22,8 +22,11 @@ mod lines;
 pub mod messages;
 mod pads;
 mod peer;
+mod planted;
 mod ready;
 mod revocations;
+#[cfg(test)]
+mod search;
 mod serve;
 pub mod settings;
 #[cfg(test)]
@@ -41,7 +44,7 @@ use keybraid_tls::Credentials;
 
 pub use bindings::Token;
 pub use book::Entry;
-pub use host::{Failure, Host, Machine, Pair, Revoked, Route};
+pub use host::{Company, Failure, Host, Machine, Pair, Revoked, Route};
 pub use pads::{Pad, Pads};
 pub use ready::Order;
 pub use settings::Settings;

@@ -18,7 +18,7 @@ use uuid::Uuid;
 use crate::errand::{Report, Task};
 use crate::lines::PATIENCE;
 use crate::messages::USUAL_LIFETIME_S;
-use crate::{Failure, Gateway, Pair, Route, Token, lock};
+use crate::{Company, Failure, Gateway, Pair, Route, Token, lock};
 
 /// How long a call waits for its own keys before it looks for others.
 const OWN_KEYS_WAIT: Duration = Duration::from_millis(50);
@@ -49,6 +49,8 @@ pub struct Order {
 pub struct Mark {
     highest: Uuid,
     covers: Duration,
+    #[serde(default)]
+    run: Option<u64>,
 }
 
 pub struct Shelves {
@@ -96,8 +98,8 @@ impl Shelves {
         lock(&self.pairs).entry(pair.clone()).or_default().clone()
     }
 
-    pub fn mark(&self, pair: &Pair) -> Mark {
-        Mark { covers: self.started.elapsed(), highest: lock(&self.of(pair).0).highest }
+    pub fn mark(&self, pair: &Pair, run: Option<u64>) -> Mark {
+        Mark { run, covers: self.started.elapsed(), highest: lock(&self.of(pair).0).highest }
     }
 
     pub fn clear(&self, pair: &Pair) {
@@ -124,7 +126,7 @@ impl Shelf {
     }
 
     /// The lowest that no earlier reply of either machine has overtaken.
-    fn take(&mut self, kind: Kind, Mark { highest, covers }: Mark) -> Option<Keys> {
+    fn take(&mut self, kind: Kind, Mark { highest, covers, .. }: Mark) -> Option<Keys> {
         self.left.retain(|first, left| *first >= highest || left.may_repeat);
         let (&first, _) = self.left.iter().find(|(_, left)| {
             !left.may_repeat
@@ -231,13 +233,16 @@ impl Gateway {
         }
     }
 
-    /// `None` if this machine has a partner that does not answer.
+    /// For the time in which only this run and its partner's have served. `None` if that one does not answer, or a copy does.
     async fn joint_mark(&self, route: &Route, highest: Uuid) -> Option<Mark> {
-        let Some(partner) = route.home.iter().find(|machine| !machine.is_this_one) else {
-            return Some(Mark { highest, covers: Duration::MAX });
-        };
-        let theirs = self.ask(partner, route, Task::Mark).await.ok()?.mark;
-        Some(Mark { highest: highest.max(theirs.highest), ..theirs })
+        let Company { partner, since, .. } = self.host.company()?;
+        let mut mark = Mark { highest, covers: Duration::MAX, run: None };
+        if partner.is_some() {
+            let machine = route.home.iter().find(|machine| !machine.is_this_one)?;
+            mark = Some(self.ask(machine, route, Task::Mark).await.ok()?.mark).filter(|it| it.run == partner)?;
+        }
+        let covers = mark.covers.min(Instant::from_std(since).elapsed());
+        Some(Mark { highest: highest.max(mark.highest), covers, run: None })
     }
 
     /// Keys go to only one of the gateway's machines, since the other might void what this one has relayed.

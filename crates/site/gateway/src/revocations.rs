@@ -5,6 +5,7 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 use uuid::Uuid;
 
+use crate::planted::{self, Bug};
 use crate::book::Tenant;
 use crate::chores::{LONGEST_PAUSE, LOOK_EVERY};
 use crate::errand::{Report, Task};
@@ -15,6 +16,9 @@ impl Gateway {
     /// Ends once the book has no key of this one's.
     pub(crate) async fn evict(self, tenant: Tenant) -> Result<(), Failure> {
         let (book, is_gateway) = (&self.state.book, self.state.peers.contains_key(&tenant.peer));
+        if planted::has(Bug::ForgetRevocation) || planted::has(Bug::IgnoreCounts) || planted::has(Bug::OnlyGatewayEvicts) && !is_gateway {
+            return Ok(());
+        }
         loop {
             let own = tenant.clone();
             let ids = book.run(move |table| table.keys_of(&own)).await?;

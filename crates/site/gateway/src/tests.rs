@@ -53,6 +53,12 @@ impl Host for Core {
     fn haunts(&self, _: &Pair) -> Vec<Machine> {
         unreachable!()
     }
+    fn company(&self) -> Option<Company> {
+        unreachable!()
+    }
+    fn move_on(&self, _: &Pair) {
+        unreachable!()
+    }
     fn endpoint(&self, _: &Machine) -> Result<Endpoint, ClientError> {
         unreachable!()
     }

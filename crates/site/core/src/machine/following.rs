@@ -22,7 +22,7 @@ const DISK_HUNG: Micros = 5 * SECOND;
 const CALLS_PER_MESSAGE: usize = 512;
 
 pub(super) struct Following {
-    active: RunId,
+    pub active: RunId,
     pub line: u64,
     pub session: u64,
     nonce: u64,

@@ -10,6 +10,7 @@ mod api;
 mod calls;
 mod choice;
 mod custody;
+mod company;
 mod disk;
 mod election;
 mod fence;
@@ -41,6 +42,7 @@ mod waiting;
 
 use active::Active;
 pub use api::*;
+pub use company::Company;
 use disk::Disk;
 use election::Election;
 use following::Following;

@@ -142,6 +142,7 @@ impl Node {
                 self.service.news.of_replies = true;
                 stocks.give_up(env, &pair, &ids)
             }
+            Input::MoveOn { pair } => stocks.move_on(env, pair),
             Input::Expect { node, grade, pair } if node != env.me() => {
                 let stock = StockId { source: env.me(), destination: node, grade };
                 stocks.foresee(env, stock, pair);

@@ -1,4 +1,4 @@
-//! What a gateway asks about the keys that it has taken as pads, which decide how long a peer's keys live.
+//! What a gateway asks about the keys that it has exported, and those that it has taken as pads.
 
 use super::Stocks;
 use super::ledger::Ending;
@@ -20,6 +20,10 @@ impl Stocks {
         };
         let is_slave_blind = env.blind.has(slave, env.config.revocations.of(master, slave)[1]);
         Glance { keys: ids.iter().filter_map(unfinished).collect(), is_slave_blind }
+    }
+
+    pub fn move_on(&mut self, env: &mut Env, [master, slave]: [AppName; 2]) {
+        self.common.ledger.finish_left_keys(env, &(master, slave));
     }
 
     pub fn give_up(&mut self, env: &mut Env, [master, slave]: &[AppName; 2], ids: &[KeyId]) {

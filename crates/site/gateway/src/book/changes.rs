@@ -5,6 +5,7 @@ use uuid::Uuid;
 
 use super::rows::{Change, Entry, Fate, ROWS_IN_A_PAGE, Row};
 use super::table::{Stored, Table};
+use crate::planted::{self, Bug};
 use crate::host::Pair;
 use crate::messages::MAX_IDS;
 
@@ -53,7 +54,7 @@ impl Chapter<'_> {
     /// An ID that another pair's key has is barred to this one.
     pub fn find(&self, id: Uuid) -> Result<Option<Stored>> {
         let rows = self.table.select("WHERE id = ?", [id.as_bytes()], |row| row.id == id)?;
-        let is_taken = rows.iter().any(|row| row.fate != Fate::Barred);
+        let is_taken = rows.iter().any(|row| row.fate != Fate::Barred) && !planted::has(Bug::IdsByPair);
         Ok(rows.into_iter().find(|row| row.pair == *self.pair).or_else(|| is_taken.then(|| self.barred(id))))
     }
 
@@ -117,7 +118,8 @@ impl Chapter<'_> {
 
     /// A book vouches that it never gave a key out only if it has seen that key's whole life.
     pub fn void(&self, mut row: Stored, keep_s: u32) -> Result<Stored> {
-        let Some(entry) = row.entry.take_if(|_| row.fate != Fate::Claimed) else {
+        let may_drop = row.fate != Fate::Claimed || planted::has(Bug::VoidClaimed);
+        let Some(entry) = row.entry.take_if(|_| may_drop) else {
             return if row.place.is_some() { Ok(row) } else { self.keep(row, keep_s) };
         };
         let has_seen_all = self.has_caught_up && row.run == Some(self.table.run) && !row.was_copied;

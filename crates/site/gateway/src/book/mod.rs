@@ -4,13 +4,15 @@ mod changes;
 mod duties;
 mod endings;
 mod rows;
+#[cfg(test)]
+mod simulated;
 mod table;
 #[cfg(test)]
 mod tests;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -28,12 +30,16 @@ const MAX_WAITING_JOBS: usize = 4096;
 const TICK: Duration = Duration::from_secs(1);
 
 /// Returns what to do once it is durable.
-type Job = Box<dyn FnOnce(&Table) -> rusqlite::Result<Box<dyn FnOnce()>> + Send>;
+type Job = Box<dyn FnOnce(&Table) -> rusqlite::Result<Answer> + Send>;
+type Answer = Box<dyn FnOnce() + Send>;
+
+/// Returns whether there was room for it.
+type Submit = Box<dyn Fn(Job) -> bool + Send + Sync>;
 
 /// It has no file or thread until it is needed.
 pub struct Book {
     path: PathBuf,
-    jobs: OnceLock<SyncSender<Job>>,
+    jobs: OnceLock<Submit>,
     opened: Notify,
     losses: Arc<AtomicU64>,
     failure: Arc<SetOnce<String>>,
@@ -47,7 +53,7 @@ impl Book {
 
     /// Ends once it has a file. Only one task may wait.
     pub async fn exists(&self) {
-        if !self.path.exists() {
+        if self.jobs.get().is_none() && !self.path.exists() {
             self.opened.notified().await;
         }
     }
@@ -89,11 +95,11 @@ impl Book {
             let done = work(table)?;
             Ok(Box::new(|| drop(answer.send(done))))
         });
-        self.jobs().try_send(job).or(Err(Failure::OVERLOADED))?;
+        self.jobs()(job).then_some(()).ok_or(Failure::OVERLOADED)?;
         outcome.await.or(Err(Failure::OVERLOADED))
     }
 
-    fn jobs(&self) -> &SyncSender<Job> {
+    fn jobs(&self) -> &Submit {
         self.jobs.get_or_init(|| {
             let (sender, jobs) = sync_channel(MAX_WAITING_JOBS);
             let (path, losses, mut is_damaged) = (self.path.clone(), self.losses.clone(), false);
@@ -116,12 +122,12 @@ impl Book {
                 }
             });
             self.opened.notify_one();
-            sender
+            Box::new(move |job| sender.try_send(job).is_ok())
         })
     }
 }
 
-/// One commit serves all the jobs that are waiting. A job that meets a damaged row gets no answer.
+/// One commit serves all the jobs that are waiting.
 fn keep(path: &Path, is_damaged: bool, jobs: &Receiver<Job>, losses: &AtomicU64) -> rusqlite::Result<()> {
     let (mut database, mut ticked) = (Connection::open(path)?, Instant::now());
     if is_damaged {
@@ -133,21 +139,34 @@ fn keep(path: &Path, is_damaged: bool, jobs: &Receiver<Job>, losses: &AtomicU64)
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
             first => first.ok(),
         };
-        let (transaction, mut answers) = (database.transaction()?, Vec::new());
-        let table = Table::of(&transaction)?;
-        for job in first.into_iter().chain(jobs.try_iter().take(256)) {
-            let answer = job(&table)?;
-            match table.has_lost_a_row.take() {
-                true => _ = losses.fetch_add(1, SeqCst),
-                false => answers.push(answer),
-            }
-        }
         // Time that a pause has cost is never made up, since that would age the rows which came after it.
-        if ticked.elapsed() >= TICK {
+        let has_ticked = ticked.elapsed() >= TICK;
+        if has_ticked {
             ticked = Instant::now();
-            table.tick()?;
         }
-        transaction.commit()?;
-        answers.into_iter().for_each(|answer| answer());
+        let waiting = first.into_iter().chain(jobs.try_iter().take(256));
+        commit(&mut database, waiting, has_ticked, losses)?.into_iter().for_each(|answer| answer());
     }
+}
+
+/// A job that meets a damaged row gets no answer.
+fn commit(
+    database: &mut Connection,
+    jobs: impl Iterator<Item = Job>,
+    has_ticked: bool,
+    losses: &AtomicU64,
+) -> rusqlite::Result<Vec<Answer>> {
+    let (transaction, mut answers) = (database.transaction()?, Vec::new());
+    let table = Table::of(&transaction)?;
+    for job in jobs {
+        let answer = job(&table)?;
+        match table.has_lost_a_row.take() {
+            true => _ = losses.fetch_add(1, SeqCst),
+            false => answers.push(answer),
+        }
+    }
+    if has_ticked {
+        table.tick()?;
+    }
+    transaction.commit().map(|()| answers)
 }

@@ -8,6 +8,7 @@ use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
 use super::rows::{Entry, Fate, Row};
+use crate::planted::{self, Bug};
 use crate::host::Pair;
 
 /// Rows go by `clock`, which counts the seconds that the book has been open with anything in it, so no jump of the
@@ -189,7 +190,7 @@ impl<'a> Table<'a> {
         let values = select.query_row([place], |row| Ok(values_of(row, COLUMNS + 1))).optional()?;
         let values = values.ok_or_else(damaged_index)?;
         let (values, sum) = (&values[..COLUMNS], &values[COLUMNS]);
-        let stored = Stored::of(place, values).filter(|_| *sum == Value::Null || *sum == checksum(values));
+        let stored = Stored::of(place, values).filter(|_| *sum == Value::Null || *sum == checksum(values) || planted::has(Bug::NoChecksum));
         if stored.is_none() {
             tracing::error!("a row of crossings.db is damaged, and will be copied from other machines");
             self.has_lost_a_row.set(true);

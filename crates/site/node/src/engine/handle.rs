@@ -79,6 +79,8 @@ pub struct EngineHandle {
     /// With those of the recoveries that the core has heard of.
     pub(crate) moves: tokio::sync::watch::Sender<Arc<keybraid_core::Moves>>,
     pub history: Notes,
+    /// With when it last changed.
+    pub company: tokio::sync::watch::Sender<Option<(keybraid_core::Company, Instant)>>,
     /// No key needs a mask before this one.
     pub first_needed_mask: tokio::sync::watch::Sender<keybraid_core::masks::Epoch>,
 }
@@ -196,6 +198,7 @@ mod tests {
             events: mpsc::unbounded_channel().0,
             busy_nodes: Arc::default(),
             history: Notes::default(),
+            company: Default::default(),
             first_needed_mask: Default::default(),
         };
         let answer = engine.call(KeyRequest::Collect(CollectRequest::default()), Instant::now()).await;

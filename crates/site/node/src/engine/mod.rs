@@ -113,6 +113,7 @@ impl Engine {
             busy_nodes: Arc::default(),
             moves: watch::Sender::new(machine.moves().clone()),
             history: Default::default(),
+            company: Default::default(),
             first_needed_mask: Default::default(),
         };
         let devices = Devices::new(&config, handle.clone());
@@ -205,6 +206,7 @@ impl Engine {
             self.follow_role();
             self.follow_recoveries();
             self.follow_masks();
+            self.follow_company();
             actions.drain(..).for_each(|action| self.act(now.micros, action));
             self.stock_queries.answer(now.micros, &self.machine);
             let ask_at = self.inquiries.poll(now.micros, &self.config.borrow(), &mut self.peers);
@@ -332,6 +334,13 @@ impl Engine {
         let has_started = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
         if self.role.send_if_modified(|last| std::mem::replace(last, role) != role) {
             self.note_role(role, incarnation.is_some() && !has_started);
+        }
+    }
+
+    fn follow_company(&self) {
+        let company = self.machine.company();
+        if self.handle.company.borrow().map(|(last, _)| last) != company {
+            self.handle.company.send_replace(company.map(|it| (it, std::time::Instant::now())));
         }
     }
 

@@ -10,7 +10,7 @@ use keybraid_config::Loaded;
 use keybraid_core::{Input, KeyId, MachineId, NodeId, Progress, Refusal, Secret, Side};
 use keybraid_etsi::{ClientError, Endpoint};
 use keybraid_gateway::messages::is_sae_id;
-use keybraid_gateway::{Crossing, Failure, Host, Kind, Machine, Pad, Pads, Pair, Revoked, Route};
+use keybraid_gateway::{Company, Crossing, Failure, Host, Kind, Machine, Pad, Pads, Pair, Revoked, Route};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::{Caller, Event};
 use keybraid_tls::{Identity, Role, api_client, now_unix_s};
@@ -167,6 +167,15 @@ impl Host for KeyService {
     fn give_up(&self, pair: Pair, pads: Vec<Uuid>) {
         self.engine
             .input(Input::GiveUp { pair: [pair.master.into(), pair.slave.into()], ids: key_ids(pads) });
+    }
+
+    fn move_on(&self, Pair { master, slave }: &Pair) {
+        self.engine.input(Input::MoveOn { pair: [master.into(), slave.into()] });
+    }
+
+    fn company(&self) -> Option<Company> {
+        let (company, since) = (*self.engine.company.borrow())?;
+        Some(Company { run: company.run, partner: company.partner, since })
     }
 
     fn pass(&self, pads: Vec<Uuid>) {

@@ -2,10 +2,11 @@
 //!
 //! The slave has **moved on** from one if, since it last asked for it, it has gone on reading later keys for a
 //! minute. Time alone finishes nothing, so a pause, a restart or a second copy needs no rule.
+//! A gateway does go by time, since its peer has the key by then.
 
 use std::collections::BTreeMap;
 
-use super::{ByName, Ending, Issued};
+use super::{ByName, Ending, Issued, Ledger};
 use crate::env::Env;
 use crate::planted::{self, Bug};
 use crate::{AppName, KeyId, Micros, SECOND};
@@ -18,6 +19,8 @@ struct Waiting {
     untagged: KeyId,
     /// The pair's `reading_for` when the slave first read a later key.
     followed_at: Option<Micros>,
+    /// When a gateway first said that it has moved on.
+    left_at: Option<Micros>,
 }
 
 /// Each key takes the next turn when it is read, and when it is asked for.
@@ -108,10 +111,25 @@ impl ReadKeys {
     }
 }
 
+impl Ledger {
+    /// For a pair whose slave a gateway stands in for.
+    pub fn finish_left_keys(&mut self, env: &mut Env, pair: &(AppName, AppName)) {
+        let waiting = self.read.0.get_mut(pair).into_iter().flat_map(|pair| pair.by_turn.values_mut());
+        let if_due = |key: &mut Waiting| {
+            (env.now >= *key.left_at.get_or_insert(env.now) + MOVED_ON_AFTER).then_some(key.untagged)
+        };
+        for untagged in Vec::from_iter(waiting.filter_map(if_due)) {
+            if let Some(stock) = self.locate(env.me(), untagged) {
+                self.finish(env, stock, untagged, Ending::Collected);
+            }
+        }
+    }
+}
+
 impl Pair {
     fn add(&mut self, untagged: KeyId) {
         self.turns.insert(untagged, self.next_turn).map(|turn| self.by_turn.remove(&turn));
-        self.by_turn.insert(self.next_turn, Waiting { untagged, followed_at: None });
+        self.by_turn.insert(self.next_turn, Waiting { untagged, followed_at: None, left_at: None });
         self.next_turn += 1;
     }
 }

@@ -1,0 +1,40 @@
+//! Fixes that the fault search takes out, to show that it finds their bugs. Only this crate's tests can.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A662: void no revoked key abroad.
+    ForgetRevocation,
+    /// A972: leave that to the gateway's own book.
+    OnlyGatewayEvicts,
+    /// K664: look an ID up only among its own pair's.
+    IdsByPair,
+    /// L971: let a void drop a key that its slave has been sent.
+    VoidClaimed,
+    /// W663: call a key `relayed` whatever has been revoked.
+    IgnoreCounts,
+    /// W665: claim a key for a call that may yet be refused.
+    ClaimFirst,
+    /// W678: believe a row whatever its checksum.
+    NoChecksum,
+    /// W786: let a token have other keys once its first are finished.
+    ForgetToken,
+}
+
+#[cfg(test)]
+thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) });
+
+/// In every gateway that this thread drives.
+#[cfg(test)]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+#[cfg(test)]
+pub fn has(bug: Bug) -> bool {
+    PLANTED.get() == Some(bug)
+}
+
+#[cfg(not(test))]
+pub fn has(_: Bug) -> bool {
+    false
+}

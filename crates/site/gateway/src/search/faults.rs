@@ -1,0 +1,112 @@
+//! What goes wrong. Any number of machines may be down or cut off, but a network has one bad disk at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::world::{Border, NODES, OWN, World, empty_disk, ms};
+use crate::lock;
+
+/// Ends once every fault has.
+pub async fn strike(world: &Arc<World>, lasts: Duration) {
+    let (mut rng, end, mut faults) = (world.rng("faults"), Instant::now() + lasts, JoinSet::new());
+    // Each seed leaves some kinds out, so that the others meet more often.
+    let kinds = Vec::from_iter((0..8).filter(|kind| *kind == 0 || rng.random_bool(0.7)));
+    let (mut busy, pace_ms) = (Vec::<(String, Instant)>::new(), rng.random_range(2000..12_000));
+    while Instant::now() < end {
+        sleep(ms(rng.random_range(0..pace_ms))).await;
+        busy.retain(|(_, until)| Instant::now() <= *until);
+        let (number, kind) = (rng.random_range(0..2), *kinds.choose(&mut rng).unwrap());
+        let (time, name) = (ms(rng.random_range(1..15_000)), choose_victim(world, number, kind, &mut rng));
+        let victim = format!("{number} {name}");
+        if busy.iter().all(|(other, _)| *other != victim) {
+            busy.push((victim, Instant::now() + time));
+            let (world, choice) = (world.clone(), rng.random());
+            faults.spawn(async move { fault(&world, kind, (number, &name), time, choice).await });
+        }
+    }
+    faults.join_all().await;
+}
+
+fn choose_victim(world: &World, number: usize, kind: u8, rng: &mut StdRng) -> String {
+    match kind {
+        0..4 => {
+            let gates = Vec::from_iter(world.names(number).into_iter().filter(|name| name.starts_with("gate")));
+            [gates, world.names(number)].concat().choose(rng).unwrap().clone()
+        }
+        4 => OWN[number].choose(rng).unwrap().to_string(),
+        5 => ["alice", "bob", "zoe"].choose(rng).unwrap().to_string(),
+        _ => format!("kind {kind}"),
+    }
+}
+
+async fn fault(world: &Arc<World>, kind: u8, (number, name): (usize, &str), time: Duration, choice: u64) {
+    let log = |what: &str| world.log(format_args!("network {number}: {name} {what}, {time:?}"));
+    match kind {
+        0 | 1 => {
+            let loses_disk = kind == 1 && has_every_copy(world, number);
+            log(if loses_disk { "loses its disk" } else { "is killed" });
+            world.kill(number, name);
+            if loses_disk {
+                world.regroup(number, name, |server| server.disk = empty_disk());
+            }
+            sleep(time).await;
+            world.boot(number, name);
+        }
+        2 => {
+            log("is cut off");
+            world.regroup(number, name, |server| server.is_cut = true);
+            sleep(time).await;
+            world.regroup(number, name, |server| server.is_cut = false);
+        }
+        3 if has_every_copy(world, number) => {
+            log("has its rows damaged");
+            let (disk, run) = world.network(number).servers.get(name).map(|it| (it.disk.clone(), it.run.clone())).unwrap();
+            lock(&disk).execute_batch("UPDATE keys SET hidden = zeroblob(32) WHERE length(hidden) = 32").unwrap();
+            // Damage is a bad disk until it has been found.
+            _ = run.unwrap().1.state.book.run(|table| table.read_all()).await;
+        }
+        4 => {
+            let node = NODES[choice as usize % NODES.len()];
+            log(&format!("moves to {node}"));
+            world.amend(number, |network| network.homes.get_mut(name).unwrap().push(node));
+        }
+        5 => {
+            log("is revoked");
+            world.judge().on_revoked(number, name);
+            world.amend(number, |network| {
+                network.core.revoke(name);
+                network.vacant.insert(name.into());
+                let home = network.home(name);
+                network.homes.insert(name.into(), vec![home]);
+            });
+            sleep(time).await;
+            world.amend(number, |network| _ = network.vacant.remove(name));
+        }
+        6 => {
+            let border = [(0, 100), (0, 20), (150, 0), (400, 10)][choice as usize % 4];
+            log(&format!("makes the border {border:?}"));
+            *lock(&world.border) = Border { delay_ms: border.0, mishaps: border.1 };
+            sleep(time).await;
+            *lock(&world.border) = Border::default();
+        }
+        7 => {
+            log("slows the disks");
+            world.network(number).sync_ms = 5 + choice % 60;
+            sleep(time).await;
+            world.network(number).sync_ms = 2;
+        }
+        _ => {}
+    }
+}
+
+/// As `status` shows it.
+fn has_every_copy(world: &World, number: usize) -> bool {
+    let gateways = world.gateways(number);
+    gateways.len() == world.names(number).len() && gateways.iter().all(|it| it.state.pairs_catching_up() == 0)
+}

@@ -1,0 +1,137 @@
+//! A seeded search for broken promises across two gateways, on paused time.
+//!
+//! The gateway's own code runs at every machine of two networks, with SQLite in memory. The [`core`] is a model that
+//! never errs. [`Faults`](faults) kill, cut and slow machines, lose and damage disks, and move and revoke applications.
+//! Besides the [`applications`], a [`stranger`] sends keys again, to other pairs and with other bytes, and voids them.
+//!
+//! `KEYBRAID_GATEWAY_SEEDS=1000..3000` searches those seeds. A seed fixes every fault and delay, but not always the
+//! order of two tasks that wake in the same millisecond.
+
+mod applications;
+mod core;
+mod faults;
+mod judge;
+mod node;
+mod stranger;
+mod world;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::planted::{self, Bug};
+use world::World;
+
+const FAULTS_LAST: Duration = Duration::from_secs(90);
+/// From the last fault until every void has been acknowledged.
+const CALM: Duration = Duration::from_secs(30);
+/// After that, every call must have had a final answer.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+fn simulate<T>(seed: u64, bug: Option<Bug>, story: impl AsyncFnOnce(&Arc<World>) -> T) -> T {
+    planted::plant(bug);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    runtime.block_on(async {
+        let world = World::start(seed);
+        let outcome = story(&world).await;
+        world.stop();
+        outcome
+    })
+}
+
+/// The promises that this seed breaks.
+fn run(seed: u64, bug: Option<Bug>) -> Vec<String> {
+    simulate(seed, bug, async |world| {
+        let mut users = JoinSet::new();
+        for (network, pair) in world::pairs() {
+            users.spawn(applications::rekey(world.clone(), network, pair));
+        }
+        users.spawn(stranger::meddle(world.clone()));
+        faults::strike(world, FAULTS_LAST).await;
+        sleep(CALM).await;
+        world.is_calm.send_replace(true);
+        if timeout(PATIENCE, users.join_all()).await.is_err() {
+            world.judge().accuse("service did not return".into());
+        }
+        std::mem::take(&mut world.judge().violations)
+    })
+}
+
+fn search(seeds: Range<u64>) {
+    let failures = Vec::from_iter(seeds.filter_map(|seed| Some(format!("seed {seed}: {}", run(seed, None).first()?))));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn two_gateways_keep_their_promises() {
+    let given = std::env::var("KEYBRAID_GATEWAY_SEEDS").unwrap_or("0..40".into());
+    let (first, end) = given.split_once("..").expect("seeds are given as FIRST..END");
+    search(first.parse().unwrap()..end.parse().unwrap());
+}
+
+/// With its fix taken out, some seed must break this promise.
+fn finds(bug: Bug, sign: &str) {
+    let seed = (0..200).find(|seed| run(*seed, Some(bug)).iter().any(|violation| violation.contains(sign)));
+    println!("{bug:?} shows at seed {}", seed.expect("no seed shows it"));
+}
+
+#[test]
+fn it_finds_a662() {
+    finds(Bug::ForgetRevocation, "revoked");
+}
+
+#[test]
+fn it_finds_a972() {
+    finds(Bug::OnlyGatewayEvicts, "revoked");
+}
+
+#[test]
+fn it_finds_k664() {
+    finds(Bug::IdsByPair, "twice");
+}
+
+#[test]
+fn it_finds_l971() {
+    finds(Bug::VoidClaimed, "retry got 400");
+}
+
+#[test]
+fn it_finds_w663() {
+    finds(Bug::IgnoreCounts, "is lost");
+}
+
+#[test]
+fn it_finds_w665() {
+    finds(Bug::ClaimFirst, "after a void");
+}
+
+#[test]
+fn it_finds_w678() {
+    finds(Bug::NoChecksum, "other bytes");
+}
+
+#[test]
+fn it_finds_w786() {
+    finds(Bug::ForgetToken, "other keys");
+}
+
+/// P973.
+#[test]
+fn a_repeat_of_a_collected_key_needs_no_word_on_its_pad() {
+    simulate(0, None, async |world| {
+        let (pair, keys) = (stranger::pair("alice"), [stranger::new_key(1)]);
+        while stranger::send(world, 0, &pair, &keys).await.is_none() {
+            sleep(Duration::from_secs(1)).await;
+        }
+        applications::collect(world, 0, &pair, &[keys[0].0], None).await.unwrap();
+        world.network(0).core.is_mute_at_homes = true;
+        world.kill(0, "gate");
+        world.boot(0, "gate");
+        sleep(Duration::from_secs(5)).await;
+        let acks = stranger::send(world, 0, &pair, &keys).await;
+        assert_eq!(acks, Some(vec![(keys[0].0, crate::messages::Status::Relayed)]));
+    });
+}

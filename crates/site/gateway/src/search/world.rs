@@ -1,0 +1,249 @@
+//! Two networks. Each has a `gate`, a `city` where its applications begin, and two nodes that they may move to.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
+use std::time::Duration;
+
+use keybraid_tls::{Authority, Credentials, Role};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rusqlite::Connection;
+use tempfile::TempDir;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::core::{Core, LIFETIME};
+use super::judge::Judge;
+use super::node::Run;
+use crate::book::Book;
+use crate::peer::Peer;
+use crate::{Gateway, Machine, Pair, Route, Settings, State, lock};
+
+pub const PEER: &str = "abroad";
+pub const NODES: [&str; 4] = ["gate", "city", "north", "south"];
+/// By network. The first also has the [stranger's](super::stranger) `max` behind its gate.
+pub const OWN: [&[&str]; 2] = [&["alice", "bob"], &["zoe"]];
+
+/// A peer needs them, although no call goes by TLS.
+static CERTIFICATES: LazyLock<(String, Credentials)> = LazyLock::new(|| {
+    let authority = Authority::create("search").unwrap();
+    (authority.pem().cert.clone(), authority.issue(Role::Node, "gate", &[]).unwrap().credentials().unwrap())
+});
+
+/// Each with its master's network.
+pub fn pairs() -> [(usize, Pair); 3] {
+    [(0, "alice", "zoe"), (1, "zoe", "alice"), (1, "zoe", "bob")]
+        .map(|(network, master, slave)| (network, Pair { master: master.into(), slave: slave.into() }))
+}
+
+pub struct Server {
+    pub disk: Arc<Mutex<Connection>>,
+    pub run: Option<(Arc<Run>, Gateway)>,
+    /// From every other machine. Applications still reach it.
+    pub is_cut: bool,
+}
+
+pub struct Network {
+    pub core: Core,
+    pub servers: BTreeMap<String, Server>,
+    /// The nodes where each application has lived, its present one last.
+    pub homes: BTreeMap<String, Vec<&'static str>>,
+    /// The names that have been revoked, and not enrolled again.
+    pub vacant: BTreeSet<String>,
+    /// When a machine of each node last came or went.
+    pub regrouped: BTreeMap<&'static str, Instant>,
+    pub sync_ms: u64,
+}
+
+/// How calls fare between the two gateways.
+#[derive(Clone, Copy, Default)]
+pub struct Border {
+    pub delay_ms: u64,
+    /// Of a hundred calls, how many are lost, lose their answers, and come again later.
+    pub mishaps: u64,
+}
+
+pub struct World {
+    seed: u64,
+    began: Instant,
+    networks: [Mutex<Network>; 2],
+    judge: Mutex<Judge>,
+    pub border: Mutex<Border>,
+    pub is_calm: watch::Sender<bool>,
+    folder: TempDir,
+}
+
+pub fn node_of(machine: &str) -> &'static str {
+    NODES.into_iter().find(|node| machine.starts_with(node)).unwrap()
+}
+
+pub fn empty_disk() -> Arc<Mutex<Connection>> {
+    Arc::new(Mutex::new(Connection::open_in_memory().unwrap()))
+}
+
+impl World {
+    pub fn start(seed: u64) -> Arc<Self> {
+        let network = |number: usize| {
+            let has_standby = |node: &&str| draw((seed, number, node), 2) == 0;
+            let standbys = NODES[..2].iter().copied().filter(has_standby).map(|node| format!("{node}.standby"));
+            let server = |name| (name, Server { disk: empty_disk(), run: None, is_cut: false });
+            let home = |name: &str| vec![if OWN[number].contains(&name) { "city" } else { "gate" }];
+            let mut core = Core::default();
+            core.number = number;
+            Mutex::new(Network {
+                core,
+                servers: NODES.map(String::from).into_iter().chain(standbys).map(server).collect(),
+                homes: ["alice", "bob", "zoe", "max"].map(|name| (name.into(), home(name))).into(),
+                vacant: BTreeSet::new(),
+                regrouped: BTreeMap::new(),
+                sync_ms: 2,
+            })
+        };
+        let (judge, border, is_calm, folder) =
+            (Mutex::default(), Mutex::default(), watch::Sender::new(false), TempDir::new().unwrap());
+        std::fs::write(folder.path().join("ca.pem"), &CERTIFICATES.0).unwrap();
+        let world =
+            Arc::new(Self { seed, began: Instant::now(), networks: [0, 1].map(network), judge, border, is_calm, folder });
+        for number in [0, 1] {
+            world.names(number).iter().for_each(|name| world.boot(number, name));
+        }
+        world
+    }
+
+    /// Each run refers to the world.
+    pub fn stop(&self) {
+        self.networks.iter().for_each(|network| lock(network).servers.values_mut().for_each(|it| it.run = None));
+    }
+
+    pub fn network(&self, number: usize) -> MutexGuard<'_, Network> {
+        lock(&self.networks[number])
+    }
+
+    pub fn judge(&self) -> MutexGuard<'_, Judge> {
+        lock(&self.judge)
+    }
+
+    pub fn names(&self, number: usize) -> Vec<String> {
+        self.network(number).servers.keys().cloned().collect()
+    }
+
+    pub fn rng(&self, user: impl Hash) -> StdRng {
+        StdRng::seed_from_u64(draw((self.seed, user), u64::MAX))
+    }
+
+    /// Below `limit`. It goes by the time, so that the order of tasks matters little.
+    pub fn draw(&self, what: impl Hash, limit: u64) -> u64 {
+        draw((self.seed, self.began.elapsed(), what), limit)
+    }
+
+    /// With `KEYBRAID_GATEWAY_LOG` set, it is printed.
+    pub fn log(&self, what: std::fmt::Arguments) {
+        if std::env::var_os("KEYBRAID_GATEWAY_LOG").is_some() {
+            println!("{:8.3} {what}", self.began.elapsed().as_secs_f64());
+        }
+    }
+
+    pub fn boot(self: &Arc<Self>, number: usize, name: &str) {
+        let (id, is_alive) = (self.draw((number, name), u64::MAX), AtomicBool::new(true));
+        let run = Arc::new(Run { world: self.clone(), number, name: name.into(), id, is_alive });
+        let urls = Vec::from_iter(self.network(1 - number).machines("gate", "").into_iter().map(|it| it.name));
+        let urls = Vec::from_iter(urls.iter().map(|name| format!("https://{name}.{}", ["west", "east"][1 - number])));
+        let settings = format!(
+            "[[peer]]\nname = '{PEER}'\nlisten = '127.0.0.1:0'\nown_url = 'https://{name}.{}'\nurls = {urls:?}\n\
+             ca = 'ca.pem'\nmachines = ['gate']\nsynchronous = {}",
+            ["west", "east"][number],
+            draw((self.seed, number), 4) == 0
+        );
+        let settings = Settings::parse(&settings, self.folder.path()).unwrap().peers;
+        let peer = |it| (PEER.to_string(), Arc::new(Peer::new(it, &CERTIFICATES.1, Some(run.clone())).unwrap()));
+        let peers = settings.into_iter().filter(|_| node_of(name) == "gate").map(peer).collect();
+        let (disk, own) = (self.network(number).servers[name].disk.clone(), run.clone());
+        let book = Book::simulated(disk, move || own.sync_time());
+        let gateway = Gateway { state: Arc::new(State::with(peers, book, Some(run.clone()))), host: run.clone() };
+        self.regroup(number, name, |server| server.run = Some((run, gateway.clone())));
+        tokio::spawn(gateway.clone().do_chores());
+        let pairs = self.network(number).listed();
+        gateway.catch_up(pairs);
+    }
+
+    pub fn kill(&self, number: usize, name: &str) {
+        self.regroup(number, name, |server| server.run.take().iter().for_each(|it| it.0.is_alive.store(false, SeqCst)));
+    }
+
+    pub fn regroup(&self, number: usize, name: &str, change: impl FnOnce(&mut Server)) {
+        let mut network = self.network(number);
+        change(network.servers.get_mut(name).unwrap());
+        network.regrouped.insert(node_of(name), Instant::now());
+    }
+
+    /// Every running machine has it at once.
+    pub fn amend(&self, number: usize, change: impl FnOnce(&mut Network)) {
+        change(&mut self.network(number));
+        let pairs = self.network(number).listed();
+        self.gateways(number).iter().for_each(|gateway| gateway.catch_up(pairs.clone()));
+    }
+
+    pub fn gateways(&self, number: usize) -> Vec<Gateway> {
+        self.network(number).servers.values().filter_map(|it| Some(it.run.as_ref()?.1.clone())).collect()
+    }
+}
+
+fn draw(what: impl Hash, limit: u64) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(what) % limit
+}
+
+impl Network {
+    pub fn machines(&self, node: &str, asker: &str) -> Vec<Machine> {
+        let machine = |name: &String| Machine { name: name.clone(), url: name.clone(), is_this_one: name == asker };
+        self.servers.keys().filter(|name| node_of(name) == node).map(machine).collect()
+    }
+
+    /// The runs of a node that can serve. The first is active.
+    pub fn serving(&self, node: &str) -> Vec<Arc<Run>> {
+        let own = self.servers.iter().filter(|(name, server)| node_of(name) == node && !server.is_cut);
+        own.filter_map(|(_, server)| Some(server.run.as_ref()?.0.clone())).collect()
+    }
+
+    pub fn home(&self, name: &str) -> &'static str {
+        self.homes[name].last().unwrap()
+    }
+
+    fn listed(&self) -> HashSet<Pair> {
+        let strangers = ["alice", "bob"].map(super::stranger::pair).into_iter().filter(|_| self.core.number == 0);
+        let all = pairs().map(|(_, pair)| pair).into_iter().chain(strangers);
+        all.filter(|pair| self.route(pair.clone(), "").is_some()).collect()
+    }
+
+    /// As a node makes it. `north` and `south` are the gate's neighbours.
+    pub fn route(&self, pair: Pair, asker: &str) -> Option<Route> {
+        if self.vacant.contains(&pair.master) || self.vacant.contains(&pair.slave) {
+            return None;
+        }
+        let is_inward = !OWN[self.core.number].contains(&&*pair.master);
+        let homes = &self.homes[if is_inward { &pair.slave } else { &pair.master }];
+        let (home, neighbours) = (*homes.last()?, ["north", "south"]);
+        let keepers = Vec::from_iter(neighbours.into_iter().filter(|_| home == "gate"));
+        let mut former = BTreeSet::from_iter(homes.iter().copied());
+        former.extend(neighbours.into_iter().filter(|_| homes.contains(&"gate")));
+        former.retain(|node| ![home, "gate"].contains(node) && !keepers.contains(node));
+        let revoked = self.core.counts(&pair);
+        Some(Route {
+            terms: draw((revoked, homes), u64::MAX),
+            pair,
+            peer: PEER.into(),
+            is_inward,
+            gateway: self.machines("gate", asker),
+            home: self.machines(home, asker),
+            keepers: keepers.into_iter().flat_map(|node| self.machines(node, asker)).collect(),
+            former: former.into_iter().flat_map(|node| self.machines(node, asker)).collect(),
+            revoked,
+            key_lifetime_s: LIFETIME.as_secs(),
+        })
+    }
+}
+
+pub fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
