@@ -21,7 +21,7 @@ def restart(net: Net, name: str, goes_back: bool) -> None:
     net.settle()
 
 
-@bug("A950", "open", "collected a key of the revoked alice", seconds=30)
+@bug("A950", "fixed", seconds=30)
 def and_upgrading_again(control: bool) -> Faults:
     with joined() as (ours, theirs):
         keys = ours.caller("alice").issue("zoe")

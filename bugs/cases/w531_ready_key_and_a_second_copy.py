@@ -9,7 +9,7 @@ from bugs.rig.gateways import joined
 SYNC_MS, LONGEST_CROSSING_S = 60, 2
 
 
-@bug("W531", "by-timing", "an ID fell", seconds=15)
+@bug("W531", "fixed", seconds=15)
 def after_a_slow_crossing(control: bool) -> Faults:
     with joined(["west"]) as (ours, theirs):
 

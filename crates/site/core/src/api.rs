@@ -308,6 +308,16 @@ pub struct Served {
     pub possible_repeat: bool,
 }
 
+/// For as long as a machine's stays the same, its node gives keys to no other run than these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Company {
+    pub run: u64,
+    /// The one that it is in session with.
+    pub partner: Option<u64>,
+    /// The number of an active machine's incarnation, or a standby's session.
+    pub term: u64,
+}
+
 /// What one node knows of some of a pair's keys. Another may hold those that it lacks.
 #[derive(Debug)]
 pub struct Glance {

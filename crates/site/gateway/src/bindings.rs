@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use uuid::{Builder, Uuid, Version};
 
-use crate::planted::{self, Bug};
 use crate::book::{Change, Row};
 use crate::peer::Peer;
+use crate::planted::{self, Bug};
 use crate::{Failure, Gateway, Route, lock};
 
 /// A master's `Idempotency-Key`.
@@ -45,7 +45,11 @@ impl Gateway {
     /// [`Failure::NotFound`] if the token has had other keys.
     pub(crate) async fn bind_token(&self, route: &Route, token: Token, first: Uuid) -> Result<(), Failure> {
         let standing = self.bind(route, name(route, &token.digest), first, token.keep_s).await?;
-        standing.iter().all(|row| row.pad == Some(first) || planted::has(Bug::ForgetToken)).then_some(()).ok_or(Failure::NotFound)
+        standing
+            .iter()
+            .all(|row| row.pad == Some(first) || planted::has(Bug::ForgetToken))
+            .then_some(())
+            .ok_or(Failure::NotFound)
     }
 
     pub(crate) fn label(&self, route: &Route, peer: &Peer) -> Label {

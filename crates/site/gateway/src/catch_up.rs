@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
-use crate::book::{Change, ROWS_IN_A_PAGE};
+use crate::book::{Change, ROWS_IN_A_PAGE, Tenant};
 use crate::errand::Task;
 use crate::peer::Backoff;
 use crate::{Failure, Gateway, Machine, Pair, Route, lock};
@@ -33,6 +33,7 @@ struct Copying {
     peer: String,
     /// By the machine that is copied.
     tasks: Vec<(String, JoinHandle<()>)>,
+    counting: JoinHandle<()>,
 }
 
 impl Copying {
@@ -44,6 +45,7 @@ impl Copying {
 impl Drop for Copying {
     fn drop(&mut self) {
         self.tasks.iter().for_each(|(_, task)| task.abort());
+        self.counting.abort();
     }
 }
 
@@ -115,12 +117,38 @@ impl Gateway {
                 (machine.name.clone(), tokio::spawn(self.clone().copy_book(route.clone(), machine.clone())))
             };
             let (cause, tasks) = ((route.terms, losses), others.map(copy).collect());
+            let counting = tokio::spawn(self.clone().count_old_rows(route.clone()));
             all.insert(
                 route.pair.clone(),
-                Copying { cause, is_inward: route.is_inward, peer: route.peer.clone(), tasks },
+                Copying { cause, is_inward: route.is_inward, peer: route.peer.clone(), tasks, counting },
             );
         }
         false
+    }
+
+    /// A row with no counts is under the rules of release 0.3.0. It needs those no longer once every book has been heard
+    /// and none has voided it. If its pad lives, neither name has been revoked since.
+    async fn count_old_rows(self, route: Route) {
+        let (mut next, mut backoff) = (route.is_inward.then_some(0), Backoff::FIRST);
+        while let Some(after) = next {
+            match self.count_page(&route, after).await {
+                Ok(more) => next = more,
+                Err(_) => backoff.pause().await,
+            }
+        }
+    }
+
+    /// Returns where the next one begins.
+    async fn count_page(&self, route: &Route, after: i64) -> Result<Option<i64>, Failure> {
+        self.has_caught_up(route).then_some(()).ok_or(Failure::UNSURE)?;
+        let tenant = Tenant { pair: route.pair.clone(), peer: route.peer.clone(), revoked: route.revoked };
+        let pair = route.pair.clone();
+        let rows = self.state.book.run(move |table| table.uncounted(&pair, after)).await?;
+        let pads = self.find_pads(route, rows.iter().filter_map(|row| row.pad).collect()).await?;
+        let live = rows.iter().filter(|row| row.pad.is_some_and(|pad| pads.contains_key(&pad)));
+        let ids = Vec::from_iter(live.map(|row| row.id));
+        self.state.book.run(move |table| table.count(&tenant, &ids)).await?;
+        Ok(rows.last().map(|row| row.place))
     }
 
     async fn copy_book(self, route: Route, machine: Machine) {

@@ -24,7 +24,7 @@ pub(crate) type Answers = FuturesUnordered<BoxFuture<'static, (Machine, Result<R
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Errand {
     pair: Pair,
-    task: Task,
+    pub(crate) task: Task,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -142,7 +142,9 @@ impl Gateway {
             }
             Task::Record(crossings) => self.host.record(&route, crossings).await?,
             Task::Evict { .. } => {}
-            Task::Mark => report.mark = self.state.shelves.mark(&route.pair, self.host.company().map(|it| it.run)),
+            Task::Mark => {
+                report.mark = self.state.shelves.mark(&route.pair, self.host.company().map(|it| it.run))
+            }
             Task::ClearShelf => self.state.shelves.clear(&route.pair),
             Task::Unshelve(ids) => self.state.shelves.void(&route.pair, ids),
             Task::Pads(ids) => {

@@ -9,9 +9,9 @@ use keybraid_types::Secret;
 use tokio::time::timeout;
 use uuid::Uuid;
 
-use crate::planted::{self, Bug};
 use crate::book::{Change, Entry, Fate, Row};
 use crate::errand::{Answers, Task};
+use crate::planted::{self, Bug};
 use crate::{Failure, Gateway, Machine, Pair, Route};
 
 /// A peer may repeat a key for as long as its own lifetime, however short ours is.

@@ -13,10 +13,10 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
-use crate::planted::{self, Bug};
 use crate::book::{Change, Entry, Fate, Row};
 use crate::errand::Task;
 use crate::messages::Status;
+use crate::planted::{self, Bug};
 use crate::{Crossing, Failure, Gateway, Kind, Machine, Pair, Route, lock};
 
 /// As many of the longest keys as fit in a request to a node.
@@ -250,7 +250,8 @@ impl Gateway {
     }
 
     fn is_revoked(&self, route: &Route, entry: &Entry) -> bool {
-        entry.revoked.is_some_and(|then| self.host.is_revoked(&route.pair, then)) && !planted::has(Bug::IgnoreCounts)
+        entry.revoked.is_some_and(|then| self.host.is_revoked(&route.pair, then))
+            && !planted::has(Bug::IgnoreCounts)
     }
 
     /// Hears a machine of our application's, one more, and any that are nearly as quick. Returns their rows, and whether a

@@ -239,7 +239,8 @@ impl Gateway {
         let mut mark = Mark { highest, covers: Duration::MAX, run: None };
         if partner.is_some() {
             let machine = route.home.iter().find(|machine| !machine.is_this_one)?;
-            mark = Some(self.ask(machine, route, Task::Mark).await.ok()?.mark).filter(|it| it.run == partner)?;
+            mark =
+                Some(self.ask(machine, route, Task::Mark).await.ok()?.mark).filter(|it| it.run == partner)?;
         }
         let covers = mark.covers.min(Instant::from_std(since).elapsed());
         Some(Mark { highest: highest.max(mark.highest), covers, run: None })

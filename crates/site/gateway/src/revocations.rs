@@ -5,18 +5,21 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 use uuid::Uuid;
 
-use crate::planted::{self, Bug};
 use crate::book::Tenant;
 use crate::chores::{LONGEST_PAUSE, LOOK_EVERY};
 use crate::errand::{Report, Task};
 use crate::holders::LEAST_KEEP_S;
+use crate::planted::{self, Bug};
 use crate::{Failure, Gateway, Machine};
 
 impl Gateway {
     /// Ends once the book has no key of this one's.
     pub(crate) async fn evict(self, tenant: Tenant) -> Result<(), Failure> {
         let (book, is_gateway) = (&self.state.book, self.state.peers.contains_key(&tenant.peer));
-        if planted::has(Bug::ForgetRevocation) || planted::has(Bug::IgnoreCounts) || planted::has(Bug::OnlyGatewayEvicts) && !is_gateway {
+        if planted::has(Bug::ForgetRevocation)
+            || planted::has(Bug::IgnoreCounts)
+            || planted::has(Bug::OnlyGatewayEvicts) && !is_gateway
+        {
             return Ok(());
         }
         loop {

@@ -297,6 +297,10 @@ impl Active {
         }
     }
 
+    pub fn standbys_run(&self) -> Option<crate::wire::RunId> {
+        self.standby.as_ref().map(|standby| standby.run)
+    }
+
     /// Asks the standby for a sign of life. Returns whether there is one.
     pub fn ask_standby(&mut self) -> bool {
         self.standby.as_mut().map(Standby::mark).is_some()

@@ -42,7 +42,6 @@ mod waiting;
 
 use active::Active;
 pub use api::*;
-pub use company::Company;
 use disk::Disk;
 use election::Election;
 use following::Following;

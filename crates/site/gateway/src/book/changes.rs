@@ -5,9 +5,9 @@ use uuid::Uuid;
 
 use super::rows::{Change, Entry, Fate, ROWS_IN_A_PAGE, Row};
 use super::table::{Stored, Table};
-use crate::planted::{self, Bug};
 use crate::host::Pair;
 use crate::messages::MAX_IDS;
+use crate::planted::{self, Bug};
 
 /// One pair's part of the book.
 pub(super) struct Chapter<'a> {

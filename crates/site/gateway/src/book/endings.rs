@@ -36,6 +36,32 @@ impl Table<'_> {
         select.query_map([], |row| Ok(tenant(row)))?.filter_map(Result::transpose).collect()
     }
 
+    /// The next of the pair's keys after this place that have no counts, as release 0.3.0 stored them.
+    pub fn uncounted(&self, pair: &Pair, after: i64) -> Result<Vec<Row>> {
+        let rows = self.select(
+            "INDEXED BY keys_by_pair LEFT JOIN notes ON place = keys.rowid WHERE master = ? AND slave = ?
+             AND keys.rowid > ? AND hidden NOT NULL AND master_revoked IS NULL ORDER BY keys.rowid LIMIT ?",
+            (&pair.master, &pair.slave, after, MAX_IDS as i64),
+            |row| row.pair == *pair,
+        )?;
+        Ok(rows.into_iter().map(|row| self.row(row)).collect())
+    }
+
+    /// Those of these keys that are still alive are this one's.
+    pub fn count(&self, Tenant { pair, peer, revoked }: &Tenant, ids: &[Uuid]) -> Result<()> {
+        let chapter = Chapter { table: self, pair, peer, has_caught_up: false };
+        for id in ids {
+            if let Some(mut row) = chapter.find(*id)?
+                && let Some(entry) = &mut row.entry
+            {
+                entry.revoked = Some(*revoked);
+                self.add_tenant(pair, peer, *revoked)?;
+                self.write(&mut row)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The IDs of its latest keys. One that has none is forgotten.
     pub fn keys_of(&self, Tenant { pair, revoked, .. }: &Tenant) -> Result<Vec<Uuid>> {
         let values = (&pair.master, &pair.slave, revoked[0], revoked[1]);

@@ -12,7 +12,10 @@ use crate::lock;
 
 impl Book {
     /// `sync_time` gives none once the machine has been killed. The chores wake the book often enough for its clock.
-    pub fn simulated(disk: Arc<Mutex<Connection>>, sync_time: impl Fn() -> Option<Duration> + Send + 'static) -> Self {
+    pub fn simulated(
+        disk: Arc<Mutex<Connection>>,
+        sync_time: impl Fn() -> Option<Duration> + Send + 'static,
+    ) -> Self {
         let (book, (sender, mut jobs)) = (Self::new(Path::new("")), tokio::sync::mpsc::unbounded_channel());
         _ = book.jobs.set(Box::new(move |job| sender.send(job).is_ok()));
         Table::prepare(&lock(&disk)).unwrap();

@@ -8,14 +8,14 @@ use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
 use super::rows::{Entry, Fate, Row};
-use crate::planted::{self, Bug};
 use crate::host::Pair;
+use crate::planted::{self, Bug};
 
 /// Rows go by `clock`, which counts the seconds that the book has been open with anything in it, so no jump of the
 /// machine's clock can end one early.
 ///
 /// Release 0.3.0 must be able to take the file back, so `keys` cannot grow, and a row's further columns are in
-/// `notes`. Those hold only if the last run kept them up. A row with no note is unchecked.
+/// `notes`, which that release does not keep up. A row with no note is unchecked.
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
@@ -40,15 +40,15 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS duties_by_end ON duties (until);
     CREATE TABLE IF NOT EXISTS clock AS SELECT 0 AS now, 0 AS run;
     CREATE TABLE IF NOT EXISTS noted AS SELECT 0 AS run;
-    DELETE FROM notes WHERE (SELECT run FROM noted) != (SELECT run FROM clock);
-    UPDATE clock SET run = run + 1;
-    UPDATE noted SET run = (SELECT run FROM clock);
     COMMIT;";
 
 /// By their numbers on disk.
 const FATES: [Fate; 5] = [Fate::Held, Fate::Claimed, Fate::Voided, Fate::Barred, Fate::Dropped];
 /// Those of `keys`, and then the two counts in `notes`.
 const COLUMNS: usize = 14;
+const FATE: usize = 3;
+const HAS_TWIN: usize = 8;
+const WAS_COPIED: usize = 11;
 
 pub(super) struct Stored {
     pub place: Option<i64>,
@@ -100,7 +100,7 @@ impl Stored {
                 pad: pad?,
                 hidden: hidden.into(),
                 expires_unix_s: get(values, 7)?,
-                has_twin: get(values, 8)?,
+                has_twin: get(values, HAS_TWIN)?,
                 print: get(values, 9)?,
                 revoked: get(values, 12).zip(get(values, 13)).map(Into::into),
             }),
@@ -109,12 +109,12 @@ impl Stored {
             place: Some(place),
             pair: Pair { master: get(values, 0)?, slave: get(values, 1)? },
             id,
-            fate: *FATES.get(usize::from(get::<u8>(values, 3)?))?,
+            fate: *FATES.get(usize::from(get::<u8>(values, FATE)?))?,
             until: get(values, 4)?,
             pad,
             entry,
             run: get(values, 10)?,
-            was_copied: get(values, 11).unwrap_or_default(),
+            was_copied: get(values, WAS_COPIED).unwrap_or_default(),
         })
     }
 }
@@ -148,7 +148,40 @@ impl<'a> Table<'a> {
     /// Begins a run.
     pub(super) fn prepare(database: &Connection) -> Result<()> {
         database.set_prepared_statement_cache_capacity(32);
-        database.execute_batch(SCHEMA)
+        database.execute_batch(SCHEMA)?;
+        let transaction = database.unchecked_transaction()?;
+        if database.query_row("SELECT noted.run != clock.run FROM noted, clock", [], |row| row.get(0))? {
+            Table::of(database)?.review_notes()?;
+        }
+        database.execute_batch(
+            "UPDATE clock SET run = run + 1; UPDATE noted SET run = (SELECT run FROM clock)",
+        )?;
+        transaction.commit()
+    }
+
+    /// After a run of release 0.3.0. It may have claimed a row, marked it as a twin or as copied, or put another in its place.
+    fn review_notes(&self) -> Result<()> {
+        self.execute("DELETE FROM notes WHERE place NOT IN (SELECT rowid FROM keys)", [])?;
+        let mut select = self.database.prepare("SELECT place FROM notes")?;
+        for place in select.query_map([], |row| row.get(0))?.collect::<Result<Vec<i64>>>()? {
+            let (values, sum) = self.values_at(place)?;
+            let was = |changes: u8| {
+                let mut earlier = values.clone();
+                let changed = [FATE, HAS_TWIN, WAS_COPIED]
+                    .into_iter()
+                    .enumerate()
+                    .filter(|(bit, _)| changes >> bit & 1 == 1);
+                changed.for_each(|(_, column)| earlier[column] = Value::Integer(0));
+                checksum(&earlier) == sum
+            };
+            match (0..8).any(was) {
+                true => {
+                    self.execute("UPDATE notes SET sum = ? WHERE place = ?", (checksum(&values), place))?
+                }
+                false => self.execute("DELETE FROM notes WHERE place = ?", [place])?,
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn of(database: &'a Connection) -> Result<Self> {
@@ -182,15 +215,22 @@ impl<'a> Table<'a> {
         Some(rows).filter(|rows| rows.iter().all(expected)).ok_or_else(damaged_index)
     }
 
-    fn read(&self, place: i64) -> Result<Option<Stored>> {
+    /// With the checksum in its note.
+    fn values_at(&self, place: i64) -> Result<(Vec<Value>, Value)> {
         let mut select = self.database.prepare_cached(
             "SELECT keys.*, master_revoked, slave_revoked, sum
              FROM keys LEFT JOIN notes ON place = keys.rowid WHERE keys.rowid = ?",
         )?;
         let values = select.query_row([place], |row| Ok(values_of(row, COLUMNS + 1))).optional()?;
-        let values = values.ok_or_else(damaged_index)?;
-        let (values, sum) = (&values[..COLUMNS], &values[COLUMNS]);
-        let stored = Stored::of(place, values).filter(|_| *sum == Value::Null || *sum == checksum(values) || planted::has(Bug::NoChecksum));
+        let mut values = values.ok_or_else(damaged_index)?;
+        let sum = values.remove(COLUMNS);
+        Ok((values, sum))
+    }
+
+    fn read(&self, place: i64) -> Result<Option<Stored>> {
+        let (values, sum) = self.values_at(place)?;
+        let is_sound = sum == Value::Null || sum == checksum(&values) || planted::has(Bug::NoChecksum);
+        let stored = Stored::of(place, &values).filter(|_| is_sound);
         if stored.is_none() {
             tracing::error!("a row of crossings.db is damaged, and will be copied from other machines");
             self.has_lost_a_row.set(true);

@@ -74,12 +74,14 @@ fn an_id_belongs_to_the_first_pair_that_has_a_key_under_it() {
     assert_eq!(fate("dave", put(entry(1))), Fate::Barred);
 }
 
-/// The statements are that release's.
+/// A950. The statements are that release's.
 #[test]
 fn release_0_3_0_can_take_the_book_back_and_return_it() {
     let database = new_book();
     apply(&database, "alice", put(entry(1))).unwrap();
-    database.execute_batch("UPDATE clock SET run = run + 1; UPDATE keys SET fate = 1").unwrap();
+    database
+        .execute_batch("UPDATE clock SET run = run + 1; UPDATE keys SET fate = 1, was_copied = 1")
+        .unwrap();
     let old = "INSERT INTO keys VALUES ('zoe', 'alice', ?, 0, (SELECT now FROM clock) + 60, ?, ?, 0, 0, zeroblob(16),
                (SELECT run FROM clock), 0) ON CONFLICT DO UPDATE SET has_twin = 1 WHERE excluded.pad != pad";
     let Entry { id, pad, hidden, .. } = entry(2);
@@ -87,8 +89,7 @@ fn release_0_3_0_can_take_the_book_back_and_return_it() {
     Table::prepare(&database).unwrap();
     let rows = apply(&database, "alice", Change::Look(vec![ID, id])).unwrap();
     let found = Vec::from_iter(rows.into_iter().map(|row| (row.fate, row.entry.unwrap())));
-    let [first, second] = [1, 2].map(|number| Entry { revoked: None, ..entry(number) });
-    assert_eq!(found, [(Fate::Claimed, first), (Fate::Stale, second)]);
+    assert_eq!(found, [(Fate::Claimed, entry(1)), (Fate::Stale, Entry { revoked: None, ..entry(2) })]);
 }
 
 /// A662.

@@ -15,7 +15,12 @@ use crate::{Failure, Gateway, Order, Pair, Route, Token};
 const DEADLINE_MS: u64 = 180;
 
 /// Any running machine of the caller's node.
-fn reach(world: &World, number: usize, caller: &str, pair: &Pair) -> Result<(Arc<Run>, Gateway, Route), Failure> {
+fn reach(
+    world: &World,
+    number: usize,
+    caller: &str,
+    pair: &Pair,
+) -> Result<(Arc<Run>, Gateway, Route), Failure> {
     let network = world.network(number);
     let machines = network.machines(network.home(caller), "");
     let name = &machines[world.draw(pair, machines.len() as u64) as usize].name;
@@ -30,7 +35,8 @@ async fn enc_keys(world: &World, number: usize, pair: &Pair, token: Option<u64>)
     if gateway.host.route(pair.clone()).map(|now| now.terms) != Ok(route.terms) {
         return Err(Failure::UNSURE);
     }
-    let token = token.map(|it| Token { digest: u128::from(it).to_le_bytes(), keep_s: route.key_lifetime_s as u32 });
+    let token =
+        token.map(|it| Token { digest: u128::from(it).to_le_bytes(), keep_s: route.key_lifetime_s as u32 });
     let order = Order { keys, token, came, deadline: came + ms(DEADLINE_MS), on_relayed: Box::new(|| ()) };
     let keys = gateway.export(&route, order).await?;
     run.can_serve().then_some(keys).ok_or(Failure::UNREACHABLE)
@@ -68,9 +74,15 @@ pub async fn collect(
     loop {
         let asked = Instant::now();
         let outcome = dec_keys(world, number, pair, ids, token).await;
-        world.log(format_args!("{pair:?} collects {ids:?} under {token:?}: {:?}", outcome.as_ref().map(|it| it.1)));
+        world.log(format_args!(
+            "{pair:?} collects {ids:?} under {token:?}: {:?}",
+            outcome.as_ref().map(|it| it.1)
+        ));
         match outcome {
-            Ok((keys, is_marked)) => return Ok(world.judge().on_delivered(pair, &keys, (token, is_marked), asked)),
+            Ok((keys, is_marked)) => {
+                world.judge().on_delivered(pair, &keys, (token, is_marked), asked);
+                return Ok(());
+            }
             Err(Failure::NotFound) => {
                 world.judge().on_denied(pair, ids, token);
                 return Err(Failure::NotFound);
@@ -99,7 +111,8 @@ pub async fn rekey(world: Arc<World>, number: usize, pair: Pair) {
             let born = world.network(number).core.births[&ids[0]];
             world.judge().on_issued((number, &pair), keys, token, [born, asked]);
             answered.extend(token.map(|token| (token, ids.clone(), born)));
-            let (world, pair, token) = (world.clone(), pair.clone(), rng.random::<bool>().then(|| rng.random()));
+            let (world, pair, token) =
+                (world.clone(), pair.clone(), rng.random::<bool>().then(|| rng.random()));
             let wait_ms = [Some(0), Some(0), Some(rng.random_range(0..20_000)), None][rng.random_range(0..4)];
             slaves.spawn(async move {
                 match wait_ms {

@@ -28,8 +28,6 @@ struct Key {
 pub struct Core {
     /// So that the two networks' IDs differ.
     pub number: usize,
-    /// Only the gateway says which pads it has, as beside release 0.3.0.
-    pub is_mute_at_homes: bool,
     revocations: HashMap<String, u32>,
     unfinished: BTreeMap<Uuid, Key>,
     tokens: HashMap<(Pair, Revoked, u64), Vec<Uuid>>,
@@ -52,7 +50,8 @@ impl Core {
 
     fn live(&mut self, pair: &Pair, id: Uuid) -> Option<&mut Key> {
         let counts = self.counts(pair);
-        let is_live = |key: &&mut Key| (&key.pair, key.revoked) == (pair, counts) && key.issued.elapsed() < LIFETIME;
+        let is_live =
+            |key: &&mut Key| (&key.pair, key.revoked) == (pair, counts) && key.issued.elapsed() < LIFETIME;
         self.unfinished.get_mut(&id).filter(is_live)
     }
 
@@ -76,7 +75,12 @@ impl Core {
     }
 
     /// Returns whether any is a possible repeat.
-    pub fn hand_over(&mut self, pair: &Pair, ids: &[Uuid], token: Option<u64>) -> Result<(Keys, bool), Failure> {
+    pub fn hand_over(
+        &mut self,
+        pair: &Pair,
+        ids: &[Uuid],
+        token: Option<u64>,
+    ) -> Result<(Keys, bool), Failure> {
         let is_open = |key: &mut Key| key.read_under.is_none_or(|(first, _)| Some(first) == token);
         if !ids.iter().all(|id| self.live(pair, *id).is_some_and(is_open)) {
             return Err(Failure::NotFound);

@@ -36,7 +36,8 @@ pub async fn strike(world: &Arc<World>, lasts: Duration) {
 fn choose_victim(world: &World, number: usize, kind: u8, rng: &mut StdRng) -> String {
     match kind {
         0..4 => {
-            let gates = Vec::from_iter(world.names(number).into_iter().filter(|name| name.starts_with("gate")));
+            let gates =
+                Vec::from_iter(world.names(number).into_iter().filter(|name| name.starts_with("gate")));
             [gates, world.names(number)].concat().choose(rng).unwrap().clone()
         }
         4 => OWN[number].choose(rng).unwrap().to_string(),
@@ -66,8 +67,11 @@ async fn fault(world: &Arc<World>, kind: u8, (number, name): (usize, &str), time
         }
         3 if has_every_copy(world, number) => {
             log("has its rows damaged");
-            let (disk, run) = world.network(number).servers.get(name).map(|it| (it.disk.clone(), it.run.clone())).unwrap();
-            lock(&disk).execute_batch("UPDATE keys SET hidden = zeroblob(32) WHERE length(hidden) = 32").unwrap();
+            let (disk, run) =
+                world.network(number).servers.get(name).map(|it| (it.disk.clone(), it.run.clone())).unwrap();
+            lock(&disk)
+                .execute_batch("UPDATE keys SET hidden = zeroblob(32) WHERE length(hidden) = 32")
+                .unwrap();
             // Damage is a bad disk until it has been found.
             _ = run.unwrap().1.state.book.run(|table| table.read_all()).await;
         }

@@ -40,8 +40,18 @@ pub struct Judge {
 
 impl Default for Judge {
     fn default() -> Self {
-        let (violations, stories, handed_over, delivered, revocations, voids_of_all, last_issued) = Default::default();
-        Self { violations, began: Instant::now(), stories, handed_over, delivered, revocations, voids_of_all, last_issued }
+        let (violations, stories, handed_over, delivered, revocations, voids_of_all, last_issued) =
+            Default::default();
+        Self {
+            violations,
+            began: Instant::now(),
+            stories,
+            handed_over,
+            delivered,
+            revocations,
+            voids_of_all,
+            last_issued,
+        }
     }
 }
 
@@ -56,9 +66,10 @@ impl Judge {
 
     /// The networks that have revoked either name since then.
     fn revokers(&self, pair: &Pair, since: Instant) -> Vec<usize> {
-        let later = self.revocations.iter().filter(|(_, name, when)| {
-            *when >= since && [&pair.master, &pair.slave].contains(&name)
-        });
+        let later = self
+            .revocations
+            .iter()
+            .filter(|(_, name, when)| *when >= since && [&pair.master, &pair.slave].contains(&name));
         later.map(|(network, ..)| *network).filter(|network| pair.master != "max" || *network == 0).collect()
     }
 
@@ -66,18 +77,31 @@ impl Judge {
         self.revocations.push((network, name.into(), Instant::now()));
     }
 
-    pub fn on_issued(&mut self, (network, pair): (usize, &Pair), keys: &Keys, token: Option<u64>, times: [Instant; 2]) {
+    pub fn on_issued(
+        &mut self,
+        (network, pair): (usize, &Pair),
+        keys: &Keys,
+        token: Option<u64>,
+        times: [Instant; 2],
+    ) {
         let [born, asked] = times;
         for (id, _) in keys {
             let story = self.story(pair, *id);
             (story.promised, story.issued) = (Some(born), Some((network, asked)));
-            if let Some((last, _)) = self.last_issued.insert(pair.clone(), (*id, asked)).filter(|it| it.0 >= *id) {
+            if let Some((last, _)) =
+                self.last_issued.insert(pair.clone(), (*id, asked)).filter(|it| it.0 >= *id)
+            {
                 self.accuse(format!("{pair:?} got {id} after {last}, under {token:?}"));
             }
         }
     }
 
-    pub fn on_retried(&mut self, (network, pair): (usize, &Pair), (first, born): (&[Uuid], Instant), keys: &Keys) {
+    pub fn on_retried(
+        &mut self,
+        (network, pair): (usize, &Pair),
+        (first, born): (&[Uuid], Instant),
+        keys: &Keys,
+    ) {
         if keys.iter().map(|(id, _)| id).ne(first) && !self.revokers(pair, born).contains(&network) {
             self.accuse(format!("a retry for {first:?} got other keys"));
         }
@@ -117,7 +141,13 @@ impl Judge {
         self.handed_over.extend(fresh);
     }
 
-    pub fn on_delivered(&mut self, pair: &Pair, keys: &Keys, (token, is_marked): (Option<u64>, bool), asked: Instant) {
+    pub fn on_delivered(
+        &mut self,
+        pair: &Pair,
+        keys: &Keys,
+        (token, is_marked): (Option<u64>, bool),
+        asked: Instant,
+    ) {
         for (id, bytes) in keys {
             let (is_first, was_handed_over) = (self.delivered.insert(*id), self.handed_over.contains(id));
             let story = self.story(pair, *id);
@@ -132,7 +162,9 @@ impl Judge {
             }
             match verdict {
                 Some((Status::FailedToVoid, when)) if was_handed_over || when >= asked => {}
-                Some((status, _)) => self.accuse(format!("{id} was delivered after a void, which was {status:?}")),
+                Some((status, _)) => {
+                    self.accuse(format!("{id} was delivered after a void, which was {status:?}"))
+                }
                 None => {}
             }
             if let Some((network, issued)) = issued
@@ -148,7 +180,9 @@ impl Judge {
         let id = ids[0];
         let Story { promised: Some(promised), delivered, void, .. } = *self.story(pair, id) else { return };
         // A repeat of a key that has been collected is called `relayed` too.
-        if !self.revokers(pair, promised).is_empty() || delivered.is_some() && !self.revokers(pair, self.began).is_empty() {
+        if !self.revokers(pair, promised).is_empty()
+            || delivered.is_some() && !self.revokers(pair, self.began).is_empty()
+        {
             return;
         }
         let may_be_void = self.voids_of_all.get(pair).is_some_and(|when| *when + CALM >= promised);

@@ -11,6 +11,7 @@ mod applications;
 mod core;
 mod faults;
 mod judge;
+mod mixed;
 mod node;
 mod stranger;
 mod world;
@@ -33,7 +34,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 fn simulate<T>(seed: u64, bug: Option<Bug>, story: impl AsyncFnOnce(&Arc<World>) -> T) -> T {
     planted::plant(bug);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     runtime.block_on(async {
         let world = World::start(seed);
         let outcome = story(&world).await;
@@ -61,7 +63,8 @@ fn run(seed: u64, bug: Option<Bug>) -> Vec<String> {
 }
 
 fn search(seeds: Range<u64>) {
-    let failures = Vec::from_iter(seeds.filter_map(|seed| Some(format!("seed {seed}: {}", run(seed, None).first()?))));
+    let failures =
+        Vec::from_iter(seeds.filter_map(|seed| Some(format!("seed {seed}: {}", run(seed, None).first()?))));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
@@ -116,22 +119,4 @@ fn it_finds_w678() {
 #[test]
 fn it_finds_w786() {
     finds(Bug::ForgetToken, "other keys");
-}
-
-/// P973.
-#[test]
-fn a_repeat_of_a_collected_key_needs_no_word_on_its_pad() {
-    simulate(0, None, async |world| {
-        let (pair, keys) = (stranger::pair("alice"), [stranger::new_key(1)]);
-        while stranger::send(world, 0, &pair, &keys).await.is_none() {
-            sleep(Duration::from_secs(1)).await;
-        }
-        applications::collect(world, 0, &pair, &[keys[0].0], None).await.unwrap();
-        world.network(0).core.is_mute_at_homes = true;
-        world.kill(0, "gate");
-        world.boot(0, "gate");
-        sleep(Duration::from_secs(5)).await;
-        let acks = stranger::send(world, 0, &pair, &keys).await;
-        assert_eq!(acks, Some(vec![(keys[0].0, crate::messages::Status::Relayed)]));
-    });
 }

@@ -14,7 +14,8 @@ use uuid::Uuid;
 
 use super::core::{Core, Keys};
 use super::world::{NODES, PEER, World, ms, node_of};
-use crate::errand::Errand;
+use crate::book::Change;
+use crate::errand::{Errand, Task};
 use crate::lines::{Answer, Post, Wire};
 use crate::{Company, Crossing, Failure, Host, Machine, Pads, Pair, Revoked, Route, lock};
 
@@ -39,11 +40,18 @@ impl Run {
     }
 
     fn is_active(&self) -> bool {
-        self.world.network(self.number).serving(node_of(&self.name)).first().is_some_and(|it| it.id == self.id)
+        self.world
+            .network(self.number)
+            .serving(node_of(&self.name))
+            .first()
+            .is_some_and(|it| it.id == self.id)
     }
 
     /// It takes a commit, and may be refused although it was done.
-    pub async fn call_core<T>(&self, call: impl FnOnce(&mut Core) -> Result<T, Failure>) -> Result<T, Failure> {
+    pub async fn call_core<T>(
+        &self,
+        call: impl FnOnce(&mut Core) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
         self.can_serve().then_some(()).ok_or(Failure::UNSURE)?;
         let outcome = call(&mut self.world.network(self.number).core);
         sleep(self.sync_time().unwrap_or_default()).await;
@@ -65,7 +73,8 @@ pub async fn deliver(
     caller: Option<String>,
     post: &Post,
 ) -> Result<Answer, ClientError> {
-    let (run, is_cut) = world.network(number).servers.get(name).map(|it| (it.run.clone(), it.is_cut)).unwrap();
+    let (run, is_cut, is_old) =
+        world.network(number).servers.get(name).map(|it| (it.run.clone(), it.is_cut, it.is_old)).unwrap();
     if is_cut {
         return pending().await;
     }
@@ -73,10 +82,22 @@ pub async fn deliver(
     let post = Post::new(&post.path, post.body.expose().to_vec());
     let serving = tokio::spawn(async move {
         let Some(caller) = caller else {
-            let response = gateway.on_post(&gateway.state.peers[PEER], post).await.unwrap_or_else(Response::from);
+            let response =
+                gateway.on_post(&gateway.state.peers[PEER], post).await.unwrap_or_else(Response::from);
             return Answer { status: response.status, body: response.body().to_vec().into() };
         };
-        let report = gateway.serve_machine(&caller, Errand::parse(post.body.expose()).unwrap()).await;
+        let errand = Errand::parse(post.body.expose()).unwrap();
+        if is_old
+            && !matches!(
+                errand.task,
+                Task::Book(Change::Put { .. } | Change::Look(_) | Change::Claim { .. } | Change::Page { .. })
+            )
+        {
+            return Answer { status: StatusCode::BAD_REQUEST, body: Default::default() };
+        }
+        let mut report = gateway.serve_machine(&caller, errand).await;
+        let entries = report.iter_mut().flat_map(|it| &mut it.rows).flat_map(|row| &mut row.entry);
+        entries.filter(|_| is_old).for_each(|entry| entry.revoked = None);
         Answer { status: StatusCode::OK, body: serde_json::to_vec(&report).unwrap().into() }
     });
     let answer = serving.await.unwrap();
@@ -128,7 +149,10 @@ impl Host for Run {
     }
 
     fn haunts(&self, _: &Pair) -> Vec<Machine> {
-        NODES.into_iter().flat_map(|node| self.world.network(self.number).machines(node, &self.name)).collect()
+        NODES
+            .into_iter()
+            .flat_map(|node| self.world.network(self.number).machines(node, &self.name))
+            .collect()
     }
 
     fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool {
@@ -154,10 +178,16 @@ impl Host for Run {
         Box::pin(async move { self.call_core(|core| Ok(core.issue(&pair, count, None))).await })
     }
 
-    fn collect(self: Arc<Self>, pair: Pair, ids: Vec<Uuid>, may_repeat: bool) -> BoxFuture<'static, Result<Keys, Failure>> {
+    fn collect(
+        self: Arc<Self>,
+        pair: Pair,
+        ids: Vec<Uuid>,
+        may_repeat: bool,
+    ) -> BoxFuture<'static, Result<Keys, Failure>> {
         Box::pin(async move {
             let token = may_repeat.then_some(0);
-            let (keys, _) = self.call_core(|core| core.hand_over(&pair, &ids, token)).await.or(Err(Failure::UNSURE))?;
+            let (keys, _) =
+                self.call_core(|core| core.hand_over(&pair, &ids, token)).await.or(Err(Failure::UNSURE))?;
             self.world.network(self.number).core.on_read(&ids, token);
             Ok(keys)
         })
@@ -166,9 +196,10 @@ impl Host for Run {
     fn pads(self: Arc<Self>, pair: Pair, ids: Vec<Uuid>) -> BoxFuture<'static, Option<Pads>> {
         Box::pin(async move {
             self.is_active().then_some(())?;
-            let core = &mut self.world.network(self.number).core;
-            let answers = node_of(&self.name) == "gate" || !core.is_mute_at_homes;
-            answers.then(|| Pads { unfinished: core.pads(&pair, ids), is_slave_blind: false })
+            Some(Pads {
+                unfinished: self.world.network(self.number).core.pads(&pair, ids),
+                is_slave_blind: false,
+            })
         })
     }
 

@@ -63,7 +63,8 @@ pub async fn meddle(world: Arc<World>) {
     let (mut rng, mut stories) = (world.rng("stranger"), JoinSet::new());
     for number in (1..).take_while(|_| !*world.is_calm.borrow()) {
         sleep(ms(rng.random_range(0..2000))).await;
-        let (world, [own, other]) = (world.clone(), *[["alice", "bob"], ["bob", "alice"]].choose(&mut rng).unwrap());
+        let (world, [own, other]) =
+            (world.clone(), *[["alice", "bob"], ["bob", "alice"]].choose(&mut rng).unwrap());
         stories.spawn(async move {
             let (mut rng, keys, own) = (world.rng(number), [new_key(number)], pair(own));
             let (ids, token) = ([keys[0].0], rng.random::<bool>().then(|| rng.random()));
@@ -81,7 +82,8 @@ pub async fn meddle(world: Arc<World>) {
                     70.. => _ = collect(&world, 0, &own, &ids, token).await,
                     _ => {}
                 }
-                sleep(ms([0, 5, 500, 10_000].map(|most| rng.random_range(0..=most))[rng.random_range(0..4)])).await;
+                sleep(ms([0, 5, 500, 10_000].map(|most| rng.random_range(0..=most))[rng.random_range(0..4)]))
+                    .await;
             }
             _ = world.is_calm.subscribe().wait_for(|is_calm| *is_calm).await.map(drop);
             _ = collect(&world, 0, &own, &ids, token).await;

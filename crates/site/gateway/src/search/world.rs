@@ -43,6 +43,8 @@ pub struct Server {
     pub run: Option<(Arc<Run>, Gateway)>,
     /// From every other machine. Applications still reach it.
     pub is_cut: bool,
+    /// It answers errands as release 0.3.0 does.
+    pub is_old: bool,
 }
 
 pub struct Network {
@@ -87,8 +89,10 @@ impl World {
     pub fn start(seed: u64) -> Arc<Self> {
         let network = |number: usize| {
             let has_standby = |node: &&str| draw((seed, number, node), 2) == 0;
-            let standbys = NODES[..2].iter().copied().filter(has_standby).map(|node| format!("{node}.standby"));
-            let server = |name| (name, Server { disk: empty_disk(), run: None, is_cut: false });
+            let standbys =
+                NODES[..2].iter().copied().filter(has_standby).map(|node| format!("{node}.standby"));
+            let server =
+                |name| (name, Server { disk: empty_disk(), run: None, is_cut: false, is_old: false });
             let home = |name: &str| vec![if OWN[number].contains(&name) { "city" } else { "gate" }];
             let mut core = Core::default();
             core.number = number;
@@ -104,8 +108,15 @@ impl World {
         let (judge, border, is_calm, folder) =
             (Mutex::default(), Mutex::default(), watch::Sender::new(false), TempDir::new().unwrap());
         std::fs::write(folder.path().join("ca.pem"), &CERTIFICATES.0).unwrap();
-        let world =
-            Arc::new(Self { seed, began: Instant::now(), networks: [0, 1].map(network), judge, border, is_calm, folder });
+        let world = Arc::new(Self {
+            seed,
+            began: Instant::now(),
+            networks: [0, 1].map(network),
+            judge,
+            border,
+            is_calm,
+            folder,
+        });
         for number in [0, 1] {
             world.names(number).iter().for_each(|name| world.boot(number, name));
         }
@@ -114,7 +125,9 @@ impl World {
 
     /// Each run refers to the world.
     pub fn stop(&self) {
-        self.networks.iter().for_each(|network| lock(network).servers.values_mut().for_each(|it| it.run = None));
+        self.networks
+            .iter()
+            .for_each(|network| lock(network).servers.values_mut().for_each(|it| it.run = None));
     }
 
     pub fn network(&self, number: usize) -> MutexGuard<'_, Network> {
@@ -148,8 +161,11 @@ impl World {
     pub fn boot(self: &Arc<Self>, number: usize, name: &str) {
         let (id, is_alive) = (self.draw((number, name), u64::MAX), AtomicBool::new(true));
         let run = Arc::new(Run { world: self.clone(), number, name: name.into(), id, is_alive });
-        let urls = Vec::from_iter(self.network(1 - number).machines("gate", "").into_iter().map(|it| it.name));
-        let urls = Vec::from_iter(urls.iter().map(|name| format!("https://{name}.{}", ["west", "east"][1 - number])));
+        let urls =
+            Vec::from_iter(self.network(1 - number).machines("gate", "").into_iter().map(|it| it.name));
+        let urls = Vec::from_iter(
+            urls.iter().map(|name| format!("https://{name}.{}", ["west", "east"][1 - number])),
+        );
         let settings = format!(
             "[[peer]]\nname = '{PEER}'\nlisten = '127.0.0.1:0'\nown_url = 'https://{name}.{}'\nurls = {urls:?}\n\
              ca = 'ca.pem'\nmachines = ['gate']\nsynchronous = {}",
@@ -157,11 +173,13 @@ impl World {
             draw((self.seed, number), 4) == 0
         );
         let settings = Settings::parse(&settings, self.folder.path()).unwrap().peers;
-        let peer = |it| (PEER.to_string(), Arc::new(Peer::new(it, &CERTIFICATES.1, Some(run.clone())).unwrap()));
+        let peer =
+            |it| (PEER.to_string(), Arc::new(Peer::new(it, &CERTIFICATES.1, Some(run.clone())).unwrap()));
         let peers = settings.into_iter().filter(|_| node_of(name) == "gate").map(peer).collect();
         let (disk, own) = (self.network(number).servers[name].disk.clone(), run.clone());
         let book = Book::simulated(disk, move || own.sync_time());
-        let gateway = Gateway { state: Arc::new(State::with(peers, book, Some(run.clone()))), host: run.clone() };
+        let gateway =
+            Gateway { state: Arc::new(State::with(peers, book, Some(run.clone()))), host: run.clone() };
         self.regroup(number, name, |server| server.run = Some((run, gateway.clone())));
         tokio::spawn(gateway.clone().do_chores());
         let pairs = self.network(number).listed();
@@ -169,7 +187,9 @@ impl World {
     }
 
     pub fn kill(&self, number: usize, name: &str) {
-        self.regroup(number, name, |server| server.run.take().iter().for_each(|it| it.0.is_alive.store(false, SeqCst)));
+        self.regroup(number, name, |server| {
+            server.run.take().iter().for_each(|it| it.0.is_alive.store(false, SeqCst))
+        });
     }
 
     pub fn regroup(&self, number: usize, name: &str, change: impl FnOnce(&mut Server)) {
@@ -196,7 +216,8 @@ fn draw(what: impl Hash, limit: u64) -> u64 {
 
 impl Network {
     pub fn machines(&self, node: &str, asker: &str) -> Vec<Machine> {
-        let machine = |name: &String| Machine { name: name.clone(), url: name.clone(), is_this_one: name == asker };
+        let machine =
+            |name: &String| Machine { name: name.clone(), url: name.clone(), is_this_one: name == asker };
         self.servers.keys().filter(|name| node_of(name) == node).map(machine).collect()
     }
 
@@ -211,7 +232,8 @@ impl Network {
     }
 
     fn listed(&self) -> HashSet<Pair> {
-        let strangers = ["alice", "bob"].map(super::stranger::pair).into_iter().filter(|_| self.core.number == 0);
+        let strangers =
+            ["alice", "bob"].map(super::stranger::pair).into_iter().filter(|_| self.core.number == 0);
         let all = pairs().map(|(_, pair)| pair).into_iter().chain(strangers);
         all.filter(|pair| self.route(pair.clone(), "").is_some()).collect()
     }

@@ -130,6 +130,7 @@ mod tests {
                 events: engine,
                 busy_nodes: Default::default(),
                 history: Default::default(),
+                company: Default::default(),
                 first_needed_mask: Default::default(),
             },
         );
