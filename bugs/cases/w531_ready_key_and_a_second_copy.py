@@ -32,6 +32,8 @@ def after_a_slow_crossing(control: bool) -> Faults:
         delay_peer(0)
         [earlier] = ours.client("alice", other).issue("zoe")
         delay_peer(SYNC_MS)
-        [later] = alice.issue("zoe")
-        if later["key_ID"] < earlier["key_ID"]:
-            yield f"an ID fell from {earlier['key_ID']} to {later['key_ID']}"
+        while_slow = alice.insist("zoe", "enc_keys", None, LONGEST_CROSSING_S).keys
+        delay_peer(0)
+        ids = [key["key_ID"] for key in [earlier, *while_slow, *alice.issue("zoe")]]
+        if ids != sorted(ids):
+            yield f"an ID fell: {ids}"

@@ -1,6 +1,6 @@
 # A950: after a gateway has gone back to 0.3.0, a revocation leaves its earlier keys alive abroad
 
-**Known issue.** If a gateway goes back to release 0.3.0 and is upgraded again, a revocation no longer voids the keys that it had exported before. `status` is clean.
+**Closed.** After a run of 0.3.0, a row keeps its note if its checksum fits it, or fitted it before one of the changes which that release makes. A key that 0.3.0 took in [gets counts](S952.md) too.
 
 **Found by** a model testing upgrades.
 
@@ -12,6 +12,6 @@
 
 **The same mistake elsewhere.** By reading: a revocation that is made while the gateway runs 0.3.0 is not made good after the upgrade. Nor is a key that 0.3.0 took in voided backwards.
 
-**Fix to try.** Keep a note if its checksum still fits its row. Release 0.3.0 never changes an exported key's row, and only deletes it. For a changed row, keep the counts if the note also names the row's ID and pad.
+**Not covered.** A key that 0.3.0 took in, and whose pair was revoked before the upgrade, is not voided backwards. It is dead here.
 
 **Test.** `bugs/cases/a950_going_back_hides_keys_from_a_revocation.py`.

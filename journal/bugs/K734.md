@@ -1,6 +1,6 @@
 # K734: a key that crossed a gateway stays on both of our disks, if its master sent an `Idempotency-Key`
 
-**Known issue.** A key that crossed a gateway stays on both of our disks, if its master sent an `Idempotency-Key`.
+**Closed.** A gateway has the core finish each key that it exported under a token, once no retry has wanted it for a minute by the clock. The token is [refused](W786.md) after that.
 
 **Found by** a model testing storage.
 
@@ -15,6 +15,6 @@ By reading, it stays for its lifetime, by default an hour, unless the pair goes 
 
 **The same elsewhere.** None found. Keys that come in, and keys that go out with no token, were erased in time.
 
-**Fix to try.** Have the gateway finish such a key a minute after the peer said `relayed`, by the clock, and say so in the manual. Keep the token without the bytes, so that a later retry is refused and gets no second key.
+**Fix.** `Input::MoveOn`, which each gateway repeats every 2 s for its outward pairs. Nothing is stored for it, so after a restart the minute begins again.
 
-**Runs.** 2 of 2, and once by hand with six keys. The control held.
+**Test.** `bugs/cases/k734_crossed_keys_stay_on_disk.py`.

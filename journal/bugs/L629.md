@@ -14,4 +14,4 @@
 
 **The same mistake elsewhere.** By the code, the lag also builds up with no pause: while a disk hangs, and in an idle book, where each turn takes a second plus its commit, and counts as one second. So a book that has idled for weeks races at the next burst. Rows of voids end early in the same way.
 
-**Tests.** `the_clock_does_not_race_after_a_pause`, in `crates/site/gateway/src/book/tests.rs`.
+**Tests.** `the_clock_does_not_race_after_a_pause`, in `crates/site/gateway/src/book/tests.rs`, and `bugs/cases/l629_books_clock_races_after_a_pause.py`.

@@ -1,6 +1,6 @@
 # L666: a covered gateway that loses one disk loses the trail of its crossings
 
-**Known issue.** A covered gateway that loses one disk loses the trail of its crossings.
+**Closed.** The gateway has a second machine enter each crossing in its own trail, before the key goes on: its partner, or else a machine of our application's node, or a neighbour.
 
 **Found by** a model testing gateways.
 
@@ -14,6 +14,6 @@
 
 **The same mistake elsewhere.** `voided` and `exported` events, and with `version_4_ids` the ID of every outward key. A gateway with no standby loses them too.
 
-**Fix to try.** Have the slave's node record the foreign ID with `delivered`, and the gateway with `issued`, as a part of the key's entry. That also mends W676.
+**Cost.** An errand and a commit for each crossing, beside the gateway's own. A query lists the event once for each trail. If no other machine answers within 100 ms, the key goes on without waiting.
 
-**Runs.** `bugs/cases/l666_crossings_in_one_trail.py`, on release programs of 39c58c8e. `after_one_lost_disk` showed it in 2 of 2, and its control held in 1 of 1.
+**Test.** `bugs/cases/l666_crossings_in_one_trail.py`.

@@ -22,4 +22,4 @@
 
 **Cost.** A call of over 128 keys, or of several sizes, waits for two commits for each part.
 
-**Tests.** `voided_keys_leave_the_quota_at_once` and `a_call_that_is_refused_half_way_goes_on_from_there`, in `crates/keybraid/tests/processes/gateway/ending.rs`.
+**Tests.** `voided_keys_leave_the_quota_at_once` and `a_call_that_is_refused_half_way_goes_on_from_there`, in `crates/keybraid/tests/processes/gateway/ending.rs`, and all four cases in `bugs/cases/s661_voided_keys_fill_the_quota.py`.

@@ -1,6 +1,6 @@
 # S675: with a slow peer, a pair gets no key at all
 
-**Known issue.** With a slow peer, a master that sends no `Idempotency-Key` gets no key while one of its node's two machines is down.
+**Closed.** An active machine that is in session with no partner needs no mark for keys that were issued since that began, as no other run can have had any.
 
 **Found by** a model testing gateways.
 
@@ -20,6 +20,4 @@
 
 **Fix.** Keys that were relayed too late for a call with a token wait at the master's node for its retry, as ready keys do.
 
-**Fix to try.** Have the machine say how long it has been active with no word from its partner, and need no mark for a key that is younger. If each mark also names its session, that closes [W531](W531.md).
-
-**Tests.** `a_patient_retry_gets_a_slow_peers_key_until_that_is_voided`, in `crates/keybraid/tests/processes/gateway/ending.rs`. `bugs/cases/s675_slow_peer_stops_a_pair.py` shows the remainder.
+**Tests.** `a_patient_retry_gets_a_slow_peers_key_until_that_is_voided`, in `crates/keybraid/tests/processes/gateway/ending.rs`. `bugs/cases/s675_slow_peer_stops_a_pair.py`.

@@ -18,4 +18,4 @@ So a machine with no role says `peer_unreachable` where it would say `catching_u
 
 **Not covered.** A master whose machine serves, but cannot reach the gateway's `api_listen`, still gets `peer_unreachable`.
 
-**Tests.** `a_machine_that_reaches_no_other_book_sends_its_slave_elsewhere`, in `crates/keybraid/tests/processes/gateway/catching_up.rs`.
+**Tests.** `a_machine_that_reaches_no_other_book_sends_its_slave_elsewhere`, in `crates/keybraid/tests/processes/gateway/catching_up.rs`, and `bugs/cases/s911_client_stays_with_a_cut_off_machine.py`.

@@ -1,6 +1,6 @@
 # S952: a peer's key from before an upgrade cannot be collected after a lost site
 
-**Known issue.** A peer's key that was relayed before an upgrade from release 0.3.0, or before going back to it, gets 503 at its slave's recovery node until the lost site returns or is retired.
+**Closed.** Once a book has copied every other, each row of 0.3.0 that none has voided gets its pair's counts, if the core still has its pad.
 
 **Found by** a model testing upgrades.
 
@@ -10,6 +10,6 @@
 
 **Cause.** `Heard::is_alive` keeps 0.3.0's rule for a row with no counts: it needs two stale rows, or every book (`crates/site/gateway/src/holders.rs`). L660's page says so. But an upgrade restarts the gateway, so every waiting key meets L660's trigger. Going back takes the counts from the new release's rows too, as in [A950](A950.md).
 
-**Fix to try.** Once a book has caught up with every other and none calls such a row void, give the row its counts. Give up the pads of 0.3.0's voids first.
+**Not needed.** Giving up the pads of 0.3.0's voids. A book that has heard every other has those voids, so their rows never get counts.
 
 **Test.** `bugs/cases/s952_key_from_before_an_upgrade_after_a_lost_site.py`.

@@ -1,6 +1,6 @@
 # S954: a gateway's upgraded standby relays no key, which stops the peer's streams
 
-**Known issue.** While a gateway's standby is upgraded, and its partner and the slave's node run release 0.3.0, it relays no key from a peer. A peer that calls it gets no key for any master, and `status` is clean. Upgrade the slaves' nodes first, or both of the gateway's machines together.
+**Closed.** A pad needs no word from the core if any book's row shows it to be young. That is the fix for [P973](P973.md).
 
 **Found by** a model testing upgrades.
 
@@ -10,6 +10,6 @@
 
 **Cause.** A book of 0.3.0 answers `Put` with rows that have no counts. So `dead_among` doubts even a key that was just taken in (`crates/site/gateway/src/import.rs`), and asks for its pad with `Task::Pads`, which 0.3.0 cannot parse (`pads.rs`). Only an active machine knows pads, so every try fails. A synchronous call gets 503. An asynchronous one gets 202 and no acknowledgement, so a Keybraid peer stays with that machine. Synchronous voids got 503 too. [P973](P973.md) is the same for a repeat.
 
-**Fix to try.** It was shown at `5c4e21fb`, before P973's fix. That believes any row with the same pad, so by reading it mends this for new keys: run the script, and close this if it holds. A void still needs `Task::GiveUp` at the active machine (`voids.rs`).
+**Cost.** A synchronous void at an upgraded standby still gets 503 while its active partner runs 0.3.0, which cannot give up the pad. The void is stored, and drops the key from every book.
 
-**Test.** `bugs/cases/s954_upgraded_standby_relays_no_key.py` showed it 3 times of 3. It needs the program of 0.3.0, so CI cannot stage it.
+**Test.** `an_upgraded_standby_relays_keys`, in `crates/site/gateway/src/search/mixed.rs`, with a model of 0.3.0's answers. A script with the real release showed it before the fix, and not after.

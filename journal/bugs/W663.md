@@ -1,7 +1,7 @@
 # W663: `relayed` for a key whose pad a revocation has erased
 
-**Closed.** A row has its pair's counts of revocations, and one from earlier counts gets `failed`. For a row with no counts, or another book's under another pad, the core is asked whether the pad lives.
-The revocation also [voids the keys backwards](A662.md), so the master's retry gets new ones. What can still happen while that void is on its way is [W677](W677.md).
+**Closed.** A row has its pair's counts of revocations, and one from earlier counts gets `failed`, [also if it was claimed](W970.md). For a row with no counts, or another book's under another pad, the core is asked whether the pad lives.
+The revocation also [voids the keys backwards](A662.md), so the master's retry gets 503. What can still happen while that void is on its way is [W677](W677.md).
 
 **Found by** a model testing gateways.
 

@@ -1,6 +1,6 @@
 # W665: a void leaves alive a key that its application never had
 
-**Closed.** A refused call [claims no row](L971.md). A backward void is stored with the exported IDs, so no retry sends or gets them again. The token then gets new keys, and the same ones at each retry.
+**Closed.** A refused call [claims no row](L971.md). A backward void is stored with the exported IDs, so no retry sends or gets them again. Its token then gets 503.
 
 **Found by** a model testing gateways.
 
