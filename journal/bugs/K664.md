@@ -1,6 +1,6 @@
 # K664: one ID, with its bytes, goes to two pairs through one gateway
 
-**Known issue.** A peer that sends one ID for two pairs is caught only by a machine that knows of the first. None does if the two use different gateways and homes. If the gateway has lost its disk and the first pair's node is silent, the second pair gets the key marked as a possible repeat.
+**Known issue.** A peer that sends one ID for two pairs is caught only by a machine that knows of the first. None does if the two use different gateways and homes, or if the gateway's machine was cut off when the first came and its partner is silent now. If the gateway has lost its disk and the first pair's node is silent, the second pair gets the key marked as a possible repeat.
 
 **Found by** a model testing gateways.
 

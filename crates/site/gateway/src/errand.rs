@@ -9,7 +9,7 @@ use keybraid_types::MAX_KEYS_PER_REQUEST;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::book::{Change, Row, Tenant};
+use crate::book::{Change, Fate, Row, Tenant};
 use crate::lines::{Lines, Post};
 use crate::messages::{self, MAX_IDS};
 use crate::ready::Mark;
@@ -128,6 +128,13 @@ impl Gateway {
             Task::GiveUp(_) => is_gateway && route.is_inward,
             Task::Book(Change::Page { .. }) => has_book,
             Task::Book(Change::Claim { .. }) => is_home && route.is_inward,
+            Task::Book(Change::Look(_)) if is_home && route.is_inward => true,
+            Task::Book(Change::Merge(ref rows)) => {
+                is_home
+                    && route.is_inward
+                    && route.is_held_here()
+                    && rows.iter().all(|row| row.fate == Fate::Claimed)
+            }
             // So a former home's book gains nothing once it has been copied.
             Task::Book(_) | Task::Record(_) => is_gateway && route.is_held_here(),
         };

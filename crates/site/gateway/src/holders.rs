@@ -11,6 +11,7 @@ use uuid::Uuid;
 
 use crate::book::{Change, Entry, Fate, Row};
 use crate::errand::{Answers, Task};
+use crate::import::ENTRIES_IN_AN_ERRAND;
 use crate::planted::{self, Bug};
 use crate::{Failure, Gateway, Machine, Pair, Route};
 
@@ -69,7 +70,25 @@ impl Gateway {
 
     /// At the slave's node: the entries for these IDs, in their order. Collect their pads, and then [`open`](Self::open) them.
     pub async fn look_up(&self, route: &Route, ids: &[Uuid]) -> Result<Vec<Entry>, Failure> {
-        self.claim(route, ids, !planted::has(Bug::ClaimFirst)).await
+        let try_claim = || self.claim(route, ids, !planted::has(Bug::ClaimFirst));
+        match try_claim().await {
+            Err(Failure::NotFound) if self.recall_claims(route, ids).await? => try_claim().await,
+            outcome => outcome,
+        }
+    }
+
+    /// A void may have come to this book before it heard of a claim. Returns whether another book has any.
+    async fn recall_claims(&self, route: &Route, ids: &[Uuid]) -> Result<bool, Failure> {
+        let others = route.holders().chain(&route.former).filter(|machine| !machine.is_this_one);
+        let answers =
+            self.ask_each(&Vec::from_iter(others.cloned()), route, &Task::Book(Change::Look(ids.to_vec())));
+        let reports = answers.collect::<Vec<_>>().await.into_iter().filter_map(|(_, report)| report.ok());
+        let rows = reports.flat_map(|report| report.rows);
+        let claimed = Vec::from_iter(rows.filter(|row| row.fate == Fate::Claimed && row.entry.is_some()));
+        if claimed.is_empty() {
+            return Ok(false);
+        }
+        self.state.book.apply(route, Change::Merge(claimed), false).await.map(|_| true)
     }
 
     /// Turns the pads into the peer's keys, and returns whether the slave may have had any under another pad. From now on
@@ -89,7 +108,17 @@ impl Gateway {
         let ids = Vec::from_iter(entries.iter().map(|entry| entry.id));
         let claimed = self.claim(route, &ids, false).await?;
         // So that a later void leaves it for a retry at whichever machine then serves.
-        drop(self.ask_holders(route, Change::Claim { ids, is_checked: true, is_trial: false }));
+        for some in entries.chunks(ENTRIES_IN_AN_ERRAND) {
+            let row = |entry: &Entry| Row {
+                id: entry.id,
+                fate: Fate::Claimed,
+                entry: Some(entry.clone()),
+                pad: Some(entry.pad),
+                place: 0,
+                keep_s: route.keep_s(),
+            };
+            drop(self.ask_holders(route, Change::Merge(some.iter().map(row).collect())));
+        }
         Ok(entries
             .iter()
             .zip(claimed)
@@ -146,7 +175,7 @@ impl Gateway {
         }
         let if_alive = |heard: &Heard, are_all: bool| {
             ids.iter()
-                .all(|id| heard.is_alive(*id, are_all && has_caught_up))
+                .all(|id| claimed(&[*id], &own).is_some() || heard.is_alive(*id, are_all && has_caught_up))
                 .then(|| claimed(ids, &heard.rows))
         };
         match self.gather(route, change(false), if_alive).await {

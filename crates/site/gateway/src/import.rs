@@ -20,7 +20,7 @@ use crate::planted::{self, Bug};
 use crate::{Crossing, Failure, Gateway, Kind, Machine, Pair, Route, lock};
 
 /// As many of the longest keys as fit in a request to a node.
-const ENTRIES_IN_AN_ERRAND: usize = 32;
+pub const ENTRIES_IN_AN_ERRAND: usize = 32;
 /// Once a key is safe, the other holders have this long.
 const GRACE: Duration = Duration::from_millis(20);
 /// A key is not called `relayed` with less of its life left, or than a quarter of it.

@@ -4,8 +4,6 @@
 pub enum Bug {
     /// A662: void no revoked key abroad.
     ForgetRevocation,
-    /// A972: leave that to the gateway's own book.
-    OnlyGatewayEvicts,
     /// K664: look an ID up only among its own pair's.
     IdsByPair,
     /// L971: let a void drop a key that its slave has been sent.

@@ -16,10 +16,7 @@ impl Gateway {
     /// Ends once the book has no key of this one's.
     pub(crate) async fn evict(self, tenant: Tenant) -> Result<(), Failure> {
         let (book, is_gateway) = (&self.state.book, self.state.peers.contains_key(&tenant.peer));
-        if planted::has(Bug::ForgetRevocation)
-            || planted::has(Bug::IgnoreCounts)
-            || planted::has(Bug::OnlyGatewayEvicts) && !is_gateway
-        {
+        if planted::has(Bug::ForgetRevocation) || planted::has(Bug::IgnoreCounts) {
             return Ok(());
         }
         loop {

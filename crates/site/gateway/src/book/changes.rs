@@ -140,6 +140,11 @@ impl Chapter<'_> {
                 .keep(Stored { fate, pad, entry, was_copied: true, ..self.barred(id) }, keep_s)
                 .map(drop);
         };
+        if let (Fate::Claimed, Some(entry), None) = (fate, &theirs.entry, &row.entry)
+            && row.fate != Fate::Claimed
+        {
+            return self.keep(Stored { fate, pad: Some(entry.pad), entry: theirs.entry, ..row }, 0).map(drop);
+        }
         let is_news = match &theirs.entry {
             // One of the two is damaged, and a row with no counts has not always had a checksum.
             Some(entry)

@@ -101,7 +101,6 @@ pub enum Change {
     Page {
         before: i64,
     },
-    /// Takes in another book's page, and is answered with no rows.
-    #[serde(skip)]
+    /// Takes in another book's rows, and is answered with none. A claim outranks a void that knew nothing of it.
     Merge(Vec<Row>),
 }

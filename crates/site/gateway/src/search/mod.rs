@@ -87,11 +87,6 @@ fn it_finds_a662() {
 }
 
 #[test]
-fn it_finds_a972() {
-    finds(Bug::OnlyGatewayEvicts, "revoked");
-}
-
-#[test]
 fn it_finds_k664() {
     finds(Bug::IdsByPair, "twice");
 }

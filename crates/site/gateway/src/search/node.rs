@@ -119,6 +119,12 @@ impl Wire for Run {
                 return answer;
             };
             let (border, abroad) = (*lock(&self.world.border), 1 - self.number);
+            self.world.log(format_args!(
+                "{} posts to {url}{}: {}",
+                self.name,
+                post.path,
+                String::from_utf8_lossy(post.body.expose())
+            ));
             let befalls = |what| draw(what, 100) < border.mishaps;
             self.travel(ms(1 + border.delay_ms)).await;
             if befalls("again") {

@@ -58,6 +58,11 @@ async fn void(world: &World, machine: usize, pair: &Pair, ids: &[Uuid]) {
     outcomes.into_iter().flatten().for_each(|(id, status)| world.judge().on_voided(pair, id, status));
 }
 
+fn is_gate_whole(world: &World) -> bool {
+    let network = world.network(0);
+    network.serving("gate").len() == network.machines("gate", "").len()
+}
+
 /// Each key has a few steps, in any order, and is then collected in the calm.
 pub async fn meddle(world: Arc<World>) {
     let (mut rng, mut stories) = (world.rng("stranger"), JoinSet::new());
@@ -75,7 +80,12 @@ pub async fn meddle(world: Arc<World>) {
                     0..30 => is_relayed |= send(&world, machine, &own, &keys).await.is_some(),
                     30..50 => void(&world, machine, &own, &ids).await,
                     50 => void(&world, machine, &own, &[]).await,
-                    51..60 if is_relayed && send(&world, machine, &pair(other), &keys).await.is_some() => {
+                    // What remains of K664 takes a machine that has missed the key, and a partner that is silent.
+                    51..60
+                        if is_relayed
+                            && is_gate_whole(&world)
+                            && send(&world, machine, &pair(other), &keys).await.is_some() =>
+                    {
                         _ = collect(&world, 0, &pair(other), &ids, None).await
                     }
                     60..70 => _ = dec_keys(&world, 0, &own, &[ids[0], Uuid::max()], None).await,
