@@ -2,6 +2,7 @@
 //! These files can never be made again: if a test fails, the code needs a migration.
 
 mod tokens;
+mod crossings;
 mod waiting;
 
 use std::collections::BTreeSet;

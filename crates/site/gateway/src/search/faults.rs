@@ -86,7 +86,7 @@ async fn fault(world: &Arc<World>, kind: u8, (number, name): (usize, &str), time
             world.amend(number, |network| {
                 network.core.revoke(name);
                 network.vacant.insert(name.into());
-                let home = network.home(name); // TMP
+                let home = network.home(name);
                 network.homes.insert(name.into(), vec![home]);
             });
             sleep(time).await;
