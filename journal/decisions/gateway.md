@@ -76,7 +76,7 @@ A former home answers only once it knows of the move, and takes no row after tha
 
 - Errands between our machines are authenticated by TLS alone, where the core's messages also have a MAC. They hold no key, but whoever forges one can make the two ends differ.
 - A key that is ready or withheld is in the trail as `issued`, although its master may never get it. A gateway's events have `own_id`, which is the ID in those entries.
-- A ready key waits for a twelfth of `key_lifetime_s`, and a machine whose partner is silent gives none out.
+- A ready key waits for a twelfth of `key_lifetime_s`, and a machine that is in session with its partner gives none out unless that one answers.
 - A peer may have 8,192 unfinished keys, and a void of all is acknowledged for 1,024.
 - `gateway.toml` is read only at a start, and no change sends it to a machine. Backups hold it if it is in the machine's bundle, but not the files that it names.
-- The adapter does its own I/O, so the fault search does not cover it.
+- The core's fault search does not cover the adapter, which has [its own](gateway-search.md).

@@ -26,7 +26,7 @@ pub enum Duty {
     End(Vec<Uuid>),
     /// Likewise, all those with pads up to this one.
     EndUpTo(Uuid),
-    /// The peer must void these keys. It is settled by an acknowledgement of the first.
+    /// The peer must void these keys. An acknowledgement of the first settles those that it names.
     Void(Vec<Uuid>),
     /// The peer must hear how its void has ended.
     Acknowledge { callback: String, outcomes: Vec<(Uuid, Status)> },
@@ -83,8 +83,21 @@ impl Table<'_> {
 
     /// The peer has acknowledged a void of these. Returns whether any was owed.
     pub fn settle_voids(&self, pair: &Pair, peer: &str, ids: &[Uuid]) -> Result<bool> {
-        const DELETE: &str = "DELETE FROM duties INDEXED BY duties_by_id WHERE id = ? AND queue = ?";
-        let (queue, mut delete) = (queue(pair, peer, true), self.database.prepare_cached(DELETE)?);
-        ids.iter().try_fold(false, |any, id| Ok(delete.execute((id.as_bytes(), &queue))? > 0 || any))
+        const TAKE: &str =
+            "DELETE FROM duties INDEXED BY duties_by_id WHERE id = ? AND queue = ? RETURNING duty, until";
+        let (queue, mut take) = (queue(pair, peer, true), self.database.prepare_cached(TAKE)?);
+        let mut taken = Vec::<(String, i64)>::new();
+        for id in ids {
+            let read = |row: &rusqlite::Row| Ok(row.try_into().unwrap_or_default());
+            taken.extend(take.query_map((id.as_bytes(), &queue), read)?.collect::<Result<Vec<_>>>()?);
+        }
+        for (duty, until) in &taken {
+            let Ok(Duty::Void(mut rest)) = serde_json::from_str(duty) else { continue };
+            rest.retain(|id| !ids.contains(id));
+            if !rest.is_empty() {
+                self.owe(pair, peer, &Duty::Void(rest), (until - self.now).try_into().unwrap_or(0))?;
+            }
+        }
+        Ok(!taken.is_empty())
     }
 }

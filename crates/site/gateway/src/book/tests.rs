@@ -113,6 +113,18 @@ fn a_revocation_owes_a_void_for_each_of_the_earlier_holders_keys() {
     assert_eq!(Vec::from_iter(table.tenants().unwrap().iter().map(|it| it.revoked)), [[0, 1]]);
 }
 
+/// A991.
+#[test]
+fn an_acknowledgement_settles_only_the_keys_that_it_names() {
+    let (database, ids) = (new_book(), [3, 2, 1].map(Uuid::from_u128));
+    let table = Table::of(&database).unwrap();
+    table.owe(&pair("alice"), "abroad", &Duty::Void(ids.into()), 60).unwrap();
+    assert!(table.settle_voids(&pair("alice"), "abroad", &ids[..2]).unwrap());
+    let queue = Queue { pair: pair("alice"), peer: "abroad".into(), calls_peer: true };
+    let owed = Vec::from_iter(table.duties(&queue, 0).unwrap().into_iter().filter_map(|(_, duty)| duty));
+    assert_eq!(owed, [Duty::Void(ids[2..].into())]);
+}
+
 /// L629.
 #[tokio::test]
 async fn the_clock_does_not_race_after_a_pause() {

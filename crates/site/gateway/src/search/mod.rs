@@ -75,6 +75,12 @@ fn two_gateways_keep_their_promises() {
     search(first.parse().unwrap()..end.parse().unwrap());
 }
 
+/// The first is of A991, and the others of L992.
+#[test]
+fn seeds_that_found_bugs_pass() {
+    [3087, 2016, 2122, 3007].into_iter().for_each(|seed| search(seed..seed + 1));
+}
+
 /// With its fix taken out, some seed must break this promise.
 fn finds(bug: Bug, sign: &str) {
     let seed = (0..200).find(|seed| run(*seed, Some(bug)).iter().any(|violation| violation.contains(sign)));
