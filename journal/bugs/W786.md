@@ -1,12 +1,14 @@
 # W786: a retry gets a second key after `move`, after a minute across a gateway, or after `evacuate --stopped`
 
-**Known issue.** A retry gets a second key after a minute across a gateway, or after `--stopped` for a site whose tokens no running recorder has. So can one within a node whose disk and recorder's disk have both gone back unseen while its keepers are silent.
+**Known issue.** A retry gets a second key after `--stopped` for a site whose tokens no running recorder has. So can one within a node whose disk and recorder's disk have both gone back unseen while its keepers are silent.
 
 **Found by** a model reading the journal against the code.
 
 **Cause.** Only a recovery node fetched a former home's tokens. And a node that has restarted with its recorder waits only a second for its keepers, unless the witnesses show its disk to be old.
 
 **Fix.** [Tokens follow their master](../decisions/tokens-follow-a-move.md) to each home.
+
+**Across a gateway.** The core finishes an exported key after a minute, and forgot its token. Every holder's book now binds the token to its first key for `key_lifetime_s`, so a later retry gets 503, as does one whose keys the peer has voided. That costs a commit at each holder in each export with a token. `after_a_minute_across_a_gateway`, in the same script, shows it.
 
 **Test.** `crates/lab/sim/tests/scripted/moves/tokens.rs` and `recovery/returns.rs`, and `after_a_move` in `bugs/cases/w786_retry_gets_a_second_key.py`.
 

@@ -1,8 +1,8 @@
 //! What each release left on disk, as `tests/released/make.sh` recorded it, under today's code.
 //! These files can never be made again: if a test fails, the code needs a migration.
 
-mod tokens;
 mod crossings;
+mod tokens;
 mod waiting;
 
 use std::collections::BTreeSet;
