@@ -12,7 +12,7 @@ QUOTA = 32
 SQUEEZED_QUOTA = 256
 
 
-@bug("S905", "open", "refused as quota", seconds=45)
+@bug("S905", "fixed", seconds=45)
 def after_a_slow_disk_is_replaced(control: bool) -> Faults:
     """In the control, west restarts on its own disk."""
     with up(SHAPE, shim=True) as net:

@@ -11,7 +11,7 @@ SHAPE = Shape(
 BATCH = {"number": 4}
 
 
-@bug("W907", "open", "a second set of keys", seconds=30)
+@bug("W907", "fixed", seconds=30)
 def after_a_further_restart(control: bool) -> Faults:
     """In the control, west keeps its own disk."""
     with up(SHAPE) as net:

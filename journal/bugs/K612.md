@@ -28,3 +28,5 @@ It also showed with no kill, when both machines dropped off the network 20 ms ap
 **Fix.** The rule is to [commit, then record](../decisions/commit-then-record.md). In a guarded view, or beside a standby, a deed with a token or new pads goes to the recorder only once every member's disk has its commit. So whatever a recovery node can give out has an owner on the standby's disk. That covers the stale deeds of a plain takeover too. Such a call now waits for two syncs in turn.
 
 **Test.** `a_standby_issues_no_key_that_a_retry_has_had_at_the_recovery_node` in `crates/lab/sim/tests/scripted/mid_call.rs`.
+
+**The search.** With the fix taken out, the seeds that lose a site in mid-call found this bug, but only once in 3,420 seeds, at 12094627908955. They did not find [L613](L613.md) or [L600](L600.md) in 4,000. The aim needs work, so `journal/unfinished/K612-search.patch` has those three tests and their planted bugs.

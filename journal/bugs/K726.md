@@ -1,10 +1,8 @@
 # K726: if the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired
 
-**Known issue.** If the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired.
-
 **Found by** a model testing storage.
 
-**What happens.** Bob collects ten keys, and shows that he has read them. His node gets SIGTERM 0.1 s later, and stops in good order. Eight seconds on, all ten keys can still be read from the `store.db` of Alice's node, which has run throughout.
+**How it showed.** Bob collects ten keys, and shows that he has read them. His node gets SIGTERM 0.1 s later, and stops in good order. Eight seconds on, all ten keys can still be read from the `store.db` of Alice's node, which has run throughout.
 They stay until his node is back or their lifetime is over, by default an hour. If the lifetime ends first, Alice's node records each as `expired`, although the other trail has it as `delivered`.
 These are the newest keys, so they are the ones that protect traffic while Bob's site cannot rekey.
 
@@ -20,6 +18,10 @@ The threat model excuses a false `expired` if the master's node cannot hear the 
 - A reading that comes after the engine has ended is dropped, although the connection is still answered (`engine/mod.rs`, `finish`; `receipt.rs`). With standbys, the key then stays on all four disks. That was seen at 2 or more of 10 stops under load.
 - A source waits only 100 ms for the destination before it records `expired` (`ledger_sync.rs:28,231`). On a starved machine, a revocation had 26 entries call collected keys expired, with no fault at either node.
 
-**Fix to try.** On `Stopping`, report at once, and go on doing so until the end; flush the connections before exit. Shorten the delay where that is cheap, and state what is left for a crash. Write `unknown`, not `expired`, if the destination has not answered.
+**Runs before the fix.** 2 of 2. The control, which waits 3 s before the stop, held.
 
-**Runs.** 2 of 2. The control, which waits 3 s before the stop, held.
+**Fix.** A node that has been asked to stop reports at once, and in each turn until it ends. A source now also allows for the round trip and for its own lateness before it records `expired`; that part has no test.
+
+A node that is killed or cut off can still take up to 1.4 s of readings with it. No delay would make that nothing, and the master's node cannot tell such a key from one that waits ([W38](W38.md)). The same holds for a reading that comes after the engine has ended.
+
+**Test.** `a_node_that_is_stopped_first_reports_the_keys_that_it_has_finished` in `crates/lab/sim/tests/scripted/endings.rs`.

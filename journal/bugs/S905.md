@@ -1,7 +1,5 @@
 # S905: keys of refused calls stop a pair once the slow disk is replaced
 
-**Known issue.** Keys that refused calls took count against their master again after its node loses its disk. If they are over ten quotas, the pair gets `quota` until they expire.
-
 **Found by** a model testing the fix of [L600](L600.md).
 
 **Promise broken.** Such keys "count towards no quota" (`docs/api.md`). This is [S54](S54.md) again. Release 0.3.0 served the pair after the same steps.
@@ -12,6 +10,6 @@
 
 **Cause.** Only the node's own disk says that a key is unseen. `facts_of` (`crates/site/core/src/stock/ledger/deeds.rs`) now always sets `is_unseen` to false, and `believe` counts each recalled key as passed. These keys used to end after 10 s, so few could come back.
 
-**Fix to try.** Put the mark in the deed again, and let `believe` use it only to call `Pairs::on_unseen`. A stale mark then ends no key.
+**Fix.** The deed has the mark again, and a recalled key that has it counts towards no quota. It ends no key.
 
 **Test.** `s905_unseen_keys_fill_the_quota_after_a_lost_disk.py`.

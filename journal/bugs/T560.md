@@ -8,7 +8,9 @@
 |---|---|
 | 8796154032450 | A restarted node's first turn lasts 16 ms, and a call waits for 12 of them. The daemon would put that in the request's `queued`. The simulator leaves it at 0, so the refusal comes after 204 ms and not 192. |
 | 9895689651336 | The same, at a site with a standby, where it is reported as an answer after 220 ms. |
-| 10995189278042 | One machine refuses after 70 ms. The client has also asked the other, 50 ms in, which refuses after 192 ms. So the client waits for 242 ms, which the search excuses only while it takes the site for unsettled. Other changes have since moved this seed's timing. |
+| 10995189278042 | One machine refuses after 70 ms. The client has also asked the other, 50 ms in, which refuses after 192 ms. So the client waits for 242 ms, which the search excuses only while it takes the site for unsettled. |
+
+Other changes have since moved the timing of the first and the last, so only the second still shows it.
 
 **Fix to try.** Set `queued` where `lend`, in `crates/lab/sim/src/world/host.rs`, puts a call in the backlog. With that the first two seeds pass. It moves the timing of every seed with long turns, so it was not done during the last check.
 

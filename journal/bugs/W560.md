@@ -1,7 +1,5 @@
 # W560: a deposed run's unconfirmed keys are replayed, and IDs fall
 
-**Known issue.** If a copy of a machine serves while the original is cut off, and then stops, calls with an `Idempotency-Key` that were waiting at the original can get IDs below the copy's. That is within the fault budget.
-
 **Found by** the last check's fault search: `keybraid search --seed 5497643140049`. The search reports no other violation there.
 
 **Cause.**
@@ -11,6 +9,8 @@
 3. The same process starts a new run from its disk, is admitted, and is given the unanswered calls again.
 4. Each token is known by now, so the call is answered as a retry, with a key from the old lease.
 
-**Fix to try.** A run that stops ends the tokens of its replies that were never confirmed, unless a standby may have them.
+**Fix.** A call with a new token takes keys only once the recorder has confirmed the run since the call came. Ending the tokens of unconfirmed replies was turned down, since it trusts one run's word that nobody has had the keys ([L600](L600.md)).
 
-**Test.** `ids_would_rise_at_a_machine_that_wakes_after_its_copy_has_served` in `crates/lab/sim/tests/search.rs`.
+**Cost.** At a site with a recorder, such a call takes one more round trip to that. Past about 90 ms, the first attempt is refused and its retry gets the keys.
+
+**Test.** `a_run_that_has_been_replaced_ties_no_key_to_a_token` in `crates/lab/sim/tests/scripted/mid_call.rs`, which also fails with the fix taken out. The seed is in `search.rs`.

@@ -1,6 +1,6 @@
 # W906: a batch that was half collected under 0.3.0 gets a second set of keys
 
-**Known issue.** If a slave collected part of a batch while the master's node ran 0.3.0, a retry at an upgraded home or recovery node gets new keys, while the rest of the first are still valid.
+**Known issue.** For one `key_lifetime_s` after `finalise`, a retry for a batch that was half collected under 0.3.0 can get new keys, if its home has lost its disk or been recovered.
 
 **Found by** a model testing the fix of [W603](W603.md).
 
@@ -10,6 +10,6 @@
 
 **Cause.** `untie_if_partial` (`crates/site/core/src/stock/ledger/retries.rs`) and `replay_inherited` (`stock/salvage.rs`) take a short batch with no ended deed for one that was never answered. Release 0.3.0 keeps no such deed.
 
-**Fix to try.** Free a token only if its keys are known to come from a release that keeps ended deeds. At the home, keys that its own disk ties to the token were committed whole, so only recalled ones can be part of a batch. That would mend [W907](W907.md)'s restart too.
+**Partly fixed.** A home whose own disk has the batch answers 400 ([W907](W907.md)). Until `finalise`, a short batch that only deeds tell of gets 503 and frees no token. After that nothing says which release wrote a deed, so the doubt lasts until 0.3.0's keys have expired. The script covers only the time before `finalise`.
 
 **Test.** `w906_half_collected_batch_across_an_upgrade.py`. It is marked `by-timing` only because it needs `KEYBRAID_0_3_0`.

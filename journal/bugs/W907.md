@@ -1,7 +1,5 @@
 # W907: after an old disk, a half-collected batch gets a second set of keys
 
-**Known issue.** If a node starts on a disk from before part of a batch was collected, and later restarts, a retry can get new keys while the rest of the first are still valid.
-
 **Found by** a model testing the fix of [W603](W603.md).
 
 **Promise broken.** A retry gets no second set of keys, and a token holds through a restart or a lost disk (`CHANGELOG.md`, `docs/api.md#lost-replies`).
@@ -10,6 +8,8 @@
 
 **Cause** (read, not traced). In `crates/site/core/src/stock/ledger/`, `review_deed` (`deeds.rs`) discards the recorder's ended deed, since the old disk holds that key and the deed has no seal. `on_unlisted` (`reconcile.rs`) then has `on_outdated` take the token from each collected key, so `Retries::finish` leaves no ended deed. The next run finds a short batch with none, and `untie_if_partial` frees the token.
 
-**Fix to try.** Keep an ended deed for an outdated key while others of its batch remain. See also [W906](W906.md).
+**Fix.** Only a batch whose keys were all recalled from deeds, and never answered by this disk, is taken for partly recorded. A commit has a whole batch, so any other is short only of finished keys.
+
+By reading, a disk from before the call itself, beside a recorder that has yet to hear of the collection, could still lose the sign. [W906](W906.md) stays open for that.
 
 **Test.** `w907_old_disk_unties_a_half_collected_batch.py`.

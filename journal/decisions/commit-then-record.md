@@ -17,6 +17,8 @@ A recovery node answers retries from them too, and the site never hears of that.
 
 A site with one machine and no recovery node keeps the old order, since its next run always fetches the deeds.
 
+A call with a new token also takes no key until the recorder has confirmed the run ([W560](../bugs/W560.md)). So the order is confirm, commit, record, reply.
+
 ## Cost
 
 At a site with a standby or a recovery node, a call that waits for a recorder's sync now waits for the site's first. So slow disks refuse such calls sooner: both syncs and a round trip must fit in the deadline.

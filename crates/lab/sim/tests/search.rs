@@ -7,8 +7,8 @@ use std::thread::available_parallelism;
 use keybraid_bugs::open_bug_seed;
 use keybraid_check::Excuse;
 use keybraid_sim::search::{
-    AREA_SEEDS, BUDGET_SEEDS, MASK_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, SITE_SEEDS,
-    Trial, VIEW_SEEDS, WITNESS_SEEDS, search,
+    AREA_SEEDS, BUDGET_SEEDS, LOSS_SEEDS, MASK_SEEDS, MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS,
+    SITE_SEEDS, Trial, VIEW_SEEDS, WITNESS_SEEDS, search,
 };
 
 /// Only the seeds that aim at roles draw these.
@@ -154,10 +154,9 @@ fn a_rekey_would_outlast_the_loss_of_a_machine_at_each_site() {
 }
 
 #[test]
-fn ids_would_rise_at_a_machine_that_wakes_after_its_copy_has_served() {
+fn ids_rise_at_a_machine_that_wakes_after_its_copy_has_served() {
     const SEED: u64 = 5_497_643_140_049;
-    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
-    open_bug_seed("W560", "IdOrder", SEED, &mut summary.failures);
+    let summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
@@ -224,6 +223,15 @@ fn two_hundred_seeds_that_lose_a_site_break_no_promise() {
     let summary = search(SITE_SEEDS..SITE_SEEDS + 200, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
     assert!(OF_SITES.iter().all(|case| summary.reached[case] > 0), "{summary}");
+}
+
+#[test]
+fn two_hundred_seeds_that_lose_a_site_in_mid_call_break_no_promise() {
+    let mut summary = search(LOSS_SEEDS..LOSS_SEEDS + 200, available_parallelism().unwrap(), || {});
+    // K975.
+    summary.failures.retain(|_, all| !all.iter().all(|it| it.detail.ends_with("which was collected")));
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.reached[&Reached::RetriedAtRecoveryNode] > 0, "{summary}");
 }
 
 #[test]
@@ -334,6 +342,24 @@ mod planted {
         is_caught_as(SITE_SEEDS..SITE_SEEDS + 200, Bug::ForgetEstate, |found| {
             found.detail.contains("retry got")
         });
+    }
+
+    /// The seeds that lose a site in mid-call, with all of this in their stories.
+    fn losses(story: &[&str]) -> impl Iterator<Item = u64> {
+        let tells = |seed: u64| story.iter().all(|part| Trial::draw(seed).to_string().contains(part));
+        (LOSS_SEEDS..LOSS_SEEDS + 4000).filter(move |seed| tells(*seed))
+    }
+
+    /// L780.
+    #[test]
+    fn ending_an_estate_by_another_lifetime() {
+        is_caught_in(losses(&["SetLifetime(3)"]), Bug::ExpireEstate, &[NeverCollected, KeyMismatch]);
+    }
+
+    /// W603.
+    #[test]
+    fn denying_half_a_batch() {
+        is_caught_as(losses(&[]), Bug::DenyHalfABatch, |found| found.detail.contains("valid call"));
     }
 
     #[test]

@@ -41,6 +41,8 @@ pub(crate) struct Env {
     pub probed_by_links: BTreeSet<NodeId>,
     /// The earliest time at which some part has asked to run again.
     pub wake: Micros,
+    /// The process has been asked to stop, so nothing is put off.
+    pub is_stopping: bool,
     pub tenure: Tenure,
     rng: Box<dyn CryptoRng + Send>,
 }
@@ -61,6 +63,7 @@ impl Env {
             probed: BTreeSet::new(),
             probed_by_links: BTreeSet::new(),
             wake: Micros::MAX,
+            is_stopping: false,
             tenure: Tenure::at_start(),
             rng,
         }

@@ -109,6 +109,10 @@ impl Facts {
         self.withheld.front().map_or(self.drawn, |first| first.after)
     }
 
+    pub fn withholds(&self, name: &RecordKey) -> bool {
+        self.withheld.iter().any(|it| it.names.contains(name))
+    }
+
     /// One that is released once all that is withheld now has been.
     pub fn ticket_for_withheld(&mut self) -> Ticket {
         if self.withheld.is_empty() { self.drawn } else { self.draw_ticket() }

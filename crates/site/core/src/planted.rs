@@ -75,6 +75,12 @@ pub enum Bug {
     ServeUnguarded,
     /// As a recovery node, give new keys for a token that the lost node had answered.
     ForgetEstate,
+    /// As a recovery node, take a batch that was half recorded for one that was half collected.
+    DenyHalfABatch,
+    /// As a recovery node, end a lost node's deeds by its own lifetime.
+    ExpireEstate,
+    /// Take keys for a token before the recorder has confirmed the run.
+    TakeUnconfirmed,
     /// Erase a mask as soon as the next is in use.
     EraseMaskEarly,
 }

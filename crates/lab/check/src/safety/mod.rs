@@ -190,6 +190,12 @@ impl Safety {
         self.wire.stocks.recorder(id)
     }
 
+    /// Its source and its destination, as the wire has shown them.
+    pub fn holders(&self, id: KeyId) -> (NodeId, NodeId) {
+        let (source, _) = id.origin().expect("a node issued it");
+        (source, self.wire.stocks.destination(id).unwrap_or(source))
+    }
+
     /// The two nodes of a new key, whose master and slave have these homes and recovery nodes.
     pub fn ends_of(
         &self,

@@ -20,7 +20,8 @@ pub const BUDGET_SEEDS: u64 = 5 << 40;
 const FEWEST_WITNESSES: usize = 3;
 
 impl Trial {
-    /// A machine counts as bad from when it loses its disk or is copied, until the next calm.
+    /// A machine counts as bad from when it loses its disk or is copied, until the next calm. A site whose applications
+    /// have recovery nodes counts as one machine.
     pub(super) fn is_within_budget(&self) -> bool {
         let network = &self.scenario.network;
         let outages = record::planned(&self.faults, &standbys::of(network));
@@ -29,6 +30,7 @@ impl Trial {
             let machine = match planned.fault {
                 _ if !network.node(node).standby => Some(Which::Side(Default::default())),
                 Fault::At(which, _) => Some(which),
+                _ if self.guarded.as_ref().is_some_and(|it| it.site == node) => Some(Which::Active),
                 _ => None,
             };
             Some((node, machine, outages.calm_after(seconds(planned.at))))

@@ -28,6 +28,11 @@ use crate::world::{Answer, COLLECT_AT_BOTH_AFTER, Delivery, Request, World};
 /// A node that is neither paused nor on a slow disk answers every call within this long.
 const ANSWER_LIMIT: Micros = 200 * MILLISECOND;
 const MAX_ISSUE_ATTEMPTS: u32 = 4;
+/// A persistent master backs off to this, and has no more than so many tokens unanswered.
+const LONGEST_BACKOFF: Micros = 2 * SECOND;
+const MOST_UNANSWERED: usize = 3;
+/// It may ask again for this long after it has had the keys, as if it had lost them.
+const ASKS_AGAIN_WITHIN: Micros = 15 * SECOND;
 
 pub(super) struct Clients {
     pub orders: Vec<Order>,
@@ -53,6 +58,8 @@ pub(super) struct Clients {
     /// Until then each application calls the machine that last served it.
     balanced_from: Micros,
     calls_copies: bool,
+    /// Masters retry until they have keys, at whichever node admits them.
+    are_persistent: bool,
     /// By pair, the highest ID from the node's own address and from that of any second copy.
     last_ids: Vec<[KeyId; 2]>,
     slowness: u64,
@@ -70,7 +77,13 @@ enum Step {
 }
 
 enum Timer {
-    NewOrder { pair: usize },
+    NewOrder {
+        pair: usize,
+    },
+    /// A fault is aimed at it.
+    ExtraOrder {
+        pair: usize,
+    },
     Take(Step, usize),
     Overdue(RequestId),
 }
@@ -98,6 +111,7 @@ impl Clients {
             .iter()
             .enumerate()
             .for_each(|(pair, habits)| timers.add(habits.starts_at, Timer::NewOrder { pair }));
+        trial.guarded.iter().for_each(|it| timers.add(it.call_at, Timer::ExtraOrder { pair: 0 }));
         let mut pairs = trial.pairs.clone();
         // A key within one node needs no path if its second copy is at a standby.
         for pair in pairs.iter_mut().filter(|pair| pair.node == pair.request.slave_node) {
@@ -121,6 +135,7 @@ impl Clients {
             are_moving_on: false,
             balanced_from: if trial.has_drill { DRILL.end } else { 0 },
             calls_copies: trial.calls_copies,
+            are_persistent: trial.guarded.is_some(),
             last_ids: vec![Default::default(); trial.pairs.len()],
             slowness: trial.slowness,
             rng: trial.rng.clone(),
@@ -146,16 +161,12 @@ impl Clients {
             Timer::NewOrder { pair } if now < self.healed_at || self.needs_proof(pair) => {
                 let next = self.some_time(now, 2 * self.pairs[pair].gap);
                 self.timers.add(next, Timer::NewOrder { pair });
-                let habits = &self.pairs[pair];
-                let token = habits.sends_idempotency_key.then(|| self.rng.random());
-                if habits.asks_status {
-                    lab.world.ask_status(habits.node, &habits.other_request);
+                if self.unanswered().filter(|order| order.pair == pair).count() < MOST_UNANSWERED {
+                    self.begin_order(pair, lab);
                 }
-                let is_unusual = self.rng.random_ratio(1, 4);
-                self.orders.push(Order { pair, is_unusual, token, asked_at: now, ..Order::default() });
-                self.take(Step::Issue, self.orders.len() - 1, lab);
             }
             Timer::NewOrder { .. } => {}
+            Timer::ExtraOrder { pair } => self.begin_order(pair, lab),
             Timer::Take(step, order) => self.take(step, order, lab),
             Timer::Overdue(id) => {
                 let Some(call) = self.calls.get(&id) else { return };
@@ -170,6 +181,24 @@ impl Clients {
                 }
             }
         }
+    }
+
+    fn begin_order(&mut self, pair: usize, lab: &mut Lab) {
+        let now = lab.world.now();
+        let habits = &self.pairs[pair];
+        let token = habits.sends_idempotency_key.then(|| self.rng.random());
+        if habits.asks_status {
+            lab.world.ask_status(habits.node, &habits.other_request);
+        }
+        let is_unusual = self.rng.random_ratio(1, 4);
+        self.orders.push(Order { pair, is_unusual, token, asked_at: now, ..Order::default() });
+        self.take(Step::Issue, self.orders.len() - 1, lab);
+    }
+
+    /// The orders that persistent masters are still retrying.
+    pub fn unanswered(&self) -> impl Iterator<Item = &Order> {
+        let orders = self.orders.iter().take_while(|_| self.are_persistent);
+        orders.filter(|order| order.token.is_some() && order.ids.is_empty())
     }
 
     /// The rekeys that had their time `within` this and were not served in it, each with its pair and that time.
@@ -240,6 +269,17 @@ impl Clients {
         }
         match (call.step, answer) {
             (Step::Issue, Some(Ok(served))) => self.acknowledged(call, &served, lab, coverage),
+            // Only a batch that its slave has begun to collect can be gone in part.
+            (Step::Issue, Some(Err(Denied::NotFound))) if self.are_persistent && !order.ids.is_empty() => {}
+            (Step::Issue, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair))))
+                if self.are_persistent =>
+            {
+                lab.fail(ViolationKind::Hang, format!("pair {}'s valid call got {denied:?}", order.pair));
+            }
+            (Step::Issue, _) if self.are_persistent && order.token.is_some() => {
+                let within = (100 * MILLISECOND) << order.attempts.min(8);
+                self.later(now, within.min(LONGEST_BACKOFF), Step::Issue, call.order);
+            }
             (Step::Issue, _)
                 if order.token.is_some() && order.attempts < MAX_ISSUE_ATTEMPTS && order.ids.is_empty() =>
             {
@@ -285,8 +325,11 @@ impl Clients {
         let habits @ &Habits { flakiness, .. } = &self.pairs[order.pair];
         let request = order.request(habits);
         let (node, slave_node) = if step == Step::Issue {
-            // A retry is promised the same keys only between the same nodes.
             match self.moving.ends(&lab.world, habits) {
+                Some(ends) if self.are_persistent => ends,
+                None if self.are_persistent && order.token.is_some() => {
+                    return self.timers.add(now + 100 * MILLISECOND, Timer::Take(step, index));
+                }
                 Some(ends) if ends == *order.ends.get_or_insert(ends) => ends,
                 _ => return,
             }
@@ -386,11 +429,19 @@ impl Clients {
         let mut index = call.order;
         let (now, order) = (lab.world.now(), &self.orders[index]);
         let habits @ &Habits { dawdle, .. } = &self.pairs[order.pair];
-        let (node, slave_node) = order.ends.expect("it has been asked for");
+        let ends @ (node, slave_node) = match self.are_persistent {
+            true => lab.safety.holders(served.keys[0].0),
+            false => order.ends.expect("it has been asked for"),
+        };
         let request = &IssueRequest { slave_node, ..order.request(habits).clone() };
         // A reply from a node that the master has left can be passed by one from its new node.
         let has_moved = self.moving.times_moved(&request.master) > call.master_moves
-            || self.moving.home(&request.master, habits.node) != node;
+            || self.moving.home(&request.master, habits.node) != node
+            || self.moving.may_be_recovered(&request.master);
+        if self.moving.may_be_recovered(&request.master) && self.moving.times_moved(&request.master) == 0 {
+            coverage.add_if(call.node != habits.node, Reached::ServedAtRecoveryNode);
+            coverage.add_if(call.node != node, Reached::RetriedAtRecoveryNode);
+        }
         coverage.add_if(node != habits.node, Reached::ServedAtNewHome);
         let (pair, is_retry) = (order.pair as u32, order.attempts > 1);
         // One process answers in order, but its copy's replies can pass its own.
@@ -404,7 +455,7 @@ impl Clients {
         if !is_retry
             && !order.is_revoked
             && let Some(machine) = disks::lacking(&lab.world, (node, slave_node), &served.keys)
-                .or_else(|| lacking_unwrapped(lab, order, ids[0]))
+                .or_else(|| lacking_unwrapped(lab, order, ends, ids[0]))
         {
             let detail =
                 format!("pair {pair} got {}, which is not on the disk of {machine:?}", served.keys[0].0);
@@ -419,7 +470,6 @@ impl Clients {
             lab.safety.retry_got_new_keys(seconds(now), &order.exchange());
             self.orders.push(Order {
                 pair: order.pair,
-                ends: order.ends,
                 revoked: order.revoked,
                 asked_at: order.asked_at,
                 ..Order::default()
@@ -427,7 +477,7 @@ impl Clients {
             index = self.orders.len() - 1;
         }
         self.keys += ids.len() as u64;
-        self.orders[index].acknowledged_at = now;
+        (self.orders[index].ends, self.orders[index].acknowledged_at) = (Some(ends), now);
 
         let dawdle = if now < self.healed_at { dawdle } else { 0 };
         if ids.len() > 1 && self.rng.random_ratio(1, 4) {
@@ -442,7 +492,7 @@ impl Clients {
             self.later(now, dawdle / 2, Step::Pry, index);
         }
         if self.orders[index].token.is_some() && self.rng.random_ratio(1, 4) {
-            self.later(now, SECOND, Step::Issue, index);
+            self.later(now, if self.are_persistent { ASKS_AGAIN_WITHIN } else { SECOND }, Step::Issue, index);
         }
     }
 
@@ -514,8 +564,8 @@ impl Clients {
 }
 
 /// A key within one node that is not wrapped must be on both of its machines' disks.
-fn lacking_unwrapped(lab: &Lab, order: &Order, id: KeyId) -> Option<MachineId> {
-    let (ends @ (node, slave_node), time_s) = (order.ends?, seconds(order.asked_at)..lab.now_s());
+fn lacking_unwrapped(lab: &Lab, order: &Order, ends: (NodeId, NodeId), id: KeyId) -> Option<MachineId> {
+    let ((node, slave_node), time_s) = (ends, seconds(order.asked_at)..lab.now_s());
     // A second copy may have taken either machine's place.
     let is_in_doubt = lab.safety.outages.has_copy(node, time_s);
     let needs_both = node == slave_node && lab.safety.pads(id).is_empty() && !is_in_doubt;

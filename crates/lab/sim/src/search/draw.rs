@@ -46,6 +46,8 @@ pub struct Trial {
     pub(super) changes: Vec<(Micros, Change)>,
     /// Such a trial has applications and a judge of its own.
     pub(super) lost_site: Option<super::sites::Loss>,
+    /// The site that it loses under the ordinary applications.
+    pub(super) guarded: Option<super::losses::Guarded>,
     /// Every fault has ended by this time.
     pub(super) healed_at: Micros,
     /// Until then, faults last and applications wait this many times longer than usual.
@@ -91,6 +93,7 @@ impl Trial {
         match seed {
             _ if super::areas::has(seed) => super::areas::draw(seed),
             _ if super::slow_disks::has(seed) => super::slow_disks::draw(seed),
+            _ if super::losses::has(seed) => super::losses::draw(seed),
             super::MASK_SEEDS.. => super::masks::draw(seed),
             super::SITE_SEEDS.. => super::sites::draw(seed),
             super::VIEW_SEEDS.. => super::views::draw(seed),
@@ -177,6 +180,7 @@ impl Trial {
             must_keep_keys: false,
             calls_copies: false,
             lost_site: None,
+            guarded: None,
             faults,
             moves,
             changes,
@@ -300,6 +304,7 @@ impl fmt::Display for Trial {
         }
         self.scenario.lines.iter().try_for_each(|line| writeln!(f, "throughout: {line:?}"))?;
         self.lost_site.iter().try_for_each(|loss| writeln!(f, "{loss:?}"))?;
+        self.guarded.iter().try_for_each(|guarded| writeln!(f, "{guarded:?}"))?;
         self.moves.iter().try_for_each(|planned| writeln!(f, "{planned:?}"))?;
         self.changes.iter().try_for_each(|(at, change)| writeln!(f, "{:.3} s: {change:?}", seconds(*at)))?;
         for Planned { at, lasts, fault } in &self.faults {

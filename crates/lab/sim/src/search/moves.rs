@@ -1,5 +1,6 @@
 //! Moves some of a seed's applications, among its faults. News of each step reaches each node in its own time.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use keybraid_core::{AppName, Config, MILLISECOND, MachineId, Micros, NodeId, SECOND};
@@ -9,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::coverage::{Coverage, Reached};
 use super::draw::{Habits, pick};
+use super::losses::Guarded;
 use super::mishaps::Planned;
 use super::settings::SETTINGS_SEEDS;
 use crate::agenda::Agenda;
@@ -65,6 +67,9 @@ enum Step {
 
 pub(super) struct Moving {
     mover: Mover,
+    /// The recovery nodes that the operator has signed, and those that any application has ever had.
+    refuges: BTreeMap<AppName, NodeId>,
+    guarded: Option<Guarded>,
     steps: Agenda<Step>,
     healed_at: Micros,
     /// A node's two machines each hear in their own time too.
@@ -79,7 +84,35 @@ impl Moving {
         moves.iter().for_each(|planned| steps.add(planned.at, Step::Begin(planned.clone())));
         let mut mover = Mover::default();
         mover.has_clock = true;
-        Self { mover, steps, healed_at, tells_apart: seed >= SETTINGS_SEEDS, rng }
+        let (refuges, guarded) = Default::default();
+        Self { mover, refuges, guarded, steps, healed_at, tells_apart: seed >= SETTINGS_SEEDS, rng }
+    }
+
+    pub fn guard(&mut self, world: &mut World, guarded: &Guarded) {
+        guarded
+            .refuges
+            .iter()
+            .for_each(|(name, node)| self.mover.give_refuge(name, guarded.site, Some(*node)));
+        (self.refuges, self.guarded) = (guarded.refuges.iter().cloned().collect(), Some(guarded.clone()));
+        self.mover.tell_all(world);
+    }
+
+    /// Whether it may have been moved without the operator.
+    pub fn may_be_recovered(&self, application: &str) -> bool {
+        self.guarded.iter().flat_map(|it| &it.refuges).any(|(name, _)| name == application)
+    }
+
+    /// Returns whether that is a move. A stay with a recovery node ends by way of that, and only a return keeps it.
+    fn relocate(&mut self, application: &AppName, from: NodeId, to: NodeId) -> bool {
+        let refuge = self.refuges.get(application).copied();
+        let mut homes = Vec::from_iter([from].into_iter().chain(refuge).chain([to]));
+        homes.dedup();
+        homes.array_windows().for_each(|[from, to]| self.mover.relocate(application, *from, *to));
+        if refuge.is_some() {
+            self.mover.give_refuge(application, to, refuge.filter(|_| from == to));
+            self.refuges.retain(|name, _| name != application || from == to);
+        }
+        homes.len() > 1
     }
 
     pub fn next_at(&self) -> Micros {
@@ -91,8 +124,7 @@ impl Moving {
         match step {
             Step::Begin(Move { application, first_home, to, .. }) => {
                 let from = self.home(&application, first_home);
-                if from != to {
-                    self.mover.relocate(&application, from, to);
+                if self.relocate(&application, from, to) {
                     self.steps
                         .add(now + self.rng.random_range(0..ASK_AGAIN_AFTER), Step::Settle(application));
                     self.announce(world);
@@ -127,6 +159,10 @@ impl Moving {
     /// The node that the master calls, and where that takes the slave to be. It may be any that still admits it.
     pub fn ends(&mut self, world: &World, pair: &Habits) -> Option<(NodeId, NodeId)> {
         let request = &pair.request;
+        if self.may_be_recovered(&request.master) {
+            let node = self.any_that_admits(world, &request.master)?;
+            return Some((node, home_as_known(world.config(node), &request.slave, request.slave_node)));
+        }
         // It is not sent to a node that has been restored to before its last move, until that has caught up.
         let admits = |node: &NodeId| {
             let (config, latest) = (world.config(*node), world.latest_config(*node));
@@ -141,10 +177,22 @@ impl Moving {
     }
 
     /// The slave's node, once that has heard of its last move.
-    pub fn slave_node(&self, world: &World, pair: &Habits) -> Option<NodeId> {
+    pub fn slave_node(&mut self, world: &World, pair: &Habits) -> Option<NodeId> {
+        if self.may_be_recovered(&pair.request.slave) {
+            return self.any_that_admits(world, &pair.request.slave);
+        }
         let (slave, node) = (&pair.request.slave, self.home(&pair.request.slave, pair.request.slave_node));
         let known = world.config(node).moves.of(slave).map_or(0, |history| history.earlier.len());
         (known == self.times_moved(slave)).then_some(node)
+    }
+
+    /// Such a client tries all its addresses. A site that is cut off admits it, and so does its recovery node.
+    fn any_that_admits(&mut self, world: &World, application: &str) -> Option<NodeId> {
+        let admits = |node: &NodeId| {
+            let mut machines = world.machines_of(*node).filter_map(|machine| world.machine(machine));
+            machines.any(|machine| machine.moves().home(application) == Some(*node))
+        };
+        Vec::from_iter(nodes(world).filter(admits)).choose(&mut self.rng).copied()
     }
 
     /// Where the operator has put it.

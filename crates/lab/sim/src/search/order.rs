@@ -14,7 +14,7 @@ pub(super) struct Order {
     pub is_unusual: bool,
     /// The `Idempotency-Key` of `enc_keys`. That of `dec_keys` is made from it.
     pub token: Option<RetryToken>,
-    /// The master's node and the slave's, as of its first call.
+    /// The master's node and the slave's, as of its first call. For a persistent master, those that hold its keys.
     pub ends: Option<(NodeId, NodeId)>,
     /// The slave has asked for the keys at a node that had to fetch them, or has been elsewhere.
     pub has_travelled: bool,

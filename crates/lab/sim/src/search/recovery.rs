@@ -50,6 +50,9 @@ impl Clients {
         let starved =
             (0..self.pairs.len()).find(|pair| self.needs_proof(*pair) && !put_off.contains_key(pair));
         owed.map(|order| format!("pair {} cannot collect {}", order.pair, order.ids[0]))
+            .or_else(|| {
+                self.unanswered().next().map(|order| format!("pair {}'s retry gets no keys", order.pair))
+            })
             .or_else(|| starved.map(|pair| format!("pair {pair} gets no keys")))
             .or_else(|| {
                 let (holders, order) = self

@@ -79,6 +79,7 @@ impl Trial {
             successions: Successions::default(),
         };
 
+        self.guarded.iter().for_each(|guarded| run.clients.moving.guard(&mut run.lab.world, guarded));
         if self.has_drill {
             run.drill(&self);
         }

@@ -8,6 +8,7 @@ mod crashes;
 mod delivery;
 mod detours;
 mod distance;
+mod endings;
 mod erasure;
 mod far_news;
 mod found;

@@ -1,6 +1,7 @@
 //! `A` fails between two steps of a call with a token. Its recovery node is `R4`.
 
-use keybraid_core::{AlarmKind, AlarmSubject, Denied, Limits, MILLISECOND, NodeId, SECOND, Served};
+use keybraid_core::wire::{MachineMessage, Packet};
+use keybraid_core::{AlarmKind, AlarmSubject, Denied, Limits, MILLISECOND, Micros, NodeId, SECOND, Served};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
@@ -131,9 +132,16 @@ fn half_recorded(pair: &Pair) -> (Net, Pair, FaultId) {
         net.rekey(&batch);
         net.wait(3 * SECOND);
     }
-    let (recorder, seen) = (net.recorder(A).unwrap(), net.sent.len());
-    let cut = net.begin(Fault::Cut(recorder, Cut::Inbound));
+    let (recorder, until) = (net.recorder(A).unwrap(), net.now() + DEADLINE);
     call_active_machine(&mut net, &with_token(&batch));
+    let confirms = |sent: &Sent| {
+        sent.from == recorder && matches!(sent.packet, Packet::Machine(MachineMessage::Recorder(_)))
+    };
+    let before = net.sent.len();
+    while !net.sent[before..].iter().any(confirms) {
+        assert!(net.step(until), "the recorder confirms the run");
+    }
+    let (cut, seen) = (net.begin(Fault::Cut(recorder, Cut::Inbound)), net.sent.len());
     let has_deeds = |sent: &Sent| sent.from == A && !sent.packet.deeds().is_empty();
     net.within(DEADLINE, |net| net.sent[seen..].iter().any(has_deeds));
     let death = net.begin(Fault::Kill(A, Crash { silent: true, disk: DiskFate::Empty, ..Crash::default() }));
@@ -265,5 +273,35 @@ fn a_standby_has_a_commit_that_was_made_during_its_copy() {
         net.rekey_for(2 * SECOND, &Pair::new(7, A, B));
         net.collect(&pair, &keys).unwrap();
         assert!(!net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
+    }
+}
+
+/// The original sleeps while its copy serves and stops, and wakes with a call waiting. Returns whether IDs rise.
+fn wake_after_a_copy(sleep: Micros) -> bool {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(3 * SECOND, &pair);
+    let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: false });
+    let cut = net.begin(Fault::Cut(A, Cut::OriginalFromEveryone));
+    let pause = net.begin(Fault::Pause(A));
+    net.wait(sleep);
+    let call = net.world().call_copy(A, Request::Issue(pair.request.clone()), Delivery::Whole);
+    let copys = net.finish_asking(&pair, call).unwrap().unwrap();
+    [cut, copy].into_iter().for_each(|fault| net.end(fault));
+    net.begin_asking(&with_token(&pair));
+    net.wait(MILLISECOND);
+    net.end(pause);
+    net.wait(5 * SECOND);
+    retry(&mut net, &with_token(&pair)).unwrap().keys[0].0 > copys.keys[0].0
+}
+
+/// W560.
+#[test]
+fn a_run_that_has_been_replaced_ties_no_key_to_a_token() {
+    let do_ids_rise = || [SECOND / 2, SECOND, 2 * SECOND].into_iter().all(wake_after_a_copy);
+    assert!(do_ids_rise());
+    #[cfg(debug_assertions)]
+    {
+        keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::TakeUnconfirmed));
+        assert!(!do_ids_rise(), "the test stages nothing");
     }
 }

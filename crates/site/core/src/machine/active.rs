@@ -682,6 +682,9 @@ impl Active {
             parts.replaced.set_witnesses(parts.election.witnesses());
             node.hold_commit(self.held.is_some() || !may_commit(parts, &self.commits));
             node.set_slack(parts.port.lateness.round_trip());
+            if parts.port.is_stopping {
+                node.on_stopping();
+            }
             node.poll(parts.port.now, &mut outputs);
             if let Some(term) = &self.term {
                 self.recorder.send(parts, node, term.position());

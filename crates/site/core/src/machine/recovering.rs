@@ -71,7 +71,7 @@ impl Machine {
                 let page = match is_own {
                     true => node
                         .filter(|it| led_since >= Some(question.view) && it.has_every_deed())
-                        .map(|it| it.page_of_facts(&question.from)),
+                        .and_then(|it| it.page_of_facts(&question.from)),
                     false => Some(recordings.page(question.node, &question.from, Default::default())),
                 };
                 let Some((facts, rest)) = page else { return };

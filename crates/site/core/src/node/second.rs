@@ -5,15 +5,19 @@ use std::collections::BTreeMap;
 use serde_bytes::ByteBuf;
 
 use super::Node;
+use crate::env::Env;
 use crate::facts::{Facts, Ticket};
 use crate::journal::{self, Record};
 use crate::tenure::Second;
 use crate::view::register::Memos;
-use crate::wire::Place;
+use crate::wire::{Deed, Place};
 use crate::{Micros, NodeId, Now, encoding};
 
 /// A page of facts looks at no more keys than the first, and ends once it has as many bytes as the second.
 const PAGE: (usize, usize) = (256, 8 << 10);
+
+/// Facts by name, and where to go on.
+type Page = (Vec<(ByteBuf, ByteBuf)>, Option<ByteBuf>);
 
 impl Node {
     /// A destination may be only a keeper, so it takes none before its first call. It keeps one that it has.
@@ -31,6 +35,12 @@ impl Node {
 
     pub(crate) fn set_cover(&mut self, second: Second, has_standby: bool, stands_alone: bool) {
         self.progress |= self.env.tenure.set_cover(second, has_standby, stands_alone);
+    }
+
+    /// Call before each poll from then on.
+    pub(crate) fn on_stopping(&mut self) {
+        self.env.is_stopping = true;
+        self.stocks.hurry_reports();
     }
 
     pub(crate) fn set_guarded(&mut self, is_guarded: bool) {
@@ -69,7 +79,8 @@ impl Node {
     }
 
     /// Some of its facts, for a recovery node, and where to go on. Its own recorder is sent nothing for this.
-    pub(crate) fn page_of_facts(&mut self, from: &[u8]) -> (Vec<(ByteBuf, ByteBuf)>, Option<ByteBuf>) {
+    /// `None` while one that is of use to it is withheld.
+    pub(crate) fn page_of_facts(&mut self, from: &[u8]) -> Option<Page> {
         let recorders = std::mem::take(self.facts());
         self.facts().set_recorded(true);
         let rest = self.tell_facts(postcard::from_bytes(from).ok(), PAGE.0);
@@ -78,6 +89,12 @@ impl Node {
             let Record::Deed(stock, id) = journal::decode(&name)? else { return None };
             Some(((stock, id), (name, value?)))
         }));
+        let Env { journal, config, .. } = &self.env;
+        for (_, (_, deed)) in deeds.extract_if(.., |_, (name, _)| journal.facts.withholds(name)) {
+            // Its own masters' calls could otherwise hold up a page for ever.
+            let master = Deed::decode(&deed)?.facts.issued?.master;
+            config.moves.home(&master).is_none_or(|home| home == config.id).then_some(())?;
+        }
         let (mut page, mut bytes) = (Vec::new(), 0);
         while bytes < PAGE.1
             && let Some((_, (name, value))) = deeds.pop_first()
@@ -85,7 +102,7 @@ impl Node {
             bytes += name.len() + value.len();
             page.push((name, value));
         }
-        (page, deeds.into_keys().take(1).chain(rest).min().map(|place| encoding::encode(&place).into()))
+        Some((page, deeds.into_keys().take(1).chain(rest).min().map(|place| encoding::encode(&place).into())))
     }
 
     /// Takes a fact from a recorder, before the first call. One that cannot be read is no fact.

@@ -57,7 +57,7 @@ impl Node {
             cursor = match cursor.take_if(|_| page.bytes() < PART.1) {
                 None => break,
                 Some(Cursor::Own(from)) => {
-                    let (facts, rest) = self.page_of_facts(&from);
+                    let (facts, rest) = self.page_of_facts(&from)?;
                     page.extend(facts, &left, |place, deed| {
                         match self.stocks.common.ledger.is_withdrawn(place) {
                             true => deed.ended(),

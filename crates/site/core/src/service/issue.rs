@@ -2,6 +2,7 @@
 
 use super::call::{Stage, Step};
 use super::caps::Caps;
+use super::queues::Queues;
 use super::replies::for_second;
 use crate::env::Env;
 use crate::facts::{Fate, Ticket};
@@ -19,6 +20,7 @@ pub(super) fn look(
     env: &mut Env,
     stocks: &mut Stocks,
     caps: &mut Caps,
+    queues: &mut Queues,
     mut order: Order,
     begun: Option<(Pending, Ticket)>,
 ) -> Step {
@@ -33,7 +35,7 @@ pub(super) fn look(
         return Step::refuse(Refusal::CatchingUp);
     }
     let (answer, stored, after) = match stocks.replay(env, request) {
-        Replay::New => return order_new_keys(env, stocks, caps, order),
+        Replay::New => return order_new_keys(env, stocks, caps, queues, order),
         Replay::Wait(what) => return Step::Wait(what, Stage::Issue(order, None)),
         Replay::Same(served, stored, after) => (Ok(served), stored, after),
         Replay::Gone => (Err(Denied::NotFound), Pending::default(), Ticket::default()),
@@ -53,8 +55,14 @@ pub(super) fn look(
     Step::Answer(answer)
 }
 
-fn order_new_keys(env: &mut Env, stocks: &mut Stocks, caps: &mut Caps, mut order: Order) -> Step {
-    match admit(env, stocks, caps, &mut order) {
+fn order_new_keys(
+    env: &mut Env,
+    stocks: &mut Stocks,
+    caps: &mut Caps,
+    queues: &mut Queues,
+    mut order: Order,
+) -> Step {
+    match admit(env, stocks, caps, queues, &mut order) {
         Err(Obstacle::Passing(what)) => Step::Wait(what, Stage::Issue(order, None)),
         Err(Obstacle::Lasting(refusal)) => Step::refuse(refusal),
         Ok(()) => {
@@ -64,7 +72,13 @@ fn order_new_keys(env: &mut Env, stocks: &mut Stocks, caps: &mut Caps, mut order
     }
 }
 
-fn admit(env: &mut Env, stocks: &mut Stocks, caps: &mut Caps, order: &mut Order) -> Result<(), Obstacle> {
+fn admit(
+    env: &mut Env,
+    stocks: &mut Stocks,
+    caps: &mut Caps,
+    queues: &mut Queues,
+    order: &mut Order,
+) -> Result<(), Obstacle> {
     use Obstacle::*;
     let unless = |is_hopeless, what: WaitingFor| {
         Err(if is_hopeless { Lasting(what.refusal()) } else { Passing(what) })
@@ -95,6 +109,10 @@ fn admit(env: &mut Env, stocks: &mut Stocks, caps: &mut Caps, order: &mut Order)
     }
     if (request.rests_on_facts(env.me()) || env.tenure.is_guarded()) && env.tenure.lacks_second() {
         return unless(!env.tenure.may_grant(), WaitingFor::Witnesses);
+    }
+    if !queues.is_confirmed(env, order) {
+        stocks.open(env, request);
+        return Err(Passing(for_second(env)));
     }
     if !std::mem::replace(&mut order.is_charged, true) && !caps.admit(env, request) {
         return Err(Lasting(Refusal::RateLimit));

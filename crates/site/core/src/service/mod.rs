@@ -135,7 +135,9 @@ impl Service {
     fn look(&mut self, env: &mut Env, stocks: &mut Stocks, mut call: Call) {
         let is_unordered = matches!(call.stage, Stage::Issue(..));
         let (step, timer) = env.with_timer(|env| match call.stage {
-            Stage::Issue(order, commit) => issue::look(env, stocks, &mut self.caps, order, commit),
+            Stage::Issue(order, commit) => {
+                issue::look(env, stocks, &mut self.caps, &mut self.queues, order, commit)
+            }
             Stage::Collect(request, arrived) => {
                 collect::look(env, stocks, &mut self.guesses, request, arrived)
             }

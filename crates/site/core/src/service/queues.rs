@@ -1,17 +1,47 @@
-//! Keeps a pair's replies in order while one waits for a destination or a keeper. Other replies all wait for the same things.
+//! Keeps a pair's calls in order while one waits for a confirmation, a destination or a keeper. Others all wait for the
+//! same things.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::env::Env;
+use crate::planted::{self, Bug};
 use crate::stock::Order;
-use crate::{AppName, RequestId};
+use crate::{AppName, Micros, RequestId};
 
 #[derive(Default)]
 pub(super) struct Queues {
     by_pair: BTreeMap<[AppName; 2], VecDeque<RequestId>>,
     pairs: BTreeMap<RequestId, [AppName; 2]>,
+    /// When each pair's last call came that had to wait for a confirmation.
+    unconfirmed: BTreeMap<[AppName; 2], Micros>,
 }
 
 impl Queues {
+    /// Whether the order may take keys. Those stay with a token even if no reply leaves, so a run that has been replaced
+    /// must take none for one.
+    pub fn is_confirmed(&mut self, env: &mut Env, Order { request, arrived, .. }: &Order) -> bool {
+        let pair = || [request.master.clone(), request.slave.clone()];
+        if request.retry.is_some() {
+            let is_confirmed = env.tenure.confirm_since(*arrived) || planted::has(Bug::TakeUnconfirmed);
+            match is_confirmed {
+                true => {
+                    _ = self.unconfirmed.extract_if(pair()..=pair(), |_, since| *since <= *arrived).count()
+                }
+                false => _ = self.unconfirmed.insert(pair(), *arrived),
+            }
+            return is_confirmed;
+        }
+        let Some(&since) = (!self.unconfirmed.is_empty()).then(|| self.unconfirmed.get(&pair())).flatten()
+        else {
+            return true;
+        };
+        let is_over = env.tenure.lacks_second() || env.tenure.confirm_since(since);
+        if is_over {
+            self.unconfirmed.remove(&pair());
+        }
+        is_over || *arrived < since
+    }
+
     /// The order has just been filled.
     pub fn join(&mut self, Order { id, request, .. }: &Order, awaits_peer: bool) {
         self.leave(*id);

@@ -365,7 +365,7 @@ impl End {
         }
         LedgerSync::send_owners(cx.env.now, &mut cx.common.ledger, shared);
         LedgerSync::send_drops(&mut cx.common.ledger, shared);
-        self.ledger_sync.report(cx.env.now, &mut cx.common.ledger, shared);
+        self.ledger_sync.report(cx.env, &mut cx.common.ledger, shared);
         self.ledger_sync.finish_lapsed(cx.env, &mut cx.common.ledger, shared);
         self.ledger_sync.restoring.advance(cx, shared);
         if self

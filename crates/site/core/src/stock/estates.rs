@@ -16,6 +16,7 @@ use crate::hybrid::Mixer;
 use crate::journal::{self, Pending, Record};
 use crate::masks::MaskName;
 use crate::names::Incarnation;
+use crate::planted::{self, Bug};
 use crate::wire::{Deed, KeyClaim, Place};
 use crate::{Holding, KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, Secret, StockId};
 
@@ -237,6 +238,11 @@ impl Estates {
     }
 
     pub fn erase_ended(&mut self, env: &mut Env) {
+        if planted::has(Bug::ExpireEstate)
+            && env.now + REVIEW_AFTER >= self.review.0 + env.config.limits.key_lifetime_s * SECOND
+        {
+            Vec::from_iter(self.deeds.keys().copied()).into_iter().for_each(|id| self.end(env, id));
+        }
         let due = self.ended.iter().take(DEEDS_PER_STEP).take_while(|(at, _)| env.now >= *at).count();
         for (_, untagged) in Vec::from_iter(self.ended.drain(..due)) {
             self.lately_ended.remove(&untagged);

@@ -140,6 +140,13 @@ impl Stocks {
         !unsure.is_empty()
     }
 
+    /// An order is about to come. Its destination then counts as a peer in the choice of a recorder.
+    pub fn open(&mut self, env: &mut Env, request: &IssueRequest) {
+        if request.slave_node != env.me() {
+            self.table.activate(env, request.stock_at(env.me()));
+        }
+    }
+
     /// Ends in a [`StockEvent`](super::StockEvent). If both applications are here, there must be serials for it.
     pub fn order(&mut self, env: &mut Env, order: Order) {
         let stock = order.request.stock_at(env.me());

@@ -226,9 +226,10 @@ impl LedgerSync {
 
     /// Call after [`report`](Self::report), which tells the destination of these keys.
     pub fn finish_lapsed(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
+        let patience = RECOUNT_WITHIN + shared.round_trip() + env.slack;
         while let Some(&(at, id)) = ledger.account(shared.id).lapsed.front()
             && (self.is_current(env, at, shared)
-                || env.reached(at.max(env.started_at + CONNECTS_WITHIN) + RECOUNT_WITHIN))
+                || env.reached(at.max(env.started_at + CONNECTS_WITHIN) + patience))
         {
             ledger.account(shared.id).lapsed.pop_front();
             ledger.finish(env, shared.id, id, Ending::Expired);
@@ -238,7 +239,7 @@ impl LedgerSync {
     pub fn on_recount(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
         ledger.count_replies_under_way(env, shared.id);
         self.report_at = Some(env.now);
-        self.report(env.now, ledger, shared);
+        self.report(env, ledger, shared);
         let moves = env.config.moves.count();
         if shared.channel.leads && replace(&mut shared.known_moves, moves) != moves {
             shared.send(crate::wire::ForwardingMessage::KnownMoves(moves));
@@ -261,15 +262,15 @@ impl LedgerSync {
         self.report_at = Some(at);
     }
 
-    pub fn report(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
-        let account = ledger.account(shared.id);
+    pub fn report(&mut self, env: &Env, ledger: &mut Ledger, shared: &mut Shared) {
+        let (now, account) = (env.now, ledger.account(shared.id));
         if !account.has_news() {
             self.report_at = None;
             return;
         }
         let due = *self.report_at.get_or_insert(now + REPORT_DELAY);
         let is_going_anyway = shared.channel.has_output() || shared.channel.leads;
-        if is_going_anyway || account.finished.len() >= REPORT_BATCH || now >= due {
+        if is_going_anyway || account.finished.len() >= REPORT_BATCH || now >= due || env.is_stopping {
             let (mut collected, finished) = (take(&mut account.collected), take(&mut account.finished));
             let read = take(&mut account.read);
             let is_news = |held: &HeldKey| !shared.channel.leads || held.is_pad;

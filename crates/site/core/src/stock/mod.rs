@@ -345,6 +345,11 @@ impl Stocks {
         self.table.each(|end| end.discard_by_path(&mut cx, &is_doomed));
     }
 
+    pub fn hurry_reports(&mut self) {
+        let ledger = &self.common.ledger;
+        self.table.each(|end| ledger.find_account(end.shared.id).is_some_and(|it| it.has_news()));
+    }
+
     pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
         if matches!(ruling, Ruling::RolledBack) {
             self.common.ledger.on_old_disk(env);

@@ -12,7 +12,7 @@ use super::Stocks;
 use super::context::Common;
 use super::estates::{has_ended, holder_in};
 use super::fetches::{ANSWER_LASTS, IDS_PER_MESSAGE, Salvaged, is_answering, is_sealed, session_with};
-use super::ledger::{Replay, Stage, StoredKey, TagKey, open_wrap};
+use super::ledger::{Replay, Stage, StoredKey, TagKey, keeps_ended_deeds, open_wrap};
 use crate::env::Env;
 use crate::planted::{self, Bug};
 use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, Issued, KeyClaim, StockId, WITH_FATES, Wrap};
@@ -43,7 +43,10 @@ impl Stocks {
         let source = deeds.last()?.1.source;
         deeds.retain(|(_, stock, _)| stock.source == source);
         // The recorder may have an earlier attempt's too. A batch that it has only a part of was never answered.
-        let was_whole = deeds.iter().any(|(.., deed)| has_ended(deed));
+        let was_whole = deeds.iter().any(|(.., deed)| has_ended(deed) || planted::has(Bug::DenyHalfABatch));
+        if (1..request.count as usize).contains(&deeds.len()) && !was_whole && !keeps_ended_deeds(env) {
+            return Some(Replay::Wait(WaitingFor::Recovery));
+        }
         let earlier = deeds.len().checked_sub(request.count as usize).or(was_whole.then_some(0))?;
         let deeds = deeds.split_off(earlier);
         let (mut keys, mut is_awaited) = (Vec::new(), false);

@@ -6,7 +6,8 @@ use crate::{AppName, KeyId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TermsMessage {
-    /// The source's `key_lifetime_s`, as a session opens and when it changes.
+    /// The source's `key_lifetime_s`, as a session opens and when it changes. The destination says the last that it heard,
+    /// as a session opens.
     Lifetime(u64),
     /// The longest lifetime of the sender's keys, in seconds, as a session opens.
     LongestLifetime(u64),

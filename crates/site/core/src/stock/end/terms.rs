@@ -11,10 +11,11 @@ impl End {
         match (message, &mut self.source) {
             (Upgraded(last_key, counts), _) => common.ledger.on_upgraded(shared.id, last_key, counts),
             (Lifetime(lifetime_s), None) => common.ledger.on_lifetime(env, shared.id, lifetime_s),
+            (Lifetime(lifetime_s), Some(_)) => common.ledger.on_former_lifetime(env, shared.id, lifetime_s),
             (LongestLifetime(lifetime_s), _) => common.ledger.on_longest_lifetime(shared.id, lifetime_s),
             (Blind(name, revoked), Some(_)) => env.blind.hear(&mut env.journal, (name, revoked)),
-            // These are for the other end.
-            (Lifetime(_), Some(_)) | (Blind(..), None) => {}
+            // This is for the other end.
+            (Blind(..), None) => {}
         }
     }
 }

@@ -29,7 +29,7 @@ fn facts_of(stored: &StoredKey, memo: Option<&Facts>) -> Facts {
         single_path: stored.single_path,
         is_hybrid: stored.is_hybrid,
         wrap: stored.wrap.clone(),
-        is_unseen: false,
+        is_unseen: stored.promise == Promise::Unseen,
     }
 }
 
@@ -335,6 +335,10 @@ impl Ledger {
         }
         if facts.is_renewed && stored.promise != Promise::Withdrawn {
             stored.promise = Promise::Renewed;
+        }
+        if facts.is_unseen && stored.promise == Promise::AsIssued {
+            stored.promise = Promise::Unseen;
+            stored.issued.iter().for_each(|issued| self.pairs.on_unseen(0, issued));
         }
         stored.refuses_single_path |= facts.refuses_single_path;
         if facts.is_in_reply {

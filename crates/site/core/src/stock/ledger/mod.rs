@@ -45,8 +45,8 @@ pub(crate) use presence::Presence;
 use read::ReadKeys;
 #[cfg(test)]
 pub(crate) use reconcile::MAX_STOCK_KEYS;
-pub(crate) use retries::Replay;
 use retries::Retries;
+pub(crate) use retries::{Replay, keeps_ended_deeds};
 pub(crate) use stage::Stage;
 pub(crate) use sums::{MAX_PARTS, Sums};
 pub(crate) use tag::TagKey;

@@ -14,7 +14,7 @@ use super::{Ending, Issued, Ledger, Promise, State, StoredKey};
 use crate::env::Env;
 use crate::facts::Ticket;
 use crate::journal::{Pending, Record};
-use crate::wire::{Deed, Facts, Place, StockId};
+use crate::wire::{Deed, Facts, Place, StockId, WITH_FATES};
 use crate::{AuditEvent, History, IssueRequest, KeyId, Micros, SECOND, Served, WaitingFor};
 
 /// A token outlives its keys by this long.
@@ -75,6 +75,11 @@ pub(crate) enum Replay {
     Same(Served, Pending, Ticket),
     /// Some of the keys were collected too long ago.
     Gone,
+}
+
+/// Whether a short batch can be told from one that was partly collected. Release 0.3.0 keeps no deed for that.
+pub(crate) fn keeps_ended_deeds(env: &Env) -> bool {
+    env.config.topology.allows(WITH_FATES)
 }
 
 /// It has no seal, since nobody is to get the key.
@@ -339,10 +344,17 @@ impl Ledger {
     /// Frees a token whose batch was only partly recorded. Returns false while a keeper may yet have the rest.
     pub fn untie_if_partial(&mut self, env: &mut Env, request: &IssueRequest, call: Call) -> bool {
         let known = self.retries.keys_of(call).map_or(0, |(_, ids)| ids.len());
-        let is_partial = |(_, ids): &(_, Vec<KeyId>)| ids.len() == known && known < request.count as usize;
+        // A commit has a whole batch, so one that this disk has issued or answered is short only of finished keys.
+        let is_recalled = |stock, id| self.get(stock, id).is_some_and(|held| held.stored.is_untrailed);
+        let is_partial = |(stock, ids): &(_, Vec<KeyId>)| {
+            ids.len() == known
+                && known < request.count as usize
+                && ids.iter().all(|id| is_recalled(*stock, *id))
+        };
         let Some((stock, ids)) = self.unfinished_of(call).filter(is_partial) else { return true };
-        if stock.destination == env.me()
-            && ids.first().is_some_and(|id| self.reclaiming.may_turn_up(env, *id))
+        if !keeps_ended_deeds(env)
+            || stock.destination == env.me()
+                && ids.first().is_some_and(|id| self.reclaiming.may_turn_up(env, *id))
         {
             return false;
         }

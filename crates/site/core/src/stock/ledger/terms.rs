@@ -234,6 +234,19 @@ impl Ledger {
         account.review_terms(env, stock);
     }
 
+    /// The destination has said what it last heard of this source's setting. An earlier run may have died before it stored that.
+    pub fn on_former_lifetime(&mut self, env: &mut Env, stock: StockId, lifetime_s: u64) {
+        // The other node may be a keeper.
+        let is_concerned = |id: &StockId| *id == stock || [id.source, id.destination] == [stock.source; 2];
+        for (id, account) in self.accounts.iter_mut().filter(|(id, it)| is_concerned(id) && it.holds_keys()) {
+            let terms = &mut account.terms;
+            if lifetime_s > terms.longest_since(terms.loaded_at) {
+                terms.earlier.push((terms.loaded_at, lifetime_s));
+                terms.store(env, *id);
+            }
+        }
+    }
+
     pub fn on_longest_lifetime(&mut self, stock: StockId, lifetime_s: u64) {
         self.account(stock).terms.peers_longest_s = lifetime_s;
         // The other node may be a keeper.
@@ -258,8 +271,10 @@ impl Ledger {
     /// The terms, for the other node, which may have lost its own.
     pub(super) fn upgrade_messages(&mut self, env: &Env, stock: StockId) -> Vec<Message> {
         let account = self.account(stock);
-        let longest = TermsMessage::LongestLifetime(account.terms.longest_since(0)).into();
-        let Some(Upgrade { last_key, counts }) = &account.terms.upgrade else { return vec![longest] };
+        let heard = (stock.source != env.me()).then_some(TermsMessage::Lifetime(account.terms.sources_s));
+        let longest = TermsMessage::LongestLifetime(account.terms.longest_since(0));
+        let lifetimes = heard.into_iter().chain([longest]).map(Message::from);
+        let Some(Upgrade { last_key, counts }) = &account.terms.upgrade else { return lifetimes.collect() };
         let mut counts =
             BTreeMap::from_iter(counts.counts.iter().map(|(name, count)| (name.clone(), *count)));
         // A name that was first revoked later must be listed, since no part says that another lacks it.
@@ -269,7 +284,7 @@ impl Ledger {
         Vec::from_iter(counts)
             .chunks(NAMES_PER_MESSAGE)
             .map(|part| TermsMessage::Upgraded(*last_key, part.to_vec()).into())
-            .chain([longest])
+            .chain(lifetimes)
             .collect()
     }
 
