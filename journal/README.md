@@ -143,10 +143,4 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.
 `unfinished/` has patches for open bugs, each described on its bug's page.
 
-These patches there have not passed CI, and no other model has tried to break them.
-
-| Patch | For |
-|---|---|
-| `S797-takeovers` | S797, A787, and a test of S798 |
-
-The script of W695 there needs a build of release 0.2.0.
+None of them has passed CI. The script of W695 there needs a build of release 0.2.0.

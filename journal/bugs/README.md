@@ -53,16 +53,16 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K654](K654.md): saved firewall rules bring an old table back, and neither the guard nor the agent replaces it
 - [K664](K664.md) (**open**): one ID, with its bytes, goes to two pairs through one gateway
 - [K677](K677.md) (**open**): a key that the peer sends again is delivered twice, with no mark
-- [K726](K726.md) (**open**): if the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired
+- [K726](K726.md): if the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired
 - [K733](K733.md) (**open**): two nodes get the same `mask.key`
-- [K734](K734.md) (**open**): a key that crossed a gateway stays on both of our disks, if its master sent an `Idempotency-Key`
+- [K734](K734.md): a key that crossed a gateway stays on both of our disks, if its master sent an `Idempotency-Key`
 - [K740](K740.md): an IPsec session from before the agent carried the tunnel's traffic, with no PPK
 - [K741](K741.md): a saved ruleset brought back an old firewall table
 - [K744](K744.md): with over 40 local subnets, a valid tunnel.toml got no firewall
 - [K789](K789.md): a keeper or a former home can choose the key for a token that it guesses
 - [K793](K793.md) (**open**): a node that restarts within every 6 hours never renews its mask, with no alarm
 - [K794](K794.md): a tunnel is no longer guarded once its file is bad, or has dropped it
-- [K795](K795.md): a collected key is never erased, within the fault budget
+- [K795](K795.md) (**open**): a restart puts off the end of keys that were read under a token
 - [K820](K820.md): a false `rolled-back`, and perhaps a key issued twice
 - [K912](K912.md): a gateway's ready key outlives `replace --force` of a relay that saw it
 - [K940](K940.md): an IPsec gateway's connection from before the guard goes on in clear
@@ -76,6 +76,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K960](K960.md) (**open**): an IPsec session that starts between two looks carries a tunnel's traffic
 - [K961](K961.md): a WireGuard tunnel's traffic left by another tunnel
 - [K967](K967.md): a translated connection from before the guard goes on in clear
+- [K975](K975.md): a recovery node fetches a finished key again, and keeps it
 
 ## Saved data is lost
 
@@ -93,13 +94,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L12](L12.md): One `apply` moved applications and retired their node
 - [L13](L13.md): `status` was clean while keys had one copy
 - [L14](L14.md): a journal that was cut to no bytes went unnoticed
-- [L15](L15.md): two copies of one machine put IDs out of order
+- [L15](L15.md) (**open**): two copies of one machine put IDs out of order
 - [L16](L16.md): a key that a copy had loaded expired early
 - [L17](L17.md): `admin` signed edits that nodes refuse
 - [L18](L18.md): `remove-standby` after `replace` dropped audit entries
 - [L19](L19.md): a jump of the clock emptied a quiet audit trail
 - [L20](L20.md): A power cut left empty certificate and key files
-- [L21](L21.md): a SKIP slave was refused its master's single-path key
+- [L21](L21.md) (**open**): a SKIP slave was refused its master's single-path key
 - [L22](L22.md): a raised lifetime was ignored
 - [L23](L23.md): a stale disk outranked the current one by a clock
 - [L24](L24.md): the key that a slave asked for waited behind a backlog
@@ -202,7 +203,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L648](L648.md): `/entropy` does not count as a first SKIP call
 - [L653](L653.md): a retry under the same token gets 400 if its IDs are in another order
 - [L660](L660.md): after one lost site, a relayed key gets 503 until it expires
-- [L666](L666.md) (**open**): a covered gateway that loses one disk loses the trail of its crossings
+- [L666](L666.md): a covered gateway that loses one disk loses the trail of its crossings
 - [L673](L673.md): across a gateway, a master gets keys that its SKIP slave is refused
 - [L674](L674.md): a book that has not been copied gives no warning, so a later lost disk loses relayed keys
 - [L679](L679.md): a void of all is repeated for 10 s, and destroys keys that were relayed after it
@@ -235,6 +236,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L922](L922.md): a recorder is replaced with a lost site's only wraps
 - [L936](L936.md) (**open**): a stopped node is retired with the only copy of a key for another node
 - [L971](L971.md): a void that fails still ends a slave's retry
+- [L992](L992.md): a void ends a slave's retry at a book that has not heard of the claim
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -329,9 +331,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A935](A935.md) (**open**): nodes pass on only about 60 revocations during a race
 - [A937](A937.md) (**open**): a revocation made during a race is lost once its signer expires
 - [A945](A945.md): `revoke-cert` on a holder's chain lifts its CA's name constraints
-- [A950](A950.md) (**open**): after a gateway has gone back to 0.3.0, a revocation leaves its earlier keys alive abroad
+- [A950](A950.md): after a gateway has gone back to 0.3.0, a revocation leaves its earlier keys alive abroad
 - [A953](A953.md): the upgrade swaps a renewed CA's name constraints for its earlier ones
 - [A972](A972.md): a revocation while the gateway's disk is lost voids nothing
+- [A991](A991.md): the answer to one void settles another, so a revoked master's keys live on abroad
 
 ## Wrong answers
 
@@ -445,10 +448,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W470](W470.md): a healthy start turned the headline amber for ten minutes
 - [W520](W520.md): advice gave a file's name as a command
 - [W530](W530.md): `voided` for a key that a second copy of a machine gave out
-- [W531](W531.md) (**open**): an ID falls across a gateway, beside a second copy
+- [W531](W531.md): an ID falls across a gateway, beside a second copy
 - [W532](W532.md) (**open**): a final 401 for a name that has been enrolled again
-- [W560](W560.md) (**open**): a deposed run's unconfirmed keys are replayed, and IDs fall
-- [W561](W561.md) (**open**): expired keys fill a quota while the witnesses are away
+- [W560](W560.md): a deposed run's unconfirmed keys are replayed, and IDs fall
+- [W561](W561.md): expired keys fill a quota while the witnesses are away
 - [W570](W570.md): recovered applications were listed as going without
 - [W571](W571.md): a site that had run out of key was forecast to last 10 s
 - [W580](W580.md): a site that came back from a recovery gave a retry a second key
@@ -491,7 +494,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W730](W730.md): two refusals at a standby that is cut off become one long episode, although the pair was served between them
 - [W732](W732.md): `audit query` finds nothing for a key that is in the trail, and exits with 0
 - [W751](W751.md): `admin batch` exits with 0 and does nothing, for a file whose lines end in CR
-- [W763](W763.md) (**open**): a guarantee ends when its slave is recovered, and `status` says that it holds
+- [W763](W763.md): a guarantee ends when its slave is recovered, and `status` says that it holds
 - [W764](W764.md): `plan` takes keys within a site for free, and reports ample supply in a shortage
 - [W765](W765.md): after a cut, `plan --dir` says that a guarantee "survives the loss of any link"
 - [W767](W767.md): while one site is down, no alert tells of a dead machine at any other
@@ -502,7 +505,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W799](W799.md): the trail says `expired` where it cannot know (W38)
 - [W900](W900.md) (**open**): a clock that is behind for a moment makes the history seem to begin early
 - [W906](W906.md) (**open**): a batch that was half collected under 0.3.0 gets a second set of keys
-- [W907](W907.md) (**open**): after an old disk, a half-collected batch gets a second set of keys
+- [W907](W907.md): after an old disk, a half-collected batch gets a second set of keys
 - [W914](W914.md): a node goes on after a failed sync of `crossings.db`, and looks healthy
 - [W923](W923.md): `--offline` skips the checks on retiring a lost site
 - [W924](W924.md): the trail omits changes to two-person control
@@ -513,11 +516,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W955](W955.md): our client gives a replayed ID its key after a failed collection
 - [W959](W959.md): a chosen challenge joins two settlement streams
 - [W970](W970.md): `relayed` for a key that a refused call had named, and that has been dropped
+- [W990](W990.md): a late change of `version_4_ids` makes a pair's IDs fall
 
 ## Limits of the design
 
 - [C13](C13.md): a part of W11: both of a node's machines won the vote
-- [C17](C17.md): a slave that takes a whole reply and drops it loses the key
+- [C17](C17.md) (**open**): a slave that takes a whole reply and drops it loses the key
 
 ## Something stops or hangs
 
@@ -629,7 +633,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S421](S421.md): a recovered pair stopped when its recovery node lost its disk
 - [S460](S460.md) (**open**): on slow disks, a pair can go without keys
 - [S480](S480.md): a machine that missed a change of `approvals` took no later change
-- [S560](S560.md) (**open**): a restarted node is slow to fetch a backlog from a far recorder
+- [S560](S560.md): a restarted node is slow to fetch a backlog from a far recorder
 - [S561](S561.md) (**open**): a normal slave's backlog is slow to follow it
 - [S601](S601.md): a large retry at a recovery node never ends, and burns link key without limit
 - [S608](S608.md): a dead former recorder stops every call with a token at the recovery node
@@ -645,7 +649,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S651](S651.md): a tunnel agent never tries the second address of its peer
 - [S661](S661.md): pads that nobody can collect fill the quota, and stop a pair for `key_lifetime_s`
 - [S668](S668.md): pairs whose far node is down starve healthy pairs across the gateway
-- [S675](S675.md) (**open**): with a slow peer, a pair gets no key at all
+- [S675](S675.md): with a slow peer, a pair gets no key at all
 - [S677](S677.md): one refused pair turns every pair's keys to the peer's silent machine
 - [S678](S678.md): while a gateway's disk hangs, its peer's calls get no answer
 - [S689](S689.md): a backup has `gateway.toml` but not the files that it names, so the restored bundle cannot start
@@ -669,13 +673,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S796](S796.md) (**open**): fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
 - [S797](S797.md): takeovers are worse than in 0.2.0
 - [S798](S798.md) (**open**): a site that can serve nobody is never recovered if its lines lose 40% to 60%
-- [S905](S905.md) (**open**): keys of refused calls stop a pair once the slow disk is replaced
+- [S905](S905.md): keys of refused calls stop a pair once the slow disk is replaced
 - [S911](S911.md): across a gateway, our client stays with a cut-off machine although its partner serves
 - [S916](S916.md): one odd member spoils a device's whole reply
 - [S943](S943.md): an IPsec session to an excepted subnet stops whenever the tunnel has no key
 - [S946](S946.md): `revoke-cert` on a trusted CA's chain with a missing link revokes the root
-- [S952](S952.md) (**open**): a peer's key from before an upgrade cannot be collected after a lost site
-- [S954](S954.md) (**open**): a gateway's upgraded standby relays no key, which stops the peer's streams
+- [S952](S952.md): a peer's key from before an upgrade cannot be collected after a lost site
+- [S954](S954.md): a gateway's upgraded standby relays no key, which stops the peer's streams
 - [S958](S958.md): a tunnel inside a wider one drops its own IKE
 - [S962](S962.md): with two IPsec children, a gateway cannot send to its own subnets
 - [S964](S964.md): `revoke-cert` on a CA's chain with a missing link revokes the root
@@ -770,14 +774,14 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P678](P678.md): on a 50 ms line to its gateway, a pair misses a rekey every minute
 - [P738](P738.md): over a line of 10 Mbit/s, `audit query` gets nothing from ten healthy nodes
 - [P752](P752.md) (**open**): `recovery`, `behind` and a tunnel's `peer` take two Unicode spellings for two names
-- [P760](P760.md) (**open**): a guarantee within one site is booked for less link key than it burns
+- [P760](P760.md): a guarantee within one site is booked for less link key than it burns
 - [P761](P761.md) (**open**): guaranteed pairs that ask at the same moment are refused in a shortage
-- [P762](P762.md) (**open**): another pair's keys that are sent again take a guarantee's link key
+- [P762](P762.md): another pair's keys that are sent again take a guarantee's link key
 - [P769](P769.md) (**open**): after a hand-over, bulk pairs get `shortage` although supply is nearly three times demand
 - [P799](P799.md): p48 is not mended
 - [P800](P800.md) (**open**): very slow links elsewhere make an ample link refuse its only pair
 - [P913](P913.md): one revoked pair spoils a peer's whole acknowledgement
-- [P930](P930.md) (**open**): with two witnesses, a recovery node lets one other node stop the site
+- [P930](P930.md): with two witnesses, a recovery node lets one other node stop the site
 - [P933](P933.md): a site that has lost its disk waits for its recovery node
 - [P973](P973.md): a repeat gets 503 while the slave's node runs release 0.3.0
 
@@ -802,6 +806,6 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T530](T530.md): two of the audit's probes failed on a sound network
 - [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md) (**open**): the search takes two kinds of timely refusal for a hang
-- [T780](T780.md): fourteen known issues have a test that passes whether or not the bug shows
+- [T780](T780.md) (**open**): fourteen known issues have a test that passes whether or not the bug shows
 - [T781](T781.md): `scenarios/lines.rs:66` lets any number of seeds starve a pair at 60 ms as S88, which claims 150
 - [T782](T782.md): the judges skip retries after a move or two lost disks
