@@ -139,6 +139,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [separate-machines](measurements/separate-machines.md): up to 1,000 nodes on real machines.
 - [hybrid-and-calls](measurements/hybrid-and-calls.md): drills and `demo` with hybrid keys, beside 0.2.0.
 - [beside-0.2.0](measurements/beside-0.2.0.md): cost and peak rates beside 0.2.0, a cheaper build, and a lost site at full load.
+- [fixes-beside-0.3.0](measurements/fixes-beside-0.3.0.md): two drills, before and after the fixes.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.
 `unfinished/` has patches for open bugs, each described on its bug's page.

@@ -16,3 +16,8 @@ Each release missed in one of those: 48 rekeys, and 24 for 0.2.0. With the proxy
 **No loss was seen.** A slave asks for each key until 30 s after the load, and in these and five other drills it got all 1,705,907. One at 1.4 times the load had 156 violations, all calls that hung for lack of CPU, as in [S11](S11.md).
 
 **Test.** `a_near_site_whose_first_answer_to_a_successor_is_slow_is_not_taken_for_far` in `crates/lab/sim/tests/scripted/distance.rs`.
+
+**The drill, after that fix.** It [still fails](../measurements/fixes-beside-0.3.0.md), about as 0.3.0 did on the same machine.
+
+**A lead.** On a busy host, `a_drill_strikes_whichever_machine_is_active_and_breaks_no_promise` once had calls wait up to 1.3 s after `east` was paused. In 12 more runs, beside 12 of 0.3.0, no call waited over 161 ms.
+That host was taking up to a quarter of the CPU time. Three of five runs of the upgrade's runbook there had 1 to 7 late rekeys of 4,000. Neither is traced.
