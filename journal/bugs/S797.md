@@ -20,4 +20,4 @@ Each release missed in one of those: 48 rekeys, and 24 for 0.2.0. With the proxy
 **The drill, after that fix.** It [still fails](../measurements/fixes-beside-0.3.0.md), about as 0.3.0 did on the same machine.
 
 **A lead.** On a busy host, `a_drill_strikes_whichever_machine_is_active_and_breaks_no_promise` once had calls wait up to 1.3 s after `east` was paused. In 12 more runs, beside 12 of 0.3.0, no call waited over 161 ms.
-That host was taking up to a quarter of the CPU time. Three of five runs of the upgrade's runbook there had 1 to 7 late rekeys of 4,000. Neither is traced.
+That host was taking up to a quarter of the CPU time. Three of five runs of the upgrade's runbook there had 1 to 7 late rekeys of 4,000. On the same host when quiet, four more had no wait over 61 ms. The 1.3 s is not traced.
