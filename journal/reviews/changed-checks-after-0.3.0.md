@@ -13,6 +13,7 @@ Nobody but its author has read any of these. [Those of unseen keys](unseen-keys.
 | `s952_*`, `s954_*` | One drops the notes tables, and `search/mixed.rs` replaces the other |
 | `a_patient_retry…`, `release_0_3_0_can_take_the_book_back` | Expect 503 after a void, and that counts are kept |
 | `recovery/estates.rs` | Demands 503 and erasure after `retire`, where it demanded W932's bug |
+| `a_change_that_is_too_large_for_one_request_travels_in_pieces` | Asks by `ask_status`, as its neighbours do, since the revocation closes the one connection that is open then. It failed once on that. |
 | `mid_call.rs` | `half_recorded` cuts after the confirmation |
 | Four tests in `departures`, `races`, `moves` and `held_back` | Expect a refusal, and then force (L605, L687, L781) |
 | `moves/evacuation.rs` | Evacuates twice (S766) |

@@ -340,8 +340,7 @@ async fn a_change_that_is_too_large_for_one_request_travels_in_pieces() {
     assert!(run_in(&deployed.dir, "admin revoke bob").stdout.contains("In force on 1 of"));
 
     let _east = deployed.start("node", "nodes/east");
-    let status =
-        async || once_listening(async || bob.send(&Request::status("alice")).await).await.unwrap().status;
+    let status = async || ask_status(&bob, "alice").await.unwrap().status;
     until("he is shut out", async || status().await != 503).await;
     assert_eq!(status().await, 401);
     run_in(&second, "admin pull").fails(1, "north");
