@@ -1,0 +1,15 @@
+# S1020: `finalise` stops a master that was evacuated with `--stopped`
+
+**Known issue.** If a master left a dead site by `--stopped` before `finalise --force`, all its calls with an `Idempotency-Key` then get `catching_up`, until that site is back or retired.
+
+**Found by** a model testing upgrades.
+
+**Promise broken.** After `--stopped`, a master is served without its old home (`docs/operations.md#move-an-application`). `finalise --force` only leaves a silent minority out (`docs/runbooks.md#an-upgrade`).
+
+**Trigger.** Release 0.3.0 set a network up, and every machine was upgraded. West died, and `evacuate west --to east --stopped` restored Alice's service. From `finalise --force` on, each new token got 503, with or without a recovery node. Repeating `evacuate` or `move` with `--stopped` changed nothing. `status` said only "node catching up". The control finalises first.
+
+**Cause.** `close_stay` (`crates/operator/cluster/src/deployment/moves.rs`) stores `recorders` only under protocol 5, and 0.3.0 never does. So nothing shows that an operator vouched for the stay. With the fix of [W786](W786.md), `are_awaited` (`crates/site/core/src/stock/stays.rs`) waits for the home of such a stay. The stay is closed, so no command can vouch for it again.
+
+**The same mistake elsewhere.** After an ordinary `evacuate`, west is switched off, and east loses its disk. The manual says that tokens then wait, but `move --stopped` cannot end that wait either.
+
+**Fix to try.** Let `--stopped` fill in `recorders` for a closed stay whose node is silent, and have `finalise --force` do so for the nodes that it leaves out.
