@@ -1,7 +1,5 @@
 # L736: a change made offline is in no trail, if a large batch follows it
 
-**Known issue.** A change made offline is in no trail, if a large batch follows it.
-
 **Found by** a model testing storage.
 
 **What happens.** With the network stopped, an operator enrols `mallory`, then enrols 1,000 applications by `batch`, then drains a node, all `--offline`. After `sync`, Mallory is served, and no node's trail has her name or her certificate's fingerprint.
@@ -14,6 +12,13 @@
 
 **The same elsewhere (by reading).** Past `MAX_HISTORY`, 1,000 changes, there is no entry at all. A machine that was down meanwhile lacks such entries even if the changes were online, and so does every machine for changes between `bundle` and the first start.
 
-**Fix to try.** Clear a description only once the directory knows that a node has taken that edition; or refuse a further offline change that would clear one. Or let a node describe the difference between the files that it had and the new ones.
-
 **Runs.** 2 of 2. The control, with a batch of 10, held.
+
+**Fix.** An edition drops a change, or its description, only if the command that signs it has seen two machines with that change in force (`Deployment::note_entered`). A command that is offline, or that nobody answers, drops nothing.
+That covers the limit of 1,000 changes too, and changes before the first start. A machine that was down meanwhile may still enter only who made a change, but two others have all of it.
+
+**Not taken.** Nodes that compare files would lose the authors, and changes that cancel out. Refusing a further offline change could block the repair of a stopped network.
+
+**Tests.** `an_edition_describes_every_change_that_the_trails_may_lack`, and the script.
+
+**Cost.** An edition grows with each offline change, until the first change after the nodes have it.

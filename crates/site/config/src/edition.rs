@@ -27,6 +27,7 @@ pub const FORMAT: u32 = WITH_APPROVALS;
 const WITH_APPROVALS: u32 = 3;
 /// Keeps an operator's signature on anything else from passing for one on an edition.
 const PURPOSE: &str = "edition";
+/// Neither limit touches a change that the audit trails may still lack.
 const MAX_HISTORY: usize = 1000;
 /// Earlier changes keep their descriptions, newest first, until they come to this much.
 const MAX_DESCRIPTION_BYTES: usize = 128 << 10;
@@ -167,6 +168,18 @@ impl Edition {
         files: &BTreeMap<SharedFile, String>,
         revocations: Revocations,
     ) -> Result<Self> {
+        Self::sign_abridged(operator, parents, what, files, revocations, 0)
+    }
+
+    /// The same, but it may leave out changes up to the number `entered`, which the audit trails have.
+    pub fn sign_abridged(
+        operator: &Credentials,
+        parents: &[Edition],
+        what: Vec<String>,
+        files: &BTreeMap<SharedFile, String>,
+        revocations: Revocations,
+        entered: u64,
+    ) -> Result<Self> {
         let (mut history, mut forgotten) = (Vec::<(String, Change)>::new(), 0);
         let mut chains = Chains::default();
         for (parent, place) in parents.iter().zip(0..) {
@@ -191,13 +204,14 @@ impl Edition {
         // Both keep the first parent's copy of a change.
         history.sort_by(|a, b| (b.1.number, &b.0).cmp(&(a.1.number, &a.0)));
         history.dedup_by(|a, b| a.0 == b.0);
-        for (id, change) in history.drain(MAX_HISTORY.min(history.len())..) {
+        let unentered = history.partition_point(|(_, change)| change.number > entered);
+        for (id, change) in history.drain(MAX_HISTORY.clamp(unentered, history.len())..) {
             forgotten = forgotten.max(change.number);
             chains.insert(&id, change.number, change.chain.as_deref());
         }
         let mut bytes = 0;
         for (_, change) in &mut history {
-            if bytes > MAX_DESCRIPTION_BYTES {
+            if bytes > MAX_DESCRIPTION_BYTES && change.number <= entered {
                 change.what.clear();
             }
             bytes += change.what.iter().map(String::len).sum::<usize>();

@@ -9,7 +9,20 @@ fn operator(name: &str) -> Credentials {
 
 fn after(parents: &[&Edition], signer: &Credentials, revocations: &Revocations) -> Edition {
     let parents: Vec<Edition> = parents.iter().copied().cloned().collect();
-    Edition::sign(signer, &parents, vec!["x".repeat(500)], &Default::default(), revocations.clone()).unwrap()
+    let what = vec!["x".repeat(500)];
+    Edition::sign_abridged(signer, &parents, what, &Default::default(), revocations.clone(), u64::MAX).unwrap()
+}
+
+/// L736.
+#[test]
+fn an_edition_describes_every_change_that_the_trails_may_lack() {
+    let (ann, mut last) = (operator("ann"), None);
+    for _ in 0..1020 {
+        let (what, (files, revoked)) = (vec!["x".repeat(200)], Default::default());
+        last = Some(Edition::sign_abridged(&ann, last.as_slice(), what, &files, revoked, 10).unwrap());
+    }
+    let described = last.iter().flat_map(Edition::changes).filter(|(_, change)| !change.what.is_empty());
+    assert!(described.map(|(_, change)| change.number).eq((11..=1020).rev()));
 }
 
 #[test]

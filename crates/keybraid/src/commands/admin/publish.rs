@@ -48,6 +48,7 @@ impl Publication {
     /// The first is a line for each change of witnesses.
     async fn prepare(&self, deployment: &mut Deployment, survey: &Survey) -> Result<(Vec<String>, Staged)> {
         deployment.check_rule_reaches_all(survey)?;
+        deployment.note_entered(survey);
         let witnesses = deployment.review_witnesses()?;
         // A note would make a proposal of what only sends an approved edition.
         if !deployment.needs_approval()? || deployment.stage()?.proposal.is_some() {

@@ -37,6 +37,16 @@ impl Deployment {
         Ok(())
     }
 
+    /// A machine enters the changes of each edition that it takes. It takes two to outlive a lost disk.
+    pub fn note_entered(&mut self, survey: &Survey) {
+        let changes = self.edition().into_iter().flat_map(Edition::changes).filter(|(_, change)| !change.lost);
+        let mut held = changes
+            .flat_map(|(id, change)| survey.holders.get(id).into_iter().flatten().map(|_| change.number));
+        let entered = held.nth(usize::from(self.map.machines().count() > 1));
+        drop(held);
+        self.entered = entered.unwrap_or(0);
+    }
+
     pub fn raise_formats(&mut self, formats: keybraid_config::Formats) {
         self.map.formats = self.map.formats.max(formats);
     }

@@ -144,6 +144,8 @@ pub struct Deployment {
     recoveries: Recoveries,
     /// No application had a higher `recovery_since` when it was opened.
     last_stamp: u64,
+    /// The audit trails are known to have every change up to this number.
+    entered: u64,
     _lock: File,
 }
 
@@ -303,6 +305,7 @@ impl Deployment {
             claims: Vec::new(),
             unsaved: Unsaved::default(),
             running: BTreeMap::new(),
+            entered: 0,
             _lock: lock,
         })
     }

@@ -295,7 +295,8 @@ impl Deployment {
         }
         let parents: Vec<Edition> = self.editions.all().cloned().collect();
         let revocations = Revocations::of(&self.map, &self.applications);
-        Ok(Some(Edition::sign(&self.operator_credentials(change)?, &parents, what, shared, revocations)?))
+        let signer = self.operator_credentials(change)?;
+        Ok(Some(Edition::sign_abridged(&signer, &parents, what, shared, revocations, self.entered)?))
     }
 
     pub(crate) fn operator_credentials(&self, change: &Transaction) -> Result<Credentials> {
