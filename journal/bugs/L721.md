@@ -1,7 +1,5 @@
 # L721: one lost disk erases the record of who got a key between two nodes, until its slave collects it
 
-**Known issue.** One lost disk erases the record of who got a key between two nodes, until its slave collects it.
-
 **Found by** a model testing storage.
 
 **What happens.** Alice at `west` gets a key for Bob at `east`. Five seconds later `west` loses its disk. The key survives, and Alice holds it. But `audit query --id` finds only a `resent` entry, with no pair, and `--master alice` finds nothing.
@@ -17,12 +15,15 @@ The master's node gets the deed back from its recorder, and sets `is_untrailed` 
 
 **The same elsewhere.** Keys within one node (stated as an exception), and a recovery node, which enters a lost site's key only for a retry (`stock/salvage.rs:59`).
 
-**Fix to try.** Enter the key at the destination in `on_owner`, and at the source as soon as a deed brings back a key that its disk lacked. Put the time and the certificate in the deed. Or send the entries to the recorder with the facts, which mends keys within a node too.
-
 **Runs.** 2 of 2, and once more by hand. The control held.
 
-**Unfinished.** [A patch](../unfinished/L721-recorder-copies.patch) is meant to close this and [L785](L785.md). Under protocol 5, a node sends its `issued` and `delivered` entries to its recorder in the messages that replies already wait for.
-The recorder stores them in its own trail, as `issued-copy` and `delivered-copy`, and a query shows a copy only if it finds no original. Entries that a recorder may not have stored go to the next.
+**Fix.** Under protocol 5, a node sends its `issued` and `delivered` entries to its recorder, in the messages that replies already wait for (`core/src/trail_copies.rs`).
+The recorder stores them in its own trail as `issued-copy` and `delivered-copy`, and a query shows a copy only if it finds no original. Entries that a recorder may not have stored go to the next.
+A copy is dated by the recorder's clock, less its age. With the sender's date, one wrong clock would have upset another node's retention.
 
-It compiles, and the six tests in `scripted/trail.rs` pass, two of them new. Nothing else was run with it: not the scripts, the fault search, the scenarios, the golden bytes or any real process. The manual is not rewritten.
-Still to weigh: copies shorten a recorder's retention, a lying node can fill its trail, a copy can name a key whose commit failed, and a node with no witness has no recorder.
+**Not taken.** An entry at the destination in `on_owner` would come 2 s late, lack the certificate, and do nothing for deliveries or for keys within a node ([L785](L785.md)).
+
+**Tests.** `a_recorder_has_who_got_a_key_however_soon_its_node_loses_its_disk`, `entries_that_a_recorder_lost_or_missed_are_copied_again`, and the script.
+
+**Cost.** The trails of a network without standbys fill twice as fast, and a hub's recorder fills as fast as the hub. A lying node can use up another's retention. A copy can name a key whose commit failed, so `verify` leaves copies out.
+A query of all nodes holds each match in memory. Nothing is copied before `finalise`. A node that serves with no quorum keeps its latest 100,000 entries in memory for its next recorder.

@@ -1,7 +1,9 @@
 # L785: one lost disk erases the trail of keys within a node
 
-**Known issue.** One lost disk erases the trail of keys within a node. The promise was reworded after that failed a check.
-
 **Found by** a model reading the journal against the code.
 
-**Unfinished.** See the patch on [L721](L721.md).
+**Cause.** One machine made both entries of such a key, and no other stored them.
+
+**Fix.** The recorder keeps a copy of each, as [L721](L721.md) describes.
+
+**Test.** `bugs/cases/l785_trail_of_keys_within_one_node.py`.

@@ -461,6 +461,23 @@ pub enum AuditEvent {
     Lost,
     /// Only in store format 4's entries: held in a crash, which may have lost its others. It has no tag or pair.
     InDoubt,
+    /// In a recorder's trail: its node's word that it has issued the key.
+    IssuedCopy,
+    DeliveredCopy,
+}
+
+impl AuditEvent {
+    /// Each that a recorder keeps, and what it is called there.
+    const COPIED: [[Self; 2]; 2] = [[Self::Issued, Self::IssuedCopy], [Self::Delivered, Self::DeliveredCopy]];
+
+    pub fn copy(self) -> Option<Self> {
+        Self::COPIED.iter().find(|[original, _]| *original == self).map(|[_, copy]| *copy)
+    }
+
+    /// `None` unless this is a copy.
+    pub fn original(self) -> Option<Self> {
+        Self::COPIED.iter().find(|[_, copy]| *copy == self).map(|[original, _]| *original)
+    }
 }
 
 /// A stored record that this version cannot read.

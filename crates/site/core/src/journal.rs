@@ -9,6 +9,7 @@ use sha2::{Digest, Sha256};
 use crate::encoding;
 use crate::facts::Facts;
 use crate::planted::{self, Bug};
+use crate::trail_copies::TrailCopies;
 use crate::wire::{ChannelId, Span, StockId};
 use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, SECOND};
 
@@ -125,6 +126,7 @@ impl<T> Pending<T> {
 #[derive(Default)]
 pub(crate) struct Journal {
     pub facts: Facts,
+    pub copies: TrailCopies,
     open: Batch,
     /// When the open batch was first seen to hold anything.
     open_since: Option<Micros>,
@@ -166,6 +168,7 @@ impl Journal {
     }
 
     pub fn audit(&mut self, entry: AuditEntry) {
+        self.copies.add(&entry, self.committed + 1);
         self.open.audit.push(entry);
     }
 
@@ -248,6 +251,7 @@ impl Journal {
         let Some(began) = self.outstanding.pop_front() else { return };
         (self.durable, self.last_took) = (self.durable + 1, now - began);
         self.facts.on_durable(self.durable);
+        self.copies.on_durable(self.durable);
         self.slow_commits = if self.last_took >= too_long { self.slow_commits + 1 } else { 0 };
         // Only another can show that the disk is quick again.
         if self.is_too_slow() {

@@ -86,6 +86,7 @@ mod stock;
 mod succession;
 mod tenure;
 mod topology;
+mod trail_copies;
 mod tuning;
 pub mod view;
 mod waiting;

@@ -10,6 +10,7 @@ use keybraid_store::AuditPage;
 use keybraid_store::audit::{Event, Gap, GapCause};
 use serde_json::json;
 
+use super::copies::Copies;
 use super::time_of;
 
 pub struct Answer<Out> {
@@ -19,6 +20,8 @@ pub struct Answer<Out> {
     pub has_every_trail: bool,
     /// Those under which the trails have the key that is asked for, if it crossed a gateway.
     pub own_ids: BTreeSet<KeyId>,
+    /// `None` if too few trails are searched for a recorder's copy to show that its original is gone.
+    pub copies: Option<Copies>,
     /// How many there were of each cause at each node, and the time of the last.
     gaps: BTreeMap<(GapCause, String), (usize, u64)>,
     /// The entries printed so far, if one may come from both of a node's machines, or from two exports.
@@ -34,7 +37,18 @@ pub struct Answer<Out> {
 impl<Out: Write> Answer<Out> {
     pub fn new(out: Out, json: bool) -> Self {
         let (own_ids, gaps, printed, printed_events, lost, settled) = Default::default();
-        Self { out, json, has_every_trail: false, own_ids, gaps, printed, printed_events, lost, settled }
+        Self {
+            out,
+            json,
+            has_every_trail: false,
+            copies: None,
+            own_ids,
+            gaps,
+            printed,
+            printed_events,
+            lost,
+            settled,
+        }
     }
 
     /// The same trails are to be searched for another ID, which meets their gaps again.
@@ -50,6 +64,11 @@ impl<Out: Write> Answer<Out> {
     /// `names` has every node's, by number.
     pub fn add(&mut self, node: &str, names: &[String], page: AuditPage) -> Result<()> {
         for (number, entry) in page.entries {
+            if entry.event.original().is_some() {
+                self.copies.iter_mut().for_each(|copies| copies.add(node, names, number, &entry));
+                continue;
+            }
+            self.copies.iter_mut().for_each(|copies| copies.note_original(&entry));
             let key = Some((node.to_owned(), entry.id.untagged()));
             match entry.event {
                 AuditEvent::InDoubt if self.settled == key => continue,
@@ -94,7 +113,7 @@ impl<Out: Write> Answer<Out> {
 
     /// A key that any node has delivered is not listed as lost.
     pub fn weigh(&mut self, entry: &AuditEntry) {
-        if entry.event == AuditEvent::Delivered {
+        if matches!(entry.event, AuditEvent::Delivered | AuditEvent::DeliveredCopy) {
             self.lost.remove(&entry.id);
         }
     }
@@ -109,6 +128,10 @@ impl<Out: Write> Answer<Out> {
         }
         for (node, number, entry) in std::mem::take(&mut self.lost).into_values().flatten() {
             self.print_key(&node, &[], number, entry)?;
+        }
+        let (names, copies) = self.copies.take().unwrap_or_default().without_originals();
+        for (node, number, entry) in copies {
+            self.print_key(&node, &names, number, entry)?;
         }
         self.out.flush()?;
         // Every trail has a beginning, and the latest bounds them all.

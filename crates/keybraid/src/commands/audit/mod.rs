@@ -1,4 +1,5 @@
 mod answer;
+mod copies;
 mod exports;
 mod follow;
 mod query;

@@ -103,6 +103,9 @@ impl Query {
         let named = self.node.iter().map(|name| operator.node_id(name)).collect::<Result<Vec<_>>>()?;
         let (names, mut all_answered, mut outdated) = (names_in(operator), true, None);
         let mut searched = Vec::new();
+        if named.is_empty() {
+            answer.copies.get_or_insert_default();
+        }
         let nodes = if named.is_empty() { operator.node_ids().collect() } else { named.clone() };
         let machines = Vec::from_iter(nodes.into_iter().flat_map(|node| operator.machines_of(node)));
         let first_query = self.filters(0);
@@ -200,6 +203,9 @@ impl Query {
         let lists = signed.iter().map(|each| each.attestation.names.clone()).chain(operator.map(names_in));
         let names = lists.max_by_key(Vec::len).unwrap_or_default();
         let is_read = |machine: &str| signed.iter().any(|each| *each.by.name == *machine);
+        if self.id.is_some() || names.iter().filter(|name| is_read(name)).count() > 1 {
+            answer.copies.get_or_insert_default();
+        }
         answer.has_every_trail = is_whole
             && !names.is_empty()
             && names.iter().map(String::as_str).chain(partners).all(is_read)

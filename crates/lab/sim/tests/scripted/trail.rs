@@ -93,3 +93,32 @@ fn calls_that_come_during_a_sync_share_the_next() {
     calls.into_iter().for_each(|id| assert!(net.finish_asking(&pair, id).unwrap().is_ok()));
     assert!(net.now() <= asked + 130 * MILLISECOND);
 }
+
+/// Those in any trail but that of `node`.
+fn copied(net: &mut Net, node: NodeId, event: AuditEvent) -> BTreeSet<KeyId> {
+    let others = (0..6).map(NodeId).filter(|other| *other != node);
+    others.flat_map(|other| recorded(net, other.into(), event.copy().unwrap())).collect()
+}
+
+/// L721.
+#[test]
+fn a_recorder_has_who_got_a_key_however_soon_its_node_loses_its_disk() {
+    let (mut net, pair) = recording(&[]);
+    copied(&mut net, B, AuditEvent::Issued);
+    let given = BTreeSet::from_iter((0..5).map(|_| net.ask(&pair).unwrap().keys[0].0.untagged()));
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(SECOND);
+    assert!(copied(&mut net, A, AuditEvent::Issued).is_superset(&given));
+}
+
+#[test]
+fn entries_that_a_recorder_lost_or_missed_are_copied_again() {
+    let (mut net, pair) = recording(&[]);
+    copied(&mut net, B, AuditEvent::Issued);
+    let mut given = rekey(&mut net, &pair);
+    net.restart(&[1, 2, 3, 4, 5].map(NodeId), DiskFate::Kept);
+    net.wait(3 * SECOND);
+    given.extend(rekey(&mut net, &pair));
+    net.wait(2 * SECOND);
+    assert!(copied(&mut net, A, AuditEvent::Issued).is_superset(&given));
+}

@@ -11,7 +11,7 @@ use crate::masks::Masks;
 use crate::quorum::is_quorum;
 use crate::succession::Keeping;
 use crate::view::register::Member;
-use crate::wire::{Incarnation, Position, RecorderMessage};
+use crate::wire::{Incarnation, Position, RecorderMessage, WITH_FATES};
 use crate::{MILLISECOND, MachineId, Micros, Node, SECOND};
 
 /// A recorder that owes an answer for this long, and two round trips, is replaced.
@@ -83,6 +83,7 @@ impl Recorder {
         self.is_needed = is_guarded
             || node.needs_second_member(view.recorders.member.is_some()) && !view.witnesses.is_empty();
         let is_wanted = is_guarded || self.is_needed && view.standbys.is_empty();
+        node.trail_copies().set_wanted(is_wanted && parts.port.config.topology.allows(WITH_FATES));
         let (named, last) = (view.recorders.member, self.session.as_ref());
         let is_stale = last.and_then(|it| it.silent_since).is_some_and(|at| now >= at + START_AGAIN_AFTER);
         if named != last.map(|it| it.recorder) {

@@ -50,6 +50,7 @@ impl Node {
     /// A session with that recorder has begun, or the last has ended.
     pub(crate) fn set_recorder(&mut self, recorder: Option<NodeId>) {
         self.facts().set_recorded(recorder.is_some());
+        self.trail_copies().on_new_session();
         self.service.news.of_this_node = true;
     }
 
@@ -67,6 +68,10 @@ impl Node {
 
     pub(crate) fn has_every_wrapped_key(&self) -> bool {
         self.stocks.common.ledger.has_every_wrapped_key()
+    }
+
+    pub(crate) fn trail_copies(&mut self) -> &mut crate::trail_copies::TrailCopies {
+        &mut self.env.journal.copies
     }
 
     pub(crate) fn facts(&mut self) -> &mut Facts {

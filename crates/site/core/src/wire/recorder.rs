@@ -41,6 +41,10 @@ pub struct Entry {
     pub ends_copy: bool,
     /// A reply waits until this is on the recorder's disk.
     pub is_urgent: bool,
+    /// Copies of entries, for the recorder's own trail. Protocol 5.
+    pub trail: Vec<crate::AuditEntry>,
+    /// If there are any, the time by the clock that dated them.
+    pub unix_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

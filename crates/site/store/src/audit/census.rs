@@ -75,6 +75,8 @@ impl Census {
                 self.listed.entry(id).or_default().push(listed);
             }
             AuditEvent::InDoubt | AuditEvent::Resent | AuditEvent::Lost => {}
+            // A copy is sent ahead of its commit, so the key may never have left.
+            AuditEvent::IssuedCopy | AuditEvent::DeliveredCopy => {}
         }
     }
 

@@ -85,13 +85,13 @@ impl AuditReader {
     }
 
     /// Every entry about a key in this time, from entry number `from`, and where the next page starts.
-    /// It leaves out what is damaged, so that no copy gives that a good hash.
+    /// It leaves out what it keeps as a recorder, and what is damaged, so that no copy gives that a good hash.
     pub fn keys(&self, time_ms: Range<u64>, from: u64) -> Result<(Vec<AuditEntry>, Option<u64>), StoreError> {
         let (since_ms, until_ms, mut keys) = (Some(time_ms.start), Some(time_ms.end), Vec::new());
         let next = self.scan(&AuditQuery { since_ms, until_ms, from, ..AuditQuery::default() }, |found| {
             let Found::Block(block, _) = found else { return keys.len() };
             keys.extend(block.entries.into_iter().filter_map(|entry| match entry {
-                Entry::Key(key) if time_ms.contains(&key.unix_ms) => Some(key),
+                Entry::Key(key) if time_ms.contains(&key.unix_ms) && key.event.original().is_none() => Some(key),
                 _ => None,
             }));
             keys.len()

@@ -14,7 +14,7 @@ use crate::machine::port::Port;
 use crate::planted::{self, Bug};
 use crate::view::register::{View, Witness};
 use crate::wire::{Entry, Incarnation, Position, RecorderMessage, Sealing, Session};
-use crate::{DamagedRecord, MILLISECOND, Micros, NodeId, RecordKey, Secret};
+use crate::{AuditEntry, Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Now, RecordKey, Secret};
 
 /// Bounds what a lying node can cost. Beyond it the recorder falls silent.
 const MAX_BYTES: usize = 2 << 30;
@@ -57,6 +57,8 @@ struct Recording {
     bytes: usize,
     /// Each with whether the disk has an earlier value. Most facts have gone again before they are written.
     unwritten: BTreeMap<RecordKey, bool>,
+    /// Copies of the node's entries, which go with the next write.
+    trail: Vec<AuditEntry>,
     /// When to write those, and whether a reply waits for it.
     write_at: Option<(Micros, bool)>,
     last_write: u64,
@@ -115,7 +117,7 @@ impl Recordings {
         open.answer(port, (number > open.received).then_some(number));
         if let Some(entry) = entry {
             recording.intact_since = recording.intact_since.or(entry.ends_copy.then_some(view));
-            recording.enter(port.time(), entry);
+            recording.enter(port.now, entry);
             self.busy.insert(from.machine.node);
         }
     }
@@ -222,7 +224,13 @@ impl Recording {
         Some(())
     }
 
-    fn enter(&mut self, now: Micros, Entry { position, changes, ends_copy, is_urgent }: Entry) {
+    fn enter(&mut self, clock: Now, entry: Entry) {
+        let (now, Entry { position, changes, ends_copy, is_urgent, trail, unix_ms }) = (clock.micros, entry);
+        // Retention goes by dates, so no other machine's clock may give any.
+        self.trail.extend(trail.into_iter().filter(is_sound_copy).map(|copy| AuditEntry {
+            unix_ms: clock.unix_ms.saturating_sub(unix_ms.saturating_sub(copy.unix_ms)),
+            ..copy
+        }));
         let session = self.session.as_ref().map(|open| open.nonce);
         for (name, value) in changes.into_iter().filter(|(name, _)| !name.is_empty()) {
             match self.facts.get_mut(&name[..]).filter(|fact| Some(&fact.value) == value.as_ref()) {
@@ -265,6 +273,10 @@ impl Recording {
     }
 
     fn write(&mut self, disk: &mut Disk, node: NodeId) {
+        if !self.trail.is_empty() {
+            self.last_write =
+                disk.write(Batch { audit: std::mem::take(&mut self.trail), ..Batch::default() });
+        }
         for (name, is_on_disk) in std::mem::take(&mut self.unwritten) {
             let value = match self.facts.get(&name) {
                 Some(fact) => Some(encode_secret(&(fact.position, Bytes::new(&fact.value)))),
@@ -311,6 +323,11 @@ impl Open {
             RecorderMessage::Recorded { nonce, received, stored, lacks },
         );
     }
+}
+
+/// No node can put an entry in this trail as if it were this node's own.
+fn is_sound_copy(entry: &AuditEntry) -> bool {
+    entry.event.original().is_some()
 }
 
 /// The node whose fact is stored under this key, and the fact's own name.

@@ -140,12 +140,16 @@ impl Session {
                 rest => Copy::From(rest, last_part),
             };
         }
+        let copies = node.trail_copies();
+        copies.on_stored(self.stored);
+        let (has_entries, has_backlog) = (copies.has_fresh(), copies.has_backlog());
         let facts = node.facts();
+        let has_changes = facts.has_changes() || has_entries;
         let ticket = facts.released_ticket();
         let ends_copy = has_room && matches!(self.copy, Copy::Ending(last) if last <= ticket);
         let has_ticket = ticket > self.last_ticket && facts.fate(ticket) == Fate::Awaited;
         let is_awaited =
-            has_ticket || wanted > Some(self.sent_at) || wanted == Some(self.sent_at) && facts.has_changes();
+            has_ticket || wanted > Some(self.sent_at) || wanted == Some(self.sent_at) && has_changes;
         if is_awaited {
             self.beats_until = port.time() + BEATS_FOR;
         }
@@ -156,7 +160,8 @@ impl Session {
             false if self.unconfirmed.is_empty() && port.time() < self.beats_until => {
                 Some(port.patience(BEAT))
             }
-            false => facts.has_changes().then_some(LAZY_DELAY),
+            false if has_backlog && self.unconfirmed.is_empty() => Some(BEAT),
+            false => has_changes.then_some(LAZY_DELAY),
         };
         if has_part || ends_copy || has_room && pause.is_some_and(|pause| port.reached(self.sent_at + pause))
         {
@@ -165,7 +170,17 @@ impl Session {
                 let changes = std::mem::replace(&mut changes, facts.take_changes(PART_BYTES));
                 self.send(port, view, Entry { position, changes, ..Entry::default() });
             }
-            self.send(port, view, Entry { position, changes, ends_copy, is_urgent: has_ticket || ends_copy });
+            let copies = node.trail_copies();
+            let mut trail = copies.take(self.sent + 1, KEYS_PER_PART);
+            while copies.has_fresh() {
+                self.send(port, view, Entry { position, trail, ..Entry::default() });
+                trail = copies.take(self.sent + 1, KEYS_PER_PART);
+            }
+            self.send(
+                port,
+                view,
+                Entry { position, changes, ends_copy, is_urgent: has_ticket || ends_copy, trail },
+            );
             self.last_ticket = ticket;
             self.unstored.extend(has_ticket.then_some((self.sent, port.time(), ticket)));
         }
@@ -184,7 +199,10 @@ impl Session {
         }
     }
 
-    fn send(&mut self, port: &mut Port, view: Incarnation, entry: Entry) {
+    fn send(&mut self, port: &mut Port, view: Incarnation, mut entry: Entry) {
+        if !entry.trail.is_empty() {
+            entry.unix_ms = port.now.unix_ms;
+        }
         (self.sent, self.sent_at) = (self.sent + 1, port.time());
         if self.silent_since.is_none() {
             (self.silent_since, self.asked_at) = (Some(self.sent_at), self.sent_at);
