@@ -10,7 +10,8 @@ fn operator(name: &str) -> Credentials {
 fn after(parents: &[&Edition], signer: &Credentials, revocations: &Revocations) -> Edition {
     let parents: Vec<Edition> = parents.iter().copied().cloned().collect();
     let what = vec!["x".repeat(500)];
-    Edition::sign_abridged(signer, &parents, what, &Default::default(), revocations.clone(), u64::MAX).unwrap()
+    Edition::sign_abridged(signer, &parents, what, &Default::default(), revocations.clone(), u64::MAX)
+        .unwrap()
 }
 
 /// L736.

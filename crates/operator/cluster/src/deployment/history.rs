@@ -39,7 +39,8 @@ impl Deployment {
 
     /// A machine enters the changes of each edition that it takes. It takes two to outlive a lost disk.
     pub fn note_entered(&mut self, survey: &Survey) {
-        let changes = self.edition().into_iter().flat_map(Edition::changes).filter(|(_, change)| !change.lost);
+        let changes =
+            self.edition().into_iter().flat_map(Edition::changes).filter(|(_, change)| !change.lost);
         let mut held = changes
             .flat_map(|(id, change)| survey.holders.get(id).into_iter().flatten().map(|_| change.number));
         let entered = held.nth(usize::from(self.map.machines().count() > 1));

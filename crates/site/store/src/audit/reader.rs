@@ -91,7 +91,9 @@ impl AuditReader {
         let next = self.scan(&AuditQuery { since_ms, until_ms, from, ..AuditQuery::default() }, |found| {
             let Found::Block(block, _) = found else { return keys.len() };
             keys.extend(block.entries.into_iter().filter_map(|entry| match entry {
-                Entry::Key(key) if time_ms.contains(&key.unix_ms) && key.event.original().is_none() => Some(key),
+                Entry::Key(key) if time_ms.contains(&key.unix_ms) && key.event.original().is_none() => {
+                    Some(key)
+                }
                 _ => None,
             }));
             keys.len()

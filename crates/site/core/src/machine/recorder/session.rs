@@ -176,11 +176,8 @@ impl Session {
                 self.send(port, view, Entry { position, trail, ..Entry::default() });
                 trail = copies.take(self.sent + 1, KEYS_PER_PART);
             }
-            self.send(
-                port,
-                view,
-                Entry { position, changes, ends_copy, is_urgent: has_ticket || ends_copy, trail },
-            );
+            let is_urgent = has_ticket || ends_copy;
+            self.send(port, view, Entry { position, changes, ends_copy, is_urgent, trail, unix_ms: 0 });
             self.last_ticket = ticket;
             self.unstored.extend(has_ticket.then_some((self.sent, port.time(), ticket)));
         }
