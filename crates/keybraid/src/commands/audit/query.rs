@@ -203,7 +203,7 @@ impl Query {
         let lists = signed.iter().map(|each| each.attestation.names.clone()).chain(operator.map(names_in));
         let names = lists.max_by_key(Vec::len).unwrap_or_default();
         let is_read = |machine: &str| signed.iter().any(|each| *each.by.name == *machine);
-        if self.id.is_some() || names.iter().filter(|name| is_read(name)).count() > 1 {
+        if names.iter().filter(|name| is_read(name)).count() > 1 {
             answer.copies.get_or_insert_default();
         }
         answer.has_every_trail = is_whole
