@@ -112,14 +112,15 @@ impl Roster {
         (Seat { roster: self, usage: group.usage.clone(), caller, number, closed }, eviction)
     }
 
-    /// Nobody waits for a seat while `unwanted` runs.
-    pub fn close_where(&self, unwanted: impl Fn(&Identity) -> bool) {
+    /// `unwanted` is also told whether the caller was seated in good standing. Nobody waits for a seat while it runs.
+    pub fn close_where(&self, unwanted: impl Fn(&Identity, bool) -> bool) {
         let mut open = Vec::new();
         for (caller, group) in &lock(&self.seats).groups {
             let theirs = group.connections.iter();
             open.extend(theirs.map(|(number, (identity, _))| (caller.clone(), *number, identity.clone())));
         }
-        for (caller, number, _) in open.iter().filter(|(.., identity)| unwanted(identity)) {
+        open.retain(|(caller, _, identity)| unwanted(identity, caller.is_in_good_standing));
+        for (caller, number, _) in &open {
             lock(&self.seats).vacate(caller, *number);
         }
     }

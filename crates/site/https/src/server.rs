@@ -127,11 +127,12 @@ impl Server {
     }
 
     /// Call it once the judge may have changed its mind. That holds from each caller's next request. The result
-    /// closes the connections of those who are no longer in good standing, which may take a while.
+    /// closes the connections of those who are no longer in good standing, which may take a while. A connection
+    /// that was never in good standing stays, so that its caller is told why it is refused.
     pub fn review(&self) -> impl FnOnce() + Send + use<> {
         self.0.reviews.fetch_add(1, Ordering::SeqCst);
         let server = self.clone();
-        move || server.close_where(|caller| !server.judge(caller).is_good())
+        move || server.0.roster.close_where(|caller, was_good| was_good && !server.judge(caller).is_good())
     }
 
     fn judge(&self, caller: &Identity) -> Verdict {
@@ -148,7 +149,7 @@ impl Server {
 
     /// Ends the open connections of these callers. The handler must refuse their new ones.
     pub fn close_where(&self, unwanted: impl Fn(&Identity) -> bool) {
-        self.0.roster.close_where(unwanted);
+        self.0.roster.close_where(|caller, _| unwanted(caller));
     }
 
     /// How many connections are open and authenticated.

@@ -194,12 +194,15 @@ async fn a_caller_that_loses_its_standing_gets_nothing_more_before_any_connectio
     });
     let mut open = greeted(&site, "alice").await;
     is_trusted.store(false, Ordering::SeqCst);
-    let _closing = site.server.review();
+    let close = site.server.review();
     // Its handshake passes, as one that began before the change would.
     let mut straddling = site.endpoint("alice").connect().await.unwrap();
     for connection in [&mut open, &mut straddling] {
         assert_eq!(connection.send(&Request::get("/")).await.unwrap().status, 401);
     }
+    close();
+    assert_eq!(site.server.connections(), 1, "only the one from before the change is closed");
+    assert_eq!(straddling.send(&Request::get("/")).await.unwrap().status, 401);
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use keybraid_config::{Editions, parse_directory};
 use keybraid_etsi::{ClientError, ContainerExtension, Endpoint, Key, KeyContainer, Reply, Request};
 use keybraid_tls::{Credentials, Role, Trust, api_client};
 
-use super::{PATIENCE, once_recovered};
+use super::{PATIENCE, once_recovered, unless_stalled};
 
 /// Keeps the certificate and CAs that it was made with.
 #[derive(Clone)]
@@ -39,7 +39,8 @@ impl App {
 
     /// On a connection of its own. A node that hangs fails the test.
     pub async fn send(&self, request: &Request) -> Result<Reply, ClientError> {
-        tokio::time::timeout(PATIENCE, self.endpoint.send(request)).await.expect("the node never answered")
+        let call = unless_stalled(|| self.endpoint.send(request));
+        tokio::time::timeout(PATIENCE, call).await.expect("the node never answered")
     }
 
     /// One key of 256 bits.
@@ -49,13 +50,15 @@ impl App {
 
     /// A later request shows that the reply was read. A close would only if this machine is not busy.
     pub async fn dec_keys(&self, master: &str, key: &Key) -> Result<KeyContainer, ClientError> {
-        let fetch = async {
+        let fetch = || async {
             let mut connection = self.endpoint.connect().await?;
-            let keys = connection.send(&Request::dec_keys(master, &[key.id])).await?.keys()?;
-            let _ = connection.send(&Request::get("/")).await;
-            Ok(keys)
+            let reply = connection.send(&Request::dec_keys(master, &[key.id])).await?;
+            if reply.status.is_success() {
+                let _ = connection.send(&Request::get("/")).await;
+            }
+            Ok(reply)
         };
-        tokio::time::timeout(PATIENCE, fetch).await.expect("the node never answered")
+        tokio::time::timeout(PATIENCE, unless_stalled(fetch)).await.expect("the node never answered")?.keys()
     }
 
     /// An acknowledged key may never be "not found".

@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 use keybraid_core::Refusal::{CatchingUp, Overloaded, PeerUnreachable, Shortage, WarmingUp};
 use keybraid_etsi::{ApiError, ClientError, Reply, Request, StatusCode};
 
+use super::stalls::noting_stalls;
 use super::{App, eventually};
 
 /// The time that the manual gives service to return.
 const RECOVERY: Duration = Duration::from_secs(30);
+const MOST_STALLS: usize = 3;
 
 /// Waits for a process to start. Once it takes a connection, it owes an answer.
 pub async fn once_listening<T>(
@@ -23,12 +25,30 @@ pub async fn once_listening<T>(
 }
 
 /// For an application whose revocation may be arriving, which closes the one connection that is open then.
-pub async fn ask_status(app: &App, peer: &str) -> Result<Reply, ClientError> {
-    let request = Request::status(peer);
-    match once_listening(async || app.send(&request).await).await {
-        Err(ClientError::Io(_)) => app.send(&request).await,
+async fn amid_a_revocation(app: &App, request: &Request) -> Result<Reply, ClientError> {
+    match once_listening(async || app.send(request).await).await {
+        Err(closed @ ClientError::Io(_)) => {
+            app.send(request).await.ok().filter(|reply| !reply.status.is_success()).ok_or(closed)
+        }
         outcome => outcome,
     }
+}
+
+pub async fn ask_status(app: &App, peer: &str) -> Result<Reply, ClientError> {
+    amid_a_revocation(app, &Request::status(peer)).await
+}
+
+/// A call that ran out of time while this machine stalled says nothing about the node, so it is made again.
+pub async fn unless_stalled<F: Future<Output = Result<Reply, ClientError>>>(
+    call: impl Fn() -> F,
+) -> Result<Reply, ClientError> {
+    for _ in 0..MOST_STALLS {
+        match noting_stalls(call()).await {
+            (Ok(reply), true) if reply.status == StatusCode::SERVICE_UNAVAILABLE => {}
+            (outcome, _) => return outcome,
+        }
+    }
+    call().await
 }
 
 /// Also waits out the refusals that follow a start, a fault or a stall of this machine.
@@ -51,7 +71,7 @@ pub async fn once_recovered<T>(
 
 /// The status of the first reply that is no such refusal.
 pub async fn final_status(app: &App, request: &Request) -> u16 {
-    match once_recovered(async || Ok(app.send(request).await?.success()?.status)).await {
+    match once_recovered(async || Ok(amid_a_revocation(app, request).await?.success()?.status)).await {
         Ok(status) | Err(ClientError::Api(ApiError { status, .. })) => status.as_u16(),
         Err(error) => panic!("{error}"),
     }

@@ -5,6 +5,7 @@ mod calls;
 mod deployed;
 mod fleet;
 mod program;
+mod stalls;
 
 use std::fmt::Debug;
 use std::path::Path;
@@ -19,7 +20,7 @@ use keybraid_model::Network;
 use tempfile::TempDir;
 
 pub use application::{App, Pair};
-pub use calls::{ask_status, final_status, once_listening, once_recovered};
+pub use calls::{ask_status, final_status, once_listening, once_recovered, unless_stalled};
 pub use deployed::{Deployed, PORTS_NEEDED, claim_ports};
 pub use fleet::{Fleet, SIMULATOR, client_in};
 pub use program::{Daemon, KEYBRAID, Outcome, Up, keybraid};
