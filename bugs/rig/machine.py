@@ -137,6 +137,7 @@ class Machine:
         return sum(value for name, value in self.metrics().items() if name.startswith(prefix))
 
     def alarms(self) -> list[str]:
+        """With those that have cleared in the last two minutes."""
         return [name.split('kind="')[1].split('"')[0] for name, on in self.metrics().items() if on and "alarm{" in name]
 
     def megabytes(self) -> int:

@@ -158,9 +158,10 @@ async fn refused_callers_are_recorded_with_who_and_why_and_a_flood_is_only_count
     let (alice, bob) = (net.app("alice"), net.app("bob"));
     net.run("admin enrol carol --node east").succeeds();
     net.run("admin restrict alice bob").succeeds();
-    let mut connection = alice.endpoint.connect().await.unwrap();
+    let connection = tokio::sync::Mutex::new(alice.endpoint.connect().await.unwrap());
+    let call = || async { connection.lock().await.send(&Request::enc_keys("carol", 1, 256)).await };
     for _ in 0..500 {
-        assert_eq!(connection.send(&Request::enc_keys("carol", 1, 256)).await.unwrap().status, 401);
+        assert_eq!(unless_stalled(call).await.unwrap().status, 401);
     }
     assert_eq!(alice.send(&Request::get(STATUS_PATH)).await.unwrap().status, 401);
     net.run("admin revoke bob").succeeds();

@@ -1,6 +1,7 @@
 //! The open connections, and which to close when there are too many.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use keybraid_tls::{Identity, Role};
@@ -28,10 +29,26 @@ struct Caller {
     is_in_good_standing: bool,
 }
 
+pub(crate) struct Occupant {
+    pub identity: Arc<Identity>,
+    has_been_good: AtomicBool,
+}
+
+impl Occupant {
+    pub fn note(&self, is_in_good_standing: bool) {
+        self.has_been_good.fetch_or(is_in_good_standing, Ordering::SeqCst);
+    }
+
+    /// At any time on this connection.
+    pub fn has_been_good(&self) -> bool {
+        self.has_been_good.load(Ordering::SeqCst)
+    }
+}
+
 #[derive(Default)]
 struct Group {
     /// Oldest first. Dropping a sender closes that connection.
-    connections: BTreeMap<u64, (Arc<Identity>, oneshot::Sender<()>)>,
+    connections: BTreeMap<u64, (Arc<Occupant>, oneshot::Sender<()>)>,
     usage: Arc<Usage>,
 }
 
@@ -108,19 +125,19 @@ impl Roster {
         seats.next_number += 1;
         seats.taken += 1;
         let group = seats.groups.entry(caller.clone()).or_default();
-        group.connections.insert(number, (identity, keep_open));
-        (Seat { roster: self, usage: group.usage.clone(), caller, number, closed }, eviction)
+        let occupant = Arc::new(Occupant { identity, has_been_good: is_in_good_standing.into() });
+        group.connections.insert(number, (occupant.clone(), keep_open));
+        (Seat { roster: self, usage: group.usage.clone(), occupant, caller, number, closed }, eviction)
     }
 
-    /// `unwanted` is also told whether the caller was seated in good standing. Nobody waits for a seat while it runs.
-    pub fn close_where(&self, unwanted: impl Fn(&Identity, bool) -> bool) {
+    /// Nobody waits for a seat while `unwanted` runs.
+    pub fn close_where(&self, unwanted: impl Fn(&Occupant) -> bool) {
         let mut open = Vec::new();
         for (caller, group) in &lock(&self.seats).groups {
             let theirs = group.connections.iter();
-            open.extend(theirs.map(|(number, (identity, _))| (caller.clone(), *number, identity.clone())));
+            open.extend(theirs.map(|(number, (occupant, _))| (caller.clone(), *number, occupant.clone())));
         }
-        open.retain(|(caller, _, identity)| unwanted(identity, caller.is_in_good_standing));
-        for (caller, number, _) in &open {
+        for (caller, number, _) in open.iter().filter(|(.., occupant)| unwanted(occupant)) {
             lock(&self.seats).vacate(caller, *number);
         }
     }
@@ -135,6 +152,7 @@ pub(crate) struct Seat<'a> {
     roster: &'a Roster,
     /// That of all the caller's connections.
     pub usage: Arc<Usage>,
+    pub occupant: Arc<Occupant>,
     caller: Caller,
     number: u64,
     closed: oneshot::Receiver<()>,

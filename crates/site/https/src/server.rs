@@ -132,7 +132,7 @@ impl Server {
     pub fn review(&self) -> impl FnOnce() + Send + use<> {
         self.0.reviews.fetch_add(1, Ordering::SeqCst);
         let server = self.clone();
-        move || server.0.roster.close_where(|caller, was_good| was_good && !server.judge(caller).is_good())
+        move || server.0.roster.close_where(|it| it.has_been_good() && !server.judge(&it.identity).is_good())
     }
 
     fn judge(&self, caller: &Identity) -> Verdict {
@@ -149,7 +149,7 @@ impl Server {
 
     /// Ends the open connections of these callers. The handler must refuse their new ones.
     pub fn close_where(&self, unwanted: impl Fn(&Identity) -> bool) {
-        self.0.roster.close_where(|caller, _| unwanted(caller));
+        self.0.roster.close_where(|it| unwanted(&it.identity));
     }
 
     /// How many connections are open and authenticated.
@@ -189,10 +189,11 @@ impl Server {
             ));
         }
 
-        let limits = self.0.limits;
+        let (limits, occupant) = (self.0.limits, seat.occupant.clone());
         let terms = || {
             if verdict.review != self.0.reviews.load(Ordering::SeqCst) {
                 verdict = self.judge(&caller);
+                occupant.note(verdict.is_good());
             }
             let is_operator = caller.role == Role::Operator && verdict.is_good();
             Terms {

@@ -203,6 +203,13 @@ async fn a_caller_that_loses_its_standing_gets_nothing_more_before_any_connectio
     close();
     assert_eq!(site.server.connections(), 1, "only the one from before the change is closed");
     assert_eq!(straddling.send(&Request::get("/")).await.unwrap().status, 401);
+
+    is_trusted.store(true, Ordering::SeqCst);
+    site.server.review()();
+    assert!(is_served(&mut straddling).await);
+    is_trusted.store(false, Ordering::SeqCst);
+    site.server.review()();
+    assert_eq!(site.server.connections(), 0);
 }
 
 #[tokio::test]

@@ -28,7 +28,7 @@ pub async fn once_listening<T>(
 async fn amid_a_revocation(app: &App, request: &Request) -> Result<Reply, ClientError> {
     match once_listening(async || app.send(request).await).await {
         Err(closed @ ClientError::Io(_)) => {
-            app.send(request).await.ok().filter(|reply| !reply.status.is_success()).ok_or(closed)
+            app.send(request).await.ok().filter(|reply| reply.status == 401).ok_or(closed)
         }
         outcome => outcome,
     }
@@ -44,11 +44,16 @@ pub async fn unless_stalled<F: Future<Output = Result<Reply, ClientError>>>(
 ) -> Result<Reply, ClientError> {
     for _ in 0..MOST_STALLS {
         match noting_stalls(call()).await {
-            (Ok(reply), true) if reply.status == StatusCode::SERVICE_UNAVAILABLE => {}
+            (Ok(reply), true) if reply.success().is_err_and(|error| is_passing(&error)) => {}
             (outcome, _) => return outcome,
         }
     }
     call().await
+}
+
+fn is_passing(error: &ApiError) -> bool {
+    error.status == StatusCode::SERVICE_UNAVAILABLE
+        && matches!(error.reason, Some(CatchingUp | PeerUnreachable | Shortage | Overloaded | WarmingUp))
 }
 
 /// Also waits out the refusals that follow a start, a fault or a stall of this machine.
@@ -58,11 +63,9 @@ pub async fn once_recovered<T>(
     let mut first_refused = None;
     loop {
         match once_listening(&mut call).await {
-            Err(ClientError::Api(ApiError {
-                status: StatusCode::SERVICE_UNAVAILABLE,
-                reason: Some(CatchingUp | PeerUnreachable | Shortage | Overloaded | WarmingUp),
-                ..
-            })) if first_refused.get_or_insert_with(Instant::now).elapsed() < RECOVERY => {}
+            Err(ClientError::Api(error))
+                if is_passing(&error)
+                    && first_refused.get_or_insert_with(Instant::now).elapsed() < RECOVERY => {}
             outcome => return outcome,
         }
         tokio::time::sleep(Duration::from_millis(50)).await;

@@ -37,12 +37,12 @@ fn watch(number: usize) -> Arc<Mutex<Core>> {
     core
 }
 
-/// The outcome, and whether it was slow while a core stalled.
+/// The outcome, and whether it took most of a call's time while a core stalled.
 pub async fn noting_stalls<T>(work: impl Future<Output = T>) -> (T, bool) {
     let before = Vec::from_iter(CORES.iter().map(|core| core.lock().unwrap().stalls));
     let began = Instant::now();
     let outcome = work.await;
     let mut cores = CORES.iter().map(|core| core.lock().unwrap()).zip(before);
     let has_stalled = cores.any(|(core, before)| core.stalls > before || core.is_stalled());
-    (outcome, has_stalled && began.elapsed() > STALL)
+    (outcome, has_stalled && began.elapsed() > 3 * STALL)
 }
