@@ -77,6 +77,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K961](K961.md): a WireGuard tunnel's traffic left by another tunnel
 - [K967](K967.md): a translated connection from before the guard goes on in clear
 - [K975](K975.md): a recovery node fetches a finished key again, and keeps it
+- [K1002](K1002.md) (**open**): a key crosses one path for a moved master's retry, and is then served with no mark
+- [K1012](K1012.md) (**open**): a gateway sends one key under two IDs
 
 ## Saved data is lost
 
@@ -214,11 +216,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L693](L693.md): a recovery node that is set by a slower clock does not cover the keys that are waiting
 - [L700](L700.md): no backup can be restored under approvals
 - [L702](L702.md): after 1,000 changes on one side, the other side of a race vanishes unlisted
-- [L721](L721.md) (**open**): one lost disk erases the record of who got a key between two nodes, until its slave collects it
+- [L721](L721.md): one lost disk erases the record of who got a key between two nodes, until its slave collects it
 - [L727](L727.md): one bad disk block makes a running node's whole trail unreadable, old and new
 - [L729](L729.md): a clock that is far ahead for a moment erases history, and the report does not say so
 - [L731](L731.md): a gateway's crossings are on one disk, although its node is covered
-- [L736](L736.md) (**open**): a change made offline is in no trail, if a large batch follows it
+- [L736](L736.md): a change made offline is in no trail, if a large batch follows it
 - [L737](L737.md): with many pairs, a kill costs the history far more than a second
 - [L747](L747.md): the Python client lost a key when its retry was cancelled as it started
 - [L780](L780.md): a recovery node ends a lost site's wraps and tokens by its own `key_lifetime_s`
@@ -226,7 +228,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L782](L782.md) (**open**): a fire at a site with a standby loses its tokens and the keys within it, where a site with one machine loses nothing
 - [L783](L783.md): a raise of the lifetime is lost, and the slave gets 400
 - [L784](L784.md): a gateway ignores a raise of the lifetime, so a relayed key gets 400
-- [L785](L785.md) (**open**): one lost disk erases the trail of keys within a node
+- [L785](L785.md): one lost disk erases the trail of keys within a node
 - [L821](L821.md): a master's retry erases the only wrap of a moved slave's key
 - [L822](L822.md): a lost site that returns with another `mask.key` makes its recovery node erase the masks that it needs
 - [L823](L823.md): a site with no `mask.key` acknowledges keys that its recovery node cannot open
@@ -237,6 +239,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L936](L936.md) (**open**): a stopped node is retired with the only copy of a key for another node
 - [L971](L971.md): a void that fails still ends a slave's retry
 - [L992](L992.md): a void ends a slave's retry at a book that has not heard of the claim
+- [L1000](L1000.md) (**open**): retiring a master's former home leaves its waiting keys, and their tokens, on one disk each
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -335,6 +338,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A953](A953.md): the upgrade swaps a renewed CA's name constraints for its earlier ones
 - [A972](A972.md): a revocation while the gateway's disk is lost voids nothing
 - [A991](A991.md): the answer to one void settles another, so a revoked master's keys live on abroad
+- [A1011](A1011.md) (**open**): enrolling a name again leaves its voids on one disk
+- [A1014](A1014.md) (**open**): a void that the peer refuses raises no warning
 
 ## Wrong answers
 
@@ -517,6 +522,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W959](W959.md): a chosen challenge joins two settlement streams
 - [W970](W970.md): `relayed` for a key that a refused call had named, and that has been dropped
 - [W990](W990.md): a late change of `version_4_ids` makes a pair's IDs fall
+- [W993](W993.md): a revoked caller's new connection is closed, with no 401
+- [W1007](W1007.md) (**open**): a new recovery node never fetches the tokens of a retired home
+- [W1021](W1021.md) (**open**): once a master's old home is retired, its tokens are on one disk
+- [W1022](W1022.md) (**open**): after going back, the trail reports an edit that nobody made
+- [W1023](W1023.md) (**open**): an export that was cut short passes, if another follows it
+- [W1024](W1024.md) (**open**): a report charges a recovered pair for its lost site
+- [W1026](W1026.md) (**open**): a former home is retired before it has handed over its tokens
 
 ## Limits of the design
 
@@ -686,6 +698,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S965](S965.md): an old table blocks an agent that has a new folder and a new name
 - [S966](S966.md) (**open**): a new IPsec child stops its tunnel after a boot
 - [S968](S968.md): an IPsec gateway's answers stop when their server stops listening
+- [S1003](S1003.md) (**open**): a retry waits for a mask that will never come, although the former home has the key
+- [S1005](S1005.md) (**open**): a master that returns to a home is refused for keys that its slave has long passed
+- [S1010](S1010.md) (**open**): one pair decides the form of every pair's IDs
+- [S1013](S1013.md) (**open**): a void of many long keys never ends
+- [S1020](S1020.md) (**open**): `finalise` stops a master that was evacuated with `--stopped`
+- [S1025](S1025.md) (**open**): `evacuate` exits with 0 before the tokens have followed
 
 ## Not served in 200 ms, or not refused at once
 
@@ -784,6 +802,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P930](P930.md): with two witnesses, a recovery node lets one other node stop the site
 - [P933](P933.md): a site that has lost its disk waits for its recovery node
 - [P973](P973.md): a repeat gets 503 while the slave's node runs release 0.3.0
+- [P1001](P1001.md) (**open**): a moved master waits while its former home goes through every waiting key
+- [P1004](P1004.md) (**open**): a moved master's old tokens are never freed while its former home counts as recovered
+- [P1006](P1006.md) (**open**): after a lost disk, a moved caller's key waits behind the whole backlog
 
 ## Checks that judge wrongly
 
