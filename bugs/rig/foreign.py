@@ -6,6 +6,7 @@ import os
 import socket
 import ssl
 import threading
+import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
@@ -28,6 +29,9 @@ def foreign(name: str, *peers: str) -> dict[str, object]:
     return {"name": name, "behind": "abroad", "peers": peers}
 
 
+ZOE = foreign("zoe", "alice")
+
+
 def new_keys(count: int = 1) -> list[Key]:
     return [{"key_ID": str(uuid.uuid4()), "key": base64.b64encode(os.urandom(32)).decode()} for _ in range(count)]
 
@@ -38,19 +42,39 @@ def relayed(call: Body) -> Body:
     return names | {"ack_status": "relayed", "key_id_container": [{"key_id": key["key_id"]} for key in call["keys"]]}
 
 
+def said(reply: Reply) -> str:
+    """The statuses that it acknowledges, or else all of it."""
+    return ", ".join(ack["ack_status"] for ack in reply.body) if reply.status == 200 else f"{reply.status} {reply.body}"
+
+
+def write_bundles(net: Net, shape: Shape) -> None:
+    net.file.write_text(shape.text(net.new_host))
+    must(net.run("bundle", net.file, "--base-port", BASE_PORT, "--link-hosts", net.new_host()))
+
+
+def addresses(net: Net, gateway: str = "east") -> dict[str, str]:
+    """Where each of its machines listens for the peer."""
+    return {it.name: f"{net.add(it.name, it).address()[0]}:{PORT}" for it in sorted(net.dir.glob(f"nodes/{gateway}*"))}
+
+
+def name_the_peer(net: Net, own: dict[str, str], settings: str) -> None:
+    for name, address in own.items():
+        head = f"[[peer]]\nname = 'abroad'\nlisten = '{address}'\nown_url = 'https://{address}'\n"
+        (net[name].folder / "gateway.toml").write_text(head + settings)
+
+
 class KeyManager:
-    def __init__(self, net: Net) -> None:
+    """Make it before the bundles are installed."""
+
+    def __init__(self, net: Net, settings: str = "", gateway: str = "east") -> None:
         ca, self.host = Cert("CN=abroad", is_ca=True), net.new_host()
         self.net, self.cert = net, Cert("CN=kms", ca, address=self.host)
         self.tls = net.tls(self.cert.file, self.cert.key_file)
         self.on_keys: Callable[[Body], list[Body] | None] = lambda call: [relayed(call)]
         """Its acknowledgements, or None for 202."""
-        for folder in net.dir.glob("nodes/east*"):
-            own = f"{net.add(folder.name, folder).address()[0]}:{PORT}"
-            (folder / "gateway.toml").write_text(
-                f"[[peer]]\nname = 'abroad'\nlisten = '{own}'\nown_url = 'https://{own}'\n"
-                f"urls = ['https://{self.host}:{PORT}']\nca = '{ca.file}'\nidentities = ['kms']\n"
-            )
+        self.delay_s = 0.0
+        own = f"urls = ['https://{self.host}:{PORT}']\nca = '{ca.file}'\nidentities = ['kms']\n"
+        name_the_peer(net, addresses(net, gateway), own + settings)
         self.listen()
 
     def post(self, path: str, body: object, at: str = "east") -> Reply:
@@ -61,11 +85,12 @@ class KeyManager:
             return Reply(reply.status, json.loads(reply.read() or "null"))
         return Reply(NO_ANSWER)
 
-    def send(self, keys: Sequence[Key], slave: str = "alice", at: str = "east") -> str:
-        """From zoe. Returns the statuses that are acknowledged, or else the whole reply."""
+    def call(self, path: str, at: str = "east", **body: object) -> Reply:
+        return self.post(path, {"initiator_sae_id": "zoe", "target_sae_ids": ["alice"], **body}, at)
+
+    def send(self, keys: Sequence[Key], slave: str = "alice", at: str = "east", master: str = "zoe") -> str:
         values = [{"key_id": key["key_ID"], "value": key["key"]} for key in keys]
-        reply = self.post("ext_keys", {"initiator_sae_id": "zoe", "target_sae_ids": [slave], "keys": values}, at)
-        return ", ".join(ack["ack_status"] for ack in reply.body) if reply.status == 200 else str(reply)
+        return said(self.call("ext_keys", at, keys=values, initiator_sae_id=master, target_sae_ids=[slave]))
 
     def relay(self, keys: list[Key]) -> list[Key]:
         wait_for("`relayed`", lambda: self.send(keys) == "relayed", 30)
@@ -81,6 +106,7 @@ class KeyManager:
             def do_POST(self) -> None:
                 call = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
                 acks = manager.on_keys(call) if self.path.endswith("/ext_keys") else None
+                time.sleep(manager.delay_s)
                 status, text = (200, json.dumps(acks)) if acks else (202, "")
                 self.wfile.write(f"HTTP/1.1 {status} X\r\nContent-Length: {len(text)}\r\n\r\n{text}".encode())
 
@@ -99,8 +125,7 @@ class KeyManager:
 def beside_a_peer(shape: Shape) -> Iterator[tuple[Net, KeyManager]]:
     """The network is not yet started."""
     with Net(shim=True) as net:
-        net.file.write_text(shape.text(net.new_host))
-        must(net.run("bundle", net.file, "--base-port", BASE_PORT, "--link-hosts", net.new_host()))
+        write_bundles(net, shape)
         yield net, KeyManager(net)
 
 

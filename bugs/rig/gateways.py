@@ -1,33 +1,32 @@
-"""Two networks, of alice and of zoe. Each application is at `west`, and each gateway at `east`."""
+"""Two networks. The gateway of each is `east`."""
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
 from bugs.case import stage
-from bugs.rig.net import BASE_PORT, Net
-from bugs.rig.shapes import diamond
-from bugs.rig.tools import must
+from bugs.rig.foreign import ZOE, addresses, foreign, name_the_peer, write_bundles
+from bugs.rig.net import Net
+from bugs.rig.shapes import Shape, diamond
 
 
-def bundle(net: Net, own: str, foreign: str, standbys: Sequence[str] = ()) -> str:
-    """Returns an address for its gateway."""
-    shape = diamond(200, [own], [{"name": foreign, "behind": "abroad", "peers": [own]}], standbys)
-    net.file.write_text(shape.text(net.new_host))
-    must(net.run("bundle", net.file, "--base-port", BASE_PORT, "--link-hosts", net.new_host()))
-    host, _ = net.add("east", net.dir / "nodes/east").address()
-    return f"{host}:9020"
+@contextmanager
+def two_networks(our_shape: Shape, their_shape: Shape) -> Iterator[tuple[Net, Net]]:
+    with Net(shim=True) as ours, Net(shim=True) as theirs:
+        theirs.hosts = ours.hosts
+        write_bundles(ours, our_shape)
+        write_bundles(theirs, their_shape)
+        ends = [(net, addresses(net)) for net in (ours, theirs)]
+        for (net, own), (peer, far) in ends, ends[::-1]:
+            urls = [f"https://{address}" for address in far.values()]
+            name_the_peer(net, own, f"urls = {urls}\nca = '{peer.dir / 'ca.pem'}'\nmachines = {list(far)}\n")
+            net.install_all()
+        yield ours, theirs
 
 
 @contextmanager
 def joined(our_standbys: Sequence[str] = ()) -> Iterator[tuple[Net, Net]]:
-    with Net(shim=True) as ours, Net(shim=True) as theirs:
-        theirs.hosts = ours.hosts
-        addresses = [bundle(ours, "alice", "zoe", our_standbys), bundle(theirs, "zoe", "alice")]
-        for net, peer, (own, far) in (ours, theirs, addresses), (theirs, ours, addresses[::-1]):
-            (net.dir / "nodes/east/gateway.toml").write_text(
-                f"[[peer]]\nname = 'abroad'\nlisten = '{own}'\nown_url = 'https://{own}'\n"
-                f"urls = ['https://{far}']\nca = '{peer.dir / 'ca.pem'}'\nmachines = ['east']\n"
-            )
-            net.install_all()
+    """Alice is at our `west`, and Zoe at theirs."""
+    shapes = diamond(200, ["alice"], [ZOE], our_standbys), diamond(200, ["zoe"], [foreign("alice", "zoe")])
+    with two_networks(*shapes) as (ours, theirs):
         stage(ours.client("alice").insist("zoe", "enc_keys", seconds=60).status == 200, "no key crossed")
         yield ours, theirs
