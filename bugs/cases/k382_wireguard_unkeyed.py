@@ -23,6 +23,6 @@ def both_peers_are_replaced_without_agents() -> Faults:
     yield from faults_of("restarted.sh", "peer")
 
 
-@bug("K490", "by-timing", "no pre-shared key", seconds=10, root=True, programs=PROGRAMS)
+@bug("K490", "open", "no pre-shared key", seconds=25, root=True, programs=PROGRAMS)
 def both_peers_are_replaced_as_the_agents_stop() -> Faults:
-    yield from faults_of("unkeyed.sh")
+    yield from faults_of("restarted.sh", "peer-at-once")

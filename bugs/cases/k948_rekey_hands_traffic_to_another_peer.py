@@ -33,7 +33,7 @@ def plant(site: Site, interface: str, peer: int, subnet: str, interval_s: int) -
         wireguard = {{ interface = "{interface}", peer = "{public_key(peer)}", subnets = ["{subnet}"] }}"""
 
 
-def two_peers(interval_s: int, is_removed: bool) -> Faults:
+def two_peers(interval_s: int, is_removed: bool, is_reloaded: bool = False) -> Faults:
     """West's one interface has the office for 10.2.0.0/16, and the plant for 10.2.7.0/24. East plays both."""
     with up(diamond()) as net:
         west, east = Site.both(net)
@@ -54,10 +54,15 @@ def two_peers(interval_s: int, is_removed: bool) -> Faults:
 
         net.spawn("sender", "ip", "netns", "exec", "west", sys.executable, "-c", SEND)
         stage(within(10, lambda: east.count("plant")), "the plant gets its traffic")
+        if is_reloaded:
+            west.end("agent")
+            west.wg("set", "peer", public_key(2), "allowed-ips", "10.2.0.0/16")
         if is_removed:
             west.wg("set", "peer", public_key(3), "remove")
         if within(15, lambda: east.count("office")):
             yield f"{east.count('office')} packets for the plant went to the office"
+        if not within(10, west.reaches_far_end):
+            yield "the office has lost its own traffic"
 
 
 @bug("K948", "fixed", seconds=25, root=True, programs=PROGRAMS)
@@ -66,6 +71,11 @@ def at_a_rekey(control: bool) -> Faults:
     yield from two_peers(120 if control else 1, is_removed=False)
 
 
-@bug("K948", "open", "went to the office", seconds=25, root=True, programs=PROGRAMS)
+@bug("K948", "fixed", seconds=25, root=True, programs=PROGRAMS)
 def while_its_peer_is_missing(control: bool) -> Faults:
     yield from two_peers(120, is_removed=not control)
+
+
+@bug("K948", "open", "went to the office", seconds=15, root=True, programs=PROGRAMS)
+def after_a_reload_with_no_agent(control: bool) -> Faults:
+    yield from two_peers(120, is_removed=True, is_reloaded=not control)

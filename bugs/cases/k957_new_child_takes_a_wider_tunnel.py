@@ -16,7 +16,7 @@ def write_settings(site: Site, has_lab: bool) -> None:
     site.write_settings(f'{site.ipsec()}[[tunnel]]\nname = "plant"\npeer = "{site.peer}"\n{connect}{plant}', interval_s=4)
 
 
-@bug("K957", "open", "for the lab went by another tunnel", seconds=25, root=True, programs=["swanctl", "nft", "ip", "ping"])
+@bug("K957", "fixed", seconds=25, root=True, programs=["swanctl", "nft", "ip", "ping"])
 def until_both_ends_have_it(control: bool) -> Faults:
     """West's file gets the lab after the plant has a key, and east's never does. In the control it has it from the start."""
     with up(diamond()) as net:
@@ -27,7 +27,7 @@ def until_both_ends_have_it(control: bool) -> Faults:
             site.start_strongswan()
             write_settings(site, has_lab=control and site is west)
             site.start_agent()
-        wait_for("the tunnels", lambda: west.metric("keyed") == 2 - control and west.reaches_far_end())
+        wait_for("the tunnels", lambda: west.metric("keyed") == 2 and west.reaches_far_end())
         time.sleep(1.5)
         write_settings(west, has_lab=True)
         west.end("agent")

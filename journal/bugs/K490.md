@@ -6,6 +6,6 @@
 
 **Cause.** The kernel cannot see a peer's key, and learns that the agent has gone only by a timeout. A shorter one would drop handshakes whenever a busy machine held the agent up.
 
-**Fix to try.** Queue each handshake to the agent, which passes it once it has looked at the keys.
+**Fix to try.** Queue each handshake to the agent, which passes it once it has looked at the keys. The test machine's kernel has no `queue`, so it was not built. A table with `flags owner` would end with the agent, but no other program may write to one, as loading a saved ruleset does.
 
 **Test.** `both_peers_are_replaced_as_the_agents_stop` in `bugs/cases/k382_wireguard_unkeyed.py`.

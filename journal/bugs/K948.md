@@ -1,6 +1,6 @@
 # K948: a WireGuard rekey hands a tunnel's packets to another peer
 
-**Known issue.** If one WireGuard interface has two peers, and one's subnets hold the other's, the wider peer gets the narrower one's packets while that is missing from the interface. Give such peers an interface each.
+**Known issue.** If one WireGuard peer's subnets hold another's, and the interface's settings are reloaded without the narrower peer, the wider one gets its packets until an agent looks, within 2 s if one runs. Give such peers an interface each.
 
 **Found by** a model testing the clients and connectors.
 
@@ -15,5 +15,8 @@ With a rekey each second and no fault, the office decrypted one or two of those 
 **The same mistake elsewhere.** Read, not run: the wider peer may also send from the narrower one's addresses meanwhile.
 
 **Fixed in part.** At a rekey, the peer's `AllowedIPs` go to a stand-in peer and back, in the same `wg set`. `at_a_rekey` shows that.
+At each look the agent also takes the narrower tunnel's subnets out of the wider peer's `AllowedIPs`, so a missing peer's packets have nowhere to go. `while_its_peer_is_missing` shows that.
 
-**Fix to try.** Only refusing such a file covers a missing peer, since the kernel cannot tell peers apart. That would stop every tunnel of an agent that has one at its upgrade.
+**Cost.** Once the narrower tunnel has left the agent's file, the wider peer gets its subnets back only when WireGuard's file is loaded again.
+
+**What is left.** A reload restores the wide entry, and the kernel's firewall cannot tell peers apart (`after_a_reload_with_no_agent`). Only refusing such a file would cover that, which would stop every tunnel of an agent that has one at its upgrade.

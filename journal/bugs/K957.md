@@ -1,7 +1,5 @@
 # K957: a new IPsec child's traffic takes a wider tunnel
 
-**Known issue.** If a child is added to an IPsec tunnel at one end, and another tunnel has a wider subnet, that one carries the child's traffic until both ends have it.
-
 **Found by** a model testing the fixes to the clients and tunnels.
 
 **Promise.** The [firewall](../../docs/tunnels.md#the-firewall) lets a tunnel's traffic take no other tunnel, unless that names the destination as closely.
@@ -10,4 +8,8 @@
 
 **Cause.** The fixes of [S645](S645.md) and [K947](K947.md) meet. A tunnel counts as keyed while a child is awaited, and `Table::keyless` (`crates/tunnel/src/devices/table.rs`) judges by tunnel. Unlike in [K960](K960.md), no later look ends it.
 
-**Fix to try.** Tell the firewall which children are awaited, and treat each as having no key.
+**Fix.** The firewall is told which children are up, and drops another's traffic unless its own tunnel would carry that. An agent that restarts asks strongSwan before it first writes the table.
+
+**Cost.** A child that comes up late at the slave, inside another tunnel's subnet, is blocked until the next look, within 2 s.
+
+**Test.** `bugs/cases/k957_new_child_takes_a_wider_tunnel.py`, which showed the bug before the fix.

@@ -6,6 +6,6 @@
 
 **Cause.** The firewall passes whatever IPsec takes. strongSwan's list of connections has no marks or interface IDs, so one cannot be judged before it has a session. Its list of sessions has no `interface`.
 
-**Fix to try.** Give the agent's children a `reqid`, and pass only `ipsec out reqid`. That needs the kernel's ESP.
+**Fix to try.** Give the agent's children a `reqid`, and pass only `ipsec out reqid`. That needs the kernel's ESP, which the test machine lacks: `ip xfrm state add` fails there. ESP in user space has no `reqid`, so it was not built.
 
 **Test.** `a_session_starts_while_no_agent_looks` in `bugs/cases/k740_session_from_before_the_agent.py`.

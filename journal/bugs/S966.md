@@ -1,7 +1,5 @@
 # S966: a new IPsec child stops its tunnel after a boot
 
-**Known issue.** If the master boots with a new IPsec child that the other end lacks, the whole tunnel stops until both have it.
-
 **Found by** a model testing the fixes to the clients and tunnels.
 
 **Promise.** When a child is added to the file, [the others go on](../../docs/tunnels.md#what-holds).
@@ -10,4 +8,8 @@
 
 **Cause.** It is a remainder of [S645](S645.md). `note_children` (`crates/tunnel/src/devices/ipsec.rs`) awaits only the children that a live session lacks at the first look. With no session, all are required.
 
-**Fix to try.** Count a key as in use once any child is up under it, unless the session before had more.
+**Fix.** One rule replaces the awaited children: a key needs some child, and each that has been up since the tunnel last had no key.
+
+**Cost.** A child that fails once at a tunnel's first key now waits for the next key, where the whole round used to be tried again.
+
+**Tests.** `bugs/cases/s966_new_child_and_a_boot.py`.

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use crate::clock;
-use crate::config::Config;
+use crate::config::{Config, Tunnel};
 use crate::devices::charon::Charon;
 use crate::devices::firewall::{Firewall, Keys};
 use crate::devices::ipsec::{Handshakes, Ipsec};
@@ -106,10 +106,15 @@ impl Agent {
         let (mut called, mut callers, mut turns) =
             (HashMap::new(), HashMap::<String, Inboxes>::new(), HashMap::new());
         let (mut tasks, mut handshakes) = (JoinSet::new(), HashMap::new());
+        let record = |tunnel: &Tunnel| shared.records.read(&tunnel.name, &tunnel.peer);
+        let has_sessions = config.tunnels.iter().any(|it| it.ipsec.is_some() && record(it).held.is_some());
+        let loaded = if has_sessions { charon.look().await.ok() } else { None };
         let keys_of = |name: &str| {
             let tunnel = config.tunnels.iter().find(|it| it.name == name).expect("it guards only these");
-            let record = shared.records.read(name, &tunnel.peer);
-            Keys { expiry: record.expiry(config.times(tunnel)[1]), is_in_use: record.held.is_some() }
+            let record = record(tunnel);
+            let children =
+                loaded.as_ref().zip(record.held.as_ref()).map(|(it, held)| it.children_up(name, &held.key));
+            Keys { expiry: record.expiry(config.times(tunnel)[1]), children: children.unwrap_or_default() }
         };
         shared.firewall.raise(keys_of).await?;
         tasks.spawn(shared.firewall.clone().keep_up());
@@ -123,7 +128,10 @@ impl Agent {
         for (place, keys) in shared.records.wireguard_keys()? {
             if config.tunnels.iter().all(|tunnel| tunnel.wireguard_peer().as_ref() != Some(&place)) {
                 let [name, peer] = place;
-                tasks.spawn(give_up(WireGuard { interface: interface(&name), peer, is_master: false }, keys));
+                tasks.spawn(give_up(
+                    WireGuard { interface: interface(&name), peer, is_master: false, enclaves: Vec::new() },
+                    keys,
+                ));
             }
         }
         for host in config.called().into_iter().filter(|_| shared.firewall.guards_ipsec()) {
@@ -164,15 +172,15 @@ impl Agent {
                 let device = Ipsec {
                     charon: charon.clone(),
                     handshakes,
+                    proven: keys_of(&name).children.into(),
                     name,
                     settings,
                     max_age,
-                    awaited: Default::default(),
                 };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             } else if let Some(settings) = &tunnel.wireguard {
-                let interface = interface(&settings.interface);
-                let device = WireGuard { interface, peer: settings.peer.clone(), is_master };
+                let (interface, enclaves) = (interface(&settings.interface), shared.firewall.enclaves(&name));
+                let device = WireGuard { interface, peer: settings.peer.clone(), is_master, enclaves };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             }
         }
@@ -238,8 +246,7 @@ impl Keeper {
             let message = match end.next(now) {
                 Step::Send(message) => Some(message),
                 Step::Do(job) => {
-                    let keys = Keys { expiry: end.expiry(), is_in_use: end.held().is_some() };
-                    let outcome = self.carry_out(job, &device, keys).await;
+                    let outcome = self.carry_out(job, &device, end.expiry()).await;
                     end.finish(
                         clock::now(),
                         outcome.unwrap_or_else(|cause| Outcome::Failed(format!("{cause:#}"))),
@@ -276,7 +283,9 @@ impl Keeper {
         }
     }
 
-    async fn carry_out(&self, job: Job, device: &impl Device, keys: Keys) -> Result<Outcome> {
+    async fn carry_out(&self, job: Job, device: &impl Device, expiry: Option<Millis>) -> Result<Outcome> {
+        let allow =
+            || self.shared.firewall.allow(&self.name, Keys { expiry, children: device.children_in_use() });
         let done = |()| Outcome::Done;
         match job {
             Job::Fetch { id, until } => by(until, self.fetch(id), "no key came in time").await,
@@ -287,19 +296,25 @@ impl Keeper {
                 .await
                 .map(done),
             Job::Load { trial, until } => {
-                self.shared.firewall.allow(&self.name, keys).await?;
+                allow().await?;
                 by(until, device.load(&trial), "the key was not loaded in time").await.map(done)
             }
             Job::Try(trial) => device.try_out(&trial).await.map(Outcome::Seen),
             Job::Settle { keep, withdrawn } => {
                 let settled = device.settle(keep.as_ref(), withdrawn.as_ref()).await;
                 if settled.as_ref().err().is_none_or(|cause| cause.is::<Absent>()) {
-                    self.shared.firewall.allow(&self.name, keys).await?;
+                    allow().await?;
                 }
                 settled.map(done)
             }
             Job::IsStalled => device.is_stalled().await.map(Outcome::Seen),
-            Job::Audit(keep) => device.audit(keep.as_ref()).await.map(Outcome::Seen),
+            Job::Audit(keep) => {
+                let (before, is_sound) = (device.children_in_use(), device.audit(keep.as_ref()).await?);
+                if device.children_in_use() != before {
+                    allow().await?;
+                }
+                Ok(Outcome::Seen(is_sound))
+            }
         }
     }
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Prints a line that begins with "fault:" if WireGuard passes traffic under a lease, once both devices have lost their
-# key with no agent running. They are made anew at once, or their peers are replaced after the agents' watch has ended.
-# Usage: crates/tunnel/tests/restarted.sh NEW_DIRECTORY device|peer
+# key with no agent running. They are made anew at once, or their peers are replaced after the agents' watch has ended,
+# or before.
+# Usage: crates/tunnel/tests/restarted.sh NEW_DIRECTORY device|peer|peer-at-once
 # shellcheck source-path=SCRIPTDIR source=../../../examples/wireguard.sh
 source "$(dirname "$0")/../../../examples/wireguard.sh"
 begin
@@ -24,8 +25,7 @@ if [[ $2 == device ]]; then
     done
     port=51821
 else
-    await is_unwatched west
-    await is_unwatched east
+    for site in west east; do [[ $2 == peer-at-once ]] || await is_unwatched "$site"; done
     port=51820
 fi
 for site in west east; do

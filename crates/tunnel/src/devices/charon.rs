@@ -29,10 +29,10 @@ pub(super) struct Session {
     pub children: Vec<Child>,
 }
 
-pub(super) struct Loaded {
-    pub connections: Vec<String>,
-    pub keys: Vec<String>,
-    pub sessions: Vec<Session>,
+pub(crate) struct Loaded {
+    pub(super) connections: Vec<String>,
+    pub(super) keys: Vec<String>,
+    pub(super) sessions: Vec<Session>,
 }
 
 pub(crate) struct Charon {
@@ -73,7 +73,7 @@ impl Charon {
             .await
     }
 
-    pub(super) async fn look(&self) -> Result<Arc<Loaded>> {
+    pub async fn look(&self) -> Result<Arc<Loaded>> {
         self.loaded.get(self.list()).await
     }
 

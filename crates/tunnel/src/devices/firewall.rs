@@ -26,6 +26,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 use tracing::warn;
 
+use super::enclaves::{Enclave, enclaves};
 use super::rules::{Gate, Rules};
 use super::table::{self, Moment};
 use super::{connections, run};
@@ -46,19 +47,20 @@ const LOOK_UP_EVERY: Duration = Duration::from_secs(5);
 const PREFIX: &str = "keybraid_";
 
 /// What a tunnel's device may have.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct Keys {
     /// When the oldest passes its age.
     pub expiry: Option<Millis>,
-    pub is_in_use: bool,
+    /// The IPsec children that are up under the one in use.
+    pub children: BTreeSet<String>,
 }
 
 #[derive(Default)]
 struct Lease {
     /// When each tunnel's oldest key that may be in use passes its age.
     expiries: HashMap<String, Millis>,
-    /// The tunnels that have a key in use, and not only on trial.
-    keyed: BTreeSet<String>,
+    /// By tunnel, as in [`Keys`].
+    children: HashMap<String, BTreeSet<String>>,
     /// What the kernel was last given.
     until: Millis,
     /// Where a WireGuard device was last seen to listen.
@@ -66,11 +68,11 @@ struct Lease {
 }
 
 impl Lease {
-    /// Returns whether it has gained or lost its key in use.
-    fn set(&mut self, tunnel: &str, Keys { expiry, is_in_use }: Keys) -> bool {
+    /// Returns whether it has gained or lost a child.
+    fn set(&mut self, tunnel: &str, Keys { expiry, children }: Keys) -> bool {
         self.expiries.remove(tunnel);
         self.expiries.extend(expiry.map(|expiry| (tunnel.into(), expiry)));
-        if is_in_use { self.keyed.insert(tunnel.into()) } else { self.keyed.remove(tunnel) }
+        self.children.insert(tunnel.into(), children.clone()) != Some(children)
     }
 
     fn due(&self, now: Millis) -> Millis {
@@ -162,6 +164,10 @@ impl Firewall {
         }
     }
 
+    pub fn enclaves(&self, tunnel: &str) -> Vec<Enclave> {
+        self.tunnels.get(tunnel).map(|own| enclaves(own, self.tunnels.values())).unwrap_or_default()
+    }
+
     pub fn guards(&self, interface: &str) -> bool {
         self.tunnels.values().any(|rules| matches!(&rules.gate, Gate::WireGuard(name) if name == interface))
     }
@@ -243,10 +249,10 @@ impl Firewall {
             called: BTreeSet::from_iter(self.called.borrow().values().flatten().copied()),
             needs_dns: self.needs_dns,
             dialled_from,
-            is_keyed: self
+            children_up: self
                 .tunnels
                 .iter()
-                .map(|(name, rules)| leases[&rules.gate].keyed.contains(name))
+                .map(|(name, rules)| leases[&rules.gate].children.get(name).cloned().unwrap_or_default())
                 .collect(),
         }
     }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -139,7 +139,7 @@ impl Settings {
                     "child {name:?} has {all} at both ends, which would cut this machine off. Give it an `if_id_out`"
                 );
             }
-            flows.push(Flow { near, far });
+            flows.push(Flow { child: name.into(), near, far });
         }
         Ok(Rules::new(Gate::Ipsec, flows, self.except.clone()))
     }
@@ -189,55 +189,67 @@ pub(crate) struct Ipsec {
     pub name: String,
     pub settings: Settings,
     pub max_age: Millis,
-    /// The children that the session lacked when this run began. They are new in the file, and the other end may not
-    /// have them yet, so nothing waits for one until it has been up.
-    pub awaited: Mutex<Option<BTreeSet<String>>>,
+    /// The children that have been up since the tunnel last had no key. Nothing waits for any other, since the other
+    /// end may not have it yet.
+    pub proven: Mutex<BTreeSet<String>>,
+}
+
+/// Of both the key and its connection.
+fn name_of(tunnel: &str, key: &Key) -> String {
+    format!("{tunnel}@{}", key.mark())
+}
+
+impl Loaded {
+    pub(crate) fn children_up(&self, tunnel: &str, key: &Key) -> BTreeSet<String> {
+        let name = name_of(tunnel, key);
+        let sessions =
+            self.sessions.iter().filter(|session| session.connection == name && session.is_under_ppk);
+        sessions.flat_map(|it| &it.children).filter(|it| it.is_working).map(|it| it.name.clone()).collect()
+    }
 }
 
 impl Ipsec {
-    /// Of both the key and its connection.
-    fn name_of(&self, key: &Key) -> String {
-        format!("{}@{}", self.name, key.mark())
-    }
-
     fn is_a_keys(&self, name: &str) -> bool {
         name.split_once('@').is_some_and(|(tunnel, mark)| tunnel == self.name && mark != "guard")
     }
 
-    fn children_down(&self, loaded: &Loaded, key: &Key) -> BTreeSet<String> {
-        let name = self.name_of(key);
-        let sessions =
-            loaded.sessions.iter().filter(|session| session.connection == name && session.is_under_ppk);
-        let up = BTreeSet::from_iter(
-            sessions.flat_map(|it| &it.children).filter(|it| it.is_working).map(|it| &*it.name),
-        );
-        self.settings
-            .children()
-            .map(|(child, _)| child)
-            .filter(|child| !up.contains(child))
-            .map(String::from)
-            .collect()
-    }
-
-    fn is_awaited(&self, child: &str) -> bool {
-        self.awaited.lock().expect("no holder panics").iter().flatten().any(|it| it == child)
+    fn proven(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        self.proven.lock().expect("no holder panics")
     }
 
     fn is_up(&self, loaded: &Loaded, key: &Key) -> bool {
-        self.children_down(loaded, key).iter().all(|child| self.is_awaited(child))
+        let up = loaded.children_up(&self.name, key);
+        !up.is_empty() && up.is_superset(&self.proven())
     }
 
     fn note_children(&self, loaded: &Loaded, keep: Option<&Key>) {
-        let down = keep.map(|key| self.children_down(loaded, key));
-        let mut awaited = self.awaited.lock().expect("no holder panics");
-        match (&mut *awaited, down) {
-            (Some(awaited), Some(down)) => awaited.retain(|child| down.contains(child)),
-            (Some(_), None) => {}
-            (None, down) => {
-                *awaited =
-                    Some(down.filter(|it| it.len() < self.settings.children().count()).unwrap_or_default())
+        match keep {
+            Some(key) => self.proven().extend(loaded.children_up(&self.name, key)),
+            None => self.proven().clear(),
+        }
+    }
+
+    /// It fails if a proven child does, or every one.
+    async fn start_children(&self, connection: &str) -> Result<()> {
+        let (proven, mut failures) = (self.children_in_use(), Vec::new());
+        let mut children = Vec::from_iter(self.settings.children().map(|(child, _)| child));
+        children.sort_by_key(|child| !proven.contains(*child));
+        for &child in &children {
+            let start =
+                Section::default().with("ike", connection).with("child", child).with("timeout", HANDSHAKE_MS);
+            let _turns = (self.handshakes.0.acquire().await?, self.charon.handshakes.acquire().await?);
+            match self.charon.ask("initiate", start, None).await {
+                // A slow one goes on.
+                Err(cause) if cause.root_cause().to_string().contains("not established after") => {}
+                Err(cause) if proven.contains(child) || failures.len() + 1 == children.len() => {
+                    return Err(cause);
+                }
+                Err(cause) => failures.push((child, cause)),
+                Ok(_) => {}
             }
         }
+        failures.iter().for_each(|(child, cause)| warn!(tunnel = self.name, "child {child:?}: {cause:#}"));
+        Ok(())
     }
 
     /// A restart of strongSwan removes the guard, and so does `swanctl --load-all`.
@@ -292,7 +304,7 @@ impl Device for Ipsec {
     const MAX_ROUNDS: usize = 16;
 
     async fn load(&self, trial: &Trial) -> Result<()> {
-        let (name, key) = (self.name_of(&trial.held.key), trial.held.key.expose());
+        let (name, key) = (name_of(&self.name, &trial.held.key), trial.held.key.expose());
         let ppk = Section::default().with("id", &name).with("type", "ppk").with("data", key);
         self.charon.change("load-shared", ppk.and("owners", Value::List(vec![name.clone().into()]))).await?;
         let life_s = clock::until(trial.held.since + self.max_age).as_secs() + GRACE_S + OVER_TIME_S;
@@ -304,23 +316,7 @@ impl Device for Ipsec {
             FIXED.iter().fold(connection, |connection, (name, value)| connection.with(name, value));
         self.charon.change("load-conn", Section::default().with_section(&name, connection)).await?;
         if trial.starts_session {
-            let mut children: Vec<&str> = self.settings.children().map(|(child, _)| child).collect();
-            children.sort_by_key(|child| self.is_awaited(child));
-            for child in children {
-                let start =
-                    Section::default().with("ike", &name).with("child", child).with("timeout", HANDSHAKE_MS);
-                let _turns = (self.handshakes.0.acquire().await?, self.charon.handshakes.acquire().await?);
-                match self.charon.ask("initiate", start, None).await {
-                    Err(cause) if self.is_awaited(child) => {
-                        warn!(tunnel = self.name, "child {child:?}: {cause:#}")
-                    }
-                    // A slow one goes on.
-                    Err(cause) if !cause.root_cause().to_string().contains("not established after") => {
-                        return Err(cause);
-                    }
-                    _ => {}
-                }
-            }
+            self.start_children(&name).await?;
         }
         Ok(())
     }
@@ -332,7 +328,6 @@ impl Device for Ipsec {
     async fn settle(&self, keep: Option<&Key>, _withdrawn: Option<&Key>) -> Result<()> {
         self.guard().await?;
         let loaded = self.charon.look().await?;
-        self.note_children(&loaded, keep);
         self.end_rivals(&loaded).await;
         for name in loaded.connections.iter().filter(|name| self.is_a_keys(name)) {
             self.charon.change("unload-conn", Section::default().with("name", name)).await?;
@@ -340,14 +335,15 @@ impl Device for Ipsec {
         for name in loaded.keys.iter().filter(|name| self.is_a_keys(name)) {
             self.charon.change("unload-shared", Section::default().with("id", name)).await?;
         }
-        let keep = keep.map(|key| self.name_of(key));
+        let kept = keep.map(|key| name_of(&self.name, key));
         if keep.is_some() {
             sleep(LINGER).await;
         }
         let is_stale = |session: &Session| {
-            self.is_a_keys(&session.connection) && Some(&session.connection) != keep.as_ref()
+            self.is_a_keys(&session.connection) && Some(&session.connection) != kept.as_ref()
         };
         let loaded = self.charon.look().await?;
+        self.note_children(&loaded, keep);
         let stale: Vec<&Session> = loaded.sessions.iter().filter(|session| is_stale(session)).collect();
         let mut failure = Ok(());
         for session in stale {
@@ -359,6 +355,10 @@ impl Device for Ipsec {
         } else {
             Ok(())
         }
+    }
+
+    fn children_in_use(&self) -> BTreeSet<String> {
+        self.proven().clone()
     }
 
     /// A session goes on without its key.

@@ -2,6 +2,7 @@
 
 pub(crate) mod charon;
 mod connections;
+mod enclaves;
 pub(crate) mod firewall;
 pub mod ipsec;
 pub(crate) mod rules;
@@ -10,6 +11,7 @@ mod table;
 pub mod vici;
 pub mod wireguard;
 
+use std::collections::BTreeSet;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +42,11 @@ pub(crate) trait Device: Send + Sync + 'static {
     fn settle(&self, keep: Option<&Key>, withdrawn: Option<&Key>) -> impl Future<Output = Result<()>> + Send;
     fn audit(&self, keep: Option<&Key>) -> impl Future<Output = Result<bool>> + Send;
     fn is_stalled(&self) -> impl Future<Output = Result<bool>> + Send;
+
+    /// The IPsec children that are up under the key in use.
+    fn children_in_use(&self) -> BTreeSet<String> {
+        BTreeSet::new()
+    }
 }
 
 /// The cause of a failure that shows the tunnel to be passing nothing.

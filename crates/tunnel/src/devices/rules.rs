@@ -27,12 +27,18 @@ impl Rules {
     }
 
     pub fn far_by_ipsec(&self) -> impl Iterator<Item = IpNet> {
-        self.flows.iter().filter(|_| self.gate == Gate::Ipsec).flat_map(|flow| flow.far.iter().copied())
+        self.far().filter(|_| self.gate == Gate::Ipsec)
+    }
+
+    pub fn far(&self) -> impl Iterator<Item = IpNet> {
+        self.flows.iter().flat_map(|flow| flow.far.iter().copied())
     }
 }
 
 /// An IPsec child's traffic, or a WireGuard peer's.
+#[derive(Default)]
 pub(crate) struct Flow {
+    pub child: String,
     /// WireGuard has none. A packet's source says nothing there, since that follows the route.
     pub near: Vec<IpNet>,
     pub far: Vec<IpNet>,

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::iter::successors;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -50,8 +51,8 @@ pub(super) struct Moment<'a> {
     pub needs_dns: bool,
     /// The ports of the machine's own connections from before the table, whose packets are no answers.
     pub dialled_from: BTreeSet<u16>,
-    /// Whether each tunnel has a key in use.
-    pub is_keyed: Vec<bool>,
+    /// Each tunnel's, under its key in use.
+    pub children_up: Vec<BTreeSet<String>>,
 }
 
 /// Replaces every rule and lease of the table. Its hooks stay, since a packet could pass between old ones and new.
@@ -76,7 +77,7 @@ pub(super) fn script(name: &str, tunnels: &[&Rules], moment: &Moment) -> String 
     }
     table.add("outward", format!("oifname \"lo\" accept\n{NEIGHBOURS} accept"));
     table.wireguard(tunnels);
-    table.keyless(tunnels, &moment.is_keyed);
+    table.keyless(tunnels, &moment.children_up);
     BY_IPSEC.iter().for_each(|taken| table.add("outward", format!("{taken} accept")));
     table.ipsec(tunnels, moment);
     for gate in moment.leases.keys() {
@@ -145,32 +146,33 @@ impl Table {
         self.add("outward", "jump wireguard");
     }
 
-    /// strongSwan ranks a guard below every session, so a wider tunnel's would take the traffic of one with no key.
-    fn keyless(&mut self, tunnels: &[&Rules], is_keyed: &[bool]) {
-        let (mut ways_out, mut drops) = (Vec::new(), Vec::new());
-        for (rules, &is_keyed) in tunnels.iter().zip(is_keyed).filter(|(rules, _)| rules.gate == Gate::Ipsec)
-        {
-            for Flow { near, far } in &rules.flows {
-                if is_keyed {
-                    ways_out.push((&far[..], "return".to_owned()));
-                } else if rules.is_inside_another {
-                    let chain = format!("keyless_{}", drops.len());
-                    self.add(&chain, closest_first("daddr", &[(&rules.except, "return")]));
-                    self.add(
-                        &chain,
-                        closest_first(
-                            "daddr",
-                            &[(far, format!("goto {chain}_from")), (near, "return".into())],
-                        ),
-                    );
-                    self.add(&format!("{chain}_from"), closest_first("saddr", &[(near, "drop")]));
-                    drops.push((&far[..], format!("jump {chain}")));
-                }
-            }
+    /// strongSwan ranks a guard below every session, so a wider tunnel's would take the traffic of a child that is down.
+    fn keyless(&mut self, tunnels: &[&Rules], children_up: &[BTreeSet<String>]) {
+        let flows = |is_up: bool| {
+            let ipsec = tunnels.iter().enumerate().filter(|(_, rules)| rules.gate == Gate::Ipsec);
+            let all = ipsec.flat_map(|(nth, rules)| rules.flows.iter().map(move |flow| (nth, flow)));
+            all.filter(move |(nth, flow)| children_up[*nth].contains(&flow.child) == is_up)
+        };
+        let carriers =
+            BTreeMap::from_iter(flows(true).flat_map(|(nth, it)| it.far.iter().map(move |far| (*far, nth))));
+        let carrier = |far: &IpNet| successors(Some(*far), IpNet::supernet).find_map(|it| carriers.get(&it));
+        let mut drops = Vec::new();
+        for (nth, Flow { near, far, .. }) in flows(false).filter(|(nth, _)| tunnels[*nth].is_inside_another) {
+            let chain = format!("keyless_{}", drops.len());
+            self.add(&chain, closest_first("daddr", &[(&tunnels[nth].except, "return")]));
+            self.add(
+                &chain,
+                closest_first("daddr", &[(far, format!("goto {chain}_from")), (near, "return".into())]),
+            );
+            self.add(&format!("{chain}_from"), closest_first("saddr", &[(near, "drop")]));
+            let astray = Vec::from_iter(far.iter().copied().filter(|far| carrier(far) != Some(&nth)));
+            drops.push((astray, format!("jump {chain}")));
         }
         if !drops.is_empty() {
+            let ways_out = flows(true).map(|(_, flow)| (&flow.far[..], "return"));
+            let cases = Vec::from_iter(ways_out.chain(drops.iter().map(|(far, jump)| (&far[..], &**jump))));
             self.add("keyless", beneath_ipsec("oif", "saddr", "sport"));
-            self.add("keyless", closest_first("daddr", &[ways_out, drops].concat()));
+            self.add("keyless", closest_first("daddr", &cases));
             self.add("outward", "jump keyless");
         }
     }
@@ -186,7 +188,7 @@ impl Table {
         let ipsec = tunnels.iter().filter(|rules| rules.gate == Gate::Ipsec);
         let flows = ipsec.flat_map(|rules| rules.flows.iter().map(|flow| (flow, &rules.except)));
         let (mut afar, mut at_home) = (Vec::new(), Vec::new());
-        for (nth, (Flow { near, far }, except)) in flows.enumerate() {
+        for (nth, (Flow { near, far, .. }, except)) in flows.enumerate() {
             for (way, here, there, signs) in
                 [("outward", "saddr", "daddr", BY_IPSEC), ("inward", "daddr", "saddr", FROM_IPSEC)]
             {

@@ -10,14 +10,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use ipnet::IpNet;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use zeroize::Zeroizing;
 
+use super::enclaves::{Enclave, around};
 use super::firewall::Firewall;
-use super::rules::{Flow, Gate, Rules, subnets};
+use super::rules::{Flow, Gate, Rules, subnet, subnets};
 use super::table::KEYED_GROUP;
 use super::{Absent, Device, MAX_CALLS, SharedLook, run};
 use crate::clock;
@@ -57,7 +59,7 @@ impl Settings {
                 "{all} would cut this machine off. List its own subnets, its node and the other end in `except`"
             );
         }
-        Ok(Rules::new(Gate::WireGuard(self.interface.clone()), vec![Flow { near: Vec::new(), far }], except))
+        Ok(Rules::new(Gate::WireGuard(self.interface.clone()), vec![Flow { far, ..Flow::default() }], except))
     }
 
     pub(crate) fn check(&self) -> Result<()> {
@@ -81,6 +83,12 @@ pub struct Peer {
     /// In whole seconds of the calendar, or 0.
     handshake: u64,
     keepalive: String,
+}
+
+impl Peer {
+    fn subnets(&self) -> impl Iterator<Item = IpNet> {
+        self.allowed_ips.split(',').filter_map(|text| subnet(text).ok())
+    }
 }
 
 /// Reads the port and the peers that `wg show INTERFACE dump` prints. No error quotes it, since it holds keys.
@@ -161,6 +169,7 @@ pub(crate) struct WireGuard {
     pub interface: Arc<Interface>,
     pub peer: String,
     pub is_master: bool,
+    pub enclaves: Vec<Enclave>,
 }
 
 impl WireGuard {
@@ -189,6 +198,29 @@ impl WireGuard {
             true => self.settle(None, None).await,
             false => Ok(()),
         }
+    }
+
+    async fn is_as_settled(&self, keep: Option<&Key>) -> Result<bool> {
+        match keep {
+            Some(key) => Ok(self.look(|peer| peer.key == encoded(key)).await?
+                && self.interface.may_pass_traffic().await?),
+            None => self.look(|peer| *peer.key != NONE && peer.handshake == 0).await,
+        }
+    }
+
+    async fn leave_enclaves(&self) -> Result<()> {
+        if self.enclaves.is_empty() {
+            return Ok(());
+        }
+        let peers = self.interface.peers.get(self.interface.list_peers()).await?;
+        let others = || peers.iter().filter(|it| *it.0 != self.peer).flat_map(|it| it.1.subnets());
+        let allowed = Vec::from_iter(peers.get(&self.peer).into_iter().flat_map(Peer::subnets));
+        let left = Vec::from_iter(allowed.iter().flat_map(|it| around(&self.enclaves, *it, others())));
+        if left != allowed {
+            let list = Vec::from_iter(left.iter().map(IpNet::to_string)).join(",");
+            self.interface.allow_ips(&self.peer, &list).await?;
+        }
+        Ok(())
     }
 
     /// The session goes on.
@@ -272,11 +304,9 @@ impl Device for WireGuard {
     }
 
     async fn audit(&self, keep: Option<&Key>) -> Result<bool> {
-        match keep {
-            Some(key) => Ok(self.look(|peer| peer.key == encoded(key)).await?
-                && self.interface.may_pass_traffic().await?),
-            None => self.look(|peer| *peer.key != NONE && peer.handshake == 0).await,
-        }
+        // At once, so that the two share a look.
+        let (left, is_sound) = tokio::join!(self.leave_enclaves(), self.is_as_settled(keep));
+        is_sound.and_then(|is_sound| if is_sound { left.map(|()| true) } else { Ok(false) })
     }
 }
 
