@@ -14,8 +14,8 @@
 
 **Runs.** 2 of 2, and once by hand with `quota_keys = 100`. The control, where the home dies instead, holds.
 
-**Fix.** A guarded node with neither its recorder nor its witnesses answers `catching_up` before it looks at the quota, and to `status`. Our client also asks the other site after `peer_unreachable` and `overloaded`.
+**Fix.** A guarded node with neither its recorder nor its witnesses answers `catching_up` before it looks at the quota, and to `status`. It then gives its standby no figure of its stock, and a guarded standby that gets none refuses `status` too. Our client also asks the other site after `peer_unreachable` and `overloaded`.
 
-**Cost.** With two sites in its URL, such a refusal takes a second call, of at most 1 s.
+**Cost.** With two sites in its URL, such a refusal takes a second call, of at most 1 s. A guarded standby refuses `status` while its partner takes over 100 ms.
 
 **Test.** `bugs/cases/s641_client_stays_with_a_cut_off_home.py`, which showed the bug before the fix.

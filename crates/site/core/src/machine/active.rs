@@ -408,7 +408,8 @@ impl Active {
         if let Some(standby) = &mut self.standby {
             (standby.is_ready, standby.is_covered, standby.has_hung) = (is_ready, is_covered, has_hung);
             standby.is_rejoining = parts.notes.is_rejoining(&parts.port);
-            for (destination, grade) in self.asked.drain(..) {
+            let is_unsure = self.node.as_ref().is_some_and(Node::may_have_been_recovered);
+            for (destination, grade) in self.asked.drain(..).filter(|_| !is_unsure) {
                 let bytes = self.node.as_ref().map_or(0, |node| node.stock_bytes(destination, grade));
                 standby.push(&mut parts.port, Order::Stock(destination, grade, bytes));
             }

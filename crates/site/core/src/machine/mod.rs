@@ -321,6 +321,12 @@ impl Machine {
         matches!(&self.state, State::Following(following) if following.asked.contains(&(destination, grade)))
     }
 
+    /// Whether the node's applications may be served elsewhere by now. Its standby is then given no figure.
+    pub fn is_stock_in_doubt(&self, destination: NodeId, grade: Grade) -> bool {
+        self.node().is_some_and(|node| node.may_have_been_recovered())
+            || self.awaits_stock_bytes(destination, grade) && self.parts.wanted_guard().is_some()
+    }
+
     pub fn role(&self) -> Role {
         match &self.state {
             State::Active(_) if self.is_serving() => Role::Active,

@@ -26,7 +26,7 @@ impl StockQueries {
         };
         for (destination, grade, _, caller) in self.0.extract_if(.., is_due) {
             let bytes = machine.stock_bytes(destination, grade);
-            let is_unsure = machine.node().is_some_and(|node| node.may_have_been_recovered());
+            let is_unsure = machine.is_stock_in_doubt(destination, grade);
             let _ = caller.send((machine.role() != Role::Waiting && !is_unsure).then_some(bytes));
         }
     }
