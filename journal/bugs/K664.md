@@ -1,6 +1,6 @@
 # K664: one ID, with its bytes, goes to two pairs through one gateway
 
-**Known issue.** A peer that sends one ID for two pairs is caught only by a machine that knows of the first. None does if the two use different gateways and homes, or if the gateway's machine was cut off when the first came and its partner is silent now. If the gateway has lost its disk and the first pair's node is silent, the second pair gets the key marked as a possible repeat.
+**Known issue.** If a peer sends one ID for two pairs, while the first pair's gateway and its slave's node each have a machine that is silent or catching up, the second pair can get the key, marked as a possible repeat. SKIP cannot show that mark.
 
 **Found by** a model testing gateways.
 
@@ -14,10 +14,12 @@
 
 **The same mistake elsewhere.** Read, not run: a peer can send back, for any of its pairs, a key that we have exported, or name an ID that one of our own pairs has.
 
-**Fix.** Every book looks an ID up across all pairs, and the IDs that it has exported too. One that another pair has had gets `failed`. While a gateway has yet to copy some book of the peer's other pairs, it marks every key that it takes in.
+**Fix.** Every book looks an ID up across all pairs, and the IDs that it has exported too. One that another pair has had gets `failed`.
+That missed two gateways with different homes, a machine that was cut off at the time, and two calls at once to a gateway's two machines. So a gateway now takes a [census](../decisions/gateway-census.md) of the other books, and marks the key if too few answer.
 
-**Not covered.** The remainder needs either an index of every ID across the network, or a gateway that serves no pair until every pair's node has answered. No book can tell that it is not an old copy, so that would stop all of a peer's pairs after any restart beside one dead node. `audit verify` does not yet read `imported` and `exported` events.
+**Not covered.** [No design](../decisions/gateway-census.md#what-no-design-can-do) refuses the rest and still serves through a split. An ID that we exported is caught only while a machine that has it answers. `audit verify` does not compare `imported` and `exported` events.
 
-**Cost.** One more index. After a gateway's restart, one silent node has all of its peer's keys marked until it returns.
+**Cost.** One more index. With several gateway machines, two more errands to each for a peer's call. While a census falls short, every peer's keys are marked, and its first calls wait for up to 0.5 s.
 
 **Tests.** `an_id_that_one_pair_has_had_fails_for_any_other`, in `crates/keybraid/tests/processes/gateway/repeats.rs`. The test after it shows the remainder.
+`bugs/cases/k664_one_id_through_two_gateways.py`, and `crates/site/gateway/src/search/stories.rs`.

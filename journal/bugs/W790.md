@@ -8,8 +8,14 @@
 
 **Fix.** A repeat that this run has no print of is compared with the first bytes by way of the pad, which the gateway's active machine reads. Other bytes get 400. If only another node has the pad, the call gets 503.
 
-**Fix to try.** Both nodes hold a secret `TagKey` with each pad, which is independent of its bytes. A MAC of the row under that costs no link key. The slave's node must also know which pads are too new to lack one, or a forger strips the MAC and has a row of release 0.3.0. That needs a mark that the core keeps with the pad, so a new field in its records and in the calls between a node's machines.
+**Fixes to try,** none of them built. A row needs a MAC, and the slave's node must know which pads are too new to lack one, or a forger strips it and has a row of release 0.3.0. That needs a mark that the core keeps with the pad.
+
+| The MAC's key | Trouble |
+|---|---|
+| The pad's `TagKey` | It is blank once a pad has been restored, salvaged or has followed its slave, so those keys could not be checked |
+| The pad | The MAC would say something of the key, to every holder of a book |
+| 128 more bits of pad | Half as much link key again, which also counts against the peer's cap. It seems the only sound one. |
 
 **Not chosen.** Answering 503 to a repeat whose pad is finished, since its bytes cannot be compared. A peer would then get 503 for good for a key that both ends have, and four fault tests demand `relayed` there. Keeping a print would leave something of an erased key on disk.
 
-**Tests.** `other_bytes_are_refused_by_either_machine_and_after_a_restart`, in `crates/keybraid/tests/processes/gateway/repeats.rs`. `bugs/cases/w790_forged_row_gives_other_bytes.py` shows the remainder.
+**Tests.** `other_bytes_are_refused_by_either_machine_and_after_a_restart`, in `crates/keybraid/tests/processes/gateway/repeats.rs`. `bugs/cases/w790_*.py` show the two remainders.

@@ -5,7 +5,7 @@ Nobody but its author has read any of these. [Those of unseen keys](unseen-keys.
 | Check | Change |
 |---|---|
 | The lost-site search's test | Lets a collected key that is still stored pass, for [K975](../bugs/K975.md) |
-| The gateway search | Sends one ID to a second pair only while all gateway machines serve, for [K664](../bugs/K664.md) |
+| The gateway search | Sends one ID to a second pair at any time. It lets the pair that has it unmarked collect after one that has it marked, for [K664](../bugs/K664.md) |
 | `l684_several_operators_at_random.py` | Limited to one spare node, and its check of convergence corrected, after seed 1 failed |
 | T560 | Keeps one seed. Its unanswered call has no test. |
 | `w906_*` | Is `by-timing`, and cannot be staged without a build of 0.3.0 |
@@ -30,9 +30,7 @@ Nobody but its author has read any of these. [Those of unseen keys](unseen-keys.
 | A788 | A restored copy of a disk, as against an empty one |
 | A706 | If the rule wins, only the loser's `pull` sees the race |
 | S702, W924 | `set-balancer` is refused under approvals. `relay_only` and `--stopped` are in no trail. |
-| L674 | Its check at a departure has no test |
 | K726 | A crash still takes 1.4 s of readings |
 | L600 | Keys that 0.3.0 had withdrawn still end when they are loaded |
 | W763 | The guarantee still lapses, with its alarm |
-| S641 | A cut-off home's standby may still answer `status` |
 | W724, L727, W720 | Lines can stay unsigned after two faults. Damage and an old disk raise no alarm. |

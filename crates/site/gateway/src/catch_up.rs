@@ -4,7 +4,7 @@
 //! a damaged row. Until then it denies no key, vouches for no void, and marks the keys that it gives out. It waits for a
 //! silent machine for as long as that is in the map.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 
 use tokio::sync::Semaphore;
@@ -19,7 +19,7 @@ const PAGES_AT_ONCE: usize = 4;
 
 #[derive(Default)]
 pub struct Copies {
-    pairs: Mutex<HashMap<Pair, Copying>>,
+    pairs: Mutex<BTreeMap<Pair, Copying>>,
     /// Those that the directory names. Of any other, only the books that have its rows know.
     listed: Mutex<HashSet<Pair>>,
     /// By the machine that is asked.
@@ -30,7 +30,6 @@ struct Copying {
     /// The pair's terms, and the book's losses.
     cause: (u64, u64),
     is_inward: bool,
-    peer: String,
     /// By the machine that is copied.
     tasks: Vec<(String, JoinHandle<()>)>,
     counting: JoinHandle<()>,
@@ -62,11 +61,11 @@ impl Copies {
         lock(&self.pairs).values().filter(|it| it.is_inward && it.awaited().next().is_some()).count()
     }
 
-    /// Whether the book may lack some key that this peer has sent for another pair.
-    pub fn lacks_another_pairs(&self, route: &Route) -> bool {
-        let is_in_doubt =
-            |it: &Copying| it.is_inward && it.peer == route.peer && it.awaited().next().is_some();
-        lock(&self.pairs).iter().any(|(pair, copying)| *pair != route.pair && is_in_doubt(copying))
+    /// Whether the book may lack some key that a peer has sent for another pair.
+    pub fn lacks_another_pairs(&self, own: &Pair) -> bool {
+        lock(&self.pairs)
+            .iter()
+            .any(|(pair, it)| pair != own && it.is_inward && it.awaited().next().is_some())
     }
 
     pub fn awaited(&self) -> BTreeSet<String> {
@@ -78,27 +77,31 @@ impl Gateway {
     /// After each change. `pairs` are all that the directory names with a foreign application.
     pub fn catch_up(&self, pairs: HashSet<Pair>) {
         lock(&self.state.copies.listed).clone_from(&pairs);
-        let mut all = pairs;
+        let mut all = BTreeSet::from_iter(pairs);
         all.extend(lock(&self.state.copies.pairs).keys().cloned());
+        let mut routes = Vec::new();
         for pair in all {
-            match self.host.whereabouts(pair.clone()).filter(Route::is_held_here) {
-                Some(route) => _ = self.has_caught_up(&route),
+            let route = self.host.whereabouts(pair.clone());
+            match route.as_ref().filter(|route| route.is_held_here()) {
+                Some(route) => _ = self.has_caught_up(route),
                 None => drop(lock(&self.state.copies.pairs).remove(&pair)),
             }
+            routes.extend(route);
         }
+        self.state.districts.set(routes.into_iter());
         self.state.news.notify_one();
     }
 
     /// Begins again after a loss. `stored` are the pairs that this book has rows of. A machine with an empty disk learns
     /// of one that is no longer listed only by being asked about it.
-    pub(crate) fn keep_up(&self, stored: HashSet<Pair>) {
+    pub(crate) fn keep_up(&self, mut stored: BTreeSet<Pair>) {
         let (copies, losses) = (&self.state.copies, self.state.book.losses());
         if lock(&copies.pairs).values().any(|copying| copying.cause.1 != losses) {
             let listed = lock(&copies.listed).clone();
             self.catch_up(listed);
         }
-        let unlisted = &stored - &lock(&copies.listed);
-        for route in unlisted.into_iter().filter_map(|pair| self.host.whereabouts(pair)) {
+        stored.retain(|pair| !lock(&copies.listed).contains(pair));
+        for route in stored.into_iter().filter_map(|pair| self.host.whereabouts(pair)) {
             drop(self.ask_holders(&route, Change::Page { before: 0 }));
         }
     }
@@ -118,10 +121,7 @@ impl Gateway {
             };
             let (cause, tasks) = ((route.terms, losses), others.map(copy).collect());
             let counting = tokio::spawn(self.clone().count_old_rows(route.clone()));
-            all.insert(
-                route.pair.clone(),
-                Copying { cause, is_inward: route.is_inward, peer: route.peer.clone(), tasks, counting },
-            );
+            all.insert(route.pair.clone(), Copying { cause, is_inward: route.is_inward, tasks, counting });
         }
         false
     }

@@ -1,6 +1,6 @@
 //! What a machine with a book does unasked: it voids revoked keys, sees its duties through, and forgets dead rows.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -26,7 +26,7 @@ impl Gateway {
         let mut evictions = HashMap::<Tenant, JoinHandle<_>>::new();
         loop {
             let tenants = self.state.book.run(|table| table.tenants()).await.unwrap_or_default();
-            self.keep_up(HashSet::from_iter(tenants.iter().map(|tenant| tenant.pair.clone())));
+            self.keep_up(tenants.iter().map(|tenant| tenant.pair.clone()).collect());
             evictions.retain(|_, eviction| !eviction.is_finished());
             for tenant in tenants.into_iter().filter(|it| self.host.is_revoked(&it.pair, it.revoked)) {
                 evictions.entry(tenant.clone()).or_insert_with(|| tokio::spawn(self.clone().evict(tenant)));
@@ -36,6 +36,7 @@ impl Gateway {
                 workers.entry(queue.clone()).or_insert_with(|| tokio::spawn(self.clone().work_off(queue)));
             }
             tokio::select! {
+                biased;
                 () = sleep(LOOK_EVERY) => {}
                 () = self.state.news.notified() => {}
             }
@@ -119,7 +120,7 @@ impl Gateway {
     async fn keep_sweeping(self) {
         loop {
             let due = self.state.book.run(|table| table.due()).await.unwrap_or_default();
-            let (has_more, mut by_pair) = (due.len() == MAX_IDS, HashMap::<Pair, Vec<Row>>::new());
+            let (has_more, mut by_pair) = (due.len() == MAX_IDS, BTreeMap::<Pair, Vec<Row>>::new());
             due.into_iter().for_each(|(pair, row)| by_pair.entry(pair).or_default().push(row));
             let sweeps = Vec::from_iter(by_pair.into_iter().map(|(pair, rows)| self.sweep(pair, rows)));
             if !(join_all(sweeps).await.iter().all(Result::is_ok) && has_more) {

@@ -44,6 +44,8 @@ pub(crate) enum Task {
     ClearShelf,
     /// Likewise, only these.
     Unshelve(Vec<Uuid>),
+    /// Which of these IDs another pair has had.
+    Taken(Vec<Uuid>),
     /// Which of these the node holds.
     Pads(Vec<Uuid>),
     /// The peer has voided the keys that these hide. A report with no `pads` is from a machine that could do nothing.
@@ -76,6 +78,11 @@ pub struct Report {
     /// The peer has yet to acknowledge a void of the pair's.
     #[serde(default)]
     pub(crate) is_owed: bool,
+    #[serde(default)]
+    pub(crate) taken: Vec<Uuid>,
+    /// It is just now taking in one of those IDs for another pair.
+    #[serde(default)]
+    pub(crate) is_contested: bool,
 }
 
 impl Errand {
@@ -90,7 +97,11 @@ impl Errand {
             }
         }
         match &errand.task {
-            Task::Pads(ids) | Task::GiveUp(ids) | Task::Unshelve(ids) | Task::Evict { ids, .. }
+            Task::Taken(ids)
+            | Task::Pads(ids)
+            | Task::GiveUp(ids)
+            | Task::Unshelve(ids)
+            | Task::Evict { ids, .. }
                 if ids.len() > MAX_IDS =>
             {
                 Err(Failure::Invalid(format!("an errand may name {MAX_IDS} keys")))
@@ -125,7 +136,7 @@ impl Gateway {
             Task::ClearShelf | Task::Unshelve(_) => is_gateway && !route.is_inward,
             Task::Evict { .. } => false,
             Task::Pads(_) => has_book && route.is_inward,
-            Task::GiveUp(_) => is_gateway && route.is_inward,
+            Task::GiveUp(_) | Task::Taken(_) => is_gateway && route.is_inward,
             Task::Book(Change::Page { .. }) => has_book,
             Task::Book(Change::Claim { .. }) => is_home && route.is_inward,
             Task::Book(Change::Look(_)) if is_home && route.is_inward => true,
@@ -147,6 +158,7 @@ impl Gateway {
             Task::Export { ids, may_repeat, token } => {
                 return self.pass_on(route, ids, may_repeat, token).await;
             }
+            Task::Taken(ids) => return self.serve_census(route.pair, ids).await,
             Task::Record(crossings) => self.host.record(&route, crossings).await?,
             Task::Evict { .. } => {}
             Task::Mark => {

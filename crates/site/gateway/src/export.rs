@@ -1,13 +1,13 @@
 //! Keys that a master of ours has made for a peer's slave. The master gets a key only after `relayed`, and its
 //! retry sends the same key again. Only their IDs are stored, so that either side can void them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use keybraid_etsi::StatusCode;
-use tokio::sync::watch;
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
@@ -27,7 +27,7 @@ const MOST_KEEP_S: u64 = 60 * 86_400;
 #[derive(Default)]
 pub struct Exports {
     /// By the ID that the peer knows.
-    batches: Mutex<HashMap<Uuid, Arc<Batch>>>,
+    batches: Mutex<BTreeMap<Uuid, Arc<Batch>>>,
     /// The pairs whose last batch failed.
     failing: Mutex<HashSet<Pair>>,
 }
@@ -37,8 +37,9 @@ struct Batch {
     pair: Pair,
     ids: Vec<Uuid>,
     may_repeat: bool,
-    /// The IDs that are not yet relayed. It never changes once it is empty or has failed.
-    awaited: watch::Sender<Result<HashSet<Uuid>, Failure>>,
+    /// The IDs that are not yet relayed.
+    awaited: Mutex<HashSet<Uuid>>,
+    outcome: SetOnce<Result<(), Failure>>,
     label: Label,
     /// As the peer has stated it.
     lifetime_s: OnceLock<u64>,
@@ -47,18 +48,19 @@ struct Batch {
 impl Batch {
     /// Returns whether it has failed, now or before.
     fn fail(&self, failure: Failure) -> bool {
-        self.awaited.send_modify(|awaited| {
-            if awaited.as_ref().is_ok_and(|ids| !ids.is_empty()) {
-                *awaited = Err(failure);
-            }
-        });
-        self.awaited.borrow().is_err()
+        _ = self.outcome.set(Err(failure));
+        self.outcome.get() != Some(&Ok(()))
+    }
+
+    fn on_relayed(&self, id: Uuid) {
+        let mut awaited = lock(&self.awaited);
+        if awaited.remove(&id) && awaited.is_empty() {
+            _ = self.outcome.set(Ok(()));
+        }
     }
 
     async fn outcome(&self) -> Result<(), Failure> {
-        let mut awaited = self.awaited.subscribe();
-        let ended = awaited.wait_for(|awaited| awaited.as_ref().map_or(true, HashSet::is_empty)).await;
-        ended.expect("the batch has the sender").clone().map(drop)
+        self.outcome.wait().await.clone()
     }
 }
 
@@ -74,7 +76,7 @@ impl Exports {
                 (None, _) | (_, Status::FailedToVoid) => {}
                 (Some(batch), Status::Relayed) => {
                     ack.lifetime_s().into_iter().for_each(|stated| _ = batch.lifetime_s.set(stated));
-                    batch.awaited.send_modify(|awaited| _ = awaited.as_mut().map(|ids| ids.remove(&id)))
+                    batch.on_relayed(id)
                 }
                 (Some(batch), _) => _ = batch.fail(Failure::UNREACHABLE),
             }
@@ -147,12 +149,13 @@ impl Gateway {
             return is_same.then(|| (batch.clone(), false)).ok_or(Failure::UNSURE);
         }
         let room = peer.room_for_ours(ids.len(), lock(&exports.failing).contains(&route.pair))?;
-        let awaited = watch::Sender::new(Ok(ids.iter().copied().collect()));
+        let awaited = Mutex::new(ids.iter().copied().collect());
         let batch = Arc::new(Batch {
             pair: route.pair.clone(),
             ids,
             may_repeat,
             awaited,
+            outcome: SetOnce::new(),
             label,
             lifetime_s: OnceLock::new(),
         });
@@ -246,6 +249,7 @@ impl Gateway {
                 }
             };
             tokio::select! {
+                biased;
                 outcome = batch.outcome() => return outcome,
                 () = pause => {}
             }

@@ -14,7 +14,7 @@ use crate::{Crossing, Pads};
 /// How often the master's name has been revoked, and the slave's.
 pub type Revoked = [u32; 2];
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Pair {
     pub master: String,
     pub slave: String,

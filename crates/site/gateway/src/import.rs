@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use keybraid_tls::now_unix_s;
 use keybraid_types::{MAX_KEYS_PER_REQUEST, Refusal, Secret};
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
@@ -22,7 +22,7 @@ use crate::{Crossing, Failure, Gateway, Kind, Machine, Pair, Route, lock};
 /// As many of the longest keys as fit in a request to a node.
 pub const ENTRIES_IN_AN_ERRAND: usize = 32;
 /// Once a key is safe, the other holders have this long.
-const GRACE: Duration = Duration::from_millis(20);
+pub const GRACE: Duration = Duration::from_millis(20);
 /// A key is not called `relayed` with less of its life left, or than a quarter of it.
 const TIME_TO_COLLECT: Duration = Duration::from_secs(2);
 /// A pair whose quota is full gets room for one batch this often.
@@ -31,7 +31,8 @@ const RELIEF_EVERY: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Imports {
     /// The IDs that are being given pads.
-    busy: watch::Sender<HashSet<Uuid>>,
+    busy: Mutex<HashMap<Uuid, Pair>>,
+    freed: Notify,
     /// Its key is never stored, so a print says nothing once the run has ended.
     printer: RandomState,
     relieved: Mutex<HashMap<Pair, Instant>>,
@@ -41,22 +42,29 @@ struct Turn<'a>(&'a Imports, &'a [Uuid]);
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        self.0.busy.send_modify(|busy| self.1.iter().for_each(|id| _ = busy.remove(id)));
+        self.1.iter().for_each(|id| _ = lock(&self.0.busy).remove(id));
+        self.0.freed.notify_waiters();
     }
 }
 
 impl Imports {
-    async fn turn<'a>(&'a self, ids: &'a [Uuid]) -> Turn<'a> {
-        let mut changes = self.busy.subscribe();
-        let take = |busy: &mut HashSet<Uuid>| {
-            let is_free = !ids.iter().any(|id| busy.contains(id));
-            busy.extend(ids.iter().filter(|_| is_free));
-            is_free
-        };
-        while !self.busy.send_if_modified(take) {
-            _ = changes.changed().await;
+    async fn turn<'a>(&'a self, pair: &Pair, ids: &'a [Uuid]) -> Turn<'a> {
+        loop {
+            let freed = self.freed.notified();
+            {
+                let mut busy = lock(&self.busy);
+                if !ids.iter().any(|id| busy.contains_key(id)) {
+                    busy.extend(ids.iter().map(|id| (*id, pair.clone())));
+                    return Turn(self, ids);
+                }
+            }
+            freed.await;
         }
-        Turn(self, ids)
+    }
+
+    pub fn is_taking_for_another(&self, own: &Pair, ids: &[Uuid]) -> bool {
+        let busy = lock(&self.busy);
+        ids.iter().any(|id| busy.get(id).is_some_and(|pair| pair != own))
     }
 
     /// Its first half stands for the run.
@@ -75,7 +83,7 @@ impl Gateway {
         keys: Vec<(Uuid, Secret)>,
     ) -> Result<Vec<Row>, Failure> {
         let ids = Vec::from_iter(keys.iter().map(|(id, _)| *id));
-        let _turn = self.state.imports.turn(&ids).await;
+        let _turn = self.state.imports.turn(&route.pair, &ids).await;
         let look = self.state.book.apply(route, Change::Look(ids.clone()), false);
         let (mut rows, ()) = tokio::try_join!(look, self.check_slave_can_collect(route))?;
         let known = HashMap::<Uuid, &Row>::from_iter(rows.iter().map(|row| (row.id, row)));
@@ -144,29 +152,44 @@ impl Gateway {
     /// For one call to the core.
     async fn hide(&self, route: &Route, keys: &[(Uuid, Secret)]) -> Result<Vec<Row>, Failure> {
         let expires_unix_s = now_unix_s().saturating_add_unsigned(route.key_lifetime_s);
-        let twins = self.possible_twins(route, keys.iter().map(|(id, _)| *id).collect());
+        let ids = Vec::from_iter(keys.iter().map(|(id, _)| *id));
         let pads = self.host.clone().issue(route.pair.clone(), keys.len() as u32, keys[0].1.len() as u32);
-        let (twins, pads) = tokio::join!(twins, pads);
+        let (twins, census, pads) =
+            tokio::join!(self.possible_twins(route, ids.clone()), self.census(route, ids), pads);
         if let Err(Failure::Refused(Refusal::Quota)) = pads {
             self.relieve(route).await?;
         }
-        let entries = Vec::from_iter(keys.iter().zip(pads?).map(|((id, key), (pad, bytes))| Entry {
+        let mut entries = Vec::from_iter(keys.iter().zip(pads?).map(|((id, key), (pad, bytes))| Entry {
             id: *id,
             pad,
             hidden: under(key, bytes),
             expires_unix_s,
-            has_twin: twins.contains(id),
+            has_twin: twins.contains(id) || !census.as_ref().is_ok_and(|it| it.is_whole),
             revoked: Some(route.revoked),
             print: self.state.imports.print(key),
         }));
         let pads = Vec::from_iter(entries.iter().map(|entry| entry.pad));
+        let taken = census.inspect_err(|_| self.give_up(route, pads.clone()))?.taken;
+        let (barred, spare): (Vec<_>, _) =
+            entries.extract_if(.., |entry| taken.contains(&entry.id)).map(|it| (it.id, it.pad)).unzip();
         let storing = async {
+            let (mut rows, keep_s) = (Vec::new(), route.keep_s());
+            if !barred.is_empty() {
+                self.give_up(route, spare);
+                rows = self.state.book.apply(route, Change::Void { ids: barred, keep_s }, false).await?;
+            }
             let crossing =
                 |entry: &Entry| Crossing { kind: Kind::Imported, id: entry.id, own_id: Some(entry.pad) };
             self.record(route, entries.iter().map(crossing).collect()).await?;
-            self.state.book.apply(route, Change::Put { entries, keep_s: route.keep_s() }, false).await
+            rows.extend(self.state.book.apply(route, Change::Put { entries, keep_s }, false).await?);
+            Ok(rows)
         };
         storing.await.inspect_err(|_| self.host.pass(pads))
+    }
+
+    /// Pads that hide nothing.
+    fn give_up(&self, route: &Route, pads: Vec<Uuid>) {
+        drop(self.ask_each(&route.gateway, route, &Task::GiveUp(pads)));
     }
 
     /// No master may have had the keys that fill the quota, and only a later key can show that, by being collected.
@@ -207,9 +230,15 @@ impl Gateway {
     async fn spread(&self, route: &Route, mut entries: Vec<Entry>) -> Result<Vec<Uuid>, Failure> {
         loop {
             let put = Change::Put { entries: entries.clone(), keep_s: route.keep_s() };
-            let (rows, is_whole) = self.ask_enough(route, put).await?;
+            let (rows, mut is_whole) = self.ask_enough(route, put).await?;
             let dead = self.dead_among(route, &rows).await?;
             entries.retain(|entry| !dead.contains(&entry.id));
+            // Until now they may have been in this book alone, which another pair's census can do without.
+            let unmarked = Vec::from_iter(entries.iter().filter(|it| !it.has_twin).map(|it| it.id));
+            if is_whole && !unmarked.is_empty() {
+                let census = self.census(route, unmarked).await?;
+                is_whole = census.is_whole && census.taken.is_empty();
+            }
             let twins = Vec::from_iter(
                 rows.iter()
                     .filter_map(|row| row.entry.as_ref())
@@ -283,11 +312,8 @@ impl Gateway {
         }
     }
 
-    /// Those of these new IDs that the gateway's other machine may have taken in, or that another pair may have had.
+    /// Those of these new IDs that the gateway's other machine may have taken in.
     async fn possible_twins(&self, route: &Route, ids: Vec<Uuid>) -> HashSet<Uuid> {
-        if self.state.copies.lacks_another_pairs(route) {
-            return HashSet::from_iter(ids);
-        }
         if route.gateway.len() == 1 {
             return HashSet::new();
         }

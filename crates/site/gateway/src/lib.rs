@@ -6,12 +6,14 @@
 //!   says `relayed`. For a slow peer, keys are kept `ready`.
 //! - Inward (`import`): the gateway takes a key of the pair as a pad, and hides the peer's key under it. The result is
 //!   no secret. It goes in the `book` of each of the `holders`, and the slave's node collects the pad to open it.
+//!   A `census` shows that no other pair has had its ID.
 //! - Ending: a key lives as long as its pad (`pads`). A peer's `voids` end both. What is owed to the peer or to a
 //!   silent machine is stored, and retried by the `chores`.
 
 mod bindings;
 mod book;
 mod catch_up;
+mod census;
 mod chores;
 pub mod errand;
 mod export;
@@ -56,6 +58,7 @@ pub struct State {
     book: book::Book,
     wire: Option<Arc<dyn lines::Wire>>,
     copies: catch_up::Copies,
+    districts: census::Districts,
     imports: import::Imports,
     exports: export::Exports,
     labels: bindings::Labels,
@@ -86,8 +89,8 @@ impl State {
         book: book::Book,
         wire: Option<Arc<dyn lines::Wire>>,
     ) -> Self {
-        let (copies, imports, exports, labels, shelves, lines, owing, news) = Default::default();
-        Self { peers, book, wire, copies, imports, exports, labels, shelves, lines, owing, news }
+        let (copies, districts, imports, exports, labels, shelves, lines, owing, news) = Default::default();
+        Self { peers, book, wire, copies, districts, imports, exports, labels, shelves, lines, owing, news }
     }
 
     /// Each peer, with whether the last call to it failed.

@@ -216,6 +216,7 @@ impl Gateway {
         };
         let either = async {
             tokio::select! {
+                biased;
                 outcome = &mut own => outcome.unwrap_or(Err(Failure::UNSURE)).inspect(|_| {
                     let mut shelf = lock(&shelf.0);
                     shelf.highest = shelf.highest.max(last);

@@ -53,8 +53,8 @@ impl Chapter<'_> {
 
     /// An ID that another pair's key has is barred to this one.
     pub fn find(&self, id: Uuid) -> Result<Option<Stored>> {
-        let rows = self.table.select("WHERE id = ?", [id.as_bytes()], |row| row.id == id)?;
-        let is_taken = rows.iter().any(|row| row.fate != Fate::Barred) && !planted::has(Bug::IdsByPair);
+        let rows = self.table.with_id(id)?;
+        let is_taken = rows.iter().any(|row| row.bars(self.pair));
         Ok(rows.into_iter().find(|row| row.pair == *self.pair).or_else(|| is_taken.then(|| self.barred(id))))
     }
 
@@ -173,7 +173,23 @@ impl Chapter<'_> {
     }
 }
 
+impl Table<'_> {
+    /// Those of these IDs that another pair's key has.
+    pub fn taken(&self, pair: &Pair, ids: Vec<Uuid>) -> Result<Vec<Uuid>> {
+        let rows: Vec<_> = ids.into_iter().map(|id| self.with_id(id)).collect::<Result<_>>()?;
+        Ok(rows.iter().flatten().filter(|row| row.bars(pair)).map(|row| row.id).collect())
+    }
+
+    fn with_id(&self, id: Uuid) -> Result<Vec<Stored>> {
+        self.select("WHERE id = ?", [id.as_bytes()], |row| row.id == id)
+    }
+}
+
 impl Stored {
+    fn bars(&self, pair: &Pair) -> bool {
+        self.pair != *pair && self.fate != Fate::Barred && !planted::has(Bug::IdsByPair)
+    }
+
     /// Returns whether `other` is the first sign of a twin.
     fn notes_twin(&mut self, other: &Entry) -> bool {
         let own = self.entry.as_mut().filter(|own| other.has_twin || other.pad != own.pad);

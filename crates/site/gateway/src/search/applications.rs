@@ -98,7 +98,7 @@ pub async fn rekey(world: Arc<World>, number: usize, pair: Pair) {
     let (uses_tokens, mut is_done) = (rng.random_range(0.0..1.0), false);
     while !is_done {
         sleep(ms(rng.random_range(0..1500))).await;
-        let (token, is_calm) = (rng.random_bool(uses_tokens).then(|| rng.random()), *world.is_calm.borrow());
+        let (token, is_calm) = (rng.random_bool(uses_tokens).then(|| rng.random()), world.calm.initialized());
         for _ in 0..5 {
             let asked = Instant::now();
             let outcome = enc_keys(&world, number, &pair, token).await;
@@ -117,7 +117,7 @@ pub async fn rekey(world: Arc<World>, number: usize, pair: Pair) {
             slaves.spawn(async move {
                 match wait_ms {
                     Some(wait_ms) => sleep(ms(wait_ms)).await,
-                    None => drop(world.is_calm.subscribe().wait_for(|is_calm| *is_calm).await),
+                    None => *world.calm.wait().await,
                 }
                 _ = collect(&world, 1 - number, &pair, &ids, token).await;
             });

@@ -31,7 +31,8 @@ pub struct Judge {
     began: Instant,
     stories: HashMap<(Pair, Uuid), Story>,
     handed_over: HashSet<Uuid>,
-    delivered: HashSet<Uuid>,
+    /// The pair that has had each with no mark.
+    unmarked: HashMap<Uuid, Pair>,
     /// Each with its network.
     revocations: Vec<(usize, String, Instant)>,
     voids_of_all: HashMap<Pair, Instant>,
@@ -40,14 +41,14 @@ pub struct Judge {
 
 impl Default for Judge {
     fn default() -> Self {
-        let (violations, stories, handed_over, delivered, revocations, voids_of_all, last_issued) =
+        let (violations, stories, handed_over, unmarked, revocations, voids_of_all, last_issued) =
             Default::default();
         Self {
             violations,
             began: Instant::now(),
             stories,
             handed_over,
-            delivered,
+            unmarked,
             revocations,
             voids_of_all,
             last_issued,
@@ -149,15 +150,17 @@ impl Judge {
         asked: Instant,
     ) {
         for (id, bytes) in keys {
-            let (is_first, was_handed_over) = (self.delivered.insert(*id), self.handed_over.contains(id));
+            let is_anothers = !is_marked && self.unmarked.entry(*id).or_insert(pair.clone()) != pair;
+            let was_handed_over = self.handed_over.contains(id);
             let story = self.story(pair, *id);
+            let is_first = story.delivered.is_none();
             let is_retry = token.is_some() && *story.delivered.get_or_insert(token) == token && !is_first;
             story.delivered.get_or_insert(token);
             let (verdict, issued) = (story.verdict, story.issued);
             if *bytes != bytes_of(*id) {
                 self.accuse(format!("{id} came with other bytes"));
             }
-            if !is_first && !is_marked && !is_retry {
+            if is_anothers || !is_first && !is_marked && !is_retry {
                 self.accuse(format!("{id} was delivered twice, with no mark"));
             }
             match verdict {

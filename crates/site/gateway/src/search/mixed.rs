@@ -1,36 +1,23 @@
 //! One machine of a gateway has been upgraded, and every other runs release 0.3.0.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::time::sleep;
 
 use super::applications::collect;
-use super::simulate;
 use super::stranger::{new_key, pair, send};
 use super::world::World;
+use super::{SETTLING, with_a_gate_of};
 use crate::messages::Status;
 
-const SETTLING: Duration = Duration::from_secs(5);
-
-/// With the first seed whose gateway has this many machines. The last of them is the upgraded one.
+/// The last of the gateway's machines is the upgraded one.
 fn beside_old_machines(machines: usize, story: impl AsyncFn(&Arc<World>)) {
-    let has_run = |seed| {
-        simulate(seed, None, async |world| {
-            let gate = world.network(0).machines("gate", "");
-            if gate.len() == machines {
-                world
-                    .network(0)
-                    .servers
-                    .iter_mut()
-                    .for_each(|(name, it)| it.is_old = *name != gate[machines - 1].name);
-                sleep(SETTLING).await;
-                story(world).await;
-            }
-            gate.len() == machines
-        })
-    };
-    assert!((0..100).any(has_run));
+    with_a_gate_of(machines, async |world| {
+        let last = world.network(0).machines("gate", "").remove(machines - 1);
+        world.network(0).servers.iter_mut().for_each(|(name, it)| it.is_old = *name != last.name);
+        sleep(SETTLING).await;
+        story(world).await;
+    });
 }
 
 /// P973.

@@ -4,8 +4,8 @@
 //! never errs. [`Faults`](faults) kill, cut and slow machines, lose and damage disks, and move and revoke applications.
 //! Besides the [`applications`], a [`stranger`] sends keys again, to other pairs and with other bytes, and voids them.
 //!
-//! `KEYBRAID_GATEWAY_SEEDS=1000..3000` searches those seeds. A seed fixes every fault and delay, but not always the
-//! order of two tasks that wake in the same millisecond.
+//! `KEYBRAID_GATEWAY_SEEDS=1000..3000` searches those seeds. A seed fixes the whole run, so the gateway's order of work
+//! must rest on no chance: a `select!` is `biased`, no `watch` wakes tasks, and no hash map orders them.
 
 mod applications;
 mod core;
@@ -13,6 +13,7 @@ mod faults;
 mod judge;
 mod mixed;
 mod node;
+mod stories;
 mod stranger;
 mod world;
 
@@ -31,6 +32,8 @@ const FAULTS_LAST: Duration = Duration::from_secs(90);
 const CALM: Duration = Duration::from_secs(30);
 /// After that, every call must have had a final answer.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// For the books to catch up.
+const SETTLING: Duration = Duration::from_secs(5);
 
 fn simulate<T>(seed: u64, bug: Option<Bug>, story: impl AsyncFnOnce(&Arc<World>) -> T) -> T {
     planted::plant(bug);
@@ -44,8 +47,22 @@ fn simulate<T>(seed: u64, bug: Option<Bug>, story: impl AsyncFnOnce(&Arc<World>)
     })
 }
 
-/// The promises that this seed breaks.
-fn run(seed: u64, bug: Option<Bug>) -> Vec<String> {
+/// With the first seed whose first gateway has this many machines.
+fn with_a_gate_of(machines: usize, story: impl AsyncFn(&Arc<World>)) {
+    let has_run = |seed| {
+        simulate(seed, None, async |world| {
+            let fits = world.network(0).machines("gate", "").len() == machines;
+            if fits {
+                story(world).await;
+            }
+            fits
+        })
+    };
+    assert!((0..100).any(has_run));
+}
+
+/// The promises that this seed breaks, and a digest of its run.
+fn run(seed: u64, bug: Option<Bug>) -> (Vec<String>, u64) {
     simulate(seed, bug, async |world| {
         let mut users = JoinSet::new();
         for (network, pair) in world::pairs() {
@@ -54,17 +71,17 @@ fn run(seed: u64, bug: Option<Bug>) -> Vec<String> {
         users.spawn(stranger::meddle(world.clone()));
         faults::strike(world, FAULTS_LAST).await;
         sleep(CALM).await;
-        world.is_calm.send_replace(true);
+        world.calm.set(()).unwrap();
         if timeout(PATIENCE, users.join_all()).await.is_err() {
             world.judge().accuse("service did not return".into());
         }
-        std::mem::take(&mut world.judge().violations)
+        (std::mem::take(&mut world.judge().violations), *crate::lock(&world.digest))
     })
 }
 
 fn search(seeds: Range<u64>) {
     let failures =
-        Vec::from_iter(seeds.filter_map(|seed| Some(format!("seed {seed}: {}", run(seed, None).first()?))));
+        Vec::from_iter(seeds.filter_map(|seed| Some(format!("seed {seed}: {}", run(seed, None).0.first()?))));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
@@ -75,6 +92,11 @@ fn two_gateways_keep_their_promises() {
     search(first.parse().unwrap()..end.parse().unwrap());
 }
 
+#[test]
+fn a_seed_runs_the_same_way_each_time() {
+    (0..5).for_each(|seed| assert_eq!(run(seed, None), run(seed, None), "seed {seed}"));
+}
+
 /// The first is of A991, and the others of L992.
 #[test]
 fn seeds_that_found_bugs_pass() {
@@ -83,7 +105,7 @@ fn seeds_that_found_bugs_pass() {
 
 /// With its fix taken out, some seed must break this promise.
 fn finds(bug: Bug, sign: &str) {
-    let seed = (0..200).find(|seed| run(*seed, Some(bug)).iter().any(|violation| violation.contains(sign)));
+    let seed = (0..200).find(|seed| run(*seed, Some(bug)).0.iter().any(|violation| violation.contains(sign)));
     println!("{bug:?} shows at seed {}", seed.expect("no seed shows it"));
 }
 

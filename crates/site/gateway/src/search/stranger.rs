@@ -58,15 +58,10 @@ async fn void(world: &World, machine: usize, pair: &Pair, ids: &[Uuid]) {
     outcomes.into_iter().flatten().for_each(|(id, status)| world.judge().on_voided(pair, id, status));
 }
 
-fn is_gate_whole(world: &World) -> bool {
-    let network = world.network(0);
-    network.serving("gate").len() == network.machines("gate", "").len()
-}
-
 /// Each key has a few steps, in any order, and is then collected in the calm.
 pub async fn meddle(world: Arc<World>) {
     let (mut rng, mut stories) = (world.rng("stranger"), JoinSet::new());
-    for number in (1..).take_while(|_| !*world.is_calm.borrow()) {
+    for number in (1..).take_while(|_| !world.calm.initialized()) {
         sleep(ms(rng.random_range(0..2000))).await;
         let (world, [own, other]) =
             (world.clone(), *[["alice", "bob"], ["bob", "alice"]].choose(&mut rng).unwrap());
@@ -80,12 +75,7 @@ pub async fn meddle(world: Arc<World>) {
                     0..30 => is_relayed |= send(&world, machine, &own, &keys).await.is_some(),
                     30..50 => void(&world, machine, &own, &ids).await,
                     50 => void(&world, machine, &own, &[]).await,
-                    // What remains of K664 takes a machine that has missed the key, and a partner that is silent.
-                    51..60
-                        if is_relayed
-                            && is_gate_whole(&world)
-                            && send(&world, machine, &pair(other), &keys).await.is_some() =>
-                    {
+                    51..60 if is_relayed && send(&world, machine, &pair(other), &keys).await.is_some() => {
                         _ = collect(&world, 0, &pair(other), &ids, None).await
                     }
                     60..70 => _ = dec_keys(&world, 0, &own, &[ids[0], Uuid::max()], None).await,
@@ -95,7 +85,7 @@ pub async fn meddle(world: Arc<World>) {
                 sleep(ms([0, 5, 500, 10_000].map(|most| rng.random_range(0..=most))[rng.random_range(0..4)]))
                     .await;
             }
-            _ = world.is_calm.subscribe().wait_for(|is_calm| *is_calm).await.map(drop);
+            world.calm.wait().await;
             _ = collect(&world, 0, &own, &ids, token).await;
         });
     }

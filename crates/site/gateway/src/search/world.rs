@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rusqlite::Connection;
 use tempfile::TempDir;
-use tokio::sync::watch;
+use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use super::core::{Core, LIFETIME};
@@ -73,7 +73,9 @@ pub struct World {
     networks: [Mutex<Network>; 2],
     judge: Mutex<Judge>,
     pub border: Mutex<Border>,
-    pub is_calm: watch::Sender<bool>,
+    pub calm: SetOnce<()>,
+    /// Of every draw so far, in their order.
+    pub digest: Mutex<u64>,
     folder: TempDir,
 }
 
@@ -105,8 +107,8 @@ impl World {
                 sync_ms: 2,
             })
         };
-        let (judge, border, is_calm, folder) =
-            (Mutex::default(), Mutex::default(), watch::Sender::new(false), TempDir::new().unwrap());
+        let (judge, border, calm, folder) =
+            (Mutex::default(), Mutex::default(), SetOnce::new(), TempDir::new().unwrap());
         std::fs::write(folder.path().join("ca.pem"), &CERTIFICATES.0).unwrap();
         let world = Arc::new(Self {
             seed,
@@ -114,7 +116,8 @@ impl World {
             networks: [0, 1].map(network),
             judge,
             border,
-            is_calm,
+            calm,
+            digest: Mutex::default(),
             folder,
         });
         for number in [0, 1] {
@@ -148,7 +151,9 @@ impl World {
 
     /// Below `limit`. It goes by the time, so that the order of tasks matters little.
     pub fn draw(&self, what: impl Hash, limit: u64) -> u64 {
-        draw((self.seed, self.began.elapsed(), what), limit)
+        let (occasion, mut digest) = ((self.seed, self.began.elapsed(), what), lock(&self.digest));
+        *digest = draw((*digest, &occasion), u64::MAX);
+        draw(occasion, limit)
     }
 
     /// With `KEYBRAID_GATEWAY_LOG` set, it is printed.
