@@ -1,8 +1,10 @@
 """A lost disk undoes no revocation, even where changes are kept on it (docs/configuration.md).
 
-B's bundle is read-only. Carol is revoked, and B then starts on an empty disk while its neighbour is down. In the control
+B's bundle is read-only. Carol is revoked, and B then starts on an empty or old disk while its neighbour is down. In the control
 it keeps its disk.
 """
+
+import shutil
 
 from bugs.rig import Faults, Shape, bug, bundle, links, must, run, scratch, within
 from bugs.rig.tools import wait_for
@@ -10,6 +12,15 @@ from bugs.rig.tools import wait_for
 
 @bug("A788", "fixed", seconds=20, root=True)
 def while_its_neighbour_is_down(control: bool) -> Faults:
+    yield from start_on("data" if control else "empty")
+
+
+@bug("A788", "fixed", seconds=20, root=True)
+def from_a_restored_copy(control: bool) -> Faults:
+    yield from start_on("data" if control else "copy")
+
+
+def start_on(data: str) -> Faults:
     with bundle(Shape({"a": ["alice"], "b": ["bob", "carol"]}, links("a-b", 100))) as net:
         net.install_all()
         net.stop("b")
@@ -19,9 +30,13 @@ def while_its_neighbour_is_down(control: bool) -> Faults:
         net.start("b")
         bob, carol = net.caller("bob", "b"), net.caller("carol", "b")
         wait_for("it to know carol", lambda: carol.call("alice", "status").status == 200)
+        net.stop("b")
+        shutil.copytree(disk / "data", disk / "copy")
+        net.start("b")
+        wait_for("it to serve again", lambda: carol.call("alice", "status").status == 200)
         net.must("revoke", "carol")
         net.kill("a", "b")
-        net["b"].command = [*command, "--data", str(disk / ("data" if control else "empty"))]
+        net["b"].command = [*command, "--data", str(disk / data)]
         net.start("b")
         if within(6, lambda: carol.call("alice", "status").status == 200):
             yield "the revoked carol is served"

@@ -4,7 +4,6 @@ Carol's name is revoked, and then enrolled again. An operator who has missed tha
 asks. In the control `pull` comes first.
 """
 
-import time
 from pathlib import Path
 
 from bugs.rig import Client, Faults, Net, bug, deploy, must, ring, stage
@@ -18,7 +17,7 @@ def race(net: Net, *change: object) -> Path:
     stage(net.admin("cap", "bob", 100_000).returncode == 1, "the first operator's change was not saved")
     net.stop("west")
     net.start(*rest)
-    time.sleep(3)
+    net.settle(*rest)
     stage(net.admin(*change, dir=second).returncode == 1, "the second operator's change was not saved")
     net.start("west")
     net.settle()
@@ -36,7 +35,7 @@ def revoke(net: Net, directory: Path, carol: Client, control: bool) -> Faults:
         yield f"revoke said {revoked.stdout.strip()!r}, pull and sync exited with 0, and carol still gets keys"
 
 
-@bug("A934", "open", "carol still gets keys", seconds=15)
+@bug("A934", "fixed", seconds=15)
 def under_approvals(control: bool) -> Faults:
     with deploy(ring(west=["alice"], east=["bob", "carol"], north=[])) as net:
         operators = Operators(net, "olga", "piet", "rui")
@@ -50,9 +49,29 @@ def under_approvals(control: bool) -> Faults:
         yield from revoke(net, operators.dirs["rui"], operators.caller("carol", "east", "new"), control)
 
 
-@bug("A934", "open", "carol still gets keys", seconds=20)
+@bug("A934", "fixed", seconds=20)
 def during_a_race(control: bool) -> Faults:
     with deploy(ring(west=["alice"], north=[], east=["bob", "carol"], south=[])) as net:
         net.must("revoke", "carol")
         apps = race(net, "enrol", "carol", "--node", "east") / "apps"
         yield from revoke(net, net.dir, net.caller("carol", "east", net.tls(apps / "carol.pem", apps / "carol.key")), control)
+
+
+@bug("A934", "fixed", seconds=15)
+def while_the_enrolments_holder_is_down(control: bool) -> Faults:
+    """No machine that answers shows that the directory has missed anything."""
+    with deploy(ring(west=["alice"], north=[], east=["bob", "carol"], south=[])) as net:
+        net.must("revoke", "carol")
+        second, rest = net.second_directory(), ("west", "north", "south")
+        net.stop(*rest)
+        stage(net.admin("enrol", "carol", "--node", "east").returncode == 1, "the enrolment was not saved")
+        net.stop(*[] if control else ["east"])
+        net.start(*rest)
+        net.settle(*rest)
+        net.admin("pull", dir=second)
+        stage(net.admin("revoke", "carol", dir=second).returncode != 2, "the revocation was refused")
+        net.start(*[] if control else ["east"])
+        net.settle()
+        net.must("pull", dir=second)
+        if net.caller("carol").insist("bob", "enc_keys").status != 401:
+            yield "pull exited with 0, and carol still gets keys"

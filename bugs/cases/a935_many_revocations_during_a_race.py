@@ -7,7 +7,7 @@ from bugs.cases.a934_revocation_from_a_stale_directory import race
 from bugs.rig import Faults, bug, deploy, ring, stage, within
 
 
-@bug("A935", "open", "revoked applications still get keys", seconds=45)
+@bug("A935", "fixed", seconds=45)
 def while_a_machine_is_down(control: bool) -> Faults:
     names = [f"app{number}" for number in range(20 if control else 70)]
     with deploy(ring(west=["alice"], north=[], east=["bob", *names], south=[])) as net:

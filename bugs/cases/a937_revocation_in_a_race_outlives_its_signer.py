@@ -12,7 +12,7 @@ from bugs.rig import Faults, bug, deploy, ring, stage
 from bugs.rig.operators import lasting
 
 
-@bug("A937", "open", "the revoked carol gets keys again", seconds=35)
+@bug("A937", "fixed", seconds=35)
 def then_a_machine_is_replaced(control: bool) -> Faults:
     with deploy(ring(west=["alice"], north=[], east=["bob", "carol"], south=[])) as net:
         second, carol, cert = race(net, "cap", "alice", 100_000), net.caller("carol"), net.dir / "operator.pem"
@@ -27,8 +27,29 @@ def then_a_machine_is_replaced(control: bool) -> Faults:
         net.install("east")
         net.settle()
         synced = net.admin("sync").returncode
-        time.sleep(3)
         if (outcome := carol.insist("bob", "enc_keys").outcome) == "ok":
             yield f"the revoked carol gets keys again, and sync exits with {synced}"
         else:
             stage(outcome == "401", f"carol got {outcome}")
+
+
+@bug("A937", "fixed", seconds=25)
+def after_the_race_was_settled_without_it(control: bool) -> Faults:
+    """Only east has the revocation, and is down during the `pull`."""
+    with deploy(ring(west=["alice"], north=[], east=["bob", "carol"], south=[], fifth=[])) as net:
+        second, cert = race(net, "cap", "alice", 100_000), net.dir / "operator.pem"
+        rest = [name for name in net.nodes if name != "east"]
+        net.stop(*rest)
+        shutil.copy(lasting(86_400 if control else 6, cert, net.dir / "authority.key"), cert)
+        stage("In force on 1 of 5" in net.admin("revoke", "alice").stdout, "east has revoked alice")
+        net.stop("east")
+        net.start(*rest)
+        net.settle(*rest)
+        stage(net.admin("pull", "--force", dir=second).returncode == 1, "the race is settled")
+        time.sleep(7)
+        net.start("east")
+        net.settle()
+        if net.admin("sync", dir=second).returncode:
+            net.must("pull", "--revoked-operator", "keep", dir=second)
+        if (outcome := net.caller("alice").insist("bob", "status").outcome) != "401":
+            yield f"a command exited with 0, and the revoked alice gets {outcome}"

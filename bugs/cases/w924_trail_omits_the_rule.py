@@ -7,7 +7,7 @@ The control makes two other approved changes, and looks for those.
 import json
 import re
 
-from bugs.rig import Faults, bug, deploy, must, ring
+from bugs.rig import Faults, bug, deploy, diamond, must, ring
 from bugs.rig.operators import Operators
 
 
@@ -26,3 +26,16 @@ def operators_and_approvals(control: bool) -> Faults:
             if word not in added:
                 said = set(re.findall(r'"what": "([^"]*)', added))
                 yield f"no entry mentions {word}, and the trail says {said}"
+
+
+@bug("W924", "fixed", seconds=15)
+def relays_and_the_word_that_a_node_has_stopped() -> Faults:
+    with deploy(diamond()) as net:
+        net.file.write_text(net.must("export").stdout.replace('name = "south"', 'name = "south"\nrelay_only = true'))
+        net.must("apply", net.file)
+        net.stop("west")
+        net.admin("move", "alice", "--node", "north", "--stopped")
+        trail = " ".join(str(entry.get("what")) for entry in net.trail("--events"))
+        for line in 'change node "south": relay_only false -> true', 'vouch that node "west" has stopped':
+            if line not in trail:
+                yield f"no entry says {line}"

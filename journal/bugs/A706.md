@@ -18,4 +18,4 @@
 
 **Test.** `bugs/cases/a706_rule_loses_a_race.py`.
 
-**Cost.** If the rule wins against a change that one operator signed, only that operator's `pull` sees the race.
+**If the rule wins,** the losing change has one signature, and could be a forgery by one operator. So it holds up nothing. Any operator's `pull` lists it, and merges it with `--revoked-operator keep`.

@@ -8,6 +8,6 @@
 
 **Fixed in part.** Unless it may certify operators, a CA that is permitted only IP addresses now certifies no ID, and one that is permitted only subjects certifies none with a dot, colon or `@`.
 
-**What is left.** The manual of 0.3.0 says that a bare word passes under a `directoryName`, so refusing it would shut out applications that followed it.
+**What is left.** The manual of 0.3.0 says that a bare word passes under a `directoryName`, so refusing it would shut out applications that followed it. Such a CA's certificates work without being installed, and `enrol` makes one from the network's own CA in any case. So nothing on record tells `CN=alice` from her own desk's CA from the same name from another desk's. A fix needs the operator to say which CA each application has, which is a new setting.
 
 **Tests.** Both are `a_ca_that_is_permitted_only_…` in `processes/certificates/access.rs`.

@@ -1,7 +1,5 @@
 # A934: `revoke` before `pull` spares a name that was enrolled again
 
-**Known issue.** If a directory has missed that a revoked name was enrolled again, its `revoke` during a race or under approvals says "In force" and revokes nobody. The `pull` that it asks for then exits with 0. Run `revoke` again after `pull`.
-
 **Found by** a model testing the fixes to the operator's commands.
 
 **Promise broken.** `revoke` closes an application's connections (`docs/operations.md#applications`). It works even before `pull` under approvals (`docs/approvals.md`), and goes ahead during a race (`docs/operations.md#several-operators`).
@@ -10,4 +8,8 @@
 
 **Cause.** `make_in` (`crates/keybraid/src/commands/admin/batch.rs`) takes it that nothing which a directory has missed can make a revocation wrong. But `Deployment::revoke` changes nothing for a name that the directory has as revoked. So `record_revoked_applications` draws no new mark, and `revoke_alone` repeats the old revocation, which spares the new holder.
 
-**Fix to try.** If the directory has missed changes, count a revocation of such a name as a new one, with a new mark. Or refuse it with exit code 2, and ask for `pull` first.
+**Fix.** Unless every machine has answered and shown nothing new, `revoke` of a name that is revoked here draws a new mark (`revoke_unknown_holders`). That also covers `--offline`, deltas, and an enrolment that only silent machines have.
+
+**Cost.** Repeating `revoke` while a machine is down makes a new edition each time. No change takes in over 64 marks of one name, so none is drawn while 32 are waiting.
+
+**Tests.** The three functions of `bugs/cases/a934_revocation_from_a_stale_directory.py`.

@@ -1,7 +1,5 @@
 # A935: nodes pass on only about 60 revocations during a race
 
-**Known issue.** After about 60 `revoke` commands during one race, a machine that was down never hears of the later ones, and serves those applications until `pull`. The command says that the others pass it on.
-
 **Found by** a model testing the fixes to the operator's commands.
 
 **Promise broken.** A node that was down catches up before it serves, and enforces the revocations of both sides of a race (`docs/operations.md#how-a-change-spreads`).
@@ -10,4 +8,8 @@
 
 **Cause.** Without approvals, `revoke_alone` (`crates/operator/cluster/src/deployment/approvals.rs`) signs a separate edition for each command. It repeats none of its signer's earlier ones, and `Edition::supersedes` lets only those under approvals take each other's place. Nodes show each other just `MAX_EDITIONS`, which is 64 (`crates/site/config/src/spread/gate.rs`), and `survey` reads no more than that.
 
-**Fix to try.** Have each such edition follow its signer's earlier ones and repeat their revocations, so that it takes their place.
+**Fix.** `sign_ahead` (`deployment/ahead.rs`) has each such edition repeat and follow its signer's earlier ones, so that it takes their place. Revocations that go ahead of a refused removal had the same mistake, and use the same function.
+
+**Not chosen.** The edition that one operator signs under approvals takes another's place without following it. Without approvals, nodes believe the earlier one's head, and would await it for ever.
+
+**Test.** `bugs/cases/a935_many_revocations_during_a_race.py`.

@@ -1,7 +1,5 @@
 # A937: a revocation made during a race is lost once its signer expires
 
-**Known issue.** If an operator revokes an application during a race, and that operator's certificate expires before anyone runs `pull`, the merge silently leaves the revocation out. A machine that is replaced later serves the application again.
-
 **Found by** a model testing the fixes to the operator's commands.
 
 **Promise broken.** `pull` keeps a revocation, and asks what to do about changes by an operator whose certificate has expired (`docs/operations.md#when-two-changes-race`).
@@ -10,4 +8,8 @@
 
 **Cause.** This is [A700](A700.md) without approvals. Only the nodes keep the edition that `revoke_alone` signs during a race, and they keep it aside. `Operator::survey` (`crates/operator/cluster/src/survey.rs`) believes an expired signer only under approvals (`is_alone`), or if some machine has the edition in force (`has_expired`). So it drops this one, and so does a new machine.
 
-**Fix to try.** Let `has_expired` cover an edition that machines hold aside, so that `pull` lists it and asks.
+**Fix.** An expired operator's edition counts if it revokes anything that the directory lacks, wherever it is held. `pull` lists it and asks. Every other change but `revoke` is refused until then, since the race may have been settled while its only holder was down.
+
+**Not chosen.** If nodes believed it, any expired key could revoke every application. So a machine that was down until the signer expired learns of it only from `pull`, as with any edition.
+
+**Tests.** Both functions of `bugs/cases/a937_revocation_in_a_race_outlives_its_signer.py`.

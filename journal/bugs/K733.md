@@ -1,7 +1,5 @@
 # K733: two nodes get the same `mask.key`
 
-**Known issue.** Two nodes get the same `mask.key`.
-
 **Found by** a model testing storage.
 
 **What happens.** Two operators each add a node, and one loses the race. `pull` tells her to make the change again, and she does. Her node now has the next number, but its bundle keeps the `mask.key` of the old number, which is the winner's node's.
@@ -19,7 +17,12 @@ Likewise, two networks that are made with the same `--ca-cert` and `--ca-key`, s
 **The same elsewhere (by reading).** The loser's first bundle has the winner's mask whatever is done next, so a machine that was given it keeps that mask after its revocation. And the winner's directory derives another mask for the re-added node than the one installed,
 so a replacement or standby from there cannot open its wraps. A proposal under approvals that lapses may leave a folder in the same way.
 
-**Fix to try.** Draw each mask at random; or derive it from a random value that `add-node` and `bundle` put in the signed records for that node. Have `add-node` replace any `mask.key` that it finds, as it does `storage.key`.
-Have nodes report their mask's name, so that `status` can show two alike, or two machines that differ.
-
 **Runs.** Each function showed in 2 of 2, and the first once more by hand. Both controls held.
+
+**Fix.** A new node's record has a salt, from its name and its network's random number, and its mask is derived with that (`deployment/masks.rs`). A mask that lies in a new machine's folder is set aside, whether this directory adds the machine or takes it by `pull` or `approve`.
+
+**Not chosen.** With a salt drawn at random, two operators who race to add the same node would derive different masks, and either's bundle may be the one installed.
+
+**Cost.** Existing nodes keep their masks, since wraps need them. Release 0.3.0's commands drop the salt, so after one of those a copy of the directory needs the new node's `mask.key` copied to it, as the manual says.
+
+**Tests.** The three functions of `bugs/cases/k733_two_nodes_with_one_mask.py`.

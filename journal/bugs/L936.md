@@ -1,7 +1,5 @@
 # L936: a stopped node is retired with the only copy of a key for another node
 
-**Known issue.** If one end of a pair has lost its disk while the other is stopped, `retire-node` of the stopped one exits with 0, and their acknowledged keys get a final 400. Start it first, and wait for a clean `status`.
-
 **Found by** a model testing the fixes to the operator's commands.
 
 **Promise broken.** `retire-node` of a node that does not answer is refused if keys need its disk (`docs/operations.md#how-a-machine-leaves`). Only `--force` goes ahead whatever is lost.
@@ -10,4 +8,10 @@
 
 **Cause.** `check_its_disk_is_not_needed` (`crates/operator/cluster/src/departures/custody.rs`) only asks that each other home has an active machine. It takes that machine to have its copies, although it may be waiting for the silent node to send them again. The check on pads, just below, does ask (`has_its_keys`).
 
-**Fix to try.** Have each other home say whether it has been in step with the silent node since it last started on an old or empty disk, and refuse the removal if not.
+**Fix.** One function, in `departures/lost_disks.rs`, judges every node whose word the retirement rests on: other homes, those that leave too, keepers, and the sources of pads. Such a node must be admitted, and its trail must show no old disk, empty disk or damage within a key's lifetime. The check on pads had gone by the `rolled-back` alarm, which ends after a minute or a restart.
+
+**Not chosen.** A stored mark for each peer, cleared once the two have compared, would refuse less. It needs a new record, and an empty disk cannot tell how many stocks there were to compare.
+
+**Cost.** After any home loses a disk or is replaced, a dead node that had applications cannot be retired for `key_lifetime_s`, and at least an hour, even if the two had compared since. It can be evacuated and replaced meanwhile. The check trusts the trail's retention to cover that time, and the lifetime not to have just fallen from over an hour.
+
+**Test.** `bugs/cases/l936_retiring_the_last_holder_of_a_key.py`.

@@ -1,7 +1,5 @@
 # S614: a node waits for ever for a recorder that `remove-standby` has taken away
 
-**Known issue.** If a standby is removed before `admin finalise`, a stopped node whose recorder it was waits for it until `admin take-over`.
-
 **Found by** a model testing the core.
 
 **What happens.** `west` has one machine, and is stopped cleanly. Meanwhile an operator removes another node's standby. `west` starts on its current disk, and `sync` exits with 0. Alice gets `catching_up` for as long as she tries, with every machine of the network running.
@@ -16,8 +14,8 @@
 
 **Fixed in part.** By [W683](W683.md)'s rule, a running recorder stays while it has a token or wrap of a node that is down. One that has none, or is dead or forced out, still leaves.
 
-**Fix.** The map records each node whose standby has been removed, and neither a restart nor a recovery node waits for that machine. That the map merely has no standby would not do: it may be from before one was added.
+**Fix.** The signed inventory keeps the record of a standby that has been removed. Nodes read that (`crates/site/config/src/past.rs`), and neither a restart nor a recovery node waits for that machine. That the map merely has no standby would not do: it may be from before one was added.
 
-**Limits.** Release 0.3.0's commands would refuse that record, so a removal before `admin finalise` leaves none, and `take-over` ends the wait.
+**What failed.** A list in the map came first. Release 0.3.0's commands would refuse it, so a removal before `admin finalise` left none.
 
-**Tests.** `a_restart_waits_for_no_standby_that_the_map_says_was_removed` in `crates/lab/sim/tests/scripted/recorders.rs`, and `bugs/cases/s614_recorder_was_a_removed_standby.py`.
+**Tests.** `a_restart_waits_for_no_standby_that_the_map_says_was_removed` in `crates/lab/sim/tests/scripted/recorders.rs`, `nodes_know_of_a_standby_that_was_removed_before_an_upgrade_was_finalised` in `processes/standbys.rs`, and `bugs/cases/s614_recorder_was_a_removed_standby.py`.

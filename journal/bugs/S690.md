@@ -1,6 +1,6 @@
 # S690: a race whose losing side names a new recovery node can never be settled, and then no revocation can be made
 
-**Closed.** A merge renames every node that an application names, by a destructuring with no `..`, and ends with `leave_retired_nodes`. Should a merge still fail its checks, `revoke` goes ahead of it ([A792](A792.md)). `pull` still saves the winning side before it stages the merge, since a later command may be what mends that.
+**Closed.** A merge renames every node that an application names, by a destructuring with no `..`, and ends with `leave_retired_nodes`. Should a merge still fail its checks, `revoke` goes ahead of it ([A792](A792.md)). `pull` still saves the winning side before it stages the merge, since a later command may be what mends that, and exits with 1 if that fails. `revoke` opens a directory without a merge that cannot even be begun.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # S702: operators cannot renew their certificates under approvals, and are locked out when those expire
 
-**Closed.** `install-cert` leaves a key that is already in place alone, saves the operator's own certificate at once, and proposes only its record. It also records a colleague's. While the rule stays the same, a record that has merely expired still counts, since the signatures show who has renewed.
+**Closed.** `install-cert` leaves a key that is already in place alone, saves the operator's own certificate at once, and proposes only its record. It also records a colleague's. While the rule stays the same, a record that has merely expired still counts, since the signatures show who has renewed. `set-balancer` proposes only the name, and each machine then asks for its own certificate.
 
 **Found by** a model testing access.
 

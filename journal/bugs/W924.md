@@ -1,6 +1,6 @@
 # W924: the trail omits changes to two-person control
 
-**Closed.** `of_maps` destructures the whole map, and describes the rule, its operators, each newly pinned key and the formats.
+**Closed.** `of_maps` destructures the whole map, and describes the rule, its operators, each newly pinned key and the formats. A change of `relay_only` has a line, and so has a move that rests on `--stopped`, which approvers are shown too.
 
 **Found by** a model testing the operator's tools.
 

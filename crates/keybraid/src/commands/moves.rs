@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
-use keybraid_cluster::{Deployment, Finding, OpenStay, Operator};
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use keybraid_cluster::{Deployment, Finding, OpenStay, Operator, Survey};
 use keybraid_config::Application;
 use keybraid_core::{MachineId, NodeId, Unsettled};
 use keybraid_model::first_few;
@@ -16,8 +17,30 @@ pub struct Stopped {
     /// The old nodes of these.
     pub applications: BTreeSet<String>,
     pub node: Option<NodeId>,
-    /// Those of that node's machines that have not answered, and are not waited for again.
+    /// Those of all these nodes' machines that have not answered. The word is about no other, and they are not waited for again.
     pub machines: Vec<MachineId>,
+}
+
+impl Stopped {
+    fn covers(&self, stay: &OpenStay) -> bool {
+        self.node == Some(stay.node) || self.applications.contains(&stay.application)
+    }
+
+    /// Finds the machines once the moves have been made, and fails if another machine hears one.
+    pub async fn check(&mut self, deployment: &Deployment, survey: &Survey) -> Result<()> {
+        let stays = deployment.open_stays().into_iter().filter(|it| self.covers(it) && !it.is_shut_out);
+        let nodes = BTreeSet::from_iter(stays.map(|it| it.node).chain(self.node));
+        let operator = Operator::shared(deployment.layout())?;
+        // A large directory's survey asks only a few.
+        let is_silent = async |it: MachineId| {
+            !survey.has_heard(it)
+                && (!deployment.saves_deltas() || operator.machine_status(it).await.is_err())
+        };
+        let machines = nodes.into_iter().flat_map(|node| operator.machines_of(node));
+        let silent = join_all(machines.map(async |it| is_silent(it).await.then_some(it))).await;
+        self.machines = silent.into_iter().flatten().collect();
+        operator.check_have_stopped(&self.machines).await.context("nothing was changed")
+    }
 }
 
 /// Saves the ceilings that can be found, and returns whether all were.
@@ -37,9 +60,7 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: &Stoppe
         return Ok(has_homes);
     }
     let operator = Operator::shared(deployment.layout())?;
-    let has_stopped =
-        |stay: &OpenStay| stopped.node == Some(stay.node) || stopped.applications.contains(&stay.application);
-    let findings = operator.inquire(&stays, has_stopped, &stopped.machines, true).await?;
+    let findings = operator.inquire(&stays, |stay| stopped.covers(stay), &stopped.machines, true).await?;
     Ok(conclude(deployment, stays.iter().zip(&findings))? && has_homes)
 }
 
@@ -61,8 +82,8 @@ pub fn conclude<'a>(
                 done.entry(format!("at {new:?}, where IDs carry on above those from {old:?}."))
             }
             Err(Unsettled::MayBeIssuing) => unfinished.entry(format!(
-                "{waits} while {old:?} may still issue them. Run `admin sync` when all of {old:?} answers, or make \
-                 sure that it has stopped and run `admin move` or `admin evacuate` with --stopped"
+                "{waits} while {old:?} may still issue them. Run `admin sync` when all of {old:?} answers, or stop \
+                 it and run `admin move` or `admin evacuate` with --stopped"
             )),
             Err(Unsettled::SilentWitnesses(silent)) => unfinished.entry(format!(
                 "{waits} until most witnesses of {old:?} say how high its IDs got, and {:?} do not answer. \

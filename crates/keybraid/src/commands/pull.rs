@@ -29,10 +29,10 @@ pub async fn current_operator(dir: &Path) -> Result<Operator> {
 
 pub fn check_has_missed_nothing(layout: &Layout, survey: &Survey) -> Result<()> {
     ensure!(
-        survey.missed.is_empty(),
+        survey.untaken().is_empty(),
         "nothing was changed, since this directory has missed changes that the nodes have:\n{}\
          Run `keybraid admin --dir {} pull`, and then make your change again.",
-        list(&changes_beyond(&survey.missed, layout.editions()?.in_force.as_ref())),
+        list(&changes_beyond(&survey.untaken(), layout.editions()?.in_force.as_ref())),
         layout.root().display()
     );
     Ok(())
@@ -57,6 +57,13 @@ pub async fn run(dir: &Path, force: bool, verdict: Option<Verdict>) -> Result<(D
         if !changes.is_empty() {
             print!("{heading}:\n{}", list(changes));
         }
+    }
+    if let changes @ [_, ..] = &changes_beyond(&survey.unapproved, deployment.edition())[..] {
+        print!(
+            "Some machines have these in force without approval. If they raced with the rule, `pull --revoked-operator keep` \
+             merges them. If not, `drop` revokes their signer:\n{}",
+            list(changes)
+        );
     }
     if let kept @ [_, ..] = deployment.kept_from_race() {
         let kept = Vec::from_iter(kept.iter().map(|line| printable(line)));

@@ -151,3 +151,17 @@ async fn plan_sizes_a_running_network_from_what_it_measures() {
     assert!(phase["demand_kbps"].as_f64() > Some(0.0) && phase["supply"].as_f64() > Some(0.0), "{phase}");
     assert!(phase["bottleneck"].to_string().contains("south"), "{phase}");
 }
+
+#[test]
+fn a_node_to_which_an_application_has_moved_cannot_become_a_relay() {
+    let deployed = Deployed::bundle();
+    let (dir, file) = (&deployed.dir, deployed.machine("relay.toml"));
+    run_in(dir, "admin --offline add-node spare --host 127.0.0.1").succeeds();
+    let exported = run_in(dir, "admin --offline export").succeeds();
+    std::fs::write(&file, exported.replace("name = \"spare\"", "name = \"spare\"\nrelay_only = true"))
+        .unwrap();
+    let apply = format!("admin --offline apply {} --dry-run", file.display());
+    run_in(dir, &apply).succeeds();
+    run_in(dir, "admin --offline move alice --node spare").succeeds();
+    run_in(dir, &apply).fails(2, "\"alice\" must move first");
+}

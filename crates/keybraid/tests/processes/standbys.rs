@@ -332,3 +332,23 @@ async fn an_outside_client_keeps_rekeying_through_takeovers_behind_haproxy() {
         if kills { net.cluster.restart(active) } else { net.cluster.resume(active) }.unwrap();
     }
 }
+
+#[test]
+fn nodes_know_of_a_standby_that_was_removed_before_an_upgrade_was_finalised() {
+    let deployed = Deployed::bundle();
+    let (dir, layout) = (&deployed.dir, keybraid_cluster::Layout::new(&deployed.dir).unwrap());
+    let map = keybraid_config::NetworkMap::parse(&std::fs::read_to_string(layout.map()).unwrap()).unwrap();
+    let east = map.ids().unwrap()["east"];
+    std::fs::write(
+        layout.map(),
+        keybraid_config::NetworkMap { formats: Default::default(), ..map }.to_text(),
+    )
+    .unwrap();
+    for (command, is_removed) in
+        [("sync", false), ("add-standby east --host 127.0.0.2", false), ("remove-standby east", true)]
+    {
+        run_in(dir, &format!("admin --offline {command}")).succeeds();
+        let west = keybraid_config::Loaded::read(&layout.node("west").config()).unwrap();
+        assert_eq!(west.core.topology.removed_standbys.contains(&east), is_removed, "after {command}");
+    }
+}

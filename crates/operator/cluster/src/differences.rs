@@ -34,6 +34,10 @@ pub(crate) fn replacement_of(machine: &str) -> String {
     format!("replace machine {machine:?}")
 }
 
+pub(crate) fn of_relay_only(node: &str, was: bool, is: bool) -> Option<Difference> {
+    (was != is).then(|| Difference::new(format!("change node {node:?}: relay_only {was} -> {is}")))
+}
+
 pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
     // Every member is listed, so that a new one cannot be overlooked.
     let NetworkMap {
@@ -48,7 +52,6 @@ pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
         only_auditor_keys: _,
         format: _,
         is_upgrading: _,
-        removed_standbys: _,
     } = new;
     let mut found = of_rules(old.approvals.as_ref(), approvals.as_ref());
     if old.formats != *formats {

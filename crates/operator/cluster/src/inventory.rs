@@ -113,6 +113,9 @@ pub(crate) struct NodeRecord {
     /// The witnesses that were last chosen for it. Any other list in its settings is the operator's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chosen_witnesses: Option<Vec<keybraid_core::NodeId>>,
+    /// Sets its mask apart from that of any other node with its number. One from release 0.3.0 or before has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mask_salt: Option<String>,
     /// Of its latest standby. The map says whether it still has that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standby: Option<MachineRecord>,

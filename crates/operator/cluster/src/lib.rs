@@ -33,6 +33,7 @@ mod recoveries;
 mod roles;
 mod sample;
 mod signed;
+mod silence;
 mod snapshot;
 mod survey;
 mod sync;

@@ -14,6 +14,8 @@ use crate::{NODES_AT_ONCE, OpenStay, Operator};
 /// What became of one stay.
 pub struct Finding {
     pub ceiling: Result<u64, Unsettled>,
+    /// That rests on the operator's word.
+    pub is_vouched: bool,
     pub debt: Option<Debt>,
     pub recorders: Option<Vec<MachineId>>,
     /// Keys that only the old node has, or `None` if it did not answer.
@@ -27,7 +29,8 @@ impl Operator {
     /// Tells the old nodes of the moves and asks them. If they know their ceilings, other nodes are asked only until
     /// most witnesses have answered, so that one which is slow does not hold the applications up.
     ///
-    /// `has_stopped` is the operator's word that a stay's node issues no more keys. The machines in `off` are not asked.
+    /// `has_stopped` is the operator's word that the machines of a stay's node that are in `off`, and any copies, issue no more
+    /// keys. Those are not asked, and the rest must speak for themselves.
     /// Only a caller that `has_lock` on the directory knows what a whole edition there would do, and may send one.
     pub async fn inquire(
         &self,
@@ -60,7 +63,7 @@ impl Operator {
         };
         let needs_all = !stays.iter().enumerate().all(knows_its_ceiling);
         let lacks_witnesses = |answers: &Answers| {
-            let findings = self.judge(stays, answers, &has_stopped);
+            let findings = self.judge(stays, answers, &has_stopped, off);
             findings.iter().any(|it| matches!(it.ceiling, Err(Unsettled::SilentWitnesses(_))))
         };
         let is_first =
@@ -74,7 +77,7 @@ impl Operator {
                 answers.extend(answer?);
             }
         }
-        Ok(self.judge(stays, &answers, &has_stopped))
+        Ok(self.judge(stays, &answers, &has_stopped, off))
     }
 
     async fn ask(&self, machines: &[MachineId], stays: &[OpenStay]) -> Result<Answers> {
@@ -99,6 +102,7 @@ impl Operator {
         stays: &[OpenStay],
         answers: &Answers,
         has_stopped: impl Fn(&OpenStay) -> bool,
+        off: &[MachineId],
     ) -> Vec<Finding> {
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let retired = self.map.nodes.iter().zip(0..).filter(|(node, _)| node.retired);
@@ -106,6 +110,11 @@ impl Operator {
         let judge = |(index, stay): (usize, &OpenStay)| {
             let heard = Vec::from_iter(answers.iter().map(|(node, said)| (*node, said[index].clone())));
             let own = heard.iter().find(|(node, said)| *node == stay.node && said.ceiling.is_some());
+            let told = heard
+                .iter()
+                .filter(|(node, said)| *node == stay.node && said.knows_of_move(stay.place, stay.next_home));
+            let running = self.machines_of(stay.node).filter(|it| !off.contains(it));
+            let has_word = has_stopped(stay) && told.count() >= running.count();
             let inquiry = Inquiry {
                 node: stay.node,
                 place: stay.place,
@@ -114,11 +123,13 @@ impl Operator {
                 witnesses: &stay.witnesses,
                 retired: &retired,
                 heard: &heard,
-                has_stopped: stay.is_shut_out || has_stopped(stay),
+                has_stopped: stay.is_shut_out || has_word,
                 unix_ms,
             };
             Finding {
                 ceiling: inquiry.ceiling(),
+                is_vouched: has_word
+                    && Inquiry { has_stopped: stay.is_shut_out, ..inquiry }.ceiling().is_err(),
                 debt: inquiry.debt(),
                 recorders: inquiry.recorders(),
                 sole_copies: own.map(|(_, said)| said.sole_copies),

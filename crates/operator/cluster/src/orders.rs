@@ -43,10 +43,14 @@ impl Operator {
         let reports = BTreeMap::from_iter(reports.filter_map(|(machine, it)| Some((machine, it.ok()?))));
         for (name, (_, act)) in order.open()?.0.machines {
             match act {
-                Act::TakeOver => ensure!(
-                    !reports.contains_key(&self.map.machine_named(&name)?.partner()),
-                    "the partner of {name:?} is running; stop it first"
-                ),
+                Act::TakeOver => {
+                    let machine = self.map.machine_named(&name)?;
+                    ensure!(
+                        !reports.contains_key(&machine.partner()),
+                        "the partner of {name:?} is running; stop it first"
+                    );
+                    self.check_partner_has_stopped(machine).await?
+                }
                 Act::Thaw { discard, .. } => {
                     reports.values().try_for_each(|it| check_may_thaw(it, discard))?
                 }

@@ -139,7 +139,11 @@ impl Proposal {
 fn check_follows(edition: &Edition, files: &Files, deployment: &Deployment, survey: &Survey) -> Result<()> {
     let own = &deployment.editions;
     // Each `pull --force` signs its own, which no node has.
-    let only_gives_up = |held: &Edition| held.digest(SharedFile::Map).is_empty() && !held.history.is_empty();
+    let only_gives_up = |held: &Edition| {
+        held.digest(SharedFile::Map).is_empty()
+            && !held.history.is_empty()
+            && held.history.iter().all(|(_, it)| it.lost)
+    };
     ensure!(
         own.is_news(edition) && own.all().all(|held| edition.supersedes(held) || only_gives_up(held)),
         "the network has changed since this was proposed. If it is still wanted, `pull` and propose it again"
@@ -150,7 +154,7 @@ fn check_follows(edition: &Edition, files: &Files, deployment: &Deployment, surv
         ensure!(is_signed, "its {} is not the one that was signed", file.name());
     }
     let new = Snapshot::of(files)?;
-    let last = own.all().chain(&survey.revoked_alone).map(Edition::number);
+    let last = own.all().chain(&survey.revoked_alone).chain(&survey.unapproved).map(Edition::number);
     let last =
         last.chain(given_up(edition, survey).map(|head| head.number.saturating_add(1))).max().unwrap_or(0);
     ensure!(

@@ -163,7 +163,7 @@ pub async fn pull(
         );
         pulled.unsigned_edits = keep_unsigned_edits(&deployment, files, &mut change)?;
         pulled.superseded_keys = adopt(&deployment.layout, winner, files, &kept, &mut change)?;
-        pulled.superseded_keys.extend(set_storage_keys_aside(&deployment, won, &mut change));
+        pulled.superseded_keys.extend(set_secrets_aside(&deployment, won, &mut change));
     }
     if force && let lost @ [_, ..] = &survey.lost_heads[..] {
         let giving_up = Edition::giving_up(&deployment.operator_credentials(&change)?, lost)?;
@@ -193,6 +193,10 @@ fn judge(deployment: &Deployment, survey: &mut Survey, verdict: Option<Verdict>)
         } else {
             tips.aside.push(own);
         }
+    }
+    if verdict.is_some() {
+        survey.genuine.extend(survey.unapproved.iter().map(|it| it.id().into()));
+        survey.overruled.append(&mut survey.unapproved);
     }
     let decided = deployment.race()?.overruled;
     let is_open =
@@ -255,8 +259,8 @@ fn silent_machines(operator: &Operator, survey: &Survey, maps: &[&NetworkMap]) -
     operator.map.machines().filter(|it| !survey.has_heard(*it)).filter(is_in_all).collect()
 }
 
-/// Those of the machines that another directory has replaced. Copied to the new one, such a key would lock its disk.
-fn set_storage_keys_aside(deployment: &Deployment, won: &Snapshot, change: &mut Transaction) -> Vec<PathBuf> {
+/// Those of the machines that another directory has added or replaced. An old storage key would lock the new one's disk.
+fn set_secrets_aside(deployment: &Deployment, won: &Snapshot, change: &mut Transaction) -> Vec<PathBuf> {
     let theirs = BTreeSet::from_iter(won.map.machines());
     let replaced = deployment.map.machines().filter(|machine| {
         let ours = deployment.inventory.machine(*machine);
@@ -264,7 +268,9 @@ fn set_storage_keys_aside(deployment: &Deployment, won: &Snapshot, change: &mut 
             && won.inventory.machine(*machine).replacements > ours.replacements
             && ours.keys().any(|key| won.map.revoked_certs.contains(key))
     });
-    replaced.filter_map(|machine| change.set_aside(&deployment.bundle(machine).storage_key())).collect()
+    let outdated =
+        replaced.map(|machine| deployment.bundle(machine).storage_key()).chain(deployment.stray_masks(won));
+    outdated.filter_map(|path| change.set_aside(&path)).collect()
 }
 
 /// Copies each file that has been edited by hand, and that the edition with these `files` is about to overwrite.
@@ -311,7 +317,7 @@ pub fn stage_approved(
     let (layout, mut change, new) = (&deployment.layout, Transaction::default(), Snapshot::of(files)?);
     let unsigned_edits = keep_unsigned_edits(deployment, files, &mut change)?;
     let mut superseded_keys = adopt(layout, &edition, files, &[], &mut change)?;
-    superseded_keys.extend(set_storage_keys_aside(deployment, &new, &mut change));
+    superseded_keys.extend(set_secrets_aside(deployment, &new, &mut change));
     change.remove(layout.edition_folder().join(ASIDE_FILE));
     change.remove(layout.losers());
     let staged = deployment.stage_signed(change, edition, new)?;

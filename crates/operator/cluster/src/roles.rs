@@ -128,7 +128,13 @@ impl Operator {
         (Exposure::of(&lists, has_standby, |node| &hosts[node.index()], name), changing)
     }
 
+    pub(crate) async fn check_partner_has_stopped(&self, machine: MachineId) -> Result<()> {
+        self.check_have_stopped(&Vec::from_iter(self.machines_of(machine.node).filter(|it| *it != machine)))
+            .await
+    }
+
     async fn vouch_for(&self, machine: MachineId) -> Result<()> {
+        self.check_partner_has_stopped(machine).await?;
         if self.map.approvals.is_some() {
             let proposed = self.propose_order([(machine, keybraid_config::Act::TakeOver)]).await?;
             return Err(anyhow!(proposed).context(Begun));

@@ -26,6 +26,11 @@ pub struct Survey {
     pub overruled: Vec<Edition>,
     /// The IDs of the latter.
     pub(crate) expired: HashSet<String>,
+    /// Those of them with revocations that the directory lacks. No machine would take these from another any more.
+    pub(crate) stranded: Vec<Edition>,
+    /// Machines have these in force, although they lack the approvals that the directory's rule asks for. They may have
+    /// raced with that rule, or be one operator's forgeries, so they hold up no change.
+    pub unapproved: Vec<Edition>,
     /// Where approvals are needed, what single operators have revoked since. It holds up no change.
     pub(crate) revoked_alone: Vec<Edition>,
     /// The IDs of those overruled that an operator of this network did sign. Anyone can show a revoked certificate.
@@ -51,6 +56,11 @@ pub struct Survey {
 }
 
 impl Survey {
+    /// What `pull` must take before the directory makes a change.
+    pub fn untaken(&self) -> Vec<Edition> {
+        [&self.missed[..], &self.stranded].concat()
+    }
+
     pub fn has_heard(&self, machine: MachineId) -> bool {
         self.certificates.contains_key(&machine)
     }
@@ -217,11 +227,19 @@ impl Operator {
         found.retain(|edition| own.in_force.as_ref().is_none_or(|own| !own.supersedes(edition)));
         // Or the next approved change would build on it unseen. But most nodes may have come to another rule.
         if let Some(rule) = &self.map.approvals {
-            found.retain(|it| {
-                rule.lacking(it.signers(), &nothing.certs) == 0
-                    || it.only_revokes_applications()
-                    || is_widely_held(it)
-            });
+            let lacks_approval = |it: &mut Edition| {
+                rule.lacking(it.signers(), &nothing.certs) > 0
+                    && !it.only_revokes_applications()
+                    && !is_widely_held(it)
+            };
+            let is_held = |it: &Edition| {
+                survey.holders.contains_key(it.id())
+                    && it.was_signed_under(&trust)
+                    && !it.has_signer_in(&listed)
+            };
+            let unapproved = found.extract_if(.., lacks_approval).filter(is_held);
+            survey.unapproved =
+                BTreeMap::from_iter(unapproved.map(|it| (it.id().to_owned(), it))).into_values().collect();
         }
         let (believed, mut overruled): (Vec<_>, Vec<_>) =
             found.into_iter().partition(|edition| is_signed_under(edition, &trust, &listed));
@@ -229,9 +247,12 @@ impl Operator {
         let (also, believed): (Vec<_>, Vec<_>) =
             believed.into_iter().partition(|edition| edition.has_signer_in(&revoked));
         overruled.extend(also);
-        // Some machine has it in force, and will take no edition that does not follow it.
+        let revokes_more = |edition: &Edition| {
+            own.all().all(|own| edition.revocations.check_kept_by(&own.revocations).is_err())
+        };
+        // Some machine will take no edition that does not follow it, or enforces a revocation that only it has.
         let has_expired = |edition: &Edition| {
-            survey.holders.contains_key(edition.id())
+            (survey.holders.contains_key(edition.id()) || revokes_more(edition))
                 && !edition.has_signer_in(&revoked)
                 && edition.was_signed_under(&edition.leads_on_from(own.network(), &trust, &listed))
         };
@@ -258,6 +279,8 @@ impl Operator {
                 survey.overruled.push(edition);
             }
         }
+        let is_stranded = |it: &&Edition| survey.expired.contains(it.id()) && revokes_more(it);
+        survey.stranded = survey.overruled.iter().filter(is_stranded).cloned().collect();
         // A pull that was interrupted has already taken these.
         news.aside.retain(|edition| !own.aside.iter().any(|taken| taken.id() == edition.id()));
         let (revoked_alone, missed): (_, Vec<_>) = news.aside.into_iter().partition(is_alone);

@@ -17,7 +17,7 @@ use keybraid_tls::{Identity, Role};
 use tokio::time::timeout;
 
 use crate::delivery::{SharedTexts, UPDATE_LIMIT, deliver, deliver_deltas, has_status};
-use crate::deployment::save::derived_mask;
+use crate::deployment::masks::derived_mask;
 use crate::inventory::{Inventory, MachineRecord};
 use crate::operator::RemoteSimulator;
 use crate::{Deployment, Layout, Operator, Placement, Survey, files};
@@ -229,7 +229,7 @@ impl Operator {
         let report: StatusReport = send(Request::get(STATUS_PATH)).await?.json()?;
         let mut own = self.own_files(&peer, shared.inventory.machine(machine))?;
         if report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::NoMask) {
-            own.mask = self.mask_of(machine)?;
+            own.mask = self.mask_of(machine, &shared.inventory)?;
         }
         deliver(&mut send, (shared.edition.as_ref(), &shared.files), own, &report.revision).await?;
         for alone in
@@ -247,11 +247,12 @@ impl Operator {
     }
 
     /// A bundle gets its own at the directory's next change.
-    fn mask_of(&self, machine: MachineId) -> Result<Option<String>> {
+    fn mask_of(&self, machine: MachineId, inventory: &Inventory) -> Result<Option<String>> {
         let path = self.layout.node(&self.map.machine_name(machine)).mask_key();
         match path.exists() {
             true => files::read(&path).map(Some),
-            false => Ok(Deployment::load_authority(&self.layout)?.map(|ca| derived_mask(&ca, machine))),
+            false => Ok(Deployment::load_authority(&self.layout)?
+                .map(|ca| derived_mask(&ca, inventory, machine.node))),
         }
     }
 

@@ -20,6 +20,7 @@ mod loaded;
 mod map;
 mod mask;
 mod order;
+mod past;
 mod piece;
 mod revocations;
 mod sealed;

@@ -18,6 +18,7 @@ use super::folder::{Folder, Replacement};
 use super::index::AppIndex;
 use super::map::{MapLink, MapNode, NetworkMap, STANDBY_SUFFIX, check_numbers_are_kept};
 use super::mask::{MASK_FILE, own_mask, parse_mask};
+use super::past::Past;
 use super::piece::{Piece, PieceText};
 use super::revocations::Revocations;
 use super::settings::{DeviceSettings, NodeSettings};
@@ -50,6 +51,7 @@ pub struct Loaded {
     /// By the files, or by any of the editions. Those of the latest deltas may be only in `core`.
     revoked: Arc<Revocations>,
     only_auditor_keys: BTreeMap<String, BTreeSet<Fingerprint>>,
+    past: Arc<Past>,
     pub approvals: Option<Arc<Approvals>>,
     /// A later edition has a map without this machine.
     pub(super) is_dropped: bool,
@@ -83,10 +85,10 @@ impl Loaded {
         let is_signed = editions.in_force.is_some();
         let settings = files.parse(settings_path, update.settings.as_deref(), NodeSettings::parse)?;
         settings.check().with_context(|| settings_path.display().to_string())?;
-        let (map, ids, topology) = files.parse(&settings.map, update.map.as_deref(), |text| {
+        let (map, ids, mut topology) = files.parse(&settings.map, update.map.as_deref(), |text| {
             let map = if is_signed { NetworkMap::parse(text) } else { NetworkMap::parse_known(text) }?;
             let (ids, topology) = (map.ids()?, map.topology()?);
-            Ok((map, ids, Arc::new(topology)))
+            Ok((map, ids, topology))
         })?;
         editions.is_upgrading = map.is_upgrading;
         let id_of = |name: &String| {
@@ -120,10 +122,15 @@ impl Loaded {
             AppIndex::build(text, deltas.flat_map(|delta| delta.body().applications), &ids, id)
         })?;
         let records = Path::new(SharedFile::Records.name());
-        if is_signed {
-            // The node itself has no use for it, so it can start without.
-            let _ = files.parse(records, update.records.as_deref(), |_| Ok(()));
-        }
+        let may_be_denied = |name: &str| {
+            directory.find(name).is_none_or(|it| it.node == id)
+                || moves.refuges.of(name).is_some_and(|it| it.node == id)
+        };
+        let read_past = |text: &str| Ok(Past::parse(text, may_be_denied));
+        // The node can start without.
+        let past = is_signed.then(|| files.parse(records, update.records.as_deref(), read_past).ok());
+        let past = past.flatten().unwrap_or_default();
+        topology.removed_standbys.extend(past.removed_standbys(&map));
         let (trust, trust_digest) = files.trust(&settings.ca, update.ca.as_deref())?;
         let trust = map.narrow(&trust)?;
         let pins = map.approvals.as_ref().map(|rule| &rule.machines);
@@ -184,7 +191,7 @@ impl Loaded {
         let loaded = Self {
             core: keybraid_core::Config {
                 id,
-                topology,
+                topology: Arc::new(topology),
                 moves: Arc::new(moves),
                 revocations: Arc::default(),
                 witnesses,
@@ -206,6 +213,7 @@ impl Loaded {
             formats: map.formats,
             nodes: Arc::new(map.nodes),
             only_auditor_keys: map.only_auditor_keys,
+            past: Arc::new(past),
             approvals: map.approvals.map(Arc::new),
             machines,
             editions: Editions::default(),
@@ -543,6 +551,15 @@ impl Loaded {
             Role::Application if is_revoked_application() => Standing::Revoked,
             _ => Standing::Good(name.clone()),
         }
+    }
+
+    /// Whether no later edition can let it in as an application. A revoked name may be enrolled again, but only with a new key.
+    pub fn is_denied_for_good(&self, identity: &Identity) -> bool {
+        let name = self.name_of(identity);
+        let times = self.core.revocations.counts.get(&**name).copied().unwrap_or(0);
+        identity.role != Role::Application
+            || self.is_revoked(identity)
+            || self.past.had_key_before(name, &identity.key_id, times)
     }
 
     /// The name that a certificate stands for. An application's is its common name if that has ever been enrolled,

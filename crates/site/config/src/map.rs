@@ -35,9 +35,6 @@ pub struct NetworkMap {
     pub links: Vec<MapLink>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub guarantees: Vec<Guarantee>,
-    /// The nodes that have ever had a standby removed. Nobody waits for their second machines while they have none.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub removed_standbys: BTreeSet<String>,
     /// Certificates of any role that are no longer accepted.
     #[serde(default, skip_serializing_if = "is_default")]
     pub revoked_certs: BTreeSet<Fingerprint>,
@@ -221,8 +218,6 @@ impl NetworkMap {
         topology
             .retired
             .extend((0..).zip(&self.nodes).filter(|(_, node)| node.retired).map(|(id, _)| NodeId(id)));
-        let removed = self.removed_standbys.iter().filter_map(|name| ids.get(name));
-        topology.removed_standbys.extend(removed.filter(|id| self.nodes[id.index()].standby.is_none()));
         for node in self.nodes.iter().filter(|node| !node.witness_lists.is_empty()) {
             let id_of = |name: &String| {
                 ids.get(name)

@@ -215,14 +215,8 @@ impl CatchUp {
                     self.gate.send_modify(|gate| ids.iter().for_each(|id| gate.judged(id)));
                 }
                 Step::End => {
-                    if *is_contact
-                        && self.gate.send_if_modified(|gate| std::mem::take(&mut gate.may_have_forgotten))
-                    {
-                        let folder = self.current().folder.clone();
-                        spawn_blocking(move || {
-                            folder.note_caught_up().inspect_err(|cause| tracing::warn!("{cause:#}"))
-                        });
-                    }
+                    self.gate
+                        .send_if_modified(|gate| *is_contact && std::mem::take(&mut gate.may_have_forgotten));
                     return send(stream, &None::<String>).await;
                 }
             }

@@ -154,7 +154,7 @@ async fn make_in(
         Some(survey) => survey,
         None => pull::survey(&deployment, manner.offline).await?,
     };
-    // Nothing that a directory has missed can make a revocation wrong, and a race may be long in settling.
+    // A race may be long in settling, and so may an approval.
     let is_revocation = is_urgent && !changes.is_empty() && !manner.offline;
     let goes_ahead = is_revocation && deployment.is_in_race(&survey);
     if !(goes_ahead || is_revocation && deployment.needs_approval()?) {
@@ -197,18 +197,21 @@ async fn make_in(
             line.into_iter().fold(cause, |cause, line| cause.context(format!("line {line}")))
         })?;
     }
+    deployment.revoke_unknown_holders(&revoked, &survey)?;
     if is_alone {
         let outcomes = deployment.revoke_alone(&revoked, &survey).await?;
         let is_sent = report(&outcomes, "Those pass it on. If there are none, revoke it again.");
-        if !survey.missed.is_empty() {
+        let is_current = !goes_ahead && survey.untaken().is_empty();
+        if !is_current {
             eprintln!(
                 "not finished: this directory has missed changes, and may not know every machine. Run `pull`"
             );
         }
-        return Ok(is_sent && survey.missed.is_empty());
+        return Ok(is_sent && is_current);
     }
     if may_move {
         deployment.check_moves(&survey)?;
+        publication.stopped.check(&deployment, &survey).await?;
     }
     change::check_keeps_operator_in(
         &deployment,

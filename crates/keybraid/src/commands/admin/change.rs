@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_cluster::{Departures, Deployment};
+use keybraid_cluster::{Departures, Deployment, Operator};
 use keybraid_core::{MachineId, Priority, Side};
 use keybraid_model::{App, Device, Link, Node};
 use keybraid_tls::replace_file;
@@ -241,6 +241,14 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
         Change::Certificates(_) => publication.reaches_newcomers = true,
         _ => {}
     }
+    if let (Change::ReplaceWitnesses { gone }, false) = (&change, offline) {
+        let (operator, mut silent) = (Operator::open(dir)?, Vec::new());
+        for name in gone {
+            silent
+                .extend(operator.machines_of(deployment.node_id(name)?).filter(|it| !survey.has_heard(*it)));
+        }
+        operator.check_have_stopped(&silent).await.context("nothing was changed")?;
+    }
     let may_move = matches!(change, Change::Apply(_));
     notes.extend(edit(&mut deployment, change, &mut signed, manner.force)?);
     if may_move {
@@ -337,7 +345,13 @@ pub(super) fn edit(
         Change::AddStandby { node, host } => {
             deployment.add_standby(deployment.node_id(&node)?, host.as_deref())
         }
-        Change::SetBalancer { node, host } => deployment.set_balancer(deployment.node_id(&node)?, Some(host)),
+        Change::SetBalancer { node, host } => {
+            deployment.set_balancer(deployment.node_id(&node)?, Some(host))?;
+            let note = format!(
+                "Once this is approved, have each machine of {node:?} run `keybraid request`, and `sign` or `install-cert` its key."
+            );
+            return Ok(deployment.needs_approval()?.then_some(note).into_iter().collect());
+        }
         Change::RemoveStandby { node } => {
             let node = deployment.node_id(&node)?;
             if force && deployment.has_standby(node) {

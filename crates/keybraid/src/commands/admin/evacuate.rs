@@ -37,10 +37,8 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
     deployment.take_revocations(&survey)?;
     let notes = deployment.take_renewals(&survey).await?;
     let mut publication = Publication::begin(&deployment, manner);
-    if args.stopped {
-        let silent = operator.machines_of(home).filter(|it| !survey.has_heard(*it));
-        (publication.stopped.node, publication.stopped.machines) = (Some(home), silent.collect());
-    }
+    publication.stopped.node = args.stopped.then_some(home);
+    publication.stopped.check(&deployment, &survey).await?;
     let is_lost = args.stopped && !operator.machines_of(home).any(|it| survey.has_heard(it));
     let standing_in = if is_lost { survey.ready.clone() } else { BTreeSet::new() };
     let mut lodged =

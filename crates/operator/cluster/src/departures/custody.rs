@@ -6,10 +6,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use keybraid_core::{
-    Alarm, AlarmKind, AlarmSubject, Custody, Entrusted, MachineId, NodeId, Recovery, Role, Tally,
-};
+use keybraid_core::{Custody, Entrusted, MachineId, NodeId, Recovery, Role, Tally};
 
 use super::only_copies::{check_wraps_are_fetched, ever_linked_to, has_left_no_keys, is_retired};
 use super::{Departure, Departures};
@@ -64,10 +63,12 @@ impl Departure {
     ) -> Result<()> {
         let (node, operator) = (self.machine.node, Operator::open(deployment.layout.root())?);
         let answers = Answers::gather(&operator).await;
-        let homes = deployment.all_homes();
+        let (homes, mut peers) = (deployment.all_homes(), BTreeMap::new());
         if homes.contains(&node) {
             check_wraps_are_fetched(node, deployment).await?;
-            self.check_no_key_is_within(deployment, &answers)?;
+            peers.extend(
+                self.check_no_key_is_within(deployment, &answers)?.into_iter().map(|it| (it, &operator)),
+            );
             for &other in homes.iter().filter(|other| **other != node) {
                 let name = deployment.name(other);
                 if !is_retired(deployment, other) {
@@ -76,7 +77,10 @@ impl Departure {
                         "it may have keys whose other copies {name:?} has, which is not serving or runs an earlier \
                          release. Bring either node back first"
                     );
-                } else if all.last_machine_of(other).is_none() {
+                    peers.insert(other, &operator);
+                } else if let Some(leaving) = all.last_machine_of(other) {
+                    peers.insert(other, &leaving.former);
+                } else {
                     ensure!(
                         has_left_no_keys(deployment, other),
                         "it may have the only copy of keys that it shared with {name:?}. Start it, so that it can say"
@@ -85,16 +89,14 @@ impl Departure {
             }
         }
         let pads = answers.keys_within().filter(|(kind, _)| kind.keepers.contains(&node));
-        for (Entrusted { source, .. }, Tally { count, .. }) in pads {
+        for (Entrusted { source, .. }, _) in pads {
             match is_retired(deployment, *source) {
                 true => self.check_pads_of(*source, deployment, all, &operator).await?,
-                false => ensure!(
-                    operator.has_its_keys(*source, node).await,
-                    "it has the pads of {count} keys within {:?}, which may lack them. Bring both nodes back first",
-                    deployment.name(*source)
-                ),
+                false => _ = peers.insert(*source, &operator),
             }
         }
+        try_join_all(peers.into_iter().map(|(peer, it)| it.check_has_its_keys(deployment, peer, node)))
+            .await?;
         for heir in homes.into_iter().filter(|it| answers.of_active(*it).is_some()) {
             let awaited = operator.status(heir).await?.status.awaited_facts;
             if let Some((lost, _)) = awaited.into_iter().find(|(_, recorder)| *recorder == node) {
@@ -108,7 +110,8 @@ impl Departure {
         Ok(())
     }
 
-    fn check_no_key_is_within(&self, deployment: &Deployment, answers: &Answers) -> Result<()> {
+    /// Returns the keepers on whose word that rests.
+    fn check_no_key_is_within(&self, deployment: &Deployment, answers: &Answers) -> Result<Vec<NodeId>> {
         const REMEDY: &str = "Start or `replace` it, and keep it until they are finished or expire";
         let (node, map) = (self.machine.node, &self.former.map);
         let stranded = answers.keys_within().filter(|it| it.0.source == node && !answers.is_inherited(it));
@@ -116,21 +119,21 @@ impl Departure {
             bail!("only it can give out {count} or more keys between its own applications. {REMEDY}");
         }
         if answers.is_closed(node) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let keepers = Vec::from_iter(ever_linked_to(map, node).filter(|it| !is_retired(deployment, *it)));
         ensure!(
             self.has_witnesses && !keepers.is_empty() && map.nodes[node.index()].standby.is_none(),
             "no other node would know of keys between its own applications. {REMEDY}"
         );
-        if let Some(keeper) = keepers.into_iter().find(|it| answers.of_active(*it).is_none()) {
+        if let Some(&keeper) = keepers.iter().find(|it| answers.of_active(**it).is_none()) {
             bail!(
                 "only {:?} may know of keys between its own applications, and that is not serving or runs an earlier \
                  release. Bring either node back first",
                 deployment.name(keeper)
             );
         }
-        Ok(())
+        Ok(keepers)
     }
 
     /// For any running machine. A node that serves has its deeds on its own disk, and sends them to its next recorder.
@@ -178,16 +181,8 @@ impl Departure {
 
 impl Operator {
     /// It has then fetched from its recorders all that its disk lacked.
-    async fn is_admitted(&self, node: NodeId) -> bool {
+    pub(super) async fn is_admitted(&self, node: NodeId) -> bool {
         let machine = self.status(node).await.map(|report| report.status.machine);
         machine.is_ok_and(|it| it.role == Role::Active && !it.awaits_admission)
-    }
-
-    /// Whether the node serves, and awaits no key from `peer`.
-    async fn has_its_keys(&self, node: NodeId, peer: NodeId) -> bool {
-        let awaits = Alarm { kind: AlarmKind::OneCopy, about: AlarmSubject::Node(peer) };
-        let is_short = |it: &Alarm| *it == awaits || it.kind == AlarmKind::RolledBack;
-        self.is_admitted(node).await
-            && self.status(node).await.is_ok_and(|report| !report.status.alarms.iter().any(is_short))
     }
 }

@@ -117,7 +117,11 @@ impl Departure {
     /// `None` if its successor answers in its place.
     async fn ask(self, deployment: &Deployment) -> Option<Self> {
         let Ok(shown) = self.former.certificate_of(self.machine).await else {
-            let doubt = if self.has_spread { None } else { self.check_is_dead().await.err() };
+            let doubt = if self.has_spread {
+                None
+            } else {
+                self.former.check_is_dead(self.machine, self.survivor).await.err()
+            };
             return Some(Self { doubt: doubt.map(|cause| cause.to_string()), ..self });
         };
         if self.kind == Kind::Replaced && !shown.is_revoked(&deployment.map.revoked_certs) {

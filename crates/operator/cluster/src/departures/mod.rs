@@ -8,8 +8,8 @@
 
 mod custody;
 mod find;
+mod lost_disks;
 mod only_copies;
-mod silence;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +24,8 @@ use keybraid_core::quorum::majority;
 use keybraid_core::{MachineId, NodeId, Role};
 use keybraid_tls::Identity;
 use tokio::time::{Instant, sleep, timeout};
+
+pub(crate) use only_copies::ever_linked_to;
 
 use crate::snapshot::Snapshot;
 use crate::{Begun, Deployment, Operator, Survey};

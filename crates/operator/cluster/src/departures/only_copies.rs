@@ -260,7 +260,7 @@ pub(super) async fn check_wraps_are_fetched(lost: NodeId, deployment: &Deploymen
     try_join_all(homes.map(check)).await.map(drop)
 }
 
-pub(super) fn ever_linked_to(map: &NetworkMap, node: NodeId) -> impl Iterator<Item = NodeId> {
+pub(crate) fn ever_linked_to(map: &NetworkMap, node: NodeId) -> impl Iterator<Item = NodeId> {
     let former = map.withdrawn.links.iter().chain(&map.withdrawn.pads).map(|(ends, _)| ends);
     let links = map.links.iter().map(|link| &link.ends).chain(former);
     let names =

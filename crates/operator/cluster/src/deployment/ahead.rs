@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use keybraid_config::{ASIDE_FILE, Edition, Fingerprint, Revocations};
-use keybraid_tls::{Identity, Role, Trust, is_from_a_crl};
+use keybraid_config::{ASIDE_FILE, Edition, Fingerprint, Revocations, SharedFile, Vouched};
+use keybraid_tls::{Credentials, Identity, Role, Trust, is_from_a_crl};
 
 use super::Deployment;
 use crate::inventory::Inventory;
@@ -16,6 +16,23 @@ use crate::snapshot::{Files, Snapshot};
 use crate::transaction::Transaction;
 
 const LINES_SIGNED: usize = 100;
+
+/// Whether it is this operator's, and has nothing but revocations.
+pub(super) fn went_ahead(edition: &Edition, own: &Credentials) -> bool {
+    edition.digest(SharedFile::Map).is_empty() && edition.signer().key_id == own.identity.key_id
+}
+
+/// Nodes pass on only so many editions. So it follows its signer's `earlier` ones that it repeats, and takes their place.
+pub(super) fn sign_ahead(
+    own: &Credentials,
+    earlier: &[Edition],
+    what: Vec<String>,
+    revoked: Revocations,
+) -> Result<Edition> {
+    let is_repeated = |it: &&Edition| went_ahead(it, own) && it.revocations.check_kept_by(&revoked).is_ok();
+    let parents = Vec::from_iter(earlier.iter().filter(is_repeated).cloned());
+    Edition::sign(own, &parents, what, &Files::new(), revoked)
+}
 
 impl Deployment {
     /// Leaves out all that the machines of `known`, or those that show these certificates, need until they have
@@ -54,7 +71,7 @@ impl Deployment {
         }
 
         let mut change = Transaction::default();
-        let edition = Edition::sign(&self.operator_credentials(&change)?, &[], what, &Files::new(), revoked)?;
+        let edition = sign_ahead(&self.operator_credentials(&change)?, &self.editions.aside, what, revoked)?;
         self.editions.set_aside(edition.clone());
         change.update(
             self.layout.edition_folder().join(ASIDE_FILE),

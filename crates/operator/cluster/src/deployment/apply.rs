@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use keybraid_config::sha256_hex;
 use keybraid_core::{MachineId, NodeId};
 use keybraid_model::{Device, DeviceEnd, Link, Network, first_lines};
@@ -26,6 +26,13 @@ impl Deployment {
             self.check_undoes_no_command(network, &ids, first_new)?;
         }
         self.apply_applications(network, &ids, &mut unseen)?;
+        // Some may live where the file does not say, after `move` or `evacuate`.
+        for app in self.applications.iter().filter(|app| !app.revoked) {
+            if let Ok(node) = self.node_id(&app.node) {
+                self.may_have_applications(node)
+                    .with_context(|| format!("{:?} must move first", app.name))?;
+            }
+        }
         self.apply_links(network, &ids, saved_links, &mut unseen)?;
         let listed: HashSet<&NodeId> = ids.iter().collect();
         for node in self.nodes_in_service().into_iter().filter(|node| !listed.contains(node)) {
@@ -73,9 +80,7 @@ impl Deployment {
             let name = &node.name;
             self.map.nodes[id.index()].at_km = node.at_km;
             let was = std::mem::replace(&mut self.inventory.nodes[id.index()].relay_only, node.relay_only);
-            if was != node.relay_only {
-                unseen.push(Difference::new(format!("change node {name:?}: relay_only {was} -> {}", !was)));
-            }
+            unseen.extend(crate::differences::of_relay_only(name, was, node.relay_only));
             ids.push(id);
         }
         Ok(ids)

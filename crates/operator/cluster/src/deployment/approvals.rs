@@ -9,8 +9,9 @@ use keybraid_model::{Network, first_lines};
 use keybraid_tls::{Identity, Pins, Trust};
 
 use super::Deployment;
+use super::ahead::{sign_ahead, went_ahead};
 use super::holder::Holder;
-use crate::snapshot::{Files, Snapshot};
+use crate::snapshot::Snapshot;
 use crate::transaction::Transaction;
 use crate::{Operator, Placement, Survey};
 
@@ -294,11 +295,15 @@ impl Deployment {
         let mut revoked = Revocations::of(&self.map, &named).of_applications_beyond(&Revocations::default());
         let what = names.iter().map(|name| format!("revoke application {name:?}")).collect();
         let own = self.operator_credentials(&Transaction::default())?;
-        let earlier = survey.revoked_alone.iter().filter(|it| it.signer().key_id == own.identity.key_id);
-        earlier.for_each(|it| revoked.add(&it.revocations));
-        let edition = match self.needs_approval()? {
+        let held = survey.revoked_alone.iter().chain(&survey.missed).chain(&self.editions.aside);
+        let is_sent = |it: &&Edition| it.revocations.check_kept_by(&survey.enforced).is_ok();
+        let mut earlier = Vec::from_iter(held.filter(|it| went_ahead(it, &own)).filter(is_sent).cloned());
+        let needs_approval = self.needs_approval()?;
+        earlier.retain(|it| it.only_revokes_applications() == needs_approval);
+        earlier.iter().for_each(|it| revoked.add(&it.revocations));
+        let edition = match needs_approval {
             true => Edition::revoking_alone(&own, what, revoked)?,
-            false => Edition::sign(&own, &[], what, &Files::new(), revoked)?,
+            false => sign_ahead(&own, &earlier, what, revoked)?,
         };
         let operator = Operator::open(self.layout.root())?;
         let calls = operator.map.machines().map(|machine| operator.tell_revocations(machine, &edition));

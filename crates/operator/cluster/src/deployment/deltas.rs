@@ -29,7 +29,7 @@ impl Deployment {
         let layout = Layout::new(dir)?;
         layout.require_provisioned()?;
         let lock = transaction::lock(layout.root())?;
-        let Some(mut lookup) = Lookup::open(&layout) else { return Self::read(layout, lock) };
+        let Some(mut lookup) = Lookup::open(&layout) else { return Self::read_for(layout, lock, is_urgent) };
         let (editions, trust) = (layout.editions()?, Trust::load([layout.ca()])?);
         let is_settled = editions.aside.is_empty() && !layout.losers().exists();
         let last = editions.in_force.clone().filter(|last| {
@@ -37,7 +37,7 @@ impl Deployment {
                 && last.deltas_bytes() < MAX_DELTAS_BYTES << u8::from(is_urgent)
                 && last.base().is_signed_under(&trust)
         });
-        let Some(last) = last else { return Self::read(layout, lock) };
+        let Some(last) = last else { return Self::read_for(layout, lock, is_urgent) };
 
         let (names, mut entries) =
             (BTreeSet::from_iter(names.iter().map(|name| normal_name(name))), BTreeMap::new());
@@ -50,7 +50,7 @@ impl Deployment {
         // A guarantee follows its applications, and is in the map. Nodes serve no revoked name, whatever that says.
         let is_named = |it: &Guarantee| entries.contains_key(&it.master) || entries.contains_key(&it.slave);
         if map.approvals.is_some() || !is_urgent && map.guarantees.iter().any(is_named) {
-            return Self::read(layout, lock);
+            return Self::read_for(layout, lock, is_urgent);
         }
         map.withdrawn.applications.add(&last.revocations.withdrawn.applications);
         entries.iter().for_each(|(name, entry)| inventory.put_notes(name, entry.1.clone()));
@@ -116,7 +116,12 @@ impl Deployment {
         self.stage_files(&mut change);
         self.stage_cluster_file(&mut change)?;
         let what = differences::of_applications(&self.last_saved_applications()?, &changed.0);
-        let what = what.into_iter().map(|difference| difference.text).chain(self.certified()?).collect();
+        let what = what
+            .into_iter()
+            .map(|difference| difference.text)
+            .chain(self.unsaved.vouched.clone())
+            .chain(self.certified()?)
+            .collect();
         let revocations = Revocations::of(&self.map, &changed.0).of_applications_beyond(&last.revocations);
         let signer = self.operator_credentials(&change)?;
         let delta = [Delta::sign(&signer, last, what, changed, revocations)?];

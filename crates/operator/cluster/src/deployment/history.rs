@@ -14,14 +14,16 @@ impl Deployment {
         self.editions.in_force.as_ref()
     }
 
-    /// Whether the changes that it has missed raced, with each other or with its own, or `pull` has left a merge that
-    /// cannot be saved as it is.
+    /// Whether the changes that it has missed raced, with each other or with its own, or need the operator's word, or
+    /// `pull` has left a merge that cannot be saved as it is.
     pub fn is_in_race(&mut self, survey: &Survey) -> bool {
         if !self.saves_deltas() && self.layout.losers().exists() && self.stage().is_err() {
             return true;
         }
         let sides = Vec::from_iter(survey.missed.iter().filter(|it| !it.digest(SharedFile::Map).is_empty()));
-        sides.len() > 1 || sides.iter().any(|side| self.edition().is_some_and(|own| !side.follows(own)))
+        !survey.stranded.is_empty()
+            || sides.len() > 1
+            || sides.iter().any(|side| self.edition().is_some_and(|own| !side.follows(own)))
     }
 
     /// Ends an upgrade once every machine has an edition that an earlier release cannot follow, and no other.

@@ -18,6 +18,7 @@ mod holder;
 mod in_use;
 mod keys;
 mod links;
+pub(crate) mod masks;
 mod merge;
 mod moves;
 mod nodes;
@@ -25,7 +26,7 @@ mod records;
 mod rehearsal;
 mod requests;
 mod rewritten;
-pub(crate) mod save;
+mod save;
 mod simulators;
 mod size;
 mod spelling;
@@ -146,6 +147,8 @@ pub struct Deployment {
     last_stamp: u64,
     /// The audit trails are known to have every change up to this number.
     entered: u64,
+    /// Why the race that `pull` has left is not merged in. It then serves only to revoke applications ahead of that.
+    failed_merge: Option<anyhow::Error>,
     _lock: File,
 }
 
@@ -167,6 +170,8 @@ struct Unsaved {
     replaced_in_race: BTreeSet<MachineId>,
     /// What has been kept of changes that lost a race.
     kept: Vec<String>,
+    /// For the trail, what the edit takes on the operator's word.
+    vouched: BTreeSet<String>,
     trust: Option<Trust>,
     renewed_in_place: BTreeMap<MachineId, Identity>,
     /// What the machines said, if they were asked.
@@ -251,6 +256,21 @@ impl Deployment {
     }
 
     fn read(layout: Layout, lock: File) -> Result<Self> {
+        Self::read_for(layout, lock, false)
+    }
+
+    fn read_for(layout: Layout, lock: File, only_revokes: bool) -> Result<Self> {
+        let mut deployment = Self::read_unmerged(layout, lock)?;
+        match deployment.merge_losers() {
+            Err(cause) if only_revokes => Ok(Self {
+                failed_merge: Some(cause),
+                ..Self::read_unmerged(deployment.layout, deployment._lock)?
+            }),
+            merged => merged.map(|()| deployment),
+        }
+    }
+
+    fn read_unmerged(layout: Layout, lock: File) -> Result<Self> {
         let mut map = files::parse(&layout.map(), NetworkMap::parse_known)?;
         let mut inventory = Inventory::read(&layout)?;
         map.is_upgrading |= map.format < MAP_FORMAT;
@@ -272,7 +292,7 @@ impl Deployment {
         if is_earlier {
             deployment.revoke_former_auditors();
         }
-        deployment.merge_losers().map(|()| deployment)
+        Ok(deployment)
     }
 
     pub(crate) fn load_authority(layout: &Layout) -> Result<Option<Authority>> {
@@ -306,6 +326,7 @@ impl Deployment {
             unsaved: Unsaved::default(),
             running: BTreeMap::new(),
             entered: 0,
+            failed_merge: None,
             _lock: lock,
         })
     }

@@ -190,6 +190,9 @@ impl Deployment {
     }
 
     pub fn close_stay(&mut self, stay: &OpenStay, ceiling: u64, finding: &Finding) -> Result<()> {
+        if finding.is_vouched {
+            self.unsaved.vouched.insert(format!("vouch that node {:?} has stopped", self.name(stay.node)));
+        }
         let place = self.place(&stay.application)?;
         let home = &mut self.applications[place].moved_from[stay.place];
         (home.ceiling, home.debt) = (Some(ceiling), finding.debt);

@@ -54,7 +54,12 @@ impl Deployment {
             balancer_host: node.balancer_host.clone(),
             ..MapNode::default()
         });
-        self.inventory.nodes.push(NodeRecord { relay_only: node.relay_only, ..NodeRecord::default() });
+        let mask_salt = Some(self.mask_salt(&name));
+        self.inventory.nodes.push(NodeRecord {
+            relay_only: node.relay_only,
+            mask_salt,
+            ..NodeRecord::default()
+        });
         self.place_machine(MachineId::first(id), node.host.as_deref())?;
         if node.standby {
             self.place_standby(id, node.standby_host.as_deref())?;
@@ -69,6 +74,7 @@ impl Deployment {
             Placement::Hosts { .. } => host.with_context(|| format!("{name:?} needs a host"))?,
         };
         let listeners = self.move_to(machine, host.into())?;
+        self.unsaved.strays.extend(self.stray_mask(&name));
         let settings = NodeSettings {
             name,
             api_listen: listeners.api,

@@ -9,6 +9,8 @@ use keybraid_tls::{Certificate, Identity, Role, Trust};
 
 use super::{Deployment, Records};
 use crate::Layout;
+use crate::differences::of_relay_only;
+use crate::inventory::NodeRecord;
 
 impl Deployment {
     /// A line for each certificate and setting that this edit, or somebody's hand, has changed.
@@ -26,6 +28,7 @@ impl Deployment {
             let was = old.as_ref().and_then(|old| old.get(path));
             if path == inventory {
                 lines.extend(self.new_operators(was));
+                lines.extend(self.changed_relays(was));
             }
             lines.push(of_file(path, was, text));
         }
@@ -46,6 +49,19 @@ impl Deployment {
             }
         }
         Ok(texts)
+    }
+
+    fn changed_relays(&self, old_inventory: Option<&String>) -> Vec<String> {
+        #[derive(Default, serde::Deserialize)]
+        struct Known {
+            nodes: Vec<NodeRecord>,
+        }
+        let known: Known = old_inventory.and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default();
+        let both = known.nodes.iter().zip(&self.inventory.nodes).zip(&self.map.nodes);
+        both.filter_map(|((was, is), node)| {
+            Some(of_relay_only(&node.name, was.relay_only, is.relay_only)?.text)
+        })
+        .collect()
     }
 
     fn new_operators(&self, old_inventory: Option<&String>) -> Vec<String> {

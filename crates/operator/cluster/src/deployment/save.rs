@@ -8,7 +8,6 @@ use keybraid_config::{
     ASIDE_FILE, AppIndex, DELTAS_FILE, EDITION_FILE, Edition, Revocations, SharedFile, Vouched,
     directory_text, parse_directory,
 };
-use keybraid_core::hybrid::Mixer;
 use keybraid_core::{MachineId, NodeId};
 use keybraid_model::first_lines;
 use keybraid_tls::{Credentials, Pem};
@@ -47,6 +46,9 @@ impl Deployment {
     /// The first half of [`save`](Self::save). No edit may come between it and [`commit`](Self::commit).
     pub fn stage(&mut self) -> Result<Staged> {
         assert!(!self.saves_deltas(), "a whole edition needs every application");
+        if let Some(cause) = &self.failed_merge {
+            anyhow::bail!("{cause:#}");
+        }
         self.leave_retired_nodes();
         self.limit_earlier_cas()?;
         self.record_withdrawals()?;
@@ -286,6 +288,7 @@ impl Deployment {
             if enrolments > ENROLMENTS_NAMED {
                 what.push(format!("enrol {} more applications", enrolments - ENROLMENTS_NAMED));
             }
+            what.extend(self.unsaved.vouched.clone());
             what.extend(self.rewritten(&shared[&SharedFile::Ca], records)?);
         }
         if last.is_none() {
@@ -304,19 +307,6 @@ impl Deployment {
         let read = |path: &Path| change.read(path).with_context(|| format!("cannot read {}", path.display()));
         let pem = Pem { cert: read(&own.cert)?.to_string(), key: read(&own.key)? };
         pem.credentials().with_context(|| format!("{} with {}", own.cert.display(), own.key.display()))
-    }
-
-    /// A node's machines, and those that replace them, need the same. So it is derived from the CA's key if it can be, and any copy
-    /// of the directory then makes the same.
-    fn give_mask_key(&self, change: &mut Transaction, machine: MachineId) {
-        let [own, partners] = [machine, machine.partner()].map(|it| self.bundle(it).mask_key());
-        if change.will_exist(&own) {
-            return;
-        }
-        let drawn = || hex::encode(rand::random::<[u8; 32]>());
-        let made = self.authority.as_ref().map_or_else(drawn, |ca| derived_mask(ca, machine));
-        let text = change.read(&partners).unwrap_or(made.into());
-        change.write(own, text);
     }
 
     /// Gives each bundle the files that they all share, and each new machine a storage key.
@@ -352,9 +342,4 @@ impl Deployment {
         change.update(self.layout.bundle_list(), &list);
         Ok(())
     }
-}
-
-pub(crate) fn derived_mask(ca: &keybraid_tls::Authority, machine: MachineId) -> String {
-    let label = format!("keybraid mask of node {}", machine.node.0);
-    hex::encode(Mixer::extract(&label, ca.pem().key.as_bytes()).0.as_slice())
 }

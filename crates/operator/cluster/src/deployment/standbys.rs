@@ -42,13 +42,11 @@ impl Deployment {
         self.unsaved.settings.remove(&standby);
         self.unsaved.removals.extend([self.bundle(standby).folder, request.cert, request.key]);
         self.map.nodes[node.index()].standby = None;
-        if !self.map.formats.are_of_0_3_0() {
-            self.map.removed_standbys.insert(self.name(node).into());
-        }
         Ok(())
     }
 
-    /// Renews the certificates of the node's machines, if they are to name a new host.
+    /// Renews the certificates of the node's machines, if they are to name a new host. Under approvals each machine
+    /// must ask for its own.
     pub fn set_balancer(&mut self, node: NodeId, host: Option<String>) -> Result<()> {
         host.iter().try_for_each(|host| check_host(host))?;
         let entry = &mut self.map.nodes[node.index()];
@@ -56,7 +54,7 @@ impl Deployment {
             return Ok(());
         }
         let holders = Vec::from_iter(entry.sides().map(|side| Holder::Node(MachineId { node, side })));
-        self.certify(&holders)
+        if self.needs_approval()? { Ok(()) } else { self.certify(&holders) }
     }
 
     /// The nodes in service that have a standby.

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use keybraid_config::{MapLink, Marks, Revocations, SharedFile, Withdrawn, ca_role_name};
+use keybraid_config::{MAX_EDITIONS, MapLink, Marks, Revocations, SharedFile, Withdrawn, ca_role_name};
 use keybraid_tls::{CaRoles, Trust};
 
 use super::Deployment;
+use crate::Survey;
 
 impl Deployment {
     /// Doing it twice adds nothing.
@@ -42,6 +43,32 @@ impl Deployment {
             );
         }
         self.record_revoked_applications();
+        Ok(())
+    }
+
+    /// For names that an operator has just revoked. One that was revoked here already may have been enrolled again in an
+    /// edition that this directory lacks, and only a new mark shuts that holder out.
+    pub fn revoke_unknown_holders(&mut self, names: &BTreeSet<String>, survey: &Survey) -> Result<()> {
+        if survey.untaken().is_empty()
+            && self.map.machines().all(|it| survey.has_heard(it))
+            && self.failed_merge.is_none()
+        {
+            return Ok(());
+        }
+        let Some(last) = self.edition().cloned() else { return Ok(()) };
+        for name in names {
+            let unmarked = self.editions.all().map(|it| it.revocations.unmarked(name)).max().unwrap_or(0);
+            let (place, marks) = (self.place(name)?, self.map.withdrawn.applications.count(name));
+            // No change takes in more than `MAX_EDITIONS`, and no enrolment can know of one that none has taken in.
+            let waiting = marks.saturating_sub(last.revocations.withdrawn.applications.count(name));
+            let app = &mut self.applications[place];
+            if app.revoked
+                && app.times_revoked() <= unmarked.saturating_add(marks)
+                && (waiting as usize) < MAX_EDITIONS / 2
+            {
+                app.revoked_before = app.times_revoked();
+            }
+        }
         Ok(())
     }
 

@@ -8,11 +8,11 @@
 //! |----------------------------------------------|--------------------------------|
 //! | is from an application that lives elsewhere  | that node                      |
 //! | names keys                                   | the nodes that issued them     |
-//! | is from a revoked name, or for finished keys | nobody                         |
+//! | is for finished keys                         | nobody                         |
 //! | is any other                                 | some other node                |
 //!
-//! While it knows of a rival directory, only a revoked name gets a final answer. While it has only the head of an
-//! edition, nobody does.
+//! It gives none while it knows of a rival directory, or has only the head of an edition. A revoked certificate, or a key that
+//! a name had when it was revoked, needs none of this.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,8 +31,6 @@ const DEADLINE: Duration = Duration::from_millis(180);
 const LEAST_WAIT: Duration = Duration::from_millis(4);
 
 pub(super) enum Needs {
-    /// Like the next, but a revocation holds on every side of a race.
-    Revoked(Vec<NodeId>),
     /// Their word is welcome, and the answer stands without it.
     Nobody(Vec<NodeId>),
     EachOf(Vec<NodeId>),
@@ -55,15 +53,14 @@ impl KeyService {
         needs: Needs,
         names: &[&str],
     ) -> Result<(), Rejection> {
-        let is_in_race = config.has_rival_directory() && !matches!(needs, Needs::Revoked(_));
-        if is_in_race || !config.editions.awaited.is_empty() {
+        if config.has_rival_directory() || !config.editions.awaited.is_empty() {
             return Err(UNSURE);
         }
         let machines = |node: &NodeId| Vec::from_iter(config.other_machines(*node));
         let mut asked: BTreeSet<_> = config.contacts();
         let others = Vec::from_iter(asked.iter().copied().filter(|machine| machine.node != config.core.id));
         let mut needed = match &needs {
-            Needs::Revoked(nodes) | Needs::Nobody(nodes) => {
+            Needs::Nobody(nodes) => {
                 asked.extend(nodes.iter().flat_map(machines));
                 Vec::new()
             }

@@ -21,10 +21,10 @@ use keybraid_config::admin_api::RefusedPairs;
 use keybraid_core::{
     AppName, CollectRequest, Denied, Grade, IssueRequest, KeyId, MIN_KEY_BYTES, Priority, Refusal,
 };
-use keybraid_https::{Backlog, Standing, Turn};
+use keybraid_https::{Backlog, Turn};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
-use keybraid_tls::{Identity, Role};
+use keybraid_tls::Identity;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::current::Current;
@@ -117,15 +117,9 @@ impl KeyService {
         };
         let name = config.name_of(identity);
         let home = config.directory.find(name).map(|enrolment| enrolment.node);
-        // No later edition brings back a revoked certificate, but one may enrol a revoked name again.
-        if config.admit(identity, Role::Application).is_ok() {
-            let needs = match home {
-                _ if !matches!(config.standing(identity), Standing::Good(_)) => {
-                    Needs::Revoked(Vec::from_iter(home))
-                }
-                Some(home) => Needs::EachOf(vec![home]),
-                None => Needs::AnyOther,
-            };
+        if !config.is_denied_for_good(identity) {
+            let needs =
+                home.filter(|it| *it != config.core.id).map_or(Needs::AnyOther, |it| Needs::EachOf(vec![it]));
             let names = Vec::from_iter(
                 [&identity.name].into_iter().chain(&identity.alternative_names).map(|name| &**name),
             );

@@ -1,0 +1,71 @@
+//! Whether a node can speak for the keys that it shares with one that is silent.
+//!
+//! After an old or empty disk it lacks them until the other sends them again, and cannot tell that it does. Its trail has
+//! that loss, whatever restarts have come since.
+
+use anyhow::{Result, ensure};
+use keybraid_config::NodeSettings;
+use keybraid_config::admin_api::AUDIT_PATH;
+use keybraid_core::{Alarm, AlarmKind, AlarmSubject, Limits, MachineId, NodeId};
+use keybraid_etsi::Request;
+use keybraid_store::audit::{AuditPage, AuditQuery, Gap, GapCause};
+use keybraid_tls::now_unix_s;
+
+use crate::{Deployment, Operator, files};
+
+impl Operator {
+    /// Fails unless `node` has its copy of every live key that it shares with `silent`.
+    pub(super) async fn check_has_its_keys(
+        &self,
+        deployment: &Deployment,
+        node: NodeId,
+        silent: NodeId,
+    ) -> Result<()> {
+        let name = deployment.name(node);
+        let settings =
+            |node| files::parse(&self.layout.node(deployment.name(node)).config(), NodeSettings::parse);
+        let (own, theirs) = (settings(node)?, settings(silent).map(|it| it.limits).unwrap_or_default());
+        // A fall holds only for later keys.
+        let lifetime_s =
+            own.limits.key_lifetime_s.max(theirs.key_lifetime_s).max(Limits::default().key_lifetime_s);
+        // Only its witnesses can tell an empty disk from a first one.
+        let is_gone = |name: &String| self.map.nodes.iter().any(|it| it.name == *name && it.is_gone());
+        let is_unremembered = own.former_witnesses.iter().any(|list| list.iter().all(is_gone));
+        let is_loss = |gap: &Gap| match gap.cause {
+            GapCause::OldDisk | GapCause::Damage => true,
+            GapCause::Beginning => is_unremembered,
+            GapCause::Crash => false,
+        };
+        ensure!(
+            self.is_admitted(node).await,
+            "{name:?} waits for its witnesses or its recorder, and may lack keys that it has. Bring either back first"
+        );
+        let awaits = Alarm { kind: AlarmKind::OneCopy, about: AlarmSubject::Node(silent) };
+        let is_short = |it: &Alarm| *it == awaits || it.kind == AlarmKind::RolledBack;
+        ensure!(
+            !self.status(node).await?.status.alarms.iter().any(is_short)
+                && !self.gaps(self.active(node).await?, lifetime_s).await?.iter().any(is_loss),
+            "it may have the only copy of keys that {name:?} has lost with a disk. Start it, or wait until {lifetime_s} s \
+             after that loss"
+        );
+        Ok(())
+    }
+
+    async fn gaps(&self, machine: MachineId, within_s: u64) -> Result<Vec<Gap>> {
+        let since_ms = Some(u64::try_from(now_unix_s())?.saturating_sub(within_s) * 1000);
+        let (mut gaps, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let query = AuditQuery {
+                events: Some(vec!["rolled-back".into()]),
+                since_ms,
+                from,
+                ..AuditQuery::default()
+            };
+            let request = Request::post(AUDIT_PATH, serde_json::to_vec(&query)?);
+            let page: AuditPage = self.call_machine(machine, &request).await?.json()?;
+            gaps.extend(page.gaps);
+            next = page.next.filter(|next| *next > from);
+        }
+        Ok(gaps)
+    }
+}

@@ -1,0 +1,82 @@
+//! Whether a machine that gives the operator no answer is dead. The fault may be the operator's own.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::{join_all, try_join_all};
+use keybraid_config::admin_api::StatusReport;
+use keybraid_core::{MachineId, Role};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Operator;
+use crate::departures::ever_linked_to;
+use crate::operator::CALL_LIMIT;
+
+/// The others have missed a machine that has just died by then.
+const NOTICED_WITHIN: Duration = Duration::from_secs(4);
+const ASK_EVERY: Duration = Duration::from_millis(200);
+
+impl Operator {
+    /// Tests the operator's word that these machines, which have not answered, have stopped.
+    pub async fn check_have_stopped(&self, silent: &[MachineId]) -> Result<()> {
+        let check = async |&machine: &MachineId| {
+            let partner = self.machines_of(machine.node).find(|it| !silent.contains(it));
+            let checked = self.check_is_unheard(machine, partner).await;
+            checked.with_context(|| format!("{:?} has not stopped", self.map.machine_name(machine)))
+        };
+        try_join_all(silent.iter().map(check)).await.map(drop)
+    }
+
+    /// Fails if another machine hears it. If none can say, the operator must at least have had the time to dial it.
+    pub(crate) async fn check_is_dead(&self, machine: MachineId, partner: Option<MachineId>) -> Result<()> {
+        if self.check_is_unheard(machine, partner).await? {
+            return Ok(());
+        }
+        let endpoint = self.machines[&machine].lock().await.endpoint.clone();
+        ensure!(
+            timeout(CALL_LIMIT / 2, endpoint.addresses()).await.is_ok_and(|found| found.is_ok()),
+            "it may be running: DNS here is slow or lacks its name, and no other machine says that it is gone"
+        );
+        Ok(())
+    }
+
+    /// Returns whether any machine could say.
+    async fn check_is_unheard(&self, machine: MachineId, partner: Option<MachineId>) -> Result<bool> {
+        let deadline = Instant::now() + NOTICED_WITHIN;
+        loop {
+            match self.is_heard(machine, partner).await {
+                Some((true, _)) if Instant::now() < deadline => sleep(ASK_EVERY).await,
+                Some((true, word)) => {
+                    bail!("it does not answer here, but {word}. Mend the way to it, or switch it off")
+                }
+                word => return Ok(word.is_some()),
+            }
+        }
+    }
+
+    /// With who hears it. `None` if no machine that can tell answers.
+    async fn is_heard(
+        &self,
+        MachineId { node, .. }: MachineId,
+        partner: Option<MachineId>,
+    ) -> Option<(bool, String)> {
+        if let Some(partner) = partner
+            && let Ok(StatusReport { name, status, .. }) = self.machine_status(partner).await
+            && let role @ (Role::Active | Role::Standby | Role::CatchingUp) = status.machine.role
+        {
+            return Some(match role {
+                Role::Active => (status.machine.covered, format!("{name:?} hears it")),
+                _ => (true, format!("{name:?} follows it")),
+            });
+        }
+        // Neighbours hear whichever of a node's machines is active.
+        let whom = if partner.is_some() { "it or its partner" } else { "it" };
+        let ask = async |neighbour| {
+            let StatusReport { name, status, .. } = self.machine_status(neighbour).await.ok()?;
+            let link = status.links.iter().find(|link| link.peer == node)?;
+            Some((link.usable, format!("{name:?} hears {whom}")))
+        };
+        let neighbours = ever_linked_to(&self.map, node).flat_map(|it| self.machines_of(it));
+        join_all(neighbours.map(ask)).await.into_iter().flatten().max()
+    }
+}
