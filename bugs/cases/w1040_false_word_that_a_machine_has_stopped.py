@@ -25,7 +25,7 @@ def whose_neighbours_hear_it(control: bool) -> Faults:
     with running(diamond()) as (net, _, way):
         way.is_cut = True
         net.stop(*["west"] * control)
-        for command in "move alice --node north --stopped", "evacuate west --to north --stopped", "replace-witnesses west":
+        for command in "move alice --node east --stopped", "evacuate west --to east --stopped", "replace-witnesses west":
             done = net.admin(*command.split())
             if (done.returncode == 2 and "has not stopped" in done.stderr) == control:
                 yield f"{command} exited with {done.returncode}: {done.stdout} {done.stderr}"

@@ -31,11 +31,11 @@ def operators_and_approvals(control: bool) -> Faults:
 @bug("W924", "fixed", seconds=15)
 def relays_and_the_word_that_a_node_has_stopped() -> Faults:
     with deploy(diamond()) as net:
-        net.file.write_text(net.must("export").stdout.replace('name = "south"', 'name = "south"\nrelay_only = true'))
+        net.file.write_text(net.must("export").stdout.replace("relay_only = true", "relay_only = false"))
         net.must("apply", net.file)
         net.stop("west")
-        net.admin("move", "alice", "--node", "north", "--stopped")
+        net.admin("move", "alice", "--node", "east", "--stopped")
         trail = " ".join(str(entry.get("what")) for entry in net.trail("--events"))
-        for line in 'change node "south": relay_only false -> true', 'vouch that node "west" has stopped':
+        for line in 'change node "south": relay_only true -> false', 'vouch that node "west" has stopped':
             if line not in trail:
                 yield f"no entry says {line}"

@@ -158,7 +158,7 @@ fn a_node_to_which_an_application_has_moved_cannot_become_a_relay() {
     let (dir, file) = (&deployed.dir, deployed.machine("relay.toml"));
     run_in(dir, "admin --offline add-node spare --host 127.0.0.1").succeeds();
     let exported = run_in(dir, "admin --offline export").succeeds();
-    std::fs::write(&file, exported.replace("name = \"spare\"", "name = \"spare\"\nrelay_only = true"))
+    std::fs::write(&file, exported.stdout.replace("name = \"spare\"", "name = \"spare\", relay_only = true"))
         .unwrap();
     let apply = format!("admin --offline apply {} --dry-run", file.display());
     run_in(dir, &apply).succeeds();

@@ -335,7 +335,7 @@ async fn an_outside_client_keeps_rekeying_through_takeovers_behind_haproxy() {
 
 #[test]
 fn nodes_know_of_a_standby_that_was_removed_before_an_upgrade_was_finalised() {
-    let deployed = Deployed::bundle();
+    let deployed = crate::harness::Deployed::bundle();
     let (dir, layout) = (&deployed.dir, keybraid_cluster::Layout::new(&deployed.dir).unwrap());
     let map = keybraid_config::NetworkMap::parse(&std::fs::read_to_string(layout.map()).unwrap()).unwrap();
     let east = map.ids().unwrap()["east"];
