@@ -30,14 +30,14 @@ def after_a_lost_disk(node: str, control: bool) -> Iterator[tuple[Client, Client
         yield alice, net.caller("bob"), keys
 
 
-@bug("L1000", "open", "Bob got 400", seconds=20)
+@bug("L1000", "fixed", seconds=20)
 def the_slaves_node_loses_its_disk(control: bool) -> Faults:
     with after_a_lost_disk("east", control) as (_, bob, keys):
         if (outcome := bob.collect("alice", keys)) != "ok":
             yield f"Bob got {outcome} for an acknowledged key"
 
 
-@bug("L1000", "open", "other keys", seconds=20)
+@bug("L1000", "fixed", seconds=20)
 def the_new_home_loses_its_disk(control: bool) -> Faults:
     with after_a_lost_disk("south", control) as (alice, _, keys):
         if (reply := alice.insist("bob", "enc_keys")).keys != keys:

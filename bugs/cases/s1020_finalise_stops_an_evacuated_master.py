@@ -5,10 +5,10 @@ CI has no release 0.3.0, so the network only starts with its formats. The contro
 
 import json
 
-from bugs.rig import Faults, bug, bundle, ring, stage
+from bugs.rig import Faults, bug, bundle, deploy, ring, stage
 
 
-@bug("S1020", "open", "a new token gets catching_up", seconds=30)
+@bug("S1020", "fixed", seconds=30)
 def while_its_old_home_is_down(control: bool) -> Faults:
     with bundle(ring(west=["alice"], north=[], east=[], south=["bob"])) as net:
         network = json.loads((net.dir / "map.json").read_text())
@@ -29,7 +29,21 @@ def while_its_old_home_is_down(control: bool) -> Faults:
         alice.token = "before"
         alice.issue("bob")
         finalise()
-        net.admin("move", "alice", "--node", "east", "--stopped")
         alice.token = "after"
         if (outcome := alice.insist("bob", "enc_keys", seconds=10).outcome) != "ok":
             yield f"after `finalise`, a new token gets {outcome}"
+
+
+@bug("S1020", "fixed", seconds=20)
+def after_an_orderly_move_and_a_lost_disk() -> Faults:
+    with deploy(ring(west=["alice"], north=[], east=[], south=["bob"])) as net:
+        net.must("evacuate", "west", "--to", "east")
+        net.kill("west", "east")
+        net["east"].wipe()
+        net.start("east")
+        net.settle("east")
+        net.admin("move", "alice", "--node", "east", "--stopped")
+        alice = net.caller("alice")
+        alice.token = "new"
+        if (outcome := alice.insist("bob", "enc_keys", seconds=30).outcome) != "ok":
+            yield f"after `--stopped`, a new token gets {outcome}"

@@ -1,7 +1,5 @@
 # S1020: `finalise` stops a master that was evacuated with `--stopped`
 
-**Known issue.** If a master left a dead site by `--stopped` before `finalise --force`, all its calls with an `Idempotency-Key` then get `catching_up`, until that site is back or retired.
-
 **Found by** a model testing upgrades.
 
 **Promise broken.** After `--stopped`, a master is served without its old home (`docs/operations.md#move-an-application`). `finalise --force` only leaves a silent minority out (`docs/runbooks.md#an-upgrade`).
@@ -12,4 +10,6 @@
 
 **The same mistake elsewhere.** After an ordinary `evacuate`, west is switched off, and east loses its disk. The manual says that tokens then wait, but `move --stopped` cannot end that wait either.
 
-**Fix to try.** Let `--stopped` fill in `recorders` for a closed stay whose node is silent, and have `finalise --force` do so for the nodes that it leaves out.
+**Fix.** `--stopped` also fills in the recorders of an application's earlier stays at silent nodes, and `finalise --force` does so for the nodes that it leaves out. Under approvals, repeat `finalise --force` once it is approved, which proposes that.
+
+**Tests.** Both functions of `bugs/cases/s1020_finalise_stops_an_evacuated_master.py`.

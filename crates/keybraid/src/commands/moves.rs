@@ -19,6 +19,8 @@ pub struct Stopped {
     pub node: Option<NodeId>,
     /// Those of all these nodes' machines that have not answered. The word is about no other, and they are not waited for again.
     pub machines: Vec<MachineId>,
+    /// They are only being done without, as by `finalise --force`. That says nothing of their IDs.
+    pub are_left_out: bool,
 }
 
 impl Stopped {
@@ -26,9 +28,22 @@ impl Stopped {
         self.node == Some(stay.node) || self.applications.contains(&stay.application)
     }
 
+    /// The stays that were settled earlier, and for whose nodes the recorders must now stand in.
+    fn lost_homes(&self, deployment: &Deployment) -> Result<Vec<OpenStay>> {
+        if self.machines.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (operator, mut stays) =
+            (Operator::shared(deployment.layout())?, deployment.stays_without_recorders());
+        let is_off = |node| operator.machines_of(node).all(|it| self.machines.contains(&it));
+        stays.retain(|stay| (self.are_left_out || self.covers(stay)) && is_off(stay.node));
+        Ok(stays)
+    }
+
     /// Finds the machines once the moves have been made, and fails if another machine hears one.
     pub async fn check(&mut self, deployment: &Deployment, survey: &Survey) -> Result<()> {
-        let stays = deployment.open_stays().into_iter().filter(|it| self.covers(it) && !it.is_shut_out);
+        let stays = deployment.open_stays().into_iter().chain(deployment.stays_without_recorders());
+        let stays = stays.filter(|it| self.covers(it) && !it.is_shut_out);
         let nodes = BTreeSet::from_iter(stays.map(|it| it.node).chain(self.node));
         let operator = Operator::shared(deployment.layout())?;
         // A large directory's survey asks only a few.
@@ -52,7 +67,9 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: &Stoppe
         );
         has_homes = false;
     }
-    let stays = deployment.open_stays();
+    let mut stays = deployment.open_stays();
+    let lost = stopped.lost_homes(deployment)?;
+    stays.extend(lost.iter().cloned());
     if stays.is_empty() {
         return Ok(has_homes);
     } else if offline {
@@ -60,7 +77,10 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: &Stoppe
         return Ok(has_homes);
     }
     let operator = Operator::shared(deployment.layout())?;
-    let findings = operator.inquire(&stays, |stay| stopped.covers(stay), &stopped.machines, true).await?;
+    let lost = BTreeSet::from_iter(lost.iter().map(|stay| (&stay.application, stay.place)));
+    let has_stopped =
+        |stay: &OpenStay| stopped.covers(stay) || lost.contains(&(&stay.application, stay.place));
+    let findings = operator.inquire(&stays, has_stopped, &stopped.machines, true).await?;
     Ok(conclude(deployment, stays.iter().zip(&findings))? && has_homes)
 }
 

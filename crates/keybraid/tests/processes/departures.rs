@@ -343,9 +343,13 @@ async fn only_keys_that_a_retired_node_had_issued_keep_their_slaves_node() {
             finish(&bob, key).await;
             until("it is finished", async || fleet.report("west").await.status.uncollected_keys == 0).await;
         }
-        for change in ["move alice --node north", "move carol --node north", "retire-node west"] {
+        for change in ["move alice --node north", "move carol --node north"] {
             fleet.admin(change).succeeds();
         }
+        if !is_collected {
+            fleet.admin("retire-node west").fails(2, "the second copy");
+        }
+        fleet.admin(if is_collected { "retire-node west" } else { "retire-node west --force" }).succeeds();
         match is_collected {
             true => drop(fleet.admin("replace east").succeeds()),
             false => fleet.admin("replace east").fails(2, "the only copy"),

@@ -119,7 +119,14 @@ async fn put_in_force(dir: &Path, manner: Manner, formats: Formats) -> Result<bo
         let mut deployment = Deployment::open(dir)?;
         let survey = pull::check_is_current(&deployment, false).await?;
         deployment.take_renewals(&survey).await?.iter().for_each(|note| println!("{note}"));
-        let publication = Publication::begin(&deployment, manner);
+        let mut publication = Publication::begin(&deployment, manner);
+        if manner.force {
+            publication.stopped.are_left_out = true;
+            publication
+                .stopped
+                .machines
+                .extend(Operator::open(dir)?.map.machines().filter(|it| !survey.has_heard(*it)));
+        }
         deployment.raise_formats(formats);
         is_done = publication.publish(&mut deployment, &survey, |_| Ok(())).await?;
         if !is_done || !Operator::open(dir)?.map.is_upgrading {

@@ -171,7 +171,10 @@ impl Departure {
                 "it has unfinished keys whose other copies {name:?} has, which is leaving too. Remove one node at a time"
             );
             // No new machine will be sent them, and they follow a slave that has moved only once it names them.
-            let waiting = if own.source == node { 0 } else { twin.issued };
+            let (waiting, name) = (
+                if own.source == node { own.issued } else { twin.issued },
+                &self.former.map.nodes.get(own.source.index()).map_or(*name, |it| &it.name),
+            );
             ensure!(
                 waiting == 0 || self.kind != Kind::Retired,
                 Unsettled(format!(

@@ -167,10 +167,22 @@ impl Deployment {
     }
 
     pub fn open_stays(&self) -> Vec<OpenStay> {
+        self.stays(|stay| stay.ceiling.is_none())
+    }
+
+    /// Those that have their ceilings, but whose tokens a later home would await from that node alone.
+    pub fn stays_without_recorders(&self) -> Vec<OpenStay> {
+        let has_fates = self.map.formats.protocol >= WITH_FATES;
+        let mut stays = self.stays(|stay| has_fates && stay.ceiling.is_some() && stay.recorders.is_none());
+        stays.retain(|stay| !stay.is_shut_out);
+        stays
+    }
+
+    fn stays(&self, is_wanted: impl Fn(&FormerHome) -> bool) -> Vec<OpenStay> {
         let (mut stays, mut witnesses) = (Vec::new(), HashMap::<NodeId, Vec<NodeId>>::new());
         for application in self.applications.iter().filter(|application| !application.revoked) {
             for (place, stay) in application.moved_from.iter().enumerate() {
-                let Some(&node) = self.node_ids.get(&stay.node).filter(|_| stay.ceiling.is_none()) else {
+                let Some(&node) = self.node_ids.get(&stay.node).filter(|_| is_wanted(stay)) else {
                     continue;
                 };
                 let next = application.moved_from.get(place + 1).map_or(&application.node, |next| &next.node);
@@ -195,7 +207,9 @@ impl Deployment {
         }
         let place = self.place(&stay.application)?;
         let home = &mut self.applications[place].moved_from[stay.place];
-        (home.ceiling, home.debt) = (Some(ceiling), finding.debt);
+        if home.ceiling.is_none() {
+            (home.ceiling, home.debt) = (Some(ceiling), finding.debt);
+        }
         home.recorders = finding.recorders.clone().filter(|_| self.map.formats.protocol >= WITH_FATES);
         Ok(())
     }
