@@ -35,7 +35,7 @@ def relays_and_the_word_that_a_node_has_stopped() -> Faults:
         net.must("apply", net.file)
         net.stop("west")
         net.admin("move", "alice", "--node", "east", "--stopped")
-        trail = " ".join(str(entry.get("what")) for entry in net.trail("--events"))
+        trail = " ".join(str(entry.get("details", {}).get("what")) for entry in net.trail("--events"))
         for line in 'change node "south": relay_only true -> false', 'vouch that node "west" has stopped':
             if line not in trail:
                 yield f"no entry says {line}"

@@ -547,8 +547,11 @@ impl Loaded {
         };
         match identity.role {
             _ if self.is_revoked(identity) => Standing::Revoked,
-            _ if !self.trust.accepts(identity) || !self.has_approved_key(identity) => Standing::Untrusted,
-            Role::Application if is_revoked_application() => Standing::Revoked,
+            _ if !self.trust.accepts(identity) => Standing::Untrusted,
+            Role::Application if is_revoked_application() || !self.has_approved_key(identity) => {
+                Standing::Revoked
+            }
+            _ if !self.has_approved_key(identity) => Standing::Untrusted,
             _ => Standing::Good(name.clone()),
         }
     }

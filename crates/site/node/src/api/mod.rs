@@ -125,7 +125,7 @@ impl Api {
         // future of a request for keys stays small.
         match request.path().split('/').find(|part| !part.is_empty()) {
             Some("api" | "gateway" | "capabilities" | "key" | "entropy")
-                if self.awaits_edition() && !matches!(self.config().standing(&caller), Standing::Revoked) =>
+                if self.awaits_edition() && !self.is_revoked_for_good(&caller) =>
             {
                 keybraid_etsi::response::error(adapter::api_error(Rejection::Refused(Refusal::CatchingUp)))
             }
@@ -141,6 +141,11 @@ impl Api {
             }
             _ => HttpError::new(StatusCode::NOT_FOUND, "no such path").into(),
         }
+    }
+
+    fn is_revoked_for_good(&self, caller: &Identity) -> bool {
+        let config = self.config();
+        config.standing(caller) == Standing::Revoked && config.is_denied_for_good(caller)
     }
 
     fn awaits_edition(&self) -> bool {
