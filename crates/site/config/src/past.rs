@@ -9,6 +9,9 @@ use serde::de::IgnoredAny;
 
 use super::map::NetworkMap;
 
+/// Applications, each of which takes some hundreds of bytes.
+const MOST_KEPT_WHOLE: usize = 10_000;
+
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct Past {
@@ -31,7 +34,7 @@ struct Keys {
 }
 
 impl Past {
-    /// It keeps the keys of only the applications that are `wanted`. Damaged records show nothing until they are mended.
+    /// Of a large directory it keeps the keys of only the applications that are `wanted`. Damaged records show nothing until they are mended.
     pub fn parse(records: &str, wanted: impl Fn(&str) -> bool) -> Self {
         #[derive(Deserialize)]
         struct Records {
@@ -41,8 +44,10 @@ impl Past {
         let parsed =
             serde_json::from_str(records).and_then(|Records { inventory }| serde_json::from_str(&inventory));
         let mut past: Self = parsed.unwrap_or_default();
-        past.keys.applications.retain(|name, _| wanted(name));
-        past.keys.applications.shrink_to_fit();
+        if past.keys.applications.len() > MOST_KEPT_WHOLE {
+            past.keys.applications.retain(|name, _| wanted(name));
+            past.keys.applications.shrink_to_fit();
+        }
         past
     }
 
