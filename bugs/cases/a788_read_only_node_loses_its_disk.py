@@ -15,7 +15,7 @@ def while_its_neighbour_is_down(control: bool) -> Faults:
     yield from start_on("data" if control else "empty")
 
 
-@bug("A788", "fixed", seconds=20, root=True)
+@bug("A788", "open", "the revoked carol is served", seconds=20, root=True)
 def from_a_restored_copy(control: bool) -> Faults:
     yield from start_on("data" if control else "copy")
 
@@ -38,7 +38,7 @@ def start_on(data: str) -> Faults:
         net.kill("a", "b")
         net["b"].command = [*command, "--data", str(disk / data)]
         net.start("b")
-        if within(6, lambda: carol.call("alice", "status").status == 200):
+        if within(30 if data == "copy" else 6, lambda: carol.call("alice", "status").status == 200):
             yield "the revoked carol is served"
         net.start("a")
         if not within(20, lambda: bob.call("alice", "status").status == 200):

@@ -27,7 +27,7 @@ def retry_after(lose_east: Callable[[Net], None], control: bool) -> Faults:
             yield "the retry got a second key"
 
 
-@bug("W1021", "open", "a second key", seconds=30)
+@bug("W1021", "fixed", seconds=30)
 def then_the_new_home_is_replaced(control: bool) -> Faults:
     def replace(net: Net) -> None:
         net.wait_for_clean_status()
@@ -37,7 +37,7 @@ def then_the_new_home_is_replaced(control: bool) -> Faults:
     yield from retry_after(replace, control)
 
 
-@bug("W1021", "open", "a second key", seconds=30)
+@bug("W1021", "fixed", seconds=30)
 def then_the_new_home_loses_its_disk(control: bool) -> Faults:
     def wipe(net: Net) -> None:
         net.wait_for_clean_status()

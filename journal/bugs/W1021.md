@@ -1,7 +1,5 @@
 # W1021: once a master's old home is retired, its tokens are on one disk
 
-**Known issue.** If a master has moved and its old home is retired, `replace` of its new home, or one lost disk there, loses its earlier tokens. A retry then gets a second key.
-
 **Found by** a model testing the operator's commands.
 
 **Promise broken.** A token holds through a move and a lost disk (`docs/api.md#lost-replies`). Short of `--force`, no removal takes a needed copy of a token (`CHANGELOG.md`).

@@ -24,6 +24,8 @@ use super::text::sha256_hex;
 
 /// The record's name in the data folder, where it is if the node cannot write beside `node.toml`.
 const SEALED_RECORD: &str = "configuration";
+/// An empty file beside it.
+const CAUGHT_UP: &str = "caught-up";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Replacement {
@@ -134,9 +136,17 @@ impl Folder {
         Ok(new)
     }
 
-    /// Whether its changes are kept in the data folder. Nothing there shows whether that is a restored copy.
+    /// Whether its changes are kept in the data folder, and that has yet to be brought up to date from another machine.
     pub fn may_have_forgotten(&self) -> bool {
-        self.is_read_only() && self.sealed.is_some()
+        self.is_read_only() && self.caught_up_path().is_some_and(|path| !path.exists())
+    }
+
+    pub fn note_caught_up(&self) -> Result<()> {
+        self.caught_up_path().map_or(Ok(()), |path| write_durably(&path, b""))
+    }
+
+    fn caught_up_path(&self) -> Option<PathBuf> {
+        Some(self.sealed.as_ref()?.path.with_file_name(CAUGHT_UP))
     }
 
     fn is_read_only(&self) -> bool {

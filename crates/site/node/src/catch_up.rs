@@ -215,8 +215,14 @@ impl CatchUp {
                     self.gate.send_modify(|gate| ids.iter().for_each(|id| gate.judged(id)));
                 }
                 Step::End => {
-                    self.gate
-                        .send_if_modified(|gate| *is_contact && std::mem::take(&mut gate.may_have_forgotten));
+                    if *is_contact
+                        && self.gate.send_if_modified(|gate| std::mem::take(&mut gate.may_have_forgotten))
+                    {
+                        let folder = self.current().folder.clone();
+                        spawn_blocking(move || {
+                            folder.note_caught_up().inspect_err(|cause| tracing::warn!("{cause:#}"))
+                        });
+                    }
                     return send(stream, &None::<String>).await;
                 }
             }

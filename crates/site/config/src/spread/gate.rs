@@ -1,7 +1,7 @@
 //! A machine that may have missed an edition while it was down serves no application until that is in force, however
 //! long it takes. Only a head proves that there is one, so a machine's word alone stops nobody, but for [`Hearsay`].
 //!
-//! One that keeps its editions in its data folder may have lost some with that, so at each start it waits for a contact's.
+//! One that keeps its editions in its data folder may have lost some with that, so on a new one it waits for a contact's.
 //!
 //! A machine that was running when the edition was made serves on while it arrives.
 
