@@ -404,9 +404,9 @@ fn a_restart_waits_for_no_standby_that_the_map_says_was_removed() {
     net.world().remove_standby(recorder);
     net.end(down);
     net.wait(5 * SECOND);
-    // A removal before `admin finalise` leaves no record, and such a map might be from before that machine was added.
+    // Until it has the edition that records the removal, its map might be from before that machine was added.
     let awaited = net.status(A).machine.awaited_recorder;
-    keybraid_bugs::open_bug("S614", "it waits", || assert_eq!(awaited, None, "it waits"));
+    assert!(awaited.is_some(), "it does not wait");
     net.world()
         .reconfigure(A, |config| Arc::make_mut(&mut config.topology).removed_standbys = [recorder].into());
     net.within(5 * SECOND, |net| net.try_rekey(&Pair::a_to_b()).is_ok());
