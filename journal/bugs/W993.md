@@ -6,7 +6,7 @@
 
 **Cause.** Each change of the configuration closed every connection of a caller in bad standing. That included one that was opened after the revocation, whose call was about to be told why it is refused. Our clients take a closed connection for a passing fault.
 
-**Fix.** `Server::review` closes only the connections that began in good standing. The others get 401 for each request, and are the first to lose their seats.
+**Fix.** `Server::review` closes only the connections that have been in good standing. The others get 401 for each request, and are the first to lose their seats.
 
 **Cost.** None on the path of a call. Not timed.
 
