@@ -32,8 +32,10 @@ def one_age_for_all() -> Faults:
         wait_for("a standby", lambda: net[active].total('role{role="standby"}'))
         takeovers, backlog = total("takeovers"), total("uncollected")
         stage(backlog >= PAIRS * CALLS * 128, f"the backlog is only {backlog:.0f} keys")
-        within(LIFETIME_S + 30, lambda: total("takeovers") > takeovers or not total("uncollected"))
+        # The new active machine cannot tell that the stock was never issued. It counts that too, and keeps it longer.
+        stock = backlog - PAIRS * CALLS * 128
+        within(LIFETIME_S + 30, lambda: total("takeovers") > takeovers or total("uncollected") <= stock)
         time.sleep(1)
         left, more = total("uncollected"), total("takeovers") - takeovers
-        if left or more:
+        if left > stock or more:
             yield f"{left:.0f} keys are left, and there were {more:.0f} more takeovers"
