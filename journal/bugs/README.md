@@ -54,7 +54,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K664](K664.md) (**open**): one ID, with its bytes, goes to two pairs through one gateway
 - [K677](K677.md) (**open**): a key that the peer sends again is delivered twice, with no mark
 - [K726](K726.md): if the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired
-- [K733](K733.md) (**open**): two nodes get the same `mask.key`
+- [K733](K733.md): two nodes get the same `mask.key`
 - [K734](K734.md): a key that crossed a gateway stays on both of our disks, if its master sent an `Idempotency-Key`
 - [K740](K740.md): an IPsec session from before the agent carried the tunnel's traffic, with no PPK
 - [K741](K741.md): a saved ruleset brought back an old firewall table
@@ -72,7 +72,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K947](K947.md): an IPsec tunnel with no session sends its traffic to another tunnel's peer
 - [K948](K948.md) (**open**): a WireGuard rekey hands a tunnel's packets to another peer
 - [K956](K956.md): two agents overwrite each other's firewall if each file is at the top of a volume
-- [K957](K957.md) (**open**): a new IPsec child's traffic takes a wider tunnel
+- [K957](K957.md): a new IPsec child's traffic takes a wider tunnel
 - [K960](K960.md) (**open**): an IPsec session that starts between two looks carries a tunnel's traffic
 - [K961](K961.md): a WireGuard tunnel's traffic left by another tunnel
 - [K967](K967.md): a translated connection from before the guard goes on in clear
@@ -236,10 +236,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L915](L915.md): a signal during a blocking Python collection loses its keys
 - [L921](L921.md): an open `batch` pipe spreads an unchecked removal
 - [L922](L922.md): a recorder is replaced with a lost site's only wraps
-- [L936](L936.md) (**open**): a stopped node is retired with the only copy of a key for another node
+- [L936](L936.md): a stopped node is retired with the only copy of a key for another node
 - [L971](L971.md): a void that fails still ends a slave's retry
 - [L992](L992.md): a void ends a slave's retry at a book that has not heard of the claim
-- [L1000](L1000.md) (**open**): retiring a master's former home leaves its waiting keys, and their tokens, on one disk each
+- [L1000](L1000.md): retiring a master's former home leaves its waiting keys, and their tokens, on one disk each
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -326,13 +326,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A746](A746.md): `trust-ca` silently drops a part of a joined file, so a revoked certificate gets keys
 - [A753](A753.md): after a CA changes its key, its CRL revokes nothing that the old key signed
 - [A787](A787.md) (**open**): any two nodes can feign a recovery, and choose an `up_to` that no true one outranks
-- [A788](A788.md): with a read-only configuration, one lost disk undoes a node's revocations until it catches up (A58's remainder)
+- [A788](A788.md) (**open**): with a read-only configuration, one lost disk undoes a node's revocations until it catches up (A58's remainder)
 - [A791](A791.md) (**open**): a CA that is constrained only by IP address or directory name can certify any application
 - [A792](A792.md): under approvals, one operator can crowd out another's revocation, and one is refused while a race is unsettled and a machine is down
 - [A920](A920.md): `apply` does not take a revoked name out of `peers`
-- [A934](A934.md) (**open**): `revoke` before `pull` spares a name that was enrolled again
-- [A935](A935.md) (**open**): nodes pass on only about 60 revocations during a race
-- [A937](A937.md) (**open**): a revocation made during a race is lost once its signer expires
+- [A934](A934.md): `revoke` before `pull` spares a name that was enrolled again
+- [A935](A935.md): nodes pass on only about 60 revocations during a race
+- [A937](A937.md): a revocation made during a race is lost once its signer expires
 - [A945](A945.md): `revoke-cert` on a holder's chain lifts its CA's name constraints
 - [A950](A950.md): after a gateway has gone back to 0.3.0, a revocation leaves its earlier keys alive abroad
 - [A953](A953.md): the upgrade swaps a renewed CA's name constraints for its earlier ones
@@ -454,7 +454,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W520](W520.md): advice gave a file's name as a command
 - [W530](W530.md): `voided` for a key that a second copy of a machine gave out
 - [W531](W531.md): an ID falls across a gateway, beside a second copy
-- [W532](W532.md) (**open**): a final 401 for a name that has been enrolled again
+- [W532](W532.md): a final 401 for a name that has been enrolled again
 - [W560](W560.md): a deposed run's unconfirmed keys are replayed, and IDs fall
 - [W561](W561.md): expired keys fill a quota while the witnesses are away
 - [W570](W570.md): recovered applications were listed as going without
@@ -524,11 +524,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W990](W990.md): a late change of `version_4_ids` makes a pair's IDs fall
 - [W993](W993.md): a revoked caller's new connection is closed, with no 401
 - [W1007](W1007.md) (**open**): a new recovery node never fetches the tokens of a retired home
-- [W1021](W1021.md) (**open**): once a master's old home is retired, its tokens are on one disk
+- [W1021](W1021.md): once a master's old home is retired, its tokens are on one disk
 - [W1022](W1022.md) (**open**): after going back, the trail reports an edit that nobody made
 - [W1023](W1023.md) (**open**): an export that was cut short passes, if another follows it
 - [W1024](W1024.md) (**open**): a report charges a recovered pair for its lost site
 - [W1026](W1026.md) (**open**): a former home is retired before it has handed over its tokens
+- [W1040](W1040.md): a false word that a machine has stopped is taken while others hear it
+- [W1041](W1041.md): `apply` makes a node `relay_only` while applications live there
 
 ## Limits of the design
 
@@ -649,7 +651,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S561](S561.md) (**open**): a normal slave's backlog is slow to follow it
 - [S601](S601.md): a large retry at a recovery node never ends, and burns link key without limit
 - [S608](S608.md): a dead former recorder stops every call with a token at the recovery node
-- [S614](S614.md) (**open**): a node waits for ever for a recorder that `remove-standby` has taken away
+- [S614](S614.md): a node waits for ever for a recorder that `remove-standby` has taken away
 - [S627](S627.md): calls that a slow peer refused fill the quota beyond a gateway, and stop the pair for an hour
 - [S641](S641.md): our client stays with a cut-off home, although its recovery site serves it
 - [S644](S644.md): WireGuard that restarts with its saved key passes nothing until the next rekey
@@ -696,13 +698,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S962](S962.md): with two IPsec children, a gateway cannot send to its own subnets
 - [S964](S964.md): `revoke-cert` on a CA's chain with a missing link revokes the root
 - [S965](S965.md): an old table blocks an agent that has a new folder and a new name
-- [S966](S966.md) (**open**): a new IPsec child stops its tunnel after a boot
+- [S966](S966.md): a new IPsec child stops its tunnel after a boot
 - [S968](S968.md): an IPsec gateway's answers stop when their server stops listening
 - [S1003](S1003.md) (**open**): a retry waits for a mask that will never come, although the former home has the key
 - [S1005](S1005.md) (**open**): a master that returns to a home is refused for keys that its slave has long passed
 - [S1010](S1010.md) (**open**): one pair decides the form of every pair's IDs
 - [S1013](S1013.md) (**open**): a void of many long keys never ends
-- [S1020](S1020.md) (**open**): `finalise` stops a master that was evacuated with `--stopped`
+- [S1020](S1020.md): `finalise` stops a master that was evacuated with `--stopped`
 - [S1025](S1025.md) (**open**): `evacuate` exits with 0 before the tokens have followed
 
 ## Not served in 200 ms, or not refused at once
