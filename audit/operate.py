@@ -61,6 +61,13 @@ def copy_live(bundle: Path, copy: Path) -> None:
                 raise
 
 
+def is_torn(copy: Path, said: str) -> bool:
+    """Whether the node refused the copy's store as damaged, before it served."""
+    data = re.escape(str(copy / "data"))
+    refusal = re.search(rf"(?m)^error: .*{data}/\S+ is damaged \(", said)
+    return bool(refusal) and " serves https://" not in said
+
+
 async def second_copy(
     keybraid: Path, bundle: Path, port: int, seconds: float, folder: Path, tries: int = 5
 ) -> None:
@@ -71,8 +78,9 @@ async def second_copy(
     config = copy / "node.toml"
     text = re.sub(r'(?m)^(\w+_listen = ".*):\d+"', r'\1:0"', config.read_text())
     config.write_text(re.sub(r'(?m)^(api_listen = ".*):0"', rf'\1:{port}"', text))
-    start = time.time()
-    with (folder / f"{name}.log").open("ab") as output:
+    start, own_log = time.time(), folder / f"{name}.log"
+    with own_log.open("ab") as output:
+        earlier = output.tell()
         process = await asyncio.create_subprocess_exec(
             keybraid, "node", "--config", config, stdout=output, stderr=output
         )
@@ -85,7 +93,9 @@ async def second_copy(
         await process.wait()
         shutil.rmtree(copy)
     # A copy of files that are being written can be torn, and the node then refuses it.
-    if process.returncode == CANNOT_START and tries > 1:
+    said = own_log.read_bytes()[earlier:].decode(errors="replace")
+    if process.returncode == CANNOT_START and is_torn(copy, said) and tries > 1:
+        print(f"copying {bundle.name} again: {said.splitlines()[-1]}")
         return await second_copy(keybraid, bundle, port, seconds, folder, tries - 1)
     fault = Fault(
         "second-copy", [bundle.name], start, time.time(), "old", failed=failed

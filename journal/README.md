@@ -123,7 +123,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [last-check-scripts](reviews/last-check-scripts.md): those scripts, on the last build of release 0.3.0.
 - [last-wraps-and-backlogs](reviews/last-wraps-and-backlogs.md): a model's reading of six late fixes.
 - [changed-checks-0.3.0](reviews/changed-checks-0.3.0.md): every check that changed since 0.2.0, and which are looser.
-- [changed-checks-after-0.3.0](reviews/changed-checks-after-0.3.0.md): those that await a review, and narrower cases with no test.
+- [changed-checks-after-0.3.0](reviews/changed-checks-after-0.3.0.md): narrower cases with no test.
+- [changed-checks-reviewed](reviews/changed-checks-reviewed.md): which checks changed since 0.3.0 are looser, and what restores each.
 
 ## Measurements
 

@@ -1,8 +1,19 @@
 """A machine with more handshakes than it has time for may refuse callers, but must do so at once."""
 
 import json
+import os
+import selectors
+import signal
+import socket
+import ssl
+import time
+from contextlib import suppress
 
-from bugs.rig import Faults, bug, diamond, keybraid, scratch, stage
+from bugs.rig import Faults, bug, diamond, keybraid, scratch, stage, up
+from bugs.rig.tools import allow_many_files
+
+WAITING, TURN_S, MOST_TURNS = 3000, 0.05, 400
+BURST_S, HANG_S = 3, 1
 
 SCENARIO = """network = "network.toml"
 head_start_s = 2
@@ -19,3 +30,36 @@ def a_new_connection_for_each_call(control: bool) -> Faults:
     drilled = keybraid("drill", folder / "scenario.toml", "--json", *[] if control else ["--handshake-per-call"])
     stage(drilled.returncode != 2, drilled.stderr)
     yield from (found["detail"] for found in json.loads(drilled.stdout)["violations"] if found["kind"] == "hang")
+
+
+def client_hello(tls: ssl.SSLContext, host: str) -> bytes:
+    outgoing = ssl.MemoryBIO()
+    with suppress(ssl.SSLWantReadError):
+        tls.wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname=host).do_handshake()
+    return outgoing.read()
+
+
+@bug("P460", "open", "neither answered nor closed", seconds=30)
+def a_flood_that_keeps_ahead(control: bool) -> Faults:
+    """The node runs in turns, and callers are added while it is paused. So it always has more than it has time for."""
+    allow_many_files()
+    with up(diamond()) as net, selectors.DefaultSelector() as waiting:
+        west = net["west"]
+        west.pin(min(os.sched_getaffinity(0)))
+        address = west.address()
+        hello = client_hello(net.identity("apps/alice"), address[0])
+        for turn in range(MOST_TURNS):
+            west.signal(signal.SIGSTOP)
+            for answered, _ in waiting.select(0):
+                waiting.unregister(answered.fileobj).data[1].close()
+            oldest = min((it.data[0] for it in waiting.get_map().values()), default=turn)
+            if turn * TURN_S > BURST_S and (turn - oldest) * TURN_S > HANG_S:
+                yield f"a caller was neither answered nor closed while the node ran for {(turn - oldest) * TURN_S:.1f} s"
+                return
+            for _ in range((1 if control else WAITING) - len(waiting.get_map())):
+                caller = socket.socket()
+                caller.connect(address)
+                caller.sendall(hello)
+                waiting.register(caller, selectors.EVENT_READ, (turn, caller))
+            west.signal(signal.SIGCONT)
+            time.sleep(TURN_S)

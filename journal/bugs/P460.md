@@ -12,4 +12,4 @@
 
 **Fix to try.** Close waiting connections only once the door's queue has gone on growing for some seconds, which tells a flood from one burst.
 
-**Test.** `bugs/cases/p460_handshake_flood.py`, which shows it by timing.
+**Test.** `bugs/cases/p460_handshake_flood.py`. One script shows it by timing. The other adds callers while the node is paused, and must show it.

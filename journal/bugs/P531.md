@@ -10,4 +10,4 @@ With quick disks, 30 ms and 2% loss, it was 45 of 995 in all. Every pair went on
 **Cause.** Not traced call by call. A call that finds no ready key waits for a bind, and then for its own sync and its recorder or standby. A lost packet adds to that.
 A node that is cut off waits for the same deadline, which leaves 10 ms for its scheduler and the line to the caller.
 
-**Test.** `bugs/cases/p531_slow_disks_on_long_lines.py`, which shows it by timing.
+**Test.** `bugs/cases/p531_slow_disks_on_long_lines.py`. Its delays alone use up a call's time, so a busy host cannot hide it.

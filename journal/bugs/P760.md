@@ -25,4 +25,4 @@ The same guarantee to a far slave loses nothing in either case.
 
 **Cost.** A site with two links can guarantee a third of what it was allowed to. One that was overbooked is marked at risk, or suspended, at the next change.
 
-**Test.** `a_rate_fits_if_the_paths_that_are_left_after_a_loss_can_carry_it` in `crates/site/core/src/policy/booking.rs`.
+**Test.** `a_rate_fits_if_the_paths_that_are_left_after_a_loss_can_carry_it` in `crates/site/core/src/policy/booking.rs`. `bugs/cases/p760_guarantee_within_a_site.py` calls at the highest rate that is accepted, if any is.

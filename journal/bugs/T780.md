@@ -1,7 +1,9 @@
-# T780: fourteen known issues have a test that passes whether or not the bug shows
+# T780: some known issues have only tests that pass whether or not the bug shows
 
-**Known issue.** Fourteen known issues have a test that passes whether or not the bug shows: S11, P3, P4, P410, P460, P531, W531, W532, K490, P8, S76, S460, P52 and P140. The last five are in virtual time. P4's was loosened after it failed, with no review.
+**Known issue.** These known issues have only tests that pass whether or not the bug shows: W906, W1026, S11, P4, P410, P769, P800, P8, S76, S460, P52 and P140. The last five are in virtual time. P4's was loosened after it failed, with no review.
 
 **Found by** a model reading the journal against the code.
+
+**Partly fixed.** [P3](P3.md), [P460](P460.md) and [P531](P531.md) are staged with pauses or slow syncs, and must show.
 
 **Test.** `bugs/cases/t780_tests_that_cannot_fail.py` names each open bug that only such tests mark.

@@ -1,0 +1,53 @@
+"""One node at a time issues to a master, and its IDs rise (docs/recovery.md), also while two changes race.
+
+One operator gives Anna a recovery node. Later another sends Alice back to west, and only west takes that change.
+"""
+
+import time
+
+from bugs.cases.l684_pull_forgets_a_recovery import shape
+from bugs.rig import Faults, Net, bug, deploy, stage, wait_for, within
+
+
+def is_recovered_in_an_outage(net: Net, master: str) -> bool:
+    """West has first had some seconds to tell its witnesses whom they guard."""
+    time.sleep(5)
+    net.kill("west")
+    is_recovered = net.caller(master, "east").insist("bob", "enc_keys").status == 200
+    net.start("west")
+    net.settle()
+    return is_recovered
+
+
+@bug("W1190", "open", "ID fell", seconds=60)
+def two_nodes_issue_to_one_master(control: bool) -> Faults:
+    """In the control, Anna's change is signed after Alice's."""
+    with deploy(shape(False)) as net:
+        wait_for("Alice's recovery", lambda: is_recovered_in_an_outage(net, "alice"))
+        second, rest = net.second_directory(), [name for name in net.nodes if name != "west"]
+        net.file.write_text(shape(True).text())
+        if not control:
+            net.must("--offline", "apply", net.file)
+
+        def is_sent_back() -> bool:
+            """Only once west has heard of the recovery."""
+            net.start(*(name for name in rest if not net[name].is_alive()))
+            net.settle()
+            time.sleep(3)
+            net.kill(*rest)
+            return '"west": 1' in net.admin("evacuate", "west", "--back", dir=second).stdout
+
+        wait_for("Alice's return", is_sent_back)
+        wait_for("west to have it", lambda: 'not updated: node "west"' not in net.admin("sync", dir=second).stderr)
+        net.kill("west")
+        if control:
+            net.must("--offline", "apply", net.file)
+        net.start(*rest)
+        wait_for("the rest to have Anna's change", lambda: "In force on 7 of 8" in net.admin("sync").stdout)
+        net.start("west")
+        net.settle()
+        within(0 if control else 90, lambda: is_recovered_in_an_outage(net, "anna"))
+        replies = [net.caller("anna", node).insist("bob", "enc_keys") for node in ["west", "east"] * 10]
+        stage(any(reply.keys for reply in replies), "no node serves Anna")
+        if (ids := [key["key_ID"] for reply in replies for key in reply.keys]) != sorted(ids):
+            yield f"west and east gave Anna keys in turn, and her ID fell: {ids}"
