@@ -45,7 +45,7 @@ def judge(whose: str, reply: Reply, keys: list[Key]) -> Faults:
         yield f"{whose} reply has no mark"
 
 
-@bug("K1002", "open", "has no mark", seconds=20)
+@bug("K1002", "fixed", seconds=20)
 def after_the_slaves_node_loses_its_disk(control: bool) -> Faults:
     """In the control, it restarts on its own disk."""
     with after_a_retry_at_the_leaf() as (net, _, keys):
@@ -56,7 +56,7 @@ def after_the_slaves_node_loses_its_disk(control: bool) -> Faults:
         yield from judge("Bob's", net.caller("bob").insist("alice", "dec_keys", ids(keys)), keys)
 
 
-@bug("K1002", "open", "has no mark", seconds=20)
+@bug("K1002", "fixed", seconds=20)
 def after_the_master_moves_back(control: bool) -> Faults:
     """In the control, she stays."""
     with after_a_retry_at_the_leaf() as (net, alice, keys):

@@ -8,7 +8,7 @@ SHAPE = Shape(
 )
 
 
-@bug("P1004", "open", "still gets catching_up", seconds=50)
+@bug("P1004", "fixed", seconds=50)
 def after_its_keys_expire(control: bool) -> Faults:
     """In the control, west restarts before it is recovered."""
     with deploy(SHAPE) as net:

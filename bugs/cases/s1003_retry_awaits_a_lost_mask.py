@@ -10,7 +10,7 @@ SHAPE = Shape(
 )
 
 
-@bug("S1003", "open", "the retry got catching_up", seconds=30)
+@bug("S1003", "fixed", seconds=30)
 def after_an_evacuation_to_the_recovery_node(control: bool) -> Faults:
     """In the control, east restarts on its own disk."""
     with deploy(SHAPE) as net:

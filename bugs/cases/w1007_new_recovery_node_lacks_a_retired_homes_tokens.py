@@ -13,7 +13,7 @@ SHAPE = Shape(
 """With the relays, north still serves while two sites are down."""
 
 
-@bug("W1007", "open", "other keys", seconds=35)
+@bug("W1007", "fixed", seconds=35)
 def after_a_second_recovery(control: bool) -> Faults:
     """In the control, the lost site is not retired."""
     with deploy(SHAPE) as net:

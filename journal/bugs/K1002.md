@@ -1,6 +1,6 @@
 # K1002: a key crosses one path for a moved master's retry, and is then served with no mark
 
-**Known issue.** If a moved master's retry fetches its key over one path, only the slave's node marks it. The slave gets it unmarked if that node then loses its disk, and so does the master once it moves back. A pair that refuses single paths is safe.
+**Known issue.** If a moved master's retry fetches its key over one path, its former home has it unmarked until it hears from the new one. If the slave's node loses its disk before then, the slave can get it with no mark. A pair that refuses single paths is safe.
 
 **Found by** a model testing the core.
 
@@ -12,6 +12,8 @@ East then lost its disk, and Bob's reply had no such mark. With no fault at all,
 **Cause.** `Salvage` is answered by the key's destination (`crates/site/core/src/stock/end/forwarding.rs`), and `ship_some` (`stock/restoring.rs`) marks only that copy. The source is never told, and sends its unmarked copy back. The new home has the mark only in memory.
 For a moved slave, `stock/forwarding.rs` has two nodes store the mark first. A recovery node's retries take the same path as these (read, not run).
 
-**Fix to try.** Ask for one path only once `Visits::mark` has stored it, as `rebuild` does for a wrap, and tell the source of that visit.
-
 **Test.** `bugs/cases/k1002_retry_takes_one_path_unmarked.py`.
+
+**Fix.** The new home stores a visit with the mark before it replies, and repeats that to the source until it is stored there. A holder takes a mark from any home of the key's master. It costs one commit for such a retry.
+
+**What remains.** A source that was down can send its copy back before the new home reaches it. The last two tests in `crates/lab/sim/tests/scripted/moves/tokens.rs` show the fix and that.

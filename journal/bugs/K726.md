@@ -1,5 +1,7 @@
 # K726: if the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired
 
+**Known issue.** If a slave's node is killed or cut off, the keys that he read in its last 1.4 s stay on the master's disk until it is back, and may then be recorded as expired.
+
 **Found by** a model testing storage.
 
 **How it showed.** Bob collects ten keys, and shows that he has read them. His node gets SIGTERM 0.1 s later, and stops in good order. Eight seconds on, all ten keys can still be read from the `store.db` of Alice's node, which has run throughout.
@@ -24,4 +26,4 @@ The threat model excuses a false `expired` if the master's node cannot hear the 
 
 A node that is killed or cut off can still take up to 1.4 s of readings with it. No delay would make that nothing, and the master's node cannot tell such a key from one that waits ([W38](W38.md)). The same holds for a reading that comes after the engine has ended.
 
-**Test.** `a_node_that_is_stopped_first_reports_the_keys_that_it_has_finished` in `crates/lab/sim/tests/scripted/endings.rs`.
+**Test.** `a_node_that_is_stopped_first_reports_the_keys_that_it_has_finished` in `crates/lab/sim/tests/scripted/endings.rs`. `a_node_that_is_killed_would_have_reported_them_too` shows what remains.

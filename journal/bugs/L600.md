@@ -21,5 +21,6 @@
 **Runs before the fix.** `l600_home_erases_a_recovered_retrys_key.py`: each of its scripts showed in 3 runs of 3. The control held. A run with random faults also lost one key in this pattern, after a plain pause of 6 s of a site with no standby, in mid-call. That one was not traced.
 
 **Fix.** [No key is given up](../decisions/one-authority.md) because its call was refused. It lasts as long as any other, and counts towards no quota.
+A key that was withdrawn before `finalise` may be one that release 0.3.0 gave up. So a node that loads one gives it to no retry, but keeps it for its lifetime.
 
-**Test.** `a_site_that_returns_keeps_a_refused_calls_key_that_a_retry_has_had_elsewhere` in `crates/lab/sim/tests/scripted/mid_call.rs`. It tries a power cut and a partition.
+**Test.** `a_site_that_returns_keeps_a_refused_calls_key_that_a_retry_has_had_elsewhere` in `crates/lab/sim/tests/scripted/mid_call.rs`. It tries a power cut and a partition. The test after it has such a key.

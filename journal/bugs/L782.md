@@ -1,5 +1,15 @@
 # L782: a fire at a site with a standby loses its tokens and the keys within it, where a site with one machine loses nothing
 
-**Known issue.** A fire at a site with a standby loses its tokens and the keys within it, where a site with one machine loses nothing.
+**Known issue.** A site with a standby serves on while no recorder or keeper answers in time. If it loses both disks before one does, those calls' tokens and the keys within the site are lost. Give its applications a recovery node, and it refuses instead.
 
 **Found by** a model reading the journal against the code.
+
+**Cause.** A standby took the place of the recorder and of the keepers, so both copies were in one building. A site that lost its standby then had one copy of each key within it, until it had wrapped them.
+
+**Fix.** Such a site now [records and wraps too](../decisions/recording-beside-a-standby.md), whenever its recorder and keepers answer.
+
+**Cost.** Each key within such a site takes 2.5 times its size in link key, and is marked as single-path if there is only one keeper. A call with a token waits for the recorder's sync after the site's. Neither was measured on real processes.
+
+**What remains.** To refuse instead would let a plain cut stop a covered site. `one-copy` is raised for keys that are bare, but no alarm of its own for tokens.
+
+**Tests.** `crates/lab/sim/tests/scripted/standbys/fire.rs`, of which the last shows what remains, and `bugs/cases/l782_*.py`.

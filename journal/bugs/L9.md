@@ -17,8 +17,9 @@ The first rule also replaces the one that had a voter compare a claimant's incar
 **What no rule can cover.** A lone machine can restart with a copy of its disk from after its voters last heard from it. If its partner caught up since, and is down too, that one's later disk is overwritten.
 The machine and its voters then have exactly the inputs of a lone machine that crashed when the copy was taken, which must come back by itself. Making the partner wait for the voters before it catches up would only leave the same keys on no disk.
 
-So what is lost is a key that was promised just one disk, which has gone back. Cover returns only once a majority has taken the lone machine's grants back, and from then on no copy of its disk wins.
+So the partner's disk must not count as a copy until a view names it. It did from the moment that it caught up, and a site that reached its recorder but no quorum then gave out keys within it unwrapped.
+Those now need their keepers until that view is chosen, at the cost of a refusal if there are none. Cover returns only once a majority has taken the lone machine's grants back, and from then on no copy of its disk wins.
 
 **Cost.** After a site's power cut one machine waits for the other, or for `take-over`. So does a lone machine that has lost its disk.
 
-**Test.** In `one_voice`: `a_machine_with_an_old_or_empty_disk_does_not_win_and_overwrite_its_partners_later_one`, and `a_lone_machines_latest_copy_does_not_win_once_the_site_has_cover` for that limit. Also the search's seeds for roles, which catch the planted `ClaimWithAnyDisk`.
+**Test.** In `one_voice`: `a_machine_with_an_old_or_empty_disk_does_not_win_and_overwrite_its_partners_later_one`, and `a_lone_machines_latest_copy_does_not_win_once_the_site_has_cover` and the test after it for that limit. Also the search's seeds for roles, which catch the planted `ClaimWithAnyDisk`.

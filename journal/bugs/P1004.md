@@ -1,7 +1,5 @@
 # P1004: a moved master's old tokens are never freed while its former home counts as recovered
 
-**Known issue.** If a master's former home has been recovered at a third node, a token from there whose keys have ended gets `catching_up`, although that site is running again. Use a new token.
-
 **Found by** a model testing the core, in a record of retries under random moves and faults.
 
 **Promise broken.** At the end of its keys' lifetime a retry gets `catching_up` for a few seconds, and then new keys (`docs/api.md#lost-replies`). `docs/recovery.md` allows 503 only until the site is back.
@@ -10,6 +8,6 @@
 
 **Cause.** `erase_ended` (`crates/site/core/src/stock/estates.rs`) keeps a deed while `may_grow` holds for its source: that has a recovery, whose estate is not whole here. South is no recovery node of west's, so it never fetches that estate. The deeds stay until the operator ends the recovery.
 
-**Fix to try.** Have `may_grow` hold only at a node that fetches the estate, as `Bequests::poll` decides it.
-
 **Test.** `bugs/cases/p1004_token_of_a_recovered_former_home.py`.
+
+**Fix.** `may_grow` holds only at a node that fetches the estate. The fault search found the same bug, in seed 12094627917412.

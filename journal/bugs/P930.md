@@ -1,6 +1,6 @@
 # P930: with two witnesses, a recovery node lets one other node stop the site
 
-**Open, with no test in CI yet.** A site with a recovery node and only two witnesses refuses every collection while the first is down, if the second was silent in the minute before. Read, not run.
+**Known issue.** A site with a recovery node and only two witnesses refuses every collection while the first is down, if the second had failed in the few seconds before, or twice within a minute. Give it a third.
 
 **Found by** a model testing the core.
 
@@ -11,6 +11,8 @@
 **Cause.** Every reply at a guarded site waits for its recorder (`crates/site/core/src/service/replies.rs`, `UncheckedSlave`). Naming another takes most of the witnesses (`view/register/quorum.rs`, `has_named`), and of two that is both. A recovery also needs both, so this network gains little from the guard: it survives west's loss, and no longer its recorder's.
 
 **Fix.** Of two witnesses the first breaks a tie, so only its loss leaves no quorum. A guarded site now has the second as its recorder, and goes back to that when it returns. The quorums are unchanged.
-A recorder that was replaced for being slow is still the last choice for a minute, so a second failure within that time stops the site as before.
+It goes back after 2 s, or after a minute if that witness has failed twice within one.
+
+**What remains.** While the first is the recorder, its failure stops the site. The only other course is to refuse every call while the second is down.
 
 **Test.** `crates/lab/sim/tests/scripted/witnesses/only_two.rs`.

@@ -1,7 +1,5 @@
 # S1003: a retry waits for a mask that will never come, although the former home has the key
 
-**Known issue.** If a site is evacuated to its recovery node, and that loses its disk, a retry for a key within the site gets `catching_up` for as long as the key waits. A master that lost the first reply never gets it. New tokens are served.
-
 **Found by** a model testing the core, in a record of retries under random moves and faults.
 
 **Promise broken.** A token holds through a lost disk or a move (`docs/api.md#lost-replies`), within the fault budget.
@@ -13,6 +11,6 @@ It first showed with an evacuation to a third site, which was later recovered at
 **Cause.** `salvage` (`crates/site/core/src/stock/salvage.rs`) rebuilds the key from its wrap if the deed names this node as heir, and asks the holder only if that says `Gone`. With no mask, `rebuild` says `Awaited`.
 West sends masks only to its present applications' recovery nodes (`machine/recovery/masks.rs`), and it has none left.
 
-**Fix to try.** Also ask the holder whenever the mask is lacking.
-
 **Test.** `bugs/cases/s1003_retry_awaits_a_lost_mask.py`.
+
+**Fix.** A node that lacks the mask asks the holder.

@@ -1,7 +1,5 @@
 # W1007: a new recovery node never fetches the tokens of a retired home
 
-**Known issue.** A recovery node that is named after a master's former home was retired never gets that home's tokens. If the master is recovered there while their keys still wait, a retry gets a second key.
-
 **Found by** a model testing the core.
 
 **Promise broken.** At a recovery node "a retry gets the same keys" (`docs/recovery.md`).
@@ -13,6 +11,6 @@ She was then given north as her recovery node. South stopped 4 s later, with its
 
 **The same mistake elsewhere.** If south loses its disk after west is retired, her retry there gets another key. That was run once. It is like [L1000](L1000.md), but a refusal by a running node would not prevent it.
 
-**Fix to try.** Have a recovery node ask the present home for the tokens of retired homes too, and a home ask its recovery node, without holding up calls for ever.
-
 **Test.** `bugs/cases/w1007_new_recovery_node_lacks_a_retired_homes_tokens.py`.
+
+**Fix.** A recovery node asks the master's present home for the tokens of retired homes too. That home's own second copy is now at its recorder ([W1021](W1021.md)).

@@ -8,4 +8,6 @@
 
 **Cause.** `Estates::inherit` (`crates/site/core/src/stock/estates.rs`) writes the fetched deeds only to the new home's journal, and tells no recorder. They can be fetched again only from the former home, which `Stays::lacking` (`stock/stays.rs`) passes over once it is retired. No check in `crates/operator/cluster/src/departures` counts those deeds.
 
-**Fix to try.** Give inherited deeds to the new home's recorder, as its own are. Refuse to retire a former home until each of its masters' present homes has fetched its tokens and stored them twice.
+**Fix.** A node's recorder keeps the deeds that it has inherited, as it does its own. A node that has any names a recorder, even before its first call. That costs as much again as the recorder of the former home stored.
+
+**Tests.** `a_token_outlives_its_first_home_and_the_disk_of_its_next` in `crates/lab/sim/tests/scripted/moves/tokens.rs`, and `bugs/cases/w1021_*.py`.

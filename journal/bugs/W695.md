@@ -1,7 +1,5 @@
 # W695: the upgrade from 0.2.0 loses the tokens of keys within a node that had lost its disk
 
-**Open, with no test in CI yet.** The upgrade from 0.2.0 loses the tokens of keys within a node that had lost its disk.
-
 **Found by** a model testing the operator's tools.
 
 **What happens.** After the upgrade, a retry under an `Idempotency-Key` gets a second key with 200, while its first can still be collected. Just before the upgrade, release 0.2.0 answered a like retry with the same key.
@@ -14,6 +12,8 @@
 
 **The same mistake elsewhere.** The same lines strip the memo of a restored key whose slave is at another node. In one random run with both kinds of pair, only retries within the node were seen to fail.
 
-**Fix to try.** At the source, carry the memo's call into the deed, as `deposit_of` does with `Issued::memo`. Or let a reclaimed deposit add its token to a deed that has none.
+**Runs.** `journal/unfinished/w695_upgrade_forgets_a_restored_token.py`: 2 of 2, and once in a random run. The control, with no lost disk, held.
 
-**Runs.** `bugs/cases/w695_upgrade_forgets_a_restored_token.py`: 2 of 2, and once in a random run. The control, with no lost disk, held.
+**Fix.** The conversion makes each of a source's memos a deed, for shares and for restored keys alike. A disk that release 0.3.0 has converted already has lost them.
+
+**Test.** `a_token_that_only_memos_have_is_converted` in `crates/lab/sim/tests/scripted/delivery/released.rs`. Its records are written by hand, in format 5. The case has not been run again on release 0.2.0's own program.

@@ -10,6 +10,7 @@
 
 **Fix.** Only a batch whose keys were all recalled from deeds, and never answered by this disk, is taken for partly recorded. A commit has a whole batch, so any other is short only of finished keys.
 
-By reading, a disk from before the call itself, beside a recorder that has yet to hear of the collection, could still lose the sign. [W906](W906.md) stays open for that.
+That left two ways to lose the sign: a disk from before the call itself, and ended keys that were forgotten while the rest of their batch had yet to come back.
+So an old disk's finished key now leaves a deed as any other does, and no ended key is forgotten while a deed of its call is parked.
 
-**Test.** `w907_old_disk_unties_a_half_collected_batch.py`.
+**Test.** `w907_old_disk_unties_a_half_collected_batch.py`, and `nor_does_one_…` in `crates/lab/sim/tests/scripted/mid_call.rs`.

@@ -121,6 +121,17 @@ fn a_call_that_each_machine_refuses_in_time_would_not_count_as_unanswered() {
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
+/// The first two once showed T560.
+#[test]
+fn the_seeds_of_k975_p1004_w786_and_w1030_pass() {
+    let lost_sites =
+        [12_094_627_905_681, 12_094_627_917_412, 12_094_627_920_174, 12_094_627_920_634, 12_094_627_923_045];
+    for seed in [8_796_154_032_450, 10_995_189_278_042].into_iter().chain(lost_sites) {
+        let summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
+}
+
 #[test]
 fn a_moved_slaves_backlog_would_follow_it_within_half_a_minute() {
     const SEED: u64 = 3_298_607_883_463;
@@ -227,9 +238,7 @@ fn two_hundred_seeds_that_lose_a_site_break_no_promise() {
 
 #[test]
 fn two_hundred_seeds_that_lose_a_site_in_mid_call_break_no_promise() {
-    let mut summary = search(LOSS_SEEDS..LOSS_SEEDS + 200, available_parallelism().unwrap(), || {});
-    // K975.
-    summary.failures.retain(|_, all| !all.iter().all(|it| it.detail.ends_with("which was collected")));
+    let summary = search(LOSS_SEEDS..LOSS_SEEDS + 200, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
     assert!(summary.reached[&Reached::RetriedAtRecoveryNode] > 0, "{summary}");
 }

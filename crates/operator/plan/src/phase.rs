@@ -98,16 +98,12 @@ impl<'a> Phase<'a> {
         Flow::new(&self.capacities, self.entries().flat_map(|traffic| self.demands(traffic)))
     }
 
-    /// What the links must carry for it, in bits a second. A key within a site takes a pad with each of two neighbours,
-    /// unless a standby keeps it.
+    /// What the links must carry for it, in bits a second. A key within a site takes a pad with each of two neighbours.
     pub(crate) fn demands(&self, traffic: &Traffic) -> Vec<(Need, f64)> {
         let routing = if traffic.shielded { Routing::NodeDisjoint } else { Routing::Path };
-        let (network, site) = (&self.scenario.network, traffic.from);
+        let site = traffic.from;
         if traffic.to != site {
             return vec![(Need::new(site, traffic.to, routing), traffic.bits_per_s())];
-        }
-        if network.node(site).standby && self.scenario.recovery.iter().all(|it| it.node != site) {
-            return Vec::new();
         }
         let far_end = |ends: LinkEnds| match [ends.leader, ends.follower] {
             [near, far] | [far, near] if near == site => Some(far),

@@ -123,10 +123,10 @@ fn json_names_the_bottleneck_and_html_keeps_names_as_text() {
 
 /// W764. Each of two links carries 320 bits for each key.
 #[test]
-fn keys_within_a_site_take_two_pads_unless_it_has_a_standby() {
+fn keys_within_a_site_take_two_pads_even_if_it_has_a_standby() {
     let mut within = scenario(&["ab", "ac"], "traffic = [{ from = 'a', to = 'a', pairs = 100 }]");
     assert_eq!(supplies(&within), ["0 0.800"]);
     assert_eq!(phases(&within)[0].shortage().unwrap().traffic, [0]);
     within.network.nodes[0].standby = true;
-    assert_eq!(supplies(&within), ["0 inf"]);
+    assert_eq!(supplies(&within), ["0 0.800"]);
 }

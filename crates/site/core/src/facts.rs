@@ -51,6 +51,10 @@ pub(crate) struct Facts {
 
 /// For the node.
 impl Facts {
+    pub fn are_recorded(&self) -> bool {
+        self.unsent.is_some()
+    }
+
     /// No value deletes it.
     pub fn change(&mut self, change: impl FnOnce() -> (RecordKey, Option<Vec<u8>>)) {
         let Some(unsent) = &mut self.unsent else { return };

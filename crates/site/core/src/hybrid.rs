@@ -27,6 +27,7 @@ enum Use {
     KeyStreams = 3,
     HeirsMask = 8,
     NextMask = 9,
+    Voucher = 10,
 }
 
 /// The length of a name, in the form that HKDF takes.
@@ -51,6 +52,11 @@ impl Mixer {
     /// From a node's own mask, the one for the slaves whose recovery node this is.
     pub fn for_heir(&self, heir: NodeId) -> Self {
         self.derive(Use::HeirsMask, &heir.0.to_le_bytes())
+    }
+
+    /// From a node's own mask. No other node can make it for this text.
+    pub(crate) fn voucher(&self, text: &[u8]) -> [u8; 16] {
+        *self.derive(Use::Voucher, text).0.first_chunk().expect("it has 32 bytes")
     }
 
     fn derive(&self, purpose: Use, context: &[u8]) -> Self {

@@ -28,6 +28,9 @@ pub struct Testimony {
     pub debt: Option<Debt>,
     /// The sender, if it has any of that node's deeds.
     pub recorder: Option<MachineId>,
+    /// The recorders of the view that `witnesses` is from.
+    #[serde(default)]
+    pub named_recorders: Vec<MachineId>,
 }
 
 impl Testimony {
@@ -78,10 +81,14 @@ impl Inquiry<'_> {
         self.heard.iter().filter(|(node, _)| *node == self.node).filter_map(|(_, said)| said.debt).max()
     }
 
-    /// The stay's [`recorders`](crate::Stay::recorders).
+    /// The stay's [`recorders`](crate::Stay::recorders). One that is silent may have tokens all the same.
     pub fn recorders(&self) -> Option<Vec<MachineId>> {
         let has_answered = self.heard.iter().any(|(node, said)| *node == self.node && said.is_leased);
-        let recorders = BTreeSet::from_iter(self.heard.iter().filter_map(|(_, said)| said.recorder));
+        let mut recorders = BTreeSet::from_iter(self.heard.iter().filter_map(|(_, said)| said.recorder));
+        let view = |said: &Testimony| said.witnesses.as_ref().map(|(number, _)| *number);
+        let latest = self.heard.iter().filter_map(|(_, said)| view(said)).max();
+        let of_latest = self.heard.iter().filter(|(_, said)| view(said) == latest);
+        recorders.extend(of_latest.flat_map(|(_, said)| &said.named_recorders));
         (self.has_stopped && !has_answered).then(|| recorders.into_iter().collect())
     }
 

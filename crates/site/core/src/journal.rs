@@ -77,6 +77,8 @@ pub(crate) enum Record {
     /// Likewise, a moved master's. None from here on is written before protocol 5 is in force, so release 0.3.0 meets none.
     Stays(u64),
     MaskAge,
+    /// How far a slave has moved on, by a digest of the pair's names.
+    Reading(u64),
 }
 
 impl Record {

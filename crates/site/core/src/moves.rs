@@ -24,7 +24,7 @@ pub struct Stay {
     pub is_revoked: bool,
     /// What it owed under its cap as it left, which is known with the ceiling.
     pub debt: Option<Debt>,
-    /// If the node was silent and an operator vouched for it, the machines that had its deeds then.
+    /// If the node was silent and an operator vouched for it, the machines that may have had its deeds then.
     pub recorders: Option<Vec<MachineId>>,
 }
 

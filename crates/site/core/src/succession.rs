@@ -124,8 +124,6 @@ impl View {
         };
         assert!(base >= self.base, "invariant 4: a base never falls");
         assert!(serials.end >= self.serials.end, "invariant 6: serials never fall");
-        let has_three = draft.standby.and(draft.keeping.recorder).is_some();
-        assert!(!has_three || draft.keeping.guard.is_some(), "only a guarded view has three members");
         let recorders = match draft.aim {
             Aim::Renew { .. } => self.recorders.successors(draft.keeping, false, &draft.witnesses),
             Aim::Lead { disk, .. } => {

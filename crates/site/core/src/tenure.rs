@@ -78,9 +78,9 @@ impl Tenure {
         self.has_standby
     }
 
-    /// It has no standby, or an operator has said that this may be about to leave. So only facts would outlast its disk.
+    /// No view names its standby, or an operator has said that this may be about to leave. So only facts would outlast its disk.
     pub fn relies_on_recorder(&self) -> bool {
-        (!self.has_standby || self.stands_alone || self.is_guarded) && self.second != Second::Impossible
+        (self.second != Second::Standby || self.stands_alone) && self.second != Second::Impossible
     }
 
     pub fn fate(&self, journal: &Journal, ticket: Ticket) -> Fate {

@@ -12,6 +12,13 @@ async fn assert_is_retried(master: &App, token: &str, bits: u32, keys: &[Value])
     assert_eq!(Vec::from_iter(again), Vec::from_iter(then));
 }
 
+fn at_east(released: &Released, name: &str) -> App {
+    let dir = released.path("operator");
+    let (east, layout) = (&Operator::open(&dir).unwrap().map.nodes[3].url, Layout::new(&dir).unwrap());
+    let [cert, key] = ["pem", "key"].map(|extension| dir.join(format!("apps/{name}.{extension}")));
+    App::calling(east, &layout, IdentityFiles { cert, key }.read().unwrap().credentials().unwrap())
+}
+
 /// Then only its recorder and keepers have them.
 #[tokio::test]
 async fn they_outlive_a_disk_that_is_lost_before_its_first_start() {
@@ -34,19 +41,45 @@ async fn a_recovery_node_still_answers_for_its_lost_site() {
     let _links = released.start("links", "links");
     let _nodes = Vec::from_iter(released.machines[1..].iter().map(|machine| released.start("node", machine)));
 
-    let dir = released.path("operator");
-    let east = &Operator::open(&dir).unwrap().map.nodes[3].url;
-    let at_east = |name: &Value| {
-        let layout = Layout::new(&dir).unwrap();
-        let [cert, key] =
-            ["pem", "key"].map(|extension| dir.join(format!("apps/{}.{extension}", name.as_str().unwrap())));
-        App::calling(east, &layout, IdentityFiles { cert, key }.read().unwrap().credentials().unwrap())
-    };
+    let at_east = |name: &Value| at_east(&released, name.as_str().unwrap());
     let (waiting, carol) = (released.json("waiting.jsonl"), at_east(&"carol".into()));
     assert_is_retried(&carol, "to-bob", 256, &waiting[..2]).await;
     assert_is_retried(&carol, "to-anna", 256, &waiting[2..4]).await;
     assert_is_retried(&carol, "recovered", 256, &released.json("recovered.jsonl")).await;
     for key in &waiting {
         assert_collects(&at_east(&key["slave"]), key).await;
+    }
+}
+
+/// W906. Only deeds tell of these batches, and the release has kept none of the keys that were collected.
+#[tokio::test]
+async fn a_batch_that_it_saw_half_collected_gets_no_new_keys_after_finalise() {
+    let released = Released::signed("format-6-half-collected", "127.0.46.9").await;
+    std::fs::remove_dir_all(released.path("machines/west/data")).unwrap();
+    let _links = released.start("links", "links");
+    let mut nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
+    until("it is in force", async || released.run("admin finalise").code == Some(0)).await;
+
+    // On a host that stalls, `west` may have been recovered already.
+    let sites = [released.app(&"carol".into()), at_east(&released, "carol")];
+    let is_served = async |slave: &str, token: &str| {
+        let request = Request::enc_keys(slave, 2, 256).with_idempotency_key(token);
+        let is_ok = async |site: &App| site.send(&request).await.is_ok_and(|reply| reply.status == 200);
+        is_ok(&sites[0]).await || is_ok(&sites[1]).await
+    };
+    for fresh in ["at home", "recovered"] {
+        for slave in ["bob", "anna"] {
+            until("it takes a token for new", async || is_served(slave, fresh).await).await;
+        }
+        // The first calls fetch what is left of each batch.
+        for slave in ["bob", "anna"].repeat(10) {
+            assert!(
+                !is_served(slave, &format!("to-{slave}")).await,
+                "{fresh}, a retry for {slave} got new keys"
+            );
+        }
+        if nodes.len() == released.machines.len() {
+            nodes.remove(0);
+        }
     }
 }

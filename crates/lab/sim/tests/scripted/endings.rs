@@ -1,7 +1,7 @@
 //! When a key leaves the disks: no sooner than it was promised, and no later.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::{Limits, MILLISECOND, SECOND};
+use keybraid_core::{Limits, MILLISECOND, SECOND, Served};
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Request};
 
 use crate::net::*;
@@ -47,22 +47,73 @@ fn a_node_that_is_stopped_first_reports_the_keys_that_it_has_finished() {
     }
 }
 
-/// K795.
+/// K726.
 #[test]
-fn a_key_that_was_read_under_a_token_would_be_finished_in_a_minute_across_a_restart() {
+fn a_node_that_is_killed_would_have_reported_them_too() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(2 * SECOND, &pair);
     let keys = net.ask(&pair).unwrap();
-    let Request::Collect(mut request) = pair.collection(&keys) else { panic!("it collects") };
+    net.wait(3 * SECOND);
+    net.collect(&pair, &keys).unwrap();
+    net.wait(100 * MILLISECOND);
+    net.kill(B, DiskFate::Kept);
+    net.wait(5 * SECOND);
+    open_bug("K726", "still stored", || {
+        assert!(!net.disk_holds(A, keys.keys[0].1.expose()), "the finished key is still stored");
+    });
+}
+
+fn read_under_token(net: &mut Net, pair: &Pair, keys: &Served) {
+    let Request::Collect(mut request) = pair.collection(keys) else { panic!("it collects") };
     request.retry = Some([7; 16]);
     net.call(B, Request::Collect(request), Delivery::Whole).unwrap().unwrap();
-    for second in 0..80 {
-        if second == 40 {
-            net.restart(&[B], DiskFate::Kept);
+}
+
+/// The slave's node restarts between these spells.
+fn read_on(net: &mut Net, pair: &Pair, spells_s: &[u64]) {
+    for (number, seconds) in spells_s.iter().enumerate() {
+        if number > 0 {
+            net.restart(&[pair.request.slave_node], DiskFate::Kept);
             net.wait(3 * SECOND);
         }
-        net.rekey(&pair);
-        net.wait(SECOND);
+        for _ in 0..*seconds {
+            net.rekey(pair);
+            net.wait(SECOND);
+        }
     }
+}
+
+/// K795.
+#[test]
+fn a_key_that_was_read_under_a_token_is_finished_in_a_minute_across_restarts() {
+    for spells_s in [&[40, 40][..], &[25; 4]] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let keys = net.ask(&pair).unwrap();
+        read_under_token(&mut net, &pair, &keys);
+        read_on(&mut net, &pair, spells_s);
+        assert!(!net.disk_holds(B, keys.keys[0].1.expose()), "the key is still stored");
+    }
+}
+
+#[test]
+fn a_retry_just_before_a_restart_still_starts_that_minute_again() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    for spells_s in [&[55][..], &[0, 55]] {
+        read_under_token(&mut net, &pair, &keys);
+        read_on(&mut net, &pair, spells_s);
+    }
+    read_under_token(&mut net, &pair, &keys);
+}
+
+#[test]
+fn the_runs_would_add_up_for_a_key_from_before_its_slave_moved() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    read_under_token(&mut net, &pair, &keys);
+    crate::moves::relocate(&mut net, &mut Default::default(), "slave-0", B, R1);
+    net.wait(3 * SECOND);
+    read_on(&mut net, &pair.with(|it| it.slave_node = R1), &[50, 50]);
     open_bug("K795", "still stored", || {
         assert!(!net.disk_holds(B, keys.keys[0].1.expose()), "the key is still stored");
     });

@@ -161,6 +161,7 @@ fn a_node_with_no_link_or_with_a_standby_in_step_needs_no_keeper() {
     let mut covered = Net::warm();
     covered.world().add_standby(A);
     covered.wait(5 * SECOND);
+    covered.begin(Fault::Partition(keybraid_sim::world::Partition::of(vec![A])));
     for net in [&mut unlinked, &mut covered] {
         let sent = net.sent.len();
         net.rekey_for(SECOND, &within_a().with(|request| request.grade.shielded = true));

@@ -6,6 +6,7 @@ use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
 use crate::net::*;
+use crate::recovery::estates::set_protocol;
 
 const HEIR: NodeId = R4;
 const NAMES: [&str; 3] = ["master-0", "master-1", "slave-1"];
@@ -201,6 +202,83 @@ fn a_batch_that_was_half_collected_gets_no_new_keys() {
     }
 }
 
+#[track_caller]
+fn assert_gets_no_keys(net: &mut Net, call: &Pair) {
+    for _ in 0..10 {
+        assert!(net.ask(call).is_err(), "the retry got a second set of keys");
+        net.wait(SECOND);
+    }
+}
+
+/// W906. The recorder is left with what release 0.3.0 would have told it.
+#[test]
+fn nor_does_one_from_before_finalise_whose_collected_keys_have_no_deed() {
+    for (pair, is_recovered) in pairs().iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut net, call) = (Net::warm(), with_token(pair).with(|it| it.count = 4));
+        set_protocol(&mut net, 4);
+        guard(&mut net);
+        let mut first = net.ask(&call).unwrap();
+        first.keys.truncate(2);
+        net.collect(pair, &first).unwrap();
+        net.wait(10 * SECOND);
+        let machines = [A, net.recorder(A).unwrap()];
+        let outages = machines.map(|node| net.kill(node, DiskFate::Kept));
+        for (node, (id, _)) in machines.iter().flat_map(|node| first.keys.iter().map(move |it| (*node, it))) {
+            let records = net.world().records_mut(node.into()).unwrap();
+            records.retain(|name, _| !name.ends_with(id.untagged().0.as_bytes()));
+        }
+        outages.into_iter().for_each(|fault| net.end(fault));
+        set_protocol(&mut net, 5);
+        net.wait(10 * SECOND);
+        match is_recovered {
+            true => _ = net.begin(power_cut()),
+            false => net.restart(&[A], DiskFate::Empty),
+        }
+        net.wait(5 * SECOND);
+        assert_gets_no_keys(&mut net, &if is_recovered { recovered(&call) } else { call });
+    }
+}
+
+/// W907. Only the slave's node has seen the collection.
+#[test]
+fn nor_does_one_that_was_collected_while_its_home_went_back_to_before_the_call() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b().with(|it| it.count = 4));
+    net.rekey_for(3 * SECOND, &pair);
+    net.wait(SECOND);
+    let (disk, call) = (net.back_up(), with_token(&pair));
+    let mut first = net.ask(&call).unwrap();
+    // The witnesses then know that the copy is old.
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(5 * SECOND);
+    let outage = net.kill(A, disk);
+    first.keys.truncate(2);
+    net.collect(&pair, &first).unwrap();
+    net.wait(SECOND);
+    let pause = net.begin(Fault::Pause(B));
+    net.end(outage);
+    net.wait(3 * SECOND);
+    net.end(pause);
+    net.wait(10 * SECOND);
+    net.restart(&[A], DiskFate::Kept);
+    assert_gets_no_keys(&mut net, &call);
+}
+
+#[test]
+fn nor_does_one_whose_other_keys_are_slow_to_come_back() {
+    let (mut net, pair) = (Net::warm(), Pair::new(1, A, A));
+    let call = with_token(&pair).with(|it| it.count = 4);
+    let mut first = net.ask(&call).unwrap();
+    let keeper = net.pads_of(&first)[0].0.destination;
+    first.keys.truncate(2);
+    net.collect(&pair, &first).unwrap();
+    net.wait(10 * SECOND);
+    let outage = net.kill(keeper, DiskFate::Kept);
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    net.end(outage);
+    assert_gets_no_keys(&mut net, &call);
+}
+
 /// One slow sync has the call refused after it has taken its keys.
 fn refuse(net: &mut Net, pair: &Pair) -> Pair {
     net.rekey_for(2 * SECOND, pair);
@@ -227,6 +305,27 @@ fn a_site_that_returns_keeps_a_refused_calls_key_that_a_retry_has_had_elsewhere(
         net.wait(30 * SECOND);
         net.collect_within(SECOND, &call, &keys);
     }
+}
+
+/// L600. That release's record ends with the promise and two marks.
+#[test]
+fn so_it_does_if_release_0_3_0_had_withdrawn_that_key() {
+    const KEY_RECORD: u8 = 5;
+    const WITHDRAWN: u8 = 2;
+    let mut net = Net::warm();
+    guard(&mut net);
+    let call = recovered(&refuse(&mut net, &Pair::a_to_b()));
+    let outage = net.begin(power_cut());
+    net.wait(15 * SECOND);
+    let keys = retry(&mut net, &call).unwrap();
+    let id = keys.keys[0].0.untagged();
+    let mut records = net.world().records_mut(A.into()).unwrap().iter_mut();
+    let (_, value) =
+        records.find(|(name, _)| name[0] == KEY_RECORD && name.ends_with(id.0.as_bytes())).unwrap();
+    *value = keybraid_core::Secret::concat(&[&value.expose()[..value.len() - 5], &[WITHDRAWN, 1, 0]]);
+    net.end(outage);
+    net.wait(30 * SECOND);
+    net.collect_within(SECOND, &call, &keys);
 }
 
 /// L628.

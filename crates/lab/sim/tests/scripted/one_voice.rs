@@ -348,6 +348,30 @@ fn a_lone_machines_latest_copy_does_not_win_once_the_site_has_cover() {
     assert!(cases[0] > 15 && cases[1] > 2, "{cases:?}");
 }
 
+/// L9. The partner has caught up, but only the recorder is in reach, so no view names it.
+#[test]
+fn nor_does_it_lose_a_key_that_was_issued_before_then() {
+    let (mut net, _) = covered(NEW);
+    let (pair, away) = (Pair::new(1, A, A), net.begin(Fault::Kill(A, Crash::default()).at(SECOND_MACHINE)));
+    net.wait(2 * SECOND);
+    net.rekey_for(5 * SECOND, &Pair::a_to_b());
+    let (disk, recorder) = (net.back_up(), net.recorder(A).unwrap());
+    let split = net.begin(Fault::Partition(Partition::of(vec![A, recorder])));
+    net.end(away);
+    let issued = Vec::from_iter((0..30).filter_map(|_| {
+        net.wait(50 * MILLISECOND);
+        net.ask(&pair).ok()
+    }));
+    let down = [(DiskFate::Kept, SECOND_MACHINE), (disk, FIRST)];
+    let [second, first] = down.map(|(disk, which)| net.begin(power_cut(A, disk).at(which)));
+    [split, first].into_iter().for_each(|fault| net.end(fault));
+    net.wait(5 * SECOND);
+    net.end(second);
+    net.wait(5 * SECOND);
+    issued.iter().for_each(|keys| _ = net.collect_within(5 * SECOND, &pair, keys));
+    net.rekey(&pair);
+}
+
 /// Both machines lose power and come back together, so their disks alone decide which one overwrites the other.
 #[track_caller]
 fn assert_outlasts_a_restart_of_both(

@@ -8,6 +8,7 @@ use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
 use crate::net::*;
+use crate::recovery::estates::set_protocol;
 
 fn with_token(number: u8) -> Pair {
     Pair::a_to_b().with(|request| request.retry = Some([number; 16]))
@@ -267,15 +268,18 @@ fn a_sealed_recorder_confirms_nothing_for_the_original() {
 }
 
 #[test]
-fn a_site_has_a_recorder_only_while_its_standby_is_away() {
-    let (mut net, _) = recorded();
-    net.world().add_standby(A);
-    net.within(5 * SECOND, |net| net.status(A).machine.covered && net.recorder(A).is_none());
-    let down = net.begin(Fault::Kill(A, Crash::default()).at(Which::Standby));
-    net.ask(&with_token(1)).unwrap();
-    let recorder = net.recorder(A).unwrap();
-    net.end(down);
-    net.within(10 * SECOND, |net| net.recorder(A).is_none() && facts_at(net, recorder) == 0);
+fn a_site_has_a_recorder_only_while_its_standby_is_away_until_finalise_or_without_tokens() {
+    for (protocol, pair) in [(4, with_token(1)), (5, Pair::a_to_b())] {
+        let (mut net, _) = recorded();
+        set_protocol(&mut net, protocol);
+        net.world().add_standby(A);
+        net.within(5 * SECOND, |net| net.status(A).machine.covered && net.recorder(A).is_none());
+        let down = net.begin(Fault::Kill(A, Crash::default()).at(Which::Standby));
+        net.ask(&pair).unwrap();
+        let recorder = net.recorder(A).unwrap();
+        net.end(down);
+        net.within(10 * SECOND, |net| net.recorder(A).is_none() && facts_at(net, recorder) == 0);
+    }
 }
 
 /// The second restore comes after the keys are back on both machines.
@@ -283,6 +287,7 @@ fn a_site_has_a_recorder_only_while_its_standby_is_away() {
 fn a_wrapped_key_outlives_both_machines_disks_after_the_standby_has_returned() {
     for restores in [1, 2] {
         let (mut net, _) = recorded();
+        set_protocol(&mut net, 4);
         net.world().add_standby(A);
         net.within(5 * SECOND, |net| net.status(A).machine.covered && net.recorder(A).is_none());
         let (old, pair) = (net.back_up(), Pair::new(1, A, A));
@@ -378,8 +383,10 @@ fn a_recovery_node_gets_the_tokens_from_the_site_once_that_has_let_its_recorder_
     let (mut net, calls, [site, heir]) = recovered_unheard(|_, _, _| {});
     net.end(site);
     net.wait(5 * SECOND);
+    set_protocol(&mut net, 4);
     net.world().add_standby(A);
     net.within(20 * SECOND, |net| EVERY_NODE.into_iter().all(|node| facts_at(net, node) == 0));
+    set_protocol(&mut net, 5);
     net.end(heir);
     net.wait(5 * SECOND);
     calls.iter().for_each(|(pair, first)| assert_eq!(retry(&mut net, pair).keys, first.keys));

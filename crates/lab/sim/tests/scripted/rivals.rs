@@ -225,3 +225,27 @@ fn ids_fall_only_if_the_slaves_node_was_falsely_taken_over_too() {
     let has_fallen = last.unwrap().is_ok_and(|last| last.keys[0].0 < earlier.keys[0].0);
     keybraid_bugs::open_bug("L15", "an ID fell", || assert!(!has_fallen, "an ID fell"));
 }
+
+/// The first machine, its recorder and a keeper sleep through an operator's word, and wake to find only each other.
+#[test]
+fn ids_would_not_fall_after_a_false_take_over_that_no_recorder_heard() {
+    let (mut net, pair) = (Net::warm(), Pair::new(0, A, A));
+    let ((), down) = alone_after(&mut net, &[A], |net| net.rekey_for(5 * SECOND, &pair));
+    net.rekey_for(5 * SECOND, &pair);
+    let recorder = net.recorder(A).unwrap();
+    let pause = net.begin(Fault::Pause(recorder));
+    let deaf = net.begin(Fault::Partition(Partition::of(vec![recorder, R1])));
+    let (earlier, asleep) = while_asleep(&mut net, &[A], down, |net| {
+        net.wait(2 * SECOND);
+        ask_at(net, Side::Second, &pair).expect("the second machine serves")
+    });
+    net.begin(Fault::Partition(Partition::of(vec![A, recorder, R1])));
+    asleep.into_iter().chain([pause, deaf]).for_each(|fault| net.end(fault));
+    // The checker is not told of these calls.
+    let has_fallen = (0..20).any(|_| {
+        net.wait(50 * MILLISECOND);
+        let last = net.call(A, Request::Issue(pair.request.clone()), Delivery::Whole);
+        last.unwrap().is_ok_and(|last| last.keys[0].0 < earlier.keys[0].0)
+    });
+    keybraid_bugs::open_bug("L15", "an ID fell", || assert!(!has_fallen, "an ID fell"));
+}

@@ -1,6 +1,7 @@
 //! Nodes with two machines. Unless a script says otherwise, every rekey must be served in time.
 
 mod exposed;
+mod fire;
 mod sent;
 
 use keybraid_core::wire::{Busy, MachineMessage, Packet};
@@ -383,18 +384,23 @@ fn an_operators_word_frees_nodes_that_all_lost_a_machine_together() {
 
 #[test]
 fn a_key_is_on_the_standbys_disk_before_it_is_acknowledged() {
-    let ((mut net, _), local) = (covered(), Pair::new(1, A, A));
-    let [active, standby] =
-        [Which::Active, Which::Standby].map(|which| Which::Side(net.world().resolve(A, which).side));
-    let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 50 * MILLISECOND }.at(standby));
-    let waiting = net.ask(&local).unwrap();
-    let power_cut = Crash { unsynced_survives: false, ..Crash::default() };
-    let faults = [Fault::Kill(A, power_cut).at(standby), kill(A, DiskFate::Empty, false).at(active)];
-    let down = faults.map(|fault| net.begin(fault));
-    net.wait(SECOND);
-    down.into_iter().chain([slow]).for_each(|fault| net.end(fault));
-    net.wait(3 * SECOND);
-    net.collect(&local, &waiting).expect("the key was lost");
+    // A site that is cut off can make no wrap, so only the standby has a second copy.
+    for is_cut_off in [false, true] {
+        let ((mut net, _), local) = (covered(), Pair::new(1, A, A));
+        let cut =
+            is_cut_off.then(|| net.begin(Fault::Partition(keybraid_sim::world::Partition::of(vec![A]))));
+        let [active, standby] =
+            [Which::Active, Which::Standby].map(|which| Which::Side(net.world().resolve(A, which).side));
+        let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 50 * MILLISECOND }.at(standby));
+        let waiting = net.ask(&local).unwrap();
+        let power_cut = Crash { unsynced_survives: false, ..Crash::default() };
+        let faults = [Fault::Kill(A, power_cut).at(standby), kill(A, DiskFate::Empty, false).at(active)];
+        let down = faults.map(|fault| net.begin(fault));
+        net.wait(SECOND);
+        down.into_iter().chain([slow]).chain(cut).for_each(|fault| net.end(fault));
+        net.wait(3 * SECOND);
+        net.collect(&local, &waiting).expect("the key was lost");
+    }
 }
 
 #[cfg(debug_assertions)]

@@ -55,6 +55,7 @@ struct Commit {
     position: Position,
     /// The last that was drawn before it.
     ticket: Ticket,
+    began: Micros,
     /// When this disk was found to have it, and when the partner's was.
     stored_here: Option<Micros>,
     stored_there: Option<Micros>,
@@ -100,8 +101,6 @@ pub(super) struct Active {
     partner: Partner,
     standby: Option<Standby>,
     pub recorder: Recorder,
-    /// The last that a commit has taken to the partner's disk.
-    partners_ticket: Ticket,
     /// A session that the partner never confirmed, and until when its offers must not hold up a claim.
     unheard: Option<(u64, Micros)>,
     stands_alone_until: Micros,
@@ -150,7 +149,6 @@ impl Active {
             node: None,
             standby: None,
             recorder: Recorder::default(),
-            partners_ticket: Ticket::default(),
             asked: Vec::new(),
             fence: Fence::default(),
             commits: InFlight::default(),
@@ -464,11 +462,15 @@ impl Active {
         let (keeping, is_recorder_due) =
             match (standby, self.recorder.plan(parts, self.node.as_ref(), term.position())) {
                 // Both machines may yet go back to disks from before a key, so its wrap stays where it is until it ends.
-                (Some(_), (keeping, _)) if keeping.guard.is_none() => {
+                (Some(_), (keeping, _)) if keeping.guard.is_none() && !self.recorder.joins_standby(parts) => {
                     let has_no_wraps = self.node.as_ref().is_some_and(|node| !node.has_wraps());
                     let is_whole = term.has_begun() && standby == member && has_no_wraps;
                     let has_former = !parts.election.view().recorders.former.is_empty();
                     (Keeping { recorder: None, is_whole, ..keeping }, is_whole && has_former)
+                }
+                // This recorder has been sent no token or wrap that both disks lack, so no takeover is to wait for it.
+                (Some(_), (keeping, is_due)) if !self.recorder.is_guarded(parts) && standby == member => {
+                    (Keeping { position: term.before_reached(), ..keeping }, is_due)
                 }
                 (_, plan) => plan,
             };
@@ -652,11 +654,12 @@ impl Active {
         while let Some(commit) = self.commits.end_oldest_if(parts.port.time(), is_done) {
             self.term.iter_mut().for_each(|term| term.on_stored(commit.position));
             if needs_partner || planted::has(Bug::CommitToOneDisk) {
-                self.partners_ticket = commit.ticket;
+                self.recorder.on_stored_at_standby(commit.began, commit.ticket);
             }
             self.give(parts, Input::Synced);
         }
         let (mut outputs, is_alone) = (std::mem::take(&mut self.outputs), self.is_alone());
+        let is_in_step = self.is_in_step(parts);
         while let Some(node) = &mut self.node {
             self.fence
                 .for_node
@@ -664,13 +667,12 @@ impl Active {
                 .map(Call::into_input)
                 .for_each(|input| node.handle(parts.port.now, input));
             if self.term.is_some() {
-                self.recorder.tell(parts, node);
+                self.recorder.tell(parts, node, is_in_step);
             }
             let view = parts.election.view();
             let is_guarded = self.recorder.is_guarded(parts) && !planted::has(Bug::ServeUnguarded);
             node.set_guarded(is_guarded);
             let second = if !view.standbys.is_empty() && !is_alone && !is_guarded {
-                node.on_facts_stored(self.partners_ticket);
                 Second::Standby
             } else if view.witnesses.is_empty() {
                 Second::Impossible
@@ -679,6 +681,7 @@ impl Active {
             } else {
                 Second::Lacking
             };
+            self.recorder.fall_back_on_standby(parts, node, second == Second::Standby);
             node.set_cover(second, !is_alone, parts.port.time() < self.stands_alone_until);
             parts.replaced.set_witnesses(parts.election.witnesses());
             node.hold_commit(self.held.is_some() || !may_commit(parts, &self.commits));
@@ -740,8 +743,9 @@ impl Active {
         }
         let ticket = self.node.as_mut().map_or(Ticket::default(), |node| node.facts().last_ticket());
         let position = place.unwrap_or(parts.disk.place).position;
-        let commit = Commit { write, mark, position, ticket, stored_here: None, stored_there: None };
-        self.commits.begin(parts.port.time(), commit);
+        let began = parts.port.time();
+        let commit = Commit { write, mark, position, ticket, began, stored_here: None, stored_there: None };
+        self.commits.begin(began, commit);
     }
 
     fn release_held(&mut self, parts: &mut Parts) {

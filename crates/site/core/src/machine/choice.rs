@@ -1,12 +1,13 @@
 //! Which witness an active run names as its recorder, and when it names another. No promise rests on the timers here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::api::Line;
 use super::in_flight::TOO_SLOW;
 use super::parts::{LATELY, Parts};
 use super::port::Port;
 use super::recorder::Session;
+use crate::facts::{Fate, Ticket};
 use crate::masks::Masks;
 use crate::quorum::is_quorum;
 use crate::succession::Keeping;
@@ -28,6 +29,10 @@ const KEPT_FOR: Micros = 2 * SECOND;
 const SHUNNED_FOR: Micros = 60 * SECOND;
 /// Changes pile up for a silent recorder for no longer. It then gets a new copy.
 const START_AGAIN_AFTER: Micros = 2 * SECOND;
+/// Beside a standby, one that has failed is replaced only after this long.
+const LATE_FOR: Micros = 3 * IDLE_SILENCE / 2;
+/// Beside a standby, a reply waits for the recorder until this long after its commit began.
+const AWAITED_BESIDE_STANDBY: Micros = 60 * MILLISECOND;
 
 /// The view's recorder has failed, or there is none.
 #[derive(Clone, Copy)]
@@ -48,7 +53,17 @@ pub(super) struct Recorder {
     /// The session's connection has closed, and it has not answered since.
     is_disconnected: bool,
     shunned_until: BTreeMap<Member, Micros>,
+    /// Until then, one that fails is shunned in full although only a [vital](is_vital) witness can replace it.
+    strict_until: Micros,
+    /// `None` until the node has been asked.
+    has_had_own_facts: Option<bool>,
+    /// It has failed beside a standby.
+    is_late: bool,
+    /// Since when other witnesses have answered meanwhile.
+    outdone_since: Option<Micros>,
     confirm_since: Option<Micros>,
+    /// The tickets that commits have taken to the standby's disk, each with when its commit began.
+    at_standby: VecDeque<(Micros, Ticket)>,
 }
 
 impl Recorder {
@@ -64,6 +79,33 @@ impl Recorder {
         self.guarded_in == Some(view.name) || view.recorders.guard.or_else(|| parts.wanted_guard()).is_some()
     }
 
+    /// Whether a view that is not guarded names one beside its standby. Release 0.3.0 names none.
+    pub fn joins_standby(&self, parts: &Parts) -> bool {
+        let view = parts.election.view();
+        parts.port.config.topology.allows(WITH_FATES)
+            && self.has_had_own_facts.unwrap_or(view.recorders.member.is_some() && !view.standbys.is_empty())
+    }
+
+    pub fn on_stored_at_standby(&mut self, began: Micros, ticket: Ticket) {
+        if self.at_standby.back().is_none_or(|(_, last)| ticket > *last) {
+            self.at_standby.push_back((began, ticket));
+        }
+    }
+
+    /// If the standby `is_enough`, no reply waits any longer for a recorder that is lacking or late.
+    pub fn fall_back_on_standby(&mut self, parts: &mut Parts, node: &mut Node, is_enough: bool) {
+        while let Some(&(began, ticket)) = self.at_standby.front() {
+            if node.facts().fate(ticket) == Fate::Awaited {
+                let is_awaited = self.joins_standby(parts) && !self.is_late && self.is_at_hand(parts);
+                if !is_enough || is_awaited && !parts.port.reached(began + AWAITED_BESIDE_STANDBY) {
+                    return;
+                }
+                node.on_facts_stored(ticket);
+            }
+            self.at_standby.pop_front();
+        }
+    }
+
     pub fn on_disconnected(&mut self, machine: MachineId) {
         self.is_disconnected |= self.session.as_ref().is_some_and(|it| it.recorder.machine == machine);
     }
@@ -76,14 +118,17 @@ impl Recorder {
     }
 
     /// Call before each poll of the node.
-    pub fn tell(&mut self, parts: &mut Parts, node: &mut Node) {
+    pub fn tell(&mut self, parts: &mut Parts, node: &mut Node, is_standby_in_step: bool) {
+        self.has_had_own_facts = self.has_had_own_facts.max(Some(node.has_own_facts()));
         let (now, view) = (parts.port.time(), parts.election.view());
         let is_guarded = self.is_guarded(parts);
         self.guarded_in = is_guarded.then_some(view.name);
         self.is_needed = is_guarded
             || node.needs_second_member(view.recorders.member.is_some()) && !view.witnesses.is_empty();
-        let is_wanted = is_guarded || self.is_needed && view.standbys.is_empty();
-        node.trail_copies().set_wanted(is_wanted && parts.port.config.topology.allows(WITH_FATES));
+        let is_second = is_guarded || self.is_needed && view.standbys.is_empty();
+        node.trail_copies().set_wanted(is_second && parts.port.config.topology.allows(WITH_FATES));
+        let is_wanted =
+            is_guarded || self.is_needed && (view.standbys.is_empty() || self.joins_standby(parts));
         let (named, last) = (view.recorders.member, self.session.as_ref());
         let is_stale = last.and_then(|it| it.silent_since).is_some_and(|at| now >= at + START_AGAIN_AFTER);
         if named != last.map(|it| it.recorder) {
@@ -94,10 +139,27 @@ impl Recorder {
             node.set_recorder(named.map(|it| it.machine.node));
         }
         let has_failed = is_wanted && (is_stale || self.has_failed(parts));
+        // No call needs it then, and a view that is sought while the site's own line fails can cost a change of role.
+        self.is_late = has_failed && named.is_some() && is_standby_in_step && !is_guarded;
+        let is_outdone = self.is_late
+            && parts
+                .election
+                .candidates(now)
+                .any(|(it, silence)| Some(it) != named && silence < IDLE_SILENCE);
+        self.outdone_since = is_outdone.then(|| self.outdone_since.unwrap_or(now));
+        let has_failed = has_failed
+            && (!self.is_late
+                || self.outdone_since.is_some_and(|since| parts.port.reached(since + LATE_FOR)));
         if has_failed && self.lack.is_none() {
             self.lack = Some(Lack { since: now, view: parts.election.view().name });
             self.shunned_until.retain(|_, until| now < *until);
-            self.shunned_until.extend(named.map(|it| (it, now + SHUNNED_FOR)));
+            if let Some(failed) = named {
+                let is_missed =
+                    parts.election.candidates(now).any(|(it, _)| it != failed && is_vital(parts, it));
+                let is_excused =
+                    is_missed && now >= std::mem::replace(&mut self.strict_until, now + SHUNNED_FOR);
+                self.shunned_until.insert(failed, now + if is_excused { KEPT_FOR } else { SHUNNED_FOR });
+            }
             parts.election.ask_now(&parts.port);
         }
         self.lack.take_if(|_| !has_failed);
@@ -147,11 +209,12 @@ impl Recorder {
     pub fn for_newcomer(parts: &Parts, has_standby: bool) -> Keeping {
         let view = parts.election.view();
         let had_second = !view.standbys.is_empty() || view.recorders.member.is_some();
+        let may_have_one = !has_standby || Self::default().joins_standby(parts);
         let guard = parts.wanted_guard();
         Keeping {
             recorder: Self::default()
                 .choose(parts, None)
-                .filter(|_| had_second && !has_standby || guard.is_some()),
+                .filter(|_| had_second && may_have_one || guard.is_some()),
             guard,
             lacks_mask: parts.port.config.own_mask.is_none(),
             mask_epoch: parts.port.config.own_mask.as_ref().map_or(0, Masks::first),
@@ -159,14 +222,15 @@ impl Recorder {
         }
     }
 
-    /// For an active run's next view, if that has no standby or is guarded. Also whether that is worth a view now.
+    /// For an active run's next view. Also whether that is worth a view now.
     pub fn plan(&self, parts: &Parts, node: Option<&Node>, position: Position) -> (Keeping, bool) {
         let (election, named) = (&parts.election, parts.election.view().recorders.member);
         let (recorder, is_due) = match self.lack {
             _ if node.is_none() => return (Keeping { position, ..Self::for_newcomer(parts, false) }, false),
             _ if !self.is_needed => (None, named.is_some()),
             _ if named.is_none() => {
-                (self.choose(parts, node), election.view().standbys.is_empty() || self.is_guarded(parts))
+                let is_wanted = election.view().standbys.is_empty() || self.joins_standby(parts);
+                (self.choose(parts, node), is_wanted || self.is_guarded(parts))
             }
             // It would lose the use of this one, if that came back first.
             Some(Lack { since, .. }) if !election.is_heard_since(since) => (named, false),
@@ -206,6 +270,7 @@ impl Recorder {
         let session = self.session.as_ref()?;
         let must_go = is_vital(parts, session.recorder);
         let may_change = session.is_whole()
+            && (election.view().standbys.is_empty() || self.is_guarded(parts))
             && port.time() >= session.began + KEPT_FOR
             && (must_go || is_neighbour(port, session.recorder))
             && election.is_heard_since(port.time().saturating_sub(LATELY));

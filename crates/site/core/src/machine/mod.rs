@@ -275,6 +275,7 @@ impl Machine {
                 .filter(|_| !is_own || self.is_serving())
                 .map(|view| (view.name.number, view.witness_nodes())),
             recorder: recordings.has_any_of(home).then(|| port.me()),
+            named_recorders: view.iter().flat_map(|view| view.recorders.machines()).collect(),
             ..said
         }
     }

@@ -46,7 +46,7 @@ impl Machine {
             return;
         }
         let led_since = if let State::Active(active) = &self.state { active.recovered_view() } else { None };
-        let Parts { port, disk, notes, recordings, recoveries, .. } = &mut self.parts;
+        let Parts { port, disk, election, notes, recordings, recoveries, .. } = &mut self.parts;
         let node = if let State::Active(active) = &mut self.state { active.node.as_mut() } else { None };
         let is_heir = |home, heir| port.config.moves.refuges.nodes_for(home).any(|it| it == heir);
         let answer = match message {
@@ -127,7 +127,15 @@ impl Machine {
                 let Some(node) = node else { return };
                 return node.on_mask_back(port.now, (from.machine.node, name), mask);
             }
-            Motion(..) | AskFacts(_) | Masks(..) | HasMask(_) => return,
+            MayEraseMasks if !is_heir(port.config.id, from.machine.node) => {
+                let Some(true) = node.map(|it| it.release_masks_at(from.machine.node)) else { return };
+                EraseMasks(election.view().name)
+            }
+            EraseMasks(view) if !is_heir(from.machine.node, port.config.id) => {
+                let Some(node) = node else { return };
+                return node.erase_masks_of(from.machine.node, Some(view));
+            }
+            Motion(..) | AskFacts(_) | Masks(..) | HasMask(_) | MayEraseMasks | EraseMasks(_) => return,
         };
         send(port, from.machine, Some(from.serial), answer);
     }

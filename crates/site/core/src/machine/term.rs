@@ -91,6 +91,12 @@ impl Term {
         self.placed.max(Position { incarnation: self.name, commits: 0 })
     }
 
+    /// Every member's disk is past this, once they have this run's first commit.
+    pub fn before_reached(&self) -> Position {
+        let commits = if self.has_begun() { self.reached.commits - 1 } else { 0 };
+        Position { incarnation: self.name, commits }
+    }
+
     /// Whether every member has stored its first commit, and so the facts that it began with.
     pub fn has_begun(&self) -> bool {
         self.reached.incarnation == self.name

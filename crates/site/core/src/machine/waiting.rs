@@ -201,7 +201,9 @@ impl Waiting {
             Title::WholeSite | Title::Word => !partner.is_some_and(is_of_this_history),
         };
         let standby = partner.filter(|it| is_agreed && it.disk == disk && !disk.has_more);
-        let is_fenced = matches!(title, Title::Member | Title::WholeSite);
+        // Both disks may be copies that are too recent for the witnesses to notice.
+        let is_fenced = title == Title::Member
+            || title == Title::WholeSite && parts.recall.has_met_silence(parts.port.time());
         parts.has_recalled(self.has_word, is_fenced).then(|| Plan {
             aim: Aim::Lead { disk, in_doubt },
             standby: standby.map(|it| Member { machine: parts.port.me().partner(), run: it.run }),

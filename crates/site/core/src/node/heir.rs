@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Node;
 use crate::hybrid::Mixer;
+use crate::journal::Record;
 use crate::masks::MaskName;
 use crate::names::Incarnation;
 use crate::view::register::Memos;
@@ -80,6 +81,29 @@ impl Node {
 
     pub(crate) fn has_masks_of(&self, home: NodeId) -> bool {
         self.stocks.common.estates.has_masks_of(home)
+    }
+
+    pub(crate) fn homes_with_masks_here(&self) -> Vec<NodeId> {
+        self.stocks.common.estates.homes_with_masks()
+    }
+
+    /// As a home: whether this former recovery node may erase them. It first forgets that the node has any.
+    pub(crate) fn release_masks_at(&mut self, heir: NodeId) -> bool {
+        if !self.is_ready() || self.stocks.common.ledger.may_have_wrap_for(&self.env, heir) {
+            return false;
+        }
+        let common = &mut self.stocks.common;
+        let was_known = common.ledger.renewal.at_heirs.remove(&heir).is_some();
+        if was_known {
+            common.estates.store_ties(&mut self.env, heir, None);
+            self.env.journal.untell(Record::Estate(heir));
+        }
+        !was_known
+    }
+
+    /// On the home's word in that view, unless it has retired.
+    pub(crate) fn erase_masks_of(&mut self, home: NodeId, view: Option<Incarnation>) {
+        self.stocks.common.estates.erase_masks(&mut self.env, home, view);
     }
 
     pub(crate) fn inherit_fact(&mut self, now: Now, lost: NodeId, name: &[u8], value: &[u8]) {

@@ -37,6 +37,7 @@ impl Node {
             Record::Heirloom(..) | Record::Mask(_) => self.stocks.common.estates.load(env, record, value)?,
             Record::Stays(_) => self.stocks.common.stays.load(value)?,
             Record::MaskAge => self.stocks.common.ledger.renewal.load(value)?,
+            Record::Reading(_) => self.stocks.common.ledger.read.load(value)?,
             Record::Blind(number) => env.blind.load(number, value)?,
             Record::Debts => self.service.caps.load_arrivals(env.now, value)?,
             Record::Debt(_) => self.service.caps.load(env, value)?,

@@ -22,11 +22,19 @@ type Page = (Vec<(ByteBuf, ByteBuf)>, Option<ByteBuf>);
 impl Node {
     /// A destination may be only a keeper, so it takes none before its first call. It keeps one that it has.
     pub(crate) fn needs_second_member(&self, has_one: bool) -> bool {
-        self.env.tenure.needs_second() || has_one && self.stocks.has_any()
+        self.env.tenure.needs_second()
+            || self.stocks.common.estates.has_deeds()
+            || has_one && self.stocks.has_any()
     }
 
     pub(crate) fn has_stock_with(&self, peer: NodeId) -> bool {
         self.stocks.has_any_with(self.env.me(), peer)
+    }
+
+    /// Whether it has any token or wrap, which no key's destination could give back.
+    pub(crate) fn has_own_facts(&self) -> bool {
+        let common = &self.stocks.common;
+        common.ledger.has_tokens() || self.has_wraps() || common.estates.has_deeds()
     }
 
     pub(crate) fn has_wraps(&self) -> bool {
@@ -80,7 +88,14 @@ impl Node {
 
     /// Counts the facts of up to `most` keys as changed, for a copy. Returns where to go on.
     pub(crate) fn tell_facts(&mut self, from: Option<Place>, most: usize) -> Option<Place> {
-        self.stocks.common.ledger.tell_deeds(&mut self.env, from, most)
+        let (common, env) = (&self.stocks.common, &mut self.env);
+        match from {
+            Some((stock, inherited)) if stock.source != env.me() => common.estates.tell(env, inherited, most),
+            _ => common
+                .ledger
+                .tell_deeds(env, from, most)
+                .or_else(|| common.estates.tell(env, Default::default(), most)),
+        }
     }
 
     /// Some of its facts, for a recovery node, and where to go on. Its own recorder is sent nothing for this.
@@ -88,7 +103,8 @@ impl Node {
     pub(crate) fn page_of_facts(&mut self, from: &[u8]) -> Option<Page> {
         let recorders = std::mem::take(self.facts());
         self.facts().set_recorded(true);
-        let rest = self.tell_facts(postcard::from_bytes(from).ok(), PAGE.0);
+        let rest =
+            self.stocks.common.ledger.tell_deeds(&mut self.env, postcard::from_bytes(from).ok(), PAGE.0);
         let told = std::mem::replace(self.facts(), recorders).take_changes(usize::MAX);
         let mut deeds = BTreeMap::from_iter(told.into_iter().filter_map(|(name, value)| {
             let Record::Deed(stock, id) = journal::decode(&name)? else { return None };

@@ -67,7 +67,7 @@ impl Depositor {
             self.rest = None;
             for id in keys {
                 self.rest = Some(id.serial() + 1);
-                bytes += self.deposit(env.now, ledger, shared, id).unwrap_or(0);
+                bytes += self.deposit(env, ledger, shared, id).unwrap_or(0);
                 if bytes >= BYTES_PER_STEP {
                     break;
                 }
@@ -76,18 +76,12 @@ impl Depositor {
     }
 
     /// Returns its size, unless this is no pad or there is no session.
-    fn deposit(
-        &mut self,
-        now: Micros,
-        ledger: &mut Ledger,
-        shared: &mut Shared,
-        pad: KeyId,
-    ) -> Option<usize> {
-        let deposit = shared.channel.is_open().then(|| ledger.deposit_beside((shared.id, pad)))??;
+    fn deposit(&mut self, env: &Env, ledger: &mut Ledger, shared: &mut Shared, pad: KeyId) -> Option<usize> {
+        let deposit = shared.channel.is_open().then(|| ledger.deposit_beside(env, (shared.id, pad)))??;
         let first = &mut ledger.get_mut(shared.id, pad)?.deposit;
         let bytes = deposit.deed.len();
         if self.kept == self.sent {
-            self.owed_since = now;
+            self.owed_since = env.now;
         }
         self.sent += 1;
         if *first <= self.lapsed {
@@ -103,7 +97,7 @@ impl Stocks {
     pub fn are_deposited(&mut self, env: &mut Env, ids: &[KeyId]) -> bool {
         let mut is_each = true;
         for untagged in ids.iter().map(|id| id.untagged()) {
-            let own = StockId::holding(untagged, env.me()).filter(|_| Ledger::needs_wraps(env));
+            let own = StockId::holding(untagged, env.me()).filter(|_| Ledger::wants_wraps(env));
             let pads = own.map_or_else(Vec::new, |own| self.common.ledger.pads_of((own, untagged)));
             let is_kept = |(stock, pad): &(StockId, KeyId)| {
                 let both = self.table.get(*stock).zip(self.common.ledger.get(*stock, *pad));
@@ -118,7 +112,7 @@ impl Stocks {
                 let end = self.table.activate(env, stock);
                 if self.common.ledger.get(stock, pad).is_some_and(|held| held.deposit <= end.depositor.lapsed)
                 {
-                    end.depositor.deposit(env.now, &mut self.common.ledger, &mut end.shared, pad);
+                    end.depositor.deposit(env, &mut self.common.ledger, &mut end.shared, pad);
                 }
                 let answer_due = end.depositor.owed_since + end.shared.round_trip() + ASK_AGAIN_AFTER;
                 if !end.shared.channel.is_open() || env.reached(answer_due) {
@@ -128,6 +122,6 @@ impl Stocks {
                 is_each = false;
             }
         }
-        is_each
+        is_each || !Ledger::needs_wraps(env)
     }
 }

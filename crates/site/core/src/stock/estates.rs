@@ -92,6 +92,22 @@ impl Estates {
         self.masks.contains_key(&node)
     }
 
+    pub fn homes_with_masks(&self) -> Vec<NodeId> {
+        self.masks.keys().copied().collect()
+    }
+
+    /// They stay while any wrap of that home's is here or may yet come, or if they are from a later view.
+    pub fn erase_masks(&mut self, env: &mut Env, home: NodeId, view: Option<Incarnation>) {
+        let is_latest = self.masks.get(&home).is_some_and(|(last, _)| view.is_none_or(|view| view >= *last));
+        let is_wrap = |(stock, deed): &(StockId, Deed)| {
+            stock.source == home && deed.heir().is_some_and(|heir| heir.node == env.me())
+        };
+        if is_latest && !self.may_grow(env, home) && !self.deeds.values().any(is_wrap) {
+            self.masks.remove(&home);
+            env.journal.delete(Record::Mask(home));
+        }
+    }
+
     pub fn mask(&self, node: NodeId, name: MaskName) -> Option<&Mixer> {
         self.masks.get(&node)?.1.iter().find(|(known, _)| *known == name).map(|(_, mask)| mask)
     }
@@ -101,17 +117,38 @@ impl Estates {
         let (Record::Deed(stock, id), deed) = (journal::decode(name)?, Deed::decode(value)?) else {
             return None;
         };
+        (stock.source == lost).then(|| self.take(env, (stock, id), deed))?
+    }
+
+    /// It may also be one that this node's own recorder has kept.
+    pub fn take(&mut self, env: &mut Env, (stock, id): Place, deed: Deed) -> Option<()> {
         let issued = deed.facts.issued.as_ref()?;
         let is_of_use = issued.retry.is_some() || deed.heir().is_some_and(|heir| heir.node == env.me());
-        let is_possible = stock.source == lost
-            && issued.id.untagged() == id
+        let is_possible = issued.id.untagged() == id
             && StockId::holding(id, stock.destination) == Some(stock)
             && !stock.is_for_guests();
         let has_ended = self.deeds.get(&id).is_some_and(|(_, known)| has_ended(known));
-        (is_of_use && is_possible && !has_ended).then(|| {
-            env.journal.put(Record::Heirloom(stock, id), &deed);
-            self.insert(env, (stock, id), deed);
-        })
+        (is_of_use && is_possible && !has_ended).then(|| self.store(env, (stock, id), deed))
+    }
+
+    /// Its source may retire, so this node's recorder has the second copy.
+    fn store(&mut self, env: &mut Env, (stock, id): Place, deed: Deed) {
+        env.journal.put(Record::Heirloom(stock, id), &deed);
+        env.journal.tell(Record::Heirloom(stock, id), || &deed);
+        self.insert(env, (stock, id), deed);
+    }
+
+    /// For a new recorder, up to `most` deeds from that ID on. Returns where to go on.
+    pub fn tell(&self, env: &mut Env, from: KeyId, most: usize) -> Option<Place> {
+        let mut deeds = self.deeds.range(from..);
+        for (id, (stock, deed)) in deeds.by_ref().take(most) {
+            env.journal.tell(Record::Heirloom(*stock, *id), || deed);
+        }
+        deeds.next().map(|(id, (stock, _))| (*stock, *id))
+    }
+
+    pub fn has_deeds(&self) -> bool {
+        !self.deeds.is_empty()
     }
 
     pub fn deeds_from(&self, from: KeyId) -> impl Iterator<Item = (Place, Deed)> {
@@ -215,8 +252,7 @@ impl Estates {
     pub fn end(&mut self, env: &mut Env, untagged: KeyId) {
         if let Some((stock, deed)) = self.deeds.get(&untagged).filter(|(_, deed)| !has_ended(deed)) {
             let (stock, deed) = (*stock, deed.ended());
-            env.journal.put(Record::Heirloom(stock, untagged), &deed);
-            self.insert(env, (stock, untagged), deed);
+            self.store(env, (stock, untagged), deed);
         }
     }
 
@@ -255,16 +291,18 @@ impl Estates {
             let together = deed.call().map_or(vec![untagged], |call| self.ids_of(call).collect());
             if together.iter().all(|id| has_ended(&self.deeds[id].1) && !self.lately_ended.contains(id)) {
                 for id in together {
-                    self.remove(id)
-                        .into_iter()
-                        .for_each(|stock| env.journal.delete(Record::Heirloom(stock, id)));
+                    let Some(stock) = self.remove(id) else { continue };
+                    env.journal.delete(Record::Heirloom(stock, id));
+                    env.journal.untell(Record::Heirloom(stock, id));
                 }
             }
         }
     }
 
     fn may_grow(&self, env: &Env, lost: NodeId) -> bool {
-        env.config.moves.refuges.recoveries().any(|it| it.node == lost && !self.is_whole(it))
+        let refuges = &env.config.moves.refuges;
+        refuges.recoveries().any(|it| it.node == lost && !self.is_whole(it))
+            && (self.has_masks_of(lost) || refuges.nodes_for(lost).any(|heir| heir == env.me()))
     }
 
     fn note_ended(&mut self, env: &Env, untagged: KeyId) {

@@ -83,8 +83,8 @@ impl Stocks {
         if !awaited.is_empty() {
             return Replay::Wait(WaitingFor::Recovery);
         }
-        self.common.ledger.untie_if_foreign(env, request, call);
-        if !self.common.ledger.untie_if_partial(env, request, call) {
+        let ledger = &mut self.common.ledger;
+        if !ledger.untie_if_foreign(env, request, call) || !ledger.untie_if_partial(env, request, call) {
             return Replay::Wait(WaitingFor::Recovery);
         }
         match self.common.ledger.unfinished_of(call) {
@@ -159,7 +159,7 @@ impl Stocks {
         }
         if !is_within_node {
             self.table.activate(env, stock).order(env, &mut self.common, order);
-        } else if Ledger::needs_wraps(env) {
+        } else if Ledger::wants_wraps(env) {
             self.common.keepers.gather(env, &self.common.ledger, order, Vec::new());
         } else {
             self.issue_within_node(env, order, Vec::new());

@@ -399,6 +399,7 @@ impl Seeker {
 
     /// Takes in a key that `from` has shipped or this node has rebuilt, if it was promised.
     pub fn admit(&mut self, env: &mut Env, ledger: &mut Ledger, from: NodeId, id: KeyId, mut key: StoredKey) {
+        self.take_news(env, ledger);
         let Some(Promise { claim, arrived: arrived @ None, .. }) = self.promises.get_mut(&id) else { return };
         let (Some(history), Some(guests)) = (env.config.moves.of(&claim.slave), StockId::of_guest(id)) else {
             return;

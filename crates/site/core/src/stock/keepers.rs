@@ -18,6 +18,8 @@ const ASK_ANOTHER_AFTER: Micros = 40 * MILLISECOND;
 const LEFT_FOR_ONE_PAD: Micros = 80 * MILLISECOND;
 /// Pads that were held up together arrive within this long.
 const LEAST_WAIT: Micros = 20 * MILLISECOND;
+/// Beside a standby, a call goes on without pads after this long.
+const AWAITED_BESIDE_STANDBY: Micros = 40 * MILLISECOND;
 const FAULT_REMEMBERED: Micros = 3 * SECOND;
 
 /// Unissued keys of one stock, as many as their order is for.
@@ -136,13 +138,14 @@ impl Keepers {
         let (mut steps, faults) = (Vec::from_iter(self.late.drain(..).map(Step::GiveBack)), &self.faults);
         let is_over = |number: &u64, it: &mut Gathering| {
             it.ask(env, faults, *number, &mut steps);
-            it.is_over(env)
+            it.is_over(env) || it.may_go_bare(env) && env.reached(it.order.arrived + AWAITED_BESIDE_STANDBY)
         };
-        for (_, Gathering { order, issued, mut pads, refusal, .. }) in
-            Vec::from_iter(self.orders.extract_if(.., is_over))
-        {
+        for (_, it) in Vec::from_iter(self.orders.extract_if(.., is_over)) {
+            let goes_bare =
+                it.may_go_bare(env) && (!it.is_over(env) || it.pads.len() < least_pads(&it.order.request));
+            let Gathering { order, issued, mut pads, refusal, .. } = it;
             pads.sort_by_key(|it| it.single_path);
-            let used = pads.len().clamp(least_pads(&order.request), PADS);
+            let used = if goes_bare { 0 } else { pads.len().clamp(least_pads(&order.request), PADS) };
             let mut taken = Vec::from_iter(pads.into_iter().map(|it| it.taken));
             let refusal = refusal.unwrap_or(Refusal::Shortage);
             if taken.len() < used && issued.is_empty() && refusal == Refusal::Shortage {
@@ -169,6 +172,10 @@ fn least_pads(request: &IssueRequest) -> usize {
 }
 
 impl Gathering {
+    fn may_go_bare(&self, env: &Env) -> bool {
+        self.issued.is_empty() && !Ledger::needs_wraps(env)
+    }
+
     fn can_succeed(&self) -> bool {
         self.pads.len() + self.unanswered + self.unasked.len() >= least_pads(&self.order.request)
     }

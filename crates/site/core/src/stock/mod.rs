@@ -108,6 +108,9 @@ impl Stocks {
     /// Takes what a recorder was told. Returns `None` if it is damaged.
     pub fn recall(&mut self, env: &mut Env, record: Record, value: &[u8]) -> Option<()> {
         match record {
+            Record::Heirloom(stock, id) if stock.source != env.me() => {
+                self.common.estates.take(env, (stock, id), Deed::decode(value)?)
+            }
             Record::Deed(stock, id) => {
                 Deed::decode(value).map(|deed| self.common.ledger.recall(env, (stock, id), deed))
             }

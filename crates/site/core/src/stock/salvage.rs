@@ -12,7 +12,7 @@ use super::Stocks;
 use super::context::Common;
 use super::estates::{has_ended, holder_in};
 use super::fetches::{ANSWER_LASTS, IDS_PER_MESSAGE, Salvaged, is_answering, is_sealed, session_with};
-use super::ledger::{Replay, Stage, StoredKey, TagKey, keeps_ended_deeds, open_wrap};
+use super::ledger::{Replay, Stage, StoredKey, TagKey, open_wrap};
 use crate::env::Env;
 use crate::planted::{self, Bug};
 use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, Issued, KeyClaim, StockId, WITH_FATES, Wrap};
@@ -44,7 +44,8 @@ impl Stocks {
         deeds.retain(|(_, stock, _)| stock.source == source);
         // The recorder may have an earlier attempt's too. A batch that it has only a part of was never answered.
         let was_whole = deeds.iter().any(|(.., deed)| has_ended(deed) || planted::has(Bug::DenyHalfABatch));
-        if (1..request.count as usize).contains(&deeds.len()) && !was_whole && !keeps_ended_deeds(env) {
+        let shows_endings = deeds.iter().all(|(.., deed)| deed.rider.shows_endings);
+        if deeds.len() < request.count as usize && !was_whole && !shows_endings {
             return Some(Replay::Wait(WaitingFor::Recovery));
         }
         let earlier = deeds.len().checked_sub(request.count as usize).or(was_whole.then_some(0))?;
@@ -114,15 +115,30 @@ impl Stocks {
     ) -> Salvaged {
         // Keepers send a pad only to its slave's home.
         let home = deed.facts.issued.as_ref().and_then(|it| env.config.moves.home(&it.slave));
-        if home == Some(env.me()) && deed.heir().is_some_and(|heir| heir.node == env.me()) {
-            match self.rebuild(env, untagged, deed, self.common.estates.unmask(deed), one_path) {
+        if home == Some(env.me())
+            && deed.heir().is_some_and(|heir| heir.node == env.me())
+            && let unmasked @ Some(_) = self.common.estates.unmask(deed)
+        {
+            match self.rebuild(env, untagged, deed, unmasked, one_path) {
                 Salvaged::Gone => {}
                 rebuilt => return rebuilt,
             }
         }
         let one_path = one_path && !deed.facts.refuses_single_path;
-        holder_in(env, stock)
-            .map_or(Salvaged::Gone, |holder| self.fetch(env, (holder, untagged), deed, one_path))
+        let Some(holder) = holder_in(env, stock) else { return Salvaged::Gone };
+        match self.fetch(env, (holder, untagged), deed, one_path) {
+            Salvaged::Here(key) => self.once_marked(env, deed, key),
+            other => other,
+        }
+    }
+
+    /// Its source's copy may yet be given out, and has not travelled. So a visit takes the mark there.
+    fn once_marked(&mut self, env: &mut Env, Deed { facts, .. }: &Deed, key: Box<StoredKey>) -> Salvaged {
+        let newly_marked = facts.issued.clone().filter(|_| key.single_path && !facts.single_path);
+        let Some(Issued { id, master, slave, .. }) = newly_marked else { return Salvaged::Here(key) };
+        let claim =
+            KeyClaim { id, master, slave, revoked: facts.revoked, retry: None, refuse_single_path: false };
+        if self.common.seeker.visits.mark(env, &claim) { Salvaged::Here(key) } else { Salvaged::Awaited }
     }
 
     /// Fetches a wrap's pads, and opens it. Its slave must live here.
@@ -144,7 +160,7 @@ impl Stocks {
             if stock.is_for_guests() || env.is_retired(stock.destination) {
                 return Salvaged::Gone;
             }
-            let deed = Deed { seal, facts: Heir::facts_of_pad(id, &issued.slave) };
+            let deed = Deed::new(seal, Heir::facts_of_pad(id, &issued.slave));
             match self.fetch(env, (stock.destination, id), &deed, one_path) {
                 Salvaged::Here(pad) => pads.push(*pad),
                 Salvaged::Awaited => is_awaited = true,
@@ -159,22 +175,7 @@ impl Stocks {
         };
         key.single_path |= facts.single_path;
         key.is_hybrid &= facts.is_hybrid;
-        // The slave may yet collect its source's copy, whose pads have not travelled.
-        if key.single_path && !facts.single_path {
-            let Issued { id, master, slave, .. } = issued.clone();
-            let claim = KeyClaim {
-                id,
-                master,
-                slave,
-                revoked: facts.revoked,
-                retry: None,
-                refuse_single_path: false,
-            };
-            if !self.common.seeker.visits.mark(env, &claim) {
-                return Salvaged::Awaited;
-            }
-        }
-        Salvaged::Here(key.into())
+        self.once_marked(env, deed, key.into())
     }
 
     fn fetch(

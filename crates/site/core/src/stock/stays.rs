@@ -45,7 +45,8 @@ impl Stays {
                 let recorders = stay.recorders.clone();
                 let recorders = recorders.filter(|_| self.needs_recorders(master, place, stay) == Some(true));
                 let present = Some(history.home).filter(|home| *home != env.me());
-                let homes = present.into_iter().chain([stay.node]).map(Giver::Home);
+                let homes =
+                    present.into_iter().chain([stay.node]).filter(|it| !env.is_retired(*it)).map(Giver::Home);
                 for giver in homes.chain(recorders.map(|it| Giver::Recorders(stay.node, it))) {
                     let masters = wanted.entry(giver).or_default();
                     masters.extend((masters.last() != Some(master)).then(|| master.clone()));
@@ -57,10 +58,16 @@ impl Stays {
 
     /// What this node's own deeds and its estates cover.
     pub fn held(&self, env: &Env, master: &str) -> impl Iterator<Item = (NodeId, Reach)> {
-        let left = env.config.moves.of(master).filter(|history| history.home != env.me());
-        let own = left.and_then(|history| history.earlier.iter().rposition(|stay| stay.node == env.me()));
+        let history = env.config.moves.of(master);
+        let is_home = history.is_some_and(|history| history.home == env.me());
+        let is_all_here =
+            |stay: &Stay| if is_home { env.is_retired(stay.node) } else { stay.node == env.me() };
+        let stays = (0..).zip(history.into_iter().flat_map(|history| &history.earlier));
+        let last = BTreeMap::from_iter(
+            stays.filter(|(_, stay)| is_all_here(stay)).map(|(place, it)| (it.node, place)),
+        );
         let given = self.0.get(master).into_iter().flatten().map(|(node, reach)| (*node, *reach));
-        given.chain(own.map(|place| (env.me(), Reach { place: place as u32, is_from_home: true })))
+        given.chain(last.into_iter().map(|(node, place)| (node, Reach { place, is_from_home: true })))
     }
 
     /// Whether that is of a stay whose tokens are lacking, and adds to what is here.
@@ -89,6 +96,7 @@ impl Stays {
     }
 
     /// The last stay at each other node that has yet to give its tokens. A recovery brings its own.
+    /// A retired node gives none, but a recovery node can have them from the present home.
     fn lacking<'a>(&'a self, env: &'a Env, master: &'a str) -> impl Iterator<Item = (u32, &'a Stay)> {
         let moves = &env.config.moves;
         let history = moves.of(master).filter(|_| env.config.topology.allows(WITH_FATES));
@@ -99,7 +107,7 @@ impl Stays {
                 self.reach(master, node) < Some(Reach { place, is_from_home: true })
                     && !stay.is_revoked
                     && ![Some(env.me()), Some(history.home), lost].contains(&Some(node))
-                    && !env.is_retired(node)
+                    && !(env.is_retired(node) && history.home == env.me())
                     && history.earlier[place as usize + 1..].iter().all(|later| later.node != node)
             })
         })

@@ -165,11 +165,9 @@ impl Visits {
     }
 
     fn owe(&mut self, env: &Env, claim: &KeyClaim) {
-        let (Some(history), Some((source, grade))) = (env.config.moves.of(&claim.slave), claim.id.origin())
-        else {
-            return;
-        };
-        for node in holders(env, history, source).into_iter().filter(|node| *node != env.me()) {
+        let Some((source, grade)) = claim.id.origin() else { return };
+        let nodes = env.config.moves.of(&claim.slave).map_or([source].into(), |it| holders(env, it, source));
+        for node in nodes.into_iter().filter(|node| *node != env.me()) {
             let owed = self.owed.entry(StockId { source: node, destination: env.me(), grade }).or_default();
             owed.all.insert(claim.id.untagged());
             owed.unsent.insert(claim.id.untagged());

@@ -1,6 +1,7 @@
 //! Decides when keys within this node are [wrapped](crate::wire::Wrap), and gets their pads from [keepers](super::keepers).
 //!
-//! With no second machine, a master gets only keys that are wrapped. Older ones are wrapped in **passes**, as link key allows.
+//! With no second machine, a master gets only keys that are wrapped. Beside a standby it gets them bare if no pads come.
+//! Those are wrapped in **passes**, as link key allows.
 
 use super::Stocks;
 use super::keepers::{PADS, Step, Taken};
@@ -36,7 +37,7 @@ pub(super) struct Passes {
 impl Stocks {
     /// A request for a pair at this node is likely to follow.
     pub fn expect_within_node(&mut self, env: &mut Env, grade: Grade) {
-        if Ledger::needs_wraps(env) {
+        if Ledger::wants_wraps(env) {
             let best = self.common.keepers.ranked(env, grade).into_iter().rev().take(PADS);
             best.for_each(|stock| self.expect(env, stock));
         }
@@ -73,6 +74,7 @@ impl Stocks {
         let keys = ids.iter().map(|id| (*id, make())).collect();
         _ = self.common.ledger.bind(env, own, keys, ());
         self.spend(env, &order, &pads);
+        self.common.ledger.may_lack_wraps |= pads.is_empty();
         for (place, id) in ids.iter().enumerate().filter(|_| !pads.is_empty()) {
             self.common
                 .ledger
@@ -187,7 +189,7 @@ impl Stocks {
 
     fn advance_passes(&mut self, env: &mut Env) {
         let ledger = &mut self.common.ledger;
-        if !Ledger::needs_wraps(env) || !self.common.serials.is_leased() {
+        if !Ledger::wants_wraps(env) || !self.common.serials.is_leased() {
             (self.passes, ledger.may_lack_wraps) = (None, true);
             return;
         }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode, encode};
 use crate::mac::mac;
+use crate::masks::Epoch;
 use crate::{AppName, KeyId, NodeId, RetryToken, Revoked, StockId};
 
 /// A stock, and an [untagged](KeyId::untagged) ID in it.
@@ -14,6 +15,32 @@ pub struct Deed {
     /// Under the key's tag key, which no recorder is sent.
     pub seal: [u8; 16],
     pub facts: Facts,
+    pub rider: Rider,
+}
+
+/// What a deed says beyond its sealed facts. Those of release 0.3.0 have none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Rider {
+    /// These two are as the ledger has them.
+    pub shows_endings: bool,
+    pub is_unvouched: bool,
+    /// Ties the key to its token under this mask of its source's. Its destination could have made the seal.
+    pub voucher: Option<(Epoch, [u8; 16])>,
+}
+
+/// For a deed inside a message, where it cannot grow.
+pub(super) mod without_rider {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(deed: &Deed, serializer: S) -> Result<S::Ok, S::Error> {
+        (deed.seal, &deed.facts).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: From<Deed>>(deserializer: D) -> Result<T, D::Error> {
+        Deserialize::deserialize(deserializer).map(|(seal, facts)| Deed::new(seal, facts).into())
+    }
 }
 
 /// Each is as the ledger has it.
@@ -91,14 +118,18 @@ impl Wrap {
 }
 
 impl Deed {
+    pub(crate) fn new(seal: [u8; 16], facts: Facts) -> Self {
+        Self { seal, facts, rider: Rider::default() }
+    }
+
     pub fn sealed(untagged: KeyId, tag_key: &[u8], facts: Facts) -> Self {
-        Self { seal: facts.seal(untagged, tag_key), facts }
+        Self::new(facts.seal(untagged, tag_key), facts)
     }
 
     /// Of a key that is the XOR of its pads, and that only their keepers know of. Each seals its half under its own pad's
     /// tag key, and names that pad once for each that the key has.
     pub fn half(untagged: KeyId, tag_key: &[u8], facts: Facts) -> Self {
-        Self { seal: facts.call_only().seal(untagged, tag_key), facts }
+        Self::new(facts.call_only().seal(untagged, tag_key), facts)
     }
 
     /// The token that it ties its key to, and whose that is.

@@ -24,7 +24,7 @@ pub enum ForwardingMessage {
     /// How many moves of applications the source knows of.
     KnownMoves(u64),
     /// A recovery node asks for the key of a lost node's deed. Only if it is true may that come over one path.
-    Salvage(Box<Deed>, bool),
+    Salvage(#[serde(with = "super::deeds::without_rider")] Box<Deed>, bool),
     /// Answers that for a key that is finished. Any other comes in a `Restore`.
     Unsalvageable(KeyId),
     /// Answers a `Seek` in place of `Lacking`, from a recovery node that has the key's wrap.
@@ -56,6 +56,7 @@ impl Fates {
 /// All that a slave's home needs to rebuild a key from within a lost node, apart from its pads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heirloom {
+    #[serde(with = "super::deeds::without_rider")]
     pub deed: Deed,
     /// The wrap's text under its pads alone. It says nothing of the mask of any other key.
     pub unmasked: Secret,

@@ -46,6 +46,10 @@ pub enum RecoveryMessage {
     AskMask(MaskName),
     /// The one that the home had sent.
     MaskBack(MaskName, Mixer),
+    /// From a node that has a home's masks, and is its recovery node no more.
+    MayEraseMasks,
+    /// The answer, once no key of the home's is wrapped for that node. It has the home's view.
+    EraseMasks(Incarnation),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Takes the memos out of format 5's keys, and turns each set of shares into a wrap.
 //!
-//! A key within a lone node was the XOR of its shares, so they are its pads, and its wrap has no text. Its source has
-//! each token beside the memo. In case that disk is lost, a destination keeps its memos as deposits.
+//! A key within a lone node was the XOR of its shares, so they are its pads, and its wrap has no text. A source keeps
+//! its memos as deeds, since a key that came back after a lost disk has its token nowhere else. A destination keeps them as deposits.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +25,7 @@ struct Joined {
     pads: Vec<Place>,
     tag_key: TagKey,
     count: usize,
+    call: Option<(RetryToken, Revoked)>,
 }
 
 #[derive(Default)]
@@ -36,7 +37,7 @@ pub struct Shares {
 impl Shares {
     /// Returns `None` if the memo is damaged.
     pub fn add_key(&mut self, node: NodeId, place @ (stock, _): Place, value: &[u8]) -> Option<()> {
-        let Ok(((key, tag_key, single_path, _, _, _, _, read_under, _), tail @ [1, ..])) =
+        let Ok(((key, tag_key, single_path, issued, _, _, _, read_under, _), tail @ [1, ..])) =
             postcard::take_from_bytes::<Head>(value)
         else {
             return Some(());
@@ -52,24 +53,37 @@ impl Shares {
                 Facts { single_path, read_under, ..Facts::default() },
             ));
         }
-        if let Some((id, _, count @ 1..)) = memo.filter(|_| stock.source == node && key.is_some()) {
+        let own = memo.filter(|_| stock.source == node && key.is_some());
+        if let Some((id, call @ Some(_), 0)) =
+            own.filter(|_| issued.is_none_or(|(.., token)| token.is_none()))
+        {
+            self.changes.push(record((DEED, (stock, id)), Deed::sealed(id, &tag_key, facts_of(id, call))));
+        }
+        if let Some((id, call, count @ 1..)) = own {
             let joined = self.by_key.entry((StockId { destination: node, ..stock }, id)).or_default();
             joined.tag_key.iter_mut().zip(tag_key).for_each(|(sum, byte)| *sum ^= byte);
             joined.pads.push(place);
-            joined.count = count.into();
+            (joined.count, joined.call) = (count.into(), joined.call.or(call));
         }
         Some(())
     }
 
     pub fn changes(mut self) -> Changes {
-        for (place @ (_, id), Joined { pads, tag_key, count }) in self.by_key {
+        for (place @ (_, id), Joined { pads, tag_key, count, call }) in self.by_key {
             if pads.len() == count {
-                let facts = Facts { wrap: Some(Wrap { pads, ..Wrap::default() }.into()), ..Facts::default() };
+                let facts =
+                    Facts { wrap: Some(Wrap { pads, ..Wrap::default() }.into()), ..facts_of(id, call) };
                 self.changes.push(record((DEED, place), Deed::sealed(id, &tag_key, facts)));
             }
         }
         self.changes
     }
+}
+
+fn facts_of(id: KeyId, call: Option<(RetryToken, Revoked)>) -> Facts {
+    let (token, revoked) = call.unzip();
+    let issued = token.map(|token| wire::Issued::memo(id, token));
+    Facts { issued, revoked: revoked.unwrap_or_default(), ..Facts::default() }
 }
 
 /// `of_share` is what this keeper knows of the key through its share, if it has one.
@@ -79,13 +93,13 @@ fn deposit_of(
     (id, call, count): Memo,
     of_share: Facts,
 ) -> (RecordKey, Option<Secret>) {
-    let issued = call.map(|(token, _)| wire::Issued::memo(id, token));
-    let revoked = call.map_or_else(Revoked::default, |(_, revoked)| revoked);
+    let facts = facts_of(id, call);
     let (home, deed) = if count == 0 {
-        (stock, Deed::sealed(id, &tag_key, Facts { issued, revoked, ..Facts::default() }))
+        (stock, Deed::sealed(id, &tag_key, facts))
     } else {
         let wrap = Some(Wrap { pads: vec![place; count.into()], ..Wrap::default() }.into());
         let own = StockId { destination: stock.source, ..stock };
+        let Facts { issued, revoked, .. } = facts;
         (own, Deed::half(id, &tag_key, Facts { issued, revoked, wrap, ..of_share }))
     };
     let deed = keybraid_core::encode_secret(&deed).expose().to_vec().into();

@@ -1,4 +1,4 @@
-//! What release 0.1.0 stored for a slave's retry.
+//! What earlier releases stored for retries.
 
 use std::hash::BuildHasher;
 
@@ -53,4 +53,40 @@ fn a_stored_reply_answers_its_retry_and_is_then_erased() {
     net.end(source);
     net.wait(30 * SECOND);
     assert!(!net.disk_holds(B, key) && !net.disk_holds(A, key));
+}
+
+/// W695. Release 0.2.0 got each key or share back with a memo, and no owner.
+#[test]
+fn a_token_that_only_memos_have_is_converted() {
+    const KEY_RECORD: u8 = 5;
+    for (slave_node, holders) in [(B, &[B][..]), (A, &[R1, R2])] {
+        let mut net = Net::warm();
+        let call = Pair::new(0, A, slave_node).with(|it| it.retry = Some([7; 16]));
+        let joined = net.rekey(&Pair::new(1, A, A)).keys[0].0.untagged();
+        let ask = |to: &NodeId| {
+            net.ask(&Pair::new(2 + to.0 as u32, A, *to).with(|it| it.retry = Some([to.0 as u8; 16])))
+        };
+        let parts = Vec::from_iter(holders.iter().map(ask).map(|it| it.unwrap().keys.remove(0)));
+        net.wait(10 * SECOND);
+        let recorder = net.recorder(A).unwrap();
+        let outages = [A, recorder].map(|node| net.kill(node, DiskFate::Kept));
+        net.world().records_mut(recorder.into()).unwrap().retain(|name, _| name[0] != RECORDED_RECORD);
+        let (records, mut whole) = (net.world().records_mut(A.into()).unwrap(), Secret::zeroed(32));
+        for (id, key) in &parts {
+            let is_its = |name: &[u8]| name[0] == KEY_RECORD && name.ends_with(id.untagged().0.as_bytes());
+            let (_, value) = records.iter_mut().find(|(name, _)| is_its(name)).unwrap();
+            let (of, shares) = if slave_node == A { (joined, 2u8) } else { (id.untagged(), 0) };
+            let memo = encode_secret(&Some((of, Some(([7u8; 16], [0u32; 2])), shares)));
+            let (secrets, no_owner) = (&value.expose()[..2 + 32 + 16], [0; 8]);
+            *value = Secret::concat(&[secrets, &no_owner, memo.expose()]);
+            whole.xor(key.expose());
+        }
+        convert(records, A, Revocations::default());
+        outages.into_iter().for_each(|fault| net.end(fault));
+        net.wait(10 * SECOND);
+        let again = net.call(A, Request::Issue(call.request), Delivery::Whole).unwrap().unwrap();
+        assert!(again.keys[0].1 == whole, "the retry got another key");
+        // The checker has seen the same bytes go to other pairs, so it is not asked.
+        std::mem::forget(net);
+    }
 }

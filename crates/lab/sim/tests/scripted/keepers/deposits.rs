@@ -94,8 +94,9 @@ fn a_deposit_is_erased_with_its_key() {
     assert!(EVERY_NODE.iter().all(|node| !net.disk_holds(*node, &wrap.text)));
 }
 
+/// K789. Its keeper could have made up all of it.
 #[test]
-fn a_key_with_one_pad_and_no_mask_keeps_its_token() {
+fn a_key_with_one_pad_and_no_mask_keeps_its_token_but_a_node_with_a_mask_gives_it_to_no_retry() {
     for gets_mask in [false, true] {
         let mut net = Net::warm_with(&[(A, R1), (R1, R2), (R2, R3), (R3, R1)], Limits::default());
         let (pair, own) = (with_token(within_a()), net.world().config(A).own_mask.clone());
@@ -106,9 +107,41 @@ fn a_key_with_one_pad_and_no_mask_keeps_its_token() {
         net.world().reconfigure(A, |config| config.own_mask = own.filter(|_| gets_mask));
         net.end(down);
         net.wait(10 * SECOND);
-        assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+        for disk in [DiskFate::Kept, DiskFate::Empty, DiskFate::Kept] {
+            match gets_mask {
+                true => assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp)),
+                false => assert_eq!(retry(&mut net, &pair).keys, keys.keys),
+            }
+            net.restart(&[A], disk);
+            net.wait(10 * SECOND);
+        }
         collect_undenied(&mut net, &pair, &keys);
     }
+}
+
+/// K789. The recorder is left with all of the deed that the key's destination could have made.
+#[test]
+fn no_retry_gets_a_key_on_the_seal_of_its_slaves_former_home() {
+    let (mut net, pair) = (Net::warm(), with_token(Pair::a_to_b()));
+    let keys = net.ask(&pair).unwrap();
+    relocate(&mut net, &mut Mover::default(), &pair.request.slave, B, R1);
+    let (pair, recorder) = (pair.with(|request| request.slave_node = R1), net.recorder(A).unwrap());
+    let outages = [net.kill(A, DiskFate::Empty), net.kill(recorder, DiskFate::Kept)];
+    for (name, value) in net.world().records_mut(recorder.into()).unwrap() {
+        let is_its_own = keys.keys.iter().any(|(id, _)| name.ends_with(id.untagged().0.as_bytes()));
+        if name[0] == RECORDED_RECORD && is_its_own {
+            let mut bytes = value.expose().to_vec();
+            *bytes.last_mut().unwrap() ^= 1;
+            *value = Secret::copy_of(&bytes);
+        }
+    }
+    outages.into_iter().for_each(|fault| net.end(fault));
+    for _ in 0..2 {
+        net.wait(10 * SECOND);
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
+        net.restart(&[A], DiskFate::Empty);
+    }
+    collect_undenied(&mut net, &pair, &keys);
 }
 
 /// The slave has moved between the two calls.

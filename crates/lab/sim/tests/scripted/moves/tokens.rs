@@ -3,7 +3,7 @@
 use keybraid_bugs::open_bug;
 
 use super::*;
-use crate::recovery::estates::{is_retried, retry_within, set_lifetime};
+use crate::recovery::estates::{is_retried, retry_within, set_lifetime, set_protocol};
 
 fn with_token(number: u8, pair: Pair) -> Pair {
     pair.with(|it| (it.retry, it.count) = (Some([number; 16]), 2))
@@ -72,19 +72,41 @@ fn a_stopped_homes_recorder_gives_its_tokens() {
     net.collect_within(SECOND, &pair, &first);
 }
 
-/// Only its two machines have the token. Returns their outage.
-fn leave_a_stopped_site_with_a_standby() -> (Net, Pair, Served, keybraid_sim::world::FaultId) {
+#[test]
+fn its_recorder_is_waited_for_although_the_operator_did_not_reach_that() {
+    for is_given_up in [false, true] {
+        let (mut net, pair) = (Net::warm(), with_token(7, Pair::a_to_b()));
+        let (first, recorder) = (net.ask(&pair).unwrap(), net.recorder(A).unwrap());
+        let home = if recorder == R1 { R2 } else { R1 };
+        let [_, outage] = [A, recorder].map(|node| net.kill(node, DiskFate::Kept));
+        relocate(&mut net, &mut Mover::default(), "master-0", A, home);
+        net.wait(5 * SECOND);
+        assert!(!is_retried(&mut net, &at(home, &pair), &first));
+        if is_given_up {
+            net.world().declare_gone(recorder);
+            net.within(5 * SECOND, |net| net.try_rekey(&with_token(8, Pair::new(0, home, B))).is_ok());
+        } else {
+            net.end(outage);
+            retry_within(&mut net, 5 * SECOND, &at(home, &pair), &first);
+        }
+    }
+}
+
+/// Returns the outage of its two machines. It has no recorder if the call came before `finalise`.
+fn leave_a_stopped_site_with_a_standby(protocol: u32) -> (Net, Pair, Served, keybraid_sim::world::FaultId) {
     let (mut net, pair) = (Net::warm(), with_token(7, Pair::a_to_b()));
+    set_protocol(&mut net, protocol);
     net.world().add_standby(A);
     net.wait(5 * SECOND);
     let (first, outage) = (net.ask(&pair).unwrap(), net.kill(A, DiskFate::Kept));
+    set_protocol(&mut net, 5);
     relocate(&mut net, &mut Mover::default(), "master-0", A, R3);
     (net, at(R3, &pair), first, outage)
 }
 
 #[test]
 fn a_stopped_site_that_had_no_recorder_holds_up_no_token_and_gives_its_own_once_it_is_back() {
-    let (mut net, pair, first, outage) = leave_a_stopped_site_with_a_standby();
+    let (mut net, pair, first, outage) = leave_a_stopped_site_with_a_standby(4);
     net.rekey(&with_token(8, Pair::new(0, R3, B)));
     net.end(outage);
     net.wait(5 * SECOND);
@@ -92,8 +114,14 @@ fn a_stopped_site_that_had_no_recorder_holds_up_no_token_and_gives_its_own_once_
 }
 
 #[test]
-fn no_retry_gets_new_keys_while_such_a_site_is_away() {
-    let (mut net, pair, first, _) = leave_a_stopped_site_with_a_standby();
+fn a_stopped_site_with_a_standby_has_a_recorder_that_gives_its_tokens() {
+    let (mut net, pair, first, _) = leave_a_stopped_site_with_a_standby(5);
+    retry_within(&mut net, SECOND, &pair, &first);
+}
+
+#[test]
+fn no_retry_gets_new_keys_while_a_site_that_had_no_recorder_is_away() {
+    let (mut net, pair, first, _) = leave_a_stopped_site_with_a_standby(4);
     open_bug("W786", "the retry lost its keys", || _ = is_retried(&mut net, &pair, &first));
 }
 
@@ -123,4 +151,74 @@ fn a_retry_gets_no_other_keys_just_after_its_own_were_finished() {
     net.wait(SECOND);
     relocate(&mut net, &mut Mover::default(), "master-0", A, R1);
     is_retried(&mut net, &at(R1, &pair), &first);
+}
+
+/// K789. `A` ties a key to the token after the master has left, and before the master has used that.
+#[test]
+fn a_masters_former_home_would_choose_no_key_for_a_token_that_it_guesses() {
+    let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), with_token(7, Pair::a_to_b()));
+    relocate(&mut net, &mut mover, "master-0", A, R1);
+    net.within(5 * SECOND, |net| net.try_rekey(&with_token(8, Pair::new(1, R1, B))).is_ok());
+    let outage = net.kill(R1, DiskFate::Empty);
+    net.world().reconfigure(A, |config| config.moves = Default::default());
+    let mut chosen = None;
+    net.within(5 * SECOND, |net| {
+        chosen = net.ask(&pair).ok();
+        chosen.is_some()
+    });
+    mover.tell_all(net.world());
+    net.end(outage);
+    net.wait(10 * SECOND);
+    let is_given = (0..10).any(|_| is_retried(&mut net, &at(R1, &pair), chosen.as_ref().unwrap()));
+    open_bug("K789", "its former home chose", || assert!(!is_given, "its former home chose the key"));
+}
+
+/// W1021.
+#[test]
+fn a_token_outlives_its_first_home_and_the_disk_of_its_next() {
+    for changes_recorder in [false, true] {
+        let (mut net, pair) = (Net::warm(), with_token(7, Pair::new(0, R2, B)));
+        let first = net.ask(&pair).unwrap();
+        relocate(&mut net, &mut Mover::default(), "master-0", R2, A);
+        net.wait(3 * SECOND);
+        retire(&mut net, R2);
+        net.wait(5 * SECOND);
+        if changes_recorder {
+            net.restart(&[net.recorder(A).unwrap()], DiskFate::Empty);
+            net.wait(5 * SECOND);
+        }
+        net.restart(&[A], DiskFate::Empty);
+        retry_within(&mut net, 10 * SECOND, &at(A, &pair), &first);
+    }
+}
+
+/// K1002. The master's new home is on a spur.
+fn is_marked_after_its_destinations_disk_is_lost(does_source_hear: bool) -> bool {
+    let mut net = Net::warm_with(&[&THREE_PATHS[..5], &[(R3, B), (R4, B)]].concat(), Default::default());
+    let pair = with_token(7, Pair::a_to_b());
+    let first = net.ask(&pair).unwrap();
+    relocate(&mut net, &mut Mover::default(), "master-0", A, R4);
+    net.wait(2 * SECOND);
+    let outage = (!does_source_hear).then(|| net.kill(A, DiskFate::Kept));
+    retry_within(&mut net, 5 * SECOND, &at(R4, &pair), &first);
+    assert!(!first.single_path && net.ask(&at(R4, &pair)).unwrap().single_path);
+    net.wait(SECOND);
+    net.begin(Fault::Pause(R4));
+    outage.into_iter().for_each(|outage| net.end(outage));
+    net.restart(&[B], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    net.world().take_over(B.into());
+    net.wait(5 * SECOND);
+    net.collect_within(10 * SECOND, &pair, &first).single_path
+}
+
+#[test]
+fn a_key_that_a_retry_has_fetched_over_one_path_is_marked_at_its_source_too() {
+    assert!(is_marked_after_its_destinations_disk_is_lost(true));
+}
+
+#[test]
+fn it_would_be_marked_although_its_source_has_not_heard_from_the_new_home() {
+    let is_marked = is_marked_after_its_destinations_disk_is_lost(false);
+    open_bug("K1002", "no mark", || assert!(is_marked, "it has no mark"));
 }

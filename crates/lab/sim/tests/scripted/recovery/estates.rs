@@ -29,7 +29,7 @@ pub fn set_lifetime(net: &mut Net, nodes: &[NodeId], seconds: u64) {
     nodes.iter().for_each(|node| net.world().reconfigure(*node, |it| it.limits.key_lifetime_s = seconds));
 }
 
-fn set_protocol(net: &mut Net, protocol: u32) {
+pub fn set_protocol(net: &mut Net, protocol: u32) {
     for node in EVERY_NODE {
         net.world().reconfigure(node, |it| Arc::make_mut(&mut it.topology).protocol = Some(protocol));
     }

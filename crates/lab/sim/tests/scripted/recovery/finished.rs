@@ -23,6 +23,27 @@ fn a_site_that_is_replaced_revives_no_key_that_was_finished_at_its_recovery_node
     assert_eq!(net.collect(pair, &keys).unwrap_err(), Denied::NotFound);
 }
 
+/// K975. The second call comes before the node's next tick.
+#[test]
+fn a_recovery_node_does_not_rebuild_a_key_that_it_has_just_finished() {
+    for delay in (0..10).map(|tenth| tenth * 10 * MILLISECOND) {
+        let ((mut net, _), pair) = (guarded(false), &pairs()[2]);
+        let (keys, loss) = (net.ask(pair).unwrap(), net.kill(A, DiskFate::Kept));
+        net.wait(5 * SECOND);
+        net.end(loss);
+        net.wait(5 * SECOND + delay);
+        let (retry, pair) = (recovered(pair), recovered(pair).with(|it| it.retry = None));
+        if retry.request.retry.is_some() {
+            super::estates::retry_within(&mut net, SECOND, &retry, &keys);
+        }
+        net.collect_within(SECOND, &pair, &keys);
+        for _ in 0..5 {
+            net.wait(MILLISECOND);
+            assert!(net.collect(&pair, &keys).is_err(), "it was given out again");
+        }
+    }
+}
+
 /// W606.
 #[test]
 fn a_key_that_was_read_is_not_given_out_again_although_its_source_has_not_heard() {

@@ -148,12 +148,19 @@ fn waiting_keys_are_wrapped_for_a_recovery_node_whatever_its_stamp() {
 fn a_former_recovery_node_erases_its_masks() {
     const MASK_RECORD: u8 = 29;
     let has_masks = |net: &mut Net| net.world().disk(HEIR).keys().any(|name| name[0] == MASK_RECORD);
-    let (mut net, mut mover) = guarded(false);
-    assert!(has_masks(&mut net));
-    NAMES.iter().for_each(|name| mover.give_refuge(&(*name).into(), A, None));
-    mover.tell_all(net.world());
-    net.wait(60 * SECOND);
-    keybraid_bugs::open_bug("K793", "it has them", || assert!(!has_masks(&mut net), "it has them"));
+    for retires in [false, true] {
+        let ((mut net, mut mover), pair) = (guarded(false), &pairs()[2]);
+        let keys = net.ask(pair).unwrap();
+        NAMES.iter().for_each(|name| mover.give_refuge(&(*name).into(), A, None));
+        mover.tell_all(net.world());
+        net.wait(20 * SECOND);
+        assert!(has_masks(&mut net), "a key is still wrapped for it");
+        match retires {
+            true => retire(&mut net, A),
+            false => _ = net.collect(pair, &keys).unwrap(),
+        }
+        net.within(10 * SECOND, |net| !has_masks(net));
+    }
 }
 
 /// P933.

@@ -154,16 +154,18 @@ fn a_takeover_some_time_after_a_lost_disk_holds_up_no_retry_of_a_later_call() {
     }
 }
 
-/// No disk is left that has heard of the reading, so the key looks just like one that still waits.
+/// The site is cut off and has no keeper. No disk is left that has heard of the reading, so the key looks just like one that still waits.
 #[test]
 fn a_local_key_that_comes_back_with_both_machines_old_disks_is_marked() {
     let ((mut net, _), pair) = (covered(), Pair::new(1, A, A));
+    let cut = net.begin(Fault::Partition(keybraid_sim::world::Partition::of(vec![A])));
     let [read, waiting] = [(); 2].map(|()| net.ask(&pair).unwrap());
     net.wait(SECOND);
     let disks = net.back_up();
     net.collect(&pair, &read).unwrap();
     net.wait(10 * SECOND);
     net.restart(&[A], disks);
+    net.end(cut);
     net.wait(5 * SECOND);
     for keys in [read, waiting] {
         assert!(settled(&mut net, |net| net.collect(&pair, &keys)).unwrap().possible_repeat);

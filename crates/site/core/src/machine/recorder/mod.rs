@@ -1,5 +1,6 @@
 //! An active run that has no standby in step has a **recorder** as its view's second member: a witness that is sent its
 //! [facts](crate::facts), and confirms each reply. So has any whose view is [guarded](super::recovery).
+//! Beside any other standby, a recorder keeps the facts in case both disks are lost, and the site can do without it.
 //!
 //! | Part | Is |
 //! |---|---|

@@ -42,6 +42,7 @@ pub(in crate::machine) struct Recall {
     until: BTreeMap<MachineId, Position>,
     facts: BTreeMap<MachineId, VecDeque<(ByteBuf, ByteBuf)>>,
     next_step: Micros,
+    has_met_silence: bool,
 }
 
 impl Recall {
@@ -118,6 +119,12 @@ impl Recall {
     /// An operator says that no other process serves the node, so it goes on without the recorders that are silent.
     pub fn on_word(&mut self, now: Micros) {
         self.open.retain(|_, open| now < open.since + SILENT_AFTER);
+    }
+
+    /// Whether a recorder that can be done without has had its chance.
+    pub fn has_met_silence(&mut self, now: Micros) -> bool {
+        self.has_met_silence |= self.silent(now).is_some();
+        self.has_met_silence
     }
 
     pub fn silent(&self, now: Micros) -> Option<NodeId> {

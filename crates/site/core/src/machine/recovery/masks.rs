@@ -1,4 +1,5 @@
 //! A home sends each of its recovery nodes the masks that open the wraps for that node, and asks for any that it has lost.
+//! A former recovery node erases them on the home's word, or once that has retired.
 
 use std::collections::BTreeMap;
 
@@ -20,12 +21,23 @@ pub(in crate::machine) struct MaskSender {
 }
 
 impl MaskSender {
-    pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable, view: &View, node: &Node) {
+    pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable, view: &View, node: &mut Node) {
         let (moves, now) = (port.config.moves.clone(), port.time());
         if now >= self.next_ask && port.config.topology.allows(WITH_FATES) {
             self.next_ask = now + SEND_EVERY;
             for (heir, name) in node.lacking_masks() {
                 peer_table.tell(port, heir, MachineMessage::Recovery(RecoveryMessage::AskMask(name).into()));
+            }
+            for home in node.homes_with_masks_here() {
+                if port.config.topology.retired.contains(&home) {
+                    node.erase_masks_of(home, None);
+                } else if moves.refuges.nodes_for(home).all(|heir| heir != port.config.id) {
+                    peer_table.tell(
+                        port,
+                        home,
+                        MachineMessage::Recovery(RecoveryMessage::MayEraseMasks.into()),
+                    );
+                }
             }
         }
         for heir in moves.refuges.nodes_for(port.config.id) {

@@ -14,7 +14,8 @@ use super::wraps::Unwrapped;
 use super::{Ending, Ledger, Promise, StoredKey};
 use crate::env::Env;
 use crate::journal::Record;
-use crate::wire::{Deed, Deposit, Facts, Issued, Place, StockId, Wrap};
+use crate::masks::{Epoch, epoch_of};
+use crate::wire::{Deed, Deposit, Facts, Issued, Place, Rider, StockId, Wrap};
 use crate::{IssueRequest, KeyId, encoding};
 
 fn facts_of(stored: &StoredKey, memo: Option<&Facts>) -> Facts {
@@ -33,7 +34,27 @@ fn facts_of(stored: &StoredKey, memo: Option<&Facts>) -> Facts {
     }
 }
 
-fn is_sealed(untagged: KeyId, Deed { seal, facts }: &Deed, key: &StoredKey) -> bool {
+fn voucher(env: &Env, epoch: Epoch, stock: StockId, facts: &Facts) -> Option<(Epoch, [u8; 16])> {
+    facts.issued.as_ref()?.retry?;
+    let (name, mask) = env.config.own_mask.as_ref()?.at(epoch);
+    Some((epoch_of(name), mask.voucher(&encoding::encode(&(stock, facts.call_only())))))
+}
+
+/// Whether no one other node could have made up its token. A node that has no mask can ask for no proof of that.
+fn is_vouched(env: &Env, stock: StockId, deed @ Deed { facts, rider, .. }: &Deed) -> bool {
+    let is_own = |(epoch, given): (Epoch, [u8; 16])| {
+        voucher(env, epoch, stock, facts).is_some_and(|(_, own)| own.ct_eq(&given).into())
+    };
+    match &facts.wrap {
+        _ if env.config.own_mask.is_none() => true,
+        _ if rider.is_unvouched => false,
+        Some(wrap) => wrap.mask.is_some() || wrap.pads.len() > 1,
+        None if stock.destination == env.me() || deed.call().is_none() => true,
+        None => rider.voucher.is_some_and(is_own),
+    }
+}
+
+fn is_sealed(untagged: KeyId, Deed { seal, facts, .. }: &Deed, key: &StoredKey) -> bool {
     seal.ct_eq(&facts.seal(untagged, &key.tag_key.0)).into()
 }
 
@@ -121,15 +142,23 @@ impl Ledger {
 
     /// Call whenever what a key's deed says has changed.
     pub(super) fn tell_deed(&self, env: &mut Env, stock: StockId, untagged: KeyId) {
-        if let Some(held) = self.get(stock, untagged)
+        if env.journal.facts.are_recorded()
+            && let Some(held) = self.get(stock, untagged)
             && held.stored.key.is_some()
             && has_deed(env, stock, &held.stored)
         {
-            let memo = self.parked.memo((stock, untagged), &held.stored);
-            env.journal.tell(Record::Deed(stock, untagged), || {
-                Deed::sealed(untagged, &held.stored.tag_key.0, facts_of(&held.stored, memo))
-            });
+            let deed = self.deed_of(env, (stock, untagged), &held.stored);
+            env.journal.tell(Record::Deed(stock, untagged), || deed);
         }
+    }
+
+    fn deed_of(&self, env: &Env, place @ (stock, untagged): Place, stored: &StoredKey) -> Deed {
+        let memo = self.parked.memo(place, stored);
+        let facts = facts_of(stored, memo);
+        let needs_voucher = stock.destination != env.me() && memo.is_none() && !stored.is_unvouched;
+        let voucher = needs_voucher.then(|| voucher(env, self.renewal.epoch, stock, &facts)).flatten();
+        let rider = Rider { shows_endings: stored.shows_endings, is_unvouched: stored.is_unvouched, voucher };
+        Deed { rider, ..Deed::sealed(untagged, &stored.tag_key.0, facts) }
     }
 
     /// A reply rests on these keys' deeds, which the recorder may not have been sent.
@@ -171,6 +200,10 @@ impl Ledger {
         next
     }
 
+    pub fn has_tokens(&self) -> bool {
+        self.retries.has_any() || !self.parked.by_call.is_empty()
+    }
+
     /// From this node's own disk. Returns `None` if it is damaged.
     pub fn load_deed(&mut self, place: Place, value: &[u8]) -> Option<()> {
         self.parked.insert(place, Deed::decode(value)?);
@@ -193,16 +226,13 @@ impl Ledger {
     }
 
     /// The deed of the key whose present wrap has this pad.
-    pub fn deposit_beside(&self, pad @ (stock, _): Place) -> Option<Deposit> {
+    pub fn deposit_beside(&self, env: &Env, pad @ (stock, _): Place) -> Option<Deposit> {
         let held = self.wrapped_under(pad).and_then(|id| Some((StockId::holding(id, stock.source)?, id)));
         let of = held
             .or_else(|| self.parked.by_pad.get(&pad).copied())
             .filter(|of| self.pads_of(*of).contains(&pad))?;
         let deed = match self.get(of.0, of.1).map(|held| &held.stored) {
-            Some(stored) => {
-                let facts = facts_of(stored, self.parked.memo(of, stored));
-                encoding::encode(&Deed::sealed(of.1, &stored.tag_key.0, facts))
-            }
+            Some(stored) => encoding::encode(&self.deed_of(env, of, stored)),
             None => encoding::encode(self.parked.deeds.get(&of)?),
         };
         Some(Deposit { of, deed: deed.into() })
@@ -217,10 +247,11 @@ impl Ledger {
             };
             let IssueRequest { master, slave, retry, revoked, .. } = request.clone();
             let id = held.stored.tag_key.id_for(untagged, &master, &slave, revoked);
+            let is_unvouched = env.config.own_mask.is_some() && stock.destination != env.me();
             self.parked.remove(place);
             env.journal.delete(Record::Deed(stock, untagged));
             let issued = Some(Issued { id, master, slave, retry });
-            self.believe(env, place, Facts { issued, revoked, ..Facts::default() });
+            self.believe(env, place, Facts { issued, revoked, ..Facts::default() }, (false, is_unvouched));
         }
     }
 
@@ -286,23 +317,20 @@ impl Ledger {
             (None, None) if self.is_gone(env, place) => (false, None),
             (None, None) => return self.to_compare.extend(stock.peer_of(env.me()).map(|_| stock)),
         };
-        let (is_held, Deed { mut facts, .. }) =
-            (held.is_some(), self.parked.remove(place).expect("it is parked"));
+        let (is_held, is_unvouched) = (held.is_some(), !is_vouched(env, stock, deed));
+        let Deed { mut facts, rider, .. } = self.parked.remove(place).expect("it is parked");
         env.journal.delete(Record::Deed(stock, untagged));
         if is_believed {
             if let Some(key) = unwrapped {
                 // The keeper of the one pad could have made all of it up, and a token can be guessed. So it is believed
                 // only while this node may have made such a deed.
-                if !env.tenure.memos().may_exist()
-                    && env.config.own_mask.is_some()
-                    && facts.wrap.as_ref().is_some_and(|wrap| wrap.mask.is_none() && wrap.pads.len() == 1)
-                {
+                if is_unvouched && !env.tenure.memos().may_exist() {
                     facts.issued.iter_mut().for_each(|issued| issued.retry = None);
                 }
                 self.restore(env, stock, untagged, key);
             }
             self.keep_memo(env, place, &mut facts);
-            self.believe(env, place, facts);
+            self.believe(env, place, facts, (rider.shows_endings, is_unvouched));
         } else if !is_held {
             let stored = StoredKey { issued: facts.issued, revoked: facts.revoked, ..StoredKey::default() };
             self.retries.remember(stock, &stored);
@@ -321,9 +349,13 @@ impl Ledger {
         }
     }
 
-    fn believe(&mut self, env: &mut Env, (stock, untagged): Place, facts: Facts) {
+    /// `of_token` is the key's `shows_endings` and `is_unvouched`, unless it has a token already.
+    fn believe(&mut self, env: &mut Env, (stock, untagged): Place, facts: Facts, of_token: (bool, bool)) {
         let account = self.accounts.get_mut(&stock).expect("the key is whole");
         let stored = &mut account.entries.get_mut(&untagged).expect("the key is whole").stored;
+        if stored.call().is_none() {
+            (stored.shows_endings, stored.is_unvouched) = (of_token.0, stored.is_unvouched || of_token.1);
+        }
         let detail = |issued: &Option<Issued>| issued.as_ref().map(|issued| issued.retry.is_some());
         if detail(&facts.issued) > detail(&stored.issued) {
             stored.is_untrailed = true;

@@ -37,6 +37,8 @@ pub(super) struct Sweeps {
     /// Keys that their destinations have [dropped](super::dropped), after all of their lifetimes.
     expired: BTreeSet<(StockId, KeyId)>,
     withdrawn: VecDeque<Pending<(StockId, KeyId)>>,
+    /// Those that an earlier run withdrew, and that end only when they are due again.
+    reprieved: BTreeSet<(StockId, KeyId)>,
     rivals_ceiling: u64,
     /// Keys that were due when the latest sweep began end after a commit made since. A machine that has been replaced
     /// can finish none, and its successor may have delivered them.
@@ -47,7 +49,7 @@ pub(super) struct Sweeps {
 }
 
 impl Sweeps {
-    pub fn end_once_witnessed(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+    fn end_once_witnessed(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
         self.withdrawn.push_back(env.journal.once_witnessed((stock, untagged)));
     }
 
@@ -63,6 +65,16 @@ impl Ledger {
         if std::mem::replace(&mut self.sweeps.rivals_ceiling, ceiling) != ceiling {
             self.keep_what_was_given_up(env);
         }
+    }
+
+    /// Release 0.3.0 also withdrew a refused call's keys, which a recovery node may have given to a retry.
+    pub(super) fn on_loaded_withdrawn(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        let Some(HeldKey { stored, .. }) = self.get(stock, untagged) else { return };
+        if stored.shows_endings {
+            return self.sweeps.end_once_witnessed(env, stock, untagged);
+        }
+        stored.issued.clone().iter().for_each(|issued| self.pairs.pass(issued));
+        self.sweeps.reprieved.insert((stock, untagged));
     }
 
     /// Another run may have given these keys to a retry, so they stay until they expire.
@@ -213,9 +225,12 @@ impl Ledger {
             && stored.call().is_some()
             && !stored.stage.may_be_delivered()
             && !stored.is_revoked(env);
-        if is_on_offer && std::mem::replace(&mut stored.promise, Promise::Withdrawn) != Promise::Withdrawn {
+        let is_news =
+            is_on_offer && std::mem::replace(&mut stored.promise, Promise::Withdrawn) != Promise::Withdrawn;
+        let issued = stored.issued.clone();
+        if self.sweeps.reprieved.remove(&(stock, untagged)) && is_on_offer || is_news {
             // It ends only once the witnesses answer, and must fill no quota meanwhile.
-            stored.issued.clone().iter().for_each(|issued| self.pairs.pass(issued));
+            issued.iter().for_each(|issued| self.pairs.pass(issued));
             self.store_alone(env, stock, untagged);
             self.sweeps.end_once_witnessed(env, stock, untagged);
         }

@@ -35,6 +35,10 @@ pub(crate) struct StoredKey {
     pub is_hybrid: bool,
     /// Only its [deed](super::deeds) told of its issue, which this disk's trail lacks.
     pub is_untrailed: bool,
+    /// Since its issue, a deed has been [kept](super::retries) of any key of its batch that has ended. Release 0.3.0 keeps none.
+    pub shows_endings: bool,
+    /// Its token is from a deed that one other node could have made up.
+    pub is_unvouched: bool,
 }
 
 /// What a source owes the master of a key that it has issued under a token.
@@ -80,17 +84,18 @@ impl Serialize for StoredKey {
             (key, tag_key, single_path, issued, stage.is_handed_over(), paths, revoked, stage.tokens());
         let tail =
             (refuses_single_path, wrap, stage.may_be_delivered(), dropped, promise, is_hybrid, is_untrailed);
-        (head, tail).serialize(serializer)
+        (head, tail, self.shows_endings, self.is_unvouched).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for StoredKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (head, tail) = Deserialize::deserialize(deserializer)?;
+        let (head, tail, shows_endings, is_unvouched) = Deserialize::deserialize(deserializer)?;
         let (key, tag_key, single_path, issued, is_handed_over, paths, revoked, read_under) = head;
         let (refuses_single_path, wrap, may_be_delivered, dropped, promise, is_hybrid, is_untrailed) = tail;
         let stage = Stage::of(may_be_delivered, is_handed_over, read_under);
         let head = Self { key, tag_key, single_path, issued, stage, paths, revoked, ..Self::default() };
+        let head = Self { shows_endings, is_unvouched, ..head };
         Ok(Self { refuses_single_path, wrap, dropped, promise, is_hybrid, is_untrailed, ..head })
     }
 }

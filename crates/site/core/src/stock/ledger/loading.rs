@@ -72,6 +72,7 @@ impl Ledger {
         self.apply_counts_at_upgrade(env.me());
         self.settle_terms(env);
         self.pairs.on_loaded(env.now);
+        self.read.resume(env.now);
         for (stock, untagged) in std::mem::take(&mut self.unsettled) {
             let Some(held) = self.accounts.get(&stock).and_then(|account| account.entries.get(&untagged))
             else {
@@ -80,7 +81,7 @@ impl Ledger {
                 continue;
             };
             if held.stored.promise == Promise::Withdrawn && stock.source == env.me() {
-                self.sweeps.end_once_witnessed(env, stock, untagged);
+                self.on_loaded_withdrawn(env, stock, untagged);
             }
             self.claim_pads(stock, untagged);
         }

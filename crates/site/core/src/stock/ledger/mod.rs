@@ -45,8 +45,8 @@ pub(crate) use presence::Presence;
 use read::ReadKeys;
 #[cfg(test)]
 pub(crate) use reconcile::MAX_STOCK_KEYS;
+pub(crate) use retries::Replay;
 use retries::Retries;
-pub(crate) use retries::{Replay, keeps_ended_deeds};
 pub(crate) use stage::Stage;
 pub(crate) use sums::{MAX_PARTS, Sums};
 pub(crate) use tag::TagKey;
@@ -55,7 +55,7 @@ pub(crate) use wraps::open_wrap;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
-use crate::wire::{Deposit, Issued, Place, StockId};
+use crate::wire::{Deposit, Issued, Place, StockId, WITH_FATES};
 use crate::{AuditEvent, IssueRequest, KeyId, RetryToken, Revocations, Secret, Served};
 
 /// Every call looks up several names. The hasher is fixed so that a run can be repeated, and only an
@@ -93,7 +93,7 @@ pub(crate) struct Ledger {
     pub may_lack_wraps: bool,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
     pub to_compare: BTreeSet<StockId>,
-    read: ReadKeys,
+    pub read: ReadKeys,
     strays: strays::Strays,
     /// The guests that have been read, each under its token or for good. Their holders have yet to be told.
     pub guests_read: Vec<(KeyId, Option<RetryToken>)>,
@@ -238,6 +238,7 @@ impl Ledger {
         account.issued += 1;
         (entry.stored.issued, entry.stored.revoked) = (Some(issued), *revoked);
         entry.stored.refuses_single_path = request.refuse_single_path;
+        entry.stored.shows_endings = retry.is_some() && env.config.topology.allows(WITH_FATES);
         (entry.since, entry.may_be_issued_later) = (env.now, false);
         self.retries.remember(stock, &entry.stored);
         account.uncollected += usize::from(entry.is_uncollected());
@@ -331,13 +332,14 @@ impl Ledger {
 
     pub fn tick(&mut self, env: &mut Env) {
         self.store_changes(env);
-        self.retries.expire(env);
+        self.retries.expire(env, &self.parked);
         self.reclaiming.tick(env);
         self.review_masks(env);
     }
 
     /// Puts the owners of the keys that have just been issued or handed over in the commit that their replies wait for.
     pub fn store_owners(&mut self, env: &mut Env) {
+        self.read.store(env);
         if std::mem::take(&mut self.has_new_owners) {
             self.store_pages(env);
         }

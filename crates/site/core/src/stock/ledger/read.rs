@@ -3,17 +3,27 @@
 //! The slave has **moved on** from one if, since it last asked for it, it has gone on reading later keys for a
 //! minute. Time alone finishes nothing, so a pause, a restart or a second copy needs no rule.
 //! A gateway does go by time, since its peer has the key by then.
+//!
+//! Each pair's progress is stored as [`Marks`], so that the runs of its node add up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{ByName, Ending, Issued, Ledger};
 use crate::env::Env;
+use crate::journal::{self, Record};
 use crate::planted::{self, Bug};
+use crate::wire::WITH_FATES;
 use crate::{AppName, KeyId, Micros, SECOND};
 
 const MOVED_ON_AFTER: Micros = 60 * SECOND;
 /// Only this much of a gap between two later keys counts. The slave may have been down, with a proxy reading for it.
 const LONGEST_GAP: Micros = 10 * SECOND;
+/// A restart loses no more reading than this.
+const STORED_EVERY: Micros = 10 * SECOND;
+
+type Names = (AppName, AppName);
+/// In the order of IDs. The slave has read on for so many seconds since it last wanted any key up to that one.
+type Marks = Vec<(KeyId, u64)>;
 
 struct Waiting {
     untagged: KeyId,
@@ -32,30 +42,40 @@ struct Pair {
     first_unfollowed: u64,
     reading_for: Micros,
     last_read_at: Micros,
+    /// Its `reading_for` when its marks were last drawn, and the last key that those on the disk cover.
+    stored: (Micros, Option<KeyId>),
 }
 
 #[derive(Default)]
-pub(crate) struct ReadKeys(ByName<(AppName, AppName), Pair>);
+pub(crate) struct ReadKeys {
+    pairs: ByName<Names, Pair>,
+    /// Those whose marks are out of date.
+    unstored: BTreeSet<Names>,
+    loaded: Vec<(Names, Marks)>,
+}
 
 impl ReadKeys {
     pub fn add(&mut self, key: &Issued) {
-        self.0.entry(key.pair()).or_default().add(key.id.untagged());
+        self.pairs.entry(key.pair()).or_default().add(key.id.untagged());
     }
 
     pub fn add_if_new(&mut self, key: &Issued) {
-        let pair = self.0.entry(key.pair()).or_default();
+        let pair = self.pairs.entry(key.pair()).or_default();
         if !pair.turns.contains_key(&key.id.untagged()) {
             pair.add(key.id.untagged());
         }
     }
 
     pub fn renew(&mut self, key: &Issued) {
-        let pair = self.0.get_mut(&key.pair()).filter(|pair| pair.turns.contains_key(&key.id.untagged()));
-        pair.into_iter().for_each(|pair| pair.add(key.id.untagged()));
+        let pair = self.pairs.get_mut(&key.pair()).filter(|pair| pair.turns.contains_key(&key.id.untagged()));
+        if let Some(pair) = pair {
+            pair.add(key.id.untagged());
+            self.unstored.extend(pair.has_mark_for(key.id.untagged()).then(|| key.pair()));
+        }
     }
 
     pub fn remove(&mut self, key: &Issued) {
-        if let Some(pair) = self.0.get_mut(&key.pair()) {
+        if let Some(pair) = self.pairs.get_mut(&key.pair()) {
             pair.turns.remove(&key.id.untagged()).map(|turn| pair.by_turn.remove(&turn));
         }
     }
@@ -64,8 +84,8 @@ impl ReadKeys {
     pub fn on_read(&mut self, env: &Env, key: &Issued, has_token: bool) -> Vec<(KeyId, Ending)> {
         let (mut finished, untagged) = (Vec::new(), key.id.untagged());
         let pair = match has_token {
-            true => self.0.entry(key.pair()).or_default(),
-            false if let Some(pair) = self.0.get_mut(&key.pair()) => pair,
+            true => self.pairs.entry(key.pair()).or_default(),
+            false if let Some(pair) = self.pairs.get_mut(&key.pair()) => pair,
             false => return finished,
         };
         pair.reading_for += (env.now - std::mem::replace(&mut pair.last_read_at, env.now)).min(LONGEST_GAP);
@@ -77,6 +97,9 @@ impl ReadKeys {
         }
         if has_token {
             pair.add(untagged);
+        }
+        if pair.has_mark_for(untagged) || pair.reading_for >= pair.stored.0 + STORED_EVERY {
+            self.unstored.insert(key.pair());
         }
         let wait = if planted::has(Bug::MoveOnAtOnce) { 0 } else { MOVED_ON_AFTER };
         while let Some(oldest) = pair.by_turn.first_entry() {
@@ -94,27 +117,69 @@ impl ReadKeys {
 
     /// Keys are loaded stock by stock, and only their IDs still say which are the oldest.
     pub fn sort_by_id(&mut self) {
-        for pair in self.0.values_mut().filter(|pair| !pair.turns.values().is_sorted()) {
+        for pair in self.pairs.values_mut().filter(|pair| !pair.turns.values().is_sorted()) {
             std::mem::take(pair).turns.into_keys().for_each(|untagged| pair.add(untagged));
         }
     }
 
     pub fn forget_later_keys(&mut self) {
-        for pair in self.0.values_mut() {
+        for (names, pair) in &mut self.pairs {
+            self.unstored.extend(pair.stored.1.map(|_| names.clone()));
             pair.first_unfollowed = 0;
             pair.by_turn.values_mut().for_each(|key| key.followed_at = None);
         }
     }
 
     pub fn forget_idle_pairs(&mut self) {
-        self.0.retain(|_, pair| !pair.turns.is_empty());
+        self.pairs.retain(|names, pair| {
+            match (pair.turns.is_empty(), pair.stored.1) {
+                (false, _) => {}
+                (true, Some(_)) => _ = self.unstored.insert(names.clone()),
+                (true, None) => _ = self.unstored.remove(names),
+            }
+            !pair.turns.is_empty() || pair.stored.1.is_some()
+        });
+    }
+
+    /// Call before each commit that a reply waits for, so that no mark covers a key which that gives out again.
+    pub fn store(&mut self, env: &mut Env) {
+        for names in std::mem::take(&mut self.unstored) {
+            let Some(pair) = self.pairs.get_mut(&names) else { continue };
+            let marks = if env.config.topology.allows(WITH_FATES) { pair.marks() } else { Marks::new() };
+            let record = Record::Reading(journal::name_digest(&format!("{}\n{}", names.0, names.1)));
+            match (marks.last(), pair.stored.1) {
+                (Some(_), _) => env.journal.put(record, &(&names, &marks)),
+                (None, Some(_)) => env.journal.delete(record),
+                (None, None) => {}
+            }
+            pair.stored = (pair.reading_for, marks.last().map(|(id, _)| *id));
+        }
+    }
+
+    /// Returns `None` if the record is damaged.
+    pub fn load(&mut self, value: &[u8]) -> Option<()> {
+        journal::decode(value).map(|marks| self.loaded.push(marks))
+    }
+
+    /// Every key and record has been loaded.
+    pub fn resume(&mut self, now: Micros) {
+        for (names, marks) in self.loaded.drain(..) {
+            let pair = self.pairs.entry(names).or_default();
+            (pair.reading_for, pair.last_read_at) = (MOVED_ON_AFTER, now);
+            pair.stored = (pair.reading_for, marks.last().map(|(id, _)| *id));
+            for (turn, key) in &mut pair.by_turn {
+                let Some((_, seconds)) = marks.iter().find(|(id, _)| key.untagged <= *id) else { break };
+                key.followed_at = Some(MOVED_ON_AFTER.saturating_sub(seconds.saturating_mul(SECOND)));
+                pair.first_unfollowed = turn + 1;
+            }
+        }
     }
 }
 
 impl Ledger {
     /// For a pair whose slave a gateway stands in for.
     pub fn finish_left_keys(&mut self, env: &mut Env, pair: &(AppName, AppName)) {
-        let waiting = self.read.0.get_mut(pair).into_iter().flat_map(|pair| pair.by_turn.values_mut());
+        let waiting = self.read.pairs.get_mut(pair).into_iter().flat_map(|pair| pair.by_turn.values_mut());
         let if_due = |key: &mut Waiting| {
             (env.now >= *key.left_at.get_or_insert(env.now) + MOVED_ON_AFTER).then_some(key.untagged)
         };
@@ -127,6 +192,22 @@ impl Ledger {
 }
 
 impl Pair {
+    fn has_mark_for(&self, untagged: KeyId) -> bool {
+        Some(untagged) <= self.stored.1
+    }
+
+    fn marks(&self) -> Marks {
+        let (mut marks, mut least) = (Marks::new(), u64::MAX);
+        for (&untagged, turn) in &self.turns {
+            let Some(followed_at) = self.by_turn[turn].followed_at else { break };
+            // Rounding down keeps the record short.
+            least = least.min((self.reading_for - followed_at) / SECOND / 4 * 4);
+            marks.pop_if(|(_, seconds)| *seconds == least);
+            marks.push((untagged, least));
+        }
+        marks
+    }
+
     fn add(&mut self, untagged: KeyId) {
         self.turns.insert(untagged, self.next_turn).map(|turn| self.by_turn.remove(&turn));
         self.by_turn.insert(self.next_turn, Waiting { untagged, followed_at: None, left_at: None });

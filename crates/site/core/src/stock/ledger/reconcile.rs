@@ -123,10 +123,10 @@ impl Ledger {
 
     /// The other node has finished this key.
     pub fn on_unlisted(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
-        if self.may_be_behind(env, stock) {
-            self.on_outdated(stock, untagged);
+        match self.may_be_behind(env, stock) {
+            true => self.finish_outdated(env, stock, untagged),
+            false => self.finish(env, stock, untagged, Ending::Reported),
         }
-        self.finish(env, stock, untagged, Ending::Reported);
     }
 
     pub fn on_compared(&mut self, env: &mut Env, stock: StockId) {

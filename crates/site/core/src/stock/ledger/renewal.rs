@@ -67,6 +67,12 @@ impl Ledger {
         self.reclaiming.is_done() && self.parked.wrapped().next().is_none()
     }
 
+    pub fn may_have_wrap_for(&self, env: &Env, heir: NodeId) -> bool {
+        let mut wraps = self.own_keys(env, None).filter_map(|(_, held)| held.stored.wrap.as_ref());
+        !self.has_every_wrapped_key()
+            || wraps.any(|wrap| wrap.heir.as_ref().is_some_and(|it| it.node == heir))
+    }
+
     /// Whether this recovery node could open a wrap that was made for it now.
     pub fn has_mask_at(&self, env: &Env, heir: NodeId) -> bool {
         let (Some(masks), Some(stored)) = (&env.config.own_mask, self.renewal.at_heirs.get(&heir)) else {

@@ -4,17 +4,18 @@
 //! the last retries are refused before any gets new ones.
 //!
 //! While any key of a batch is left, so is the deed of one that has ended. So a batch that is short although none of its
-//! keys has ended was only partly recorded, and was never answered.
+//! keys has ended was only partly recorded, and was never answered. That holds only if its keys [say so](StoredKey::shows_endings).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
+use super::deeds::Parked;
 use super::key::Call;
 use super::{Ending, Issued, Ledger, Promise, State, StoredKey};
 use crate::env::Env;
 use crate::facts::Ticket;
 use crate::journal::{Pending, Record};
-use crate::wire::{Deed, Facts, Place, StockId, WITH_FATES};
+use crate::wire::{Deed, Facts, Place, StockId};
 use crate::{AuditEvent, History, IssueRequest, KeyId, Micros, SECOND, Served, WaitingFor};
 
 /// A token outlives its keys by this long.
@@ -77,11 +78,6 @@ pub(crate) enum Replay {
     Gone,
 }
 
-/// Whether a short batch can be told from one that was partly collected. Release 0.3.0 keeps no deed for that.
-pub(crate) fn keeps_ended_deeds(env: &Env) -> bool {
-    env.config.topology.allows(WITH_FATES)
-}
-
 /// It has no seal, since nobody is to get the key.
 fn deed_of_ended(stored: &StoredKey) -> Deed {
     let facts = Facts { issued: stored.issued.clone(), revoked: stored.revoked, ..Facts::default() };
@@ -97,6 +93,10 @@ impl Retries {
     /// A request with this token is waiting to be filled, or [abandoned](Self::abandon).
     pub fn begin(&mut self, stock: StockId, call: Call) {
         self.reply(stock, call);
+    }
+
+    pub(super) fn has_any(&self) -> bool {
+        !self.replies.is_empty()
     }
 
     pub fn abandon(&mut self, call: Call) {
@@ -163,10 +163,23 @@ impl Retries {
         self.finished.contains_key(&place.1) || self.ended.contains_key(&place)
     }
 
-    pub(super) fn expire(&mut self, env: &mut Env) {
+    pub(super) fn expire(&mut self, env: &mut Env, parked: &Parked) {
+        let due = std::iter::from_fn(|| self.forget_at.pop_front_if(|(at, _)| env.now >= *at));
+        let due = Vec::from_iter(due.map(|(_, place)| place));
+        self.forget(env, parked, &due);
+        let kept = due.into_iter().filter(|(_, id)| self.finished.contains_key(id));
+        self.forget_at.extend(kept.map(|place| (env.now + STRAYS_WITHIN, place)));
+    }
+
+    /// No retry gets these finished keys any more. Each stays until the rest of its batch has come back.
+    fn forget(&mut self, env: &mut Env, parked: &Parked, places: &[Place]) {
         let mut forgotten = Vec::new();
-        while let Some((_, place)) = self.forget_at.pop_front_if(|(at, _)| env.now >= *at) {
-            forgotten.extend(self.finished.remove(&place.1).map(|stored| (place, stored)));
+        for &place in places {
+            let Some(stored) = self.finished.get_mut(&place.1) else { continue };
+            stored.key = None;
+            if stored.call().is_none_or(|call| parked.of_call(call).is_empty()) {
+                forgotten.extend(self.finished.remove(&place.1).map(|stored| (place, stored)));
+            }
         }
         forgotten.iter().for_each(|(_, stored)| self.release(stored));
         for (place @ (stock, untagged), stored) in forgotten {
@@ -341,7 +354,7 @@ impl Ledger {
         }
     }
 
-    /// Frees a token whose batch was only partly recorded. Returns false while a keeper may yet have the rest.
+    /// Frees a token whose batch was only partly recorded. Returns false if the rest may have ended, or be at a keeper.
     pub fn untie_if_partial(&mut self, env: &mut Env, request: &IssueRequest, call: Call) -> bool {
         let known = self.retries.keys_of(call).map_or(0, |(_, ids)| ids.len());
         // A commit has a whole batch, so one that this disk has issued or answered is short only of finished keys.
@@ -352,41 +365,49 @@ impl Ledger {
                 && ids.iter().all(|id| is_recalled(*stock, *id))
         };
         let Some((stock, ids)) = self.unfinished_of(call).filter(is_partial) else { return true };
-        if !keeps_ended_deeds(env)
+        if !ids.iter().all(|id| self.get(stock, *id).is_some_and(|held| held.stored.shows_endings))
             || stock.destination == env.me()
                 && ids.first().is_some_and(|id| self.reclaiming.may_turn_up(env, *id))
         {
             return false;
         }
-        for id in ids {
-            self.on_outdated(stock, id);
-            self.store_alone(env, stock, id);
-        }
+        ids.into_iter().for_each(|id| self.untie(env, stock, id));
         true
     }
 
     /// The destination of a key can seal a deed for it, and a token can be guessed. So a call is freed from keys that
     /// only a deed gave it, unless they are bound with a home of its slave, on its terms.
-    pub fn untie_if_foreign(&mut self, env: &mut Env, request: &IssueRequest, call: Call) {
-        let Some((stock, ids)) = self.unfinished_of(call) else { return };
+    /// Returns false if a former home or a sole keeper may have chosen them.
+    pub fn untie_if_foreign(&mut self, env: &mut Env, request: &IssueRequest, call: Call) -> bool {
+        let Some((stock, ids)) = self.unfinished_of(call) else { return true };
         let has_lived_there =
             |history: &History| history.former_homes().any(|home| home == stock.destination);
         let is_fit = stock.destination == request.slave_node
             || env.config.moves.of(&request.slave).is_some_and(has_lived_there)
                 && (stock.grade.shielded || !request.grade.shielded);
-        for id in ids.into_iter().filter(|_| !is_fit) {
+        if is_fit {
+            return stock.peer_of(env.me()) == Some(request.slave_node)
+                || !ids.iter().any(|id| self.get(stock, *id).is_some_and(|held| held.stored.is_unvouched));
+        }
+        for id in ids {
             if self.get(stock, id).is_some_and(|held| held.stored.is_untrailed) {
-                self.on_outdated(stock, id);
-                self.store_alone(env, stock, id);
+                self.untie(env, stock, id);
             }
         }
+        true
     }
 
     /// An old disk's key has been finished since. It may have expired, so not even a stray retry gets it.
-    pub(super) fn on_outdated(&mut self, stock: StockId, untagged: KeyId) {
+    pub(super) fn finish_outdated(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        self.finish(env, stock, untagged, Ending::Reported);
+        self.retries.forget(env, &self.parked, &[(stock, untagged)]);
+    }
+
+    fn untie(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
         let held = self.accounts.get_mut(&stock).and_then(|account| account.entries.get_mut(&untagged));
         let Some(stored) = held.map(|held| &mut held.stored) else { return };
         self.retries.release(stored);
         stored.issued.iter_mut().for_each(|issued| issued.retry = None);
+        self.store_alone(env, stock, untagged);
     }
 }

@@ -84,7 +84,13 @@ fn paths_of(pads: &[&StoredKey]) -> Shares {
 impl Ledger {
     /// Whether no other machine stores this node's keys, and some neighbour could keep a pad.
     pub fn needs_wraps(env: &Env) -> bool {
-        env.tenure.relies_on_recorder() && !env.config.topology.neighbours(env.me()).is_empty()
+        env.tenure.relies_on_recorder() && Self::wants_wraps(env)
+    }
+
+    /// A standby's disk can be lost with this one. So keys are wrapped beside that too, but no call is refused for it.
+    pub fn wants_wraps(env: &Env) -> bool {
+        (env.tenure.relies_on_recorder() || env.tenure.has_standby())
+            && !env.config.topology.neighbours(env.me()).is_empty()
     }
 
     /// Whether any unfinished key has one, or is yet to be taken out of one.
@@ -98,9 +104,11 @@ impl Ledger {
     }
 
     /// Whether such a key is to wait for its next wrap. Its last recovery node may be able to open the one that it has.
+    /// And beside a standby, link key is better spent on bringing it to a slave that has moved.
     pub fn keeps_wrap(&self, env: &Env, held: &HeldKey) -> bool {
-        !self.lacks_wrap_for(env, held, None)
-            && held.stored.issued.as_ref().is_some_and(|it| self.awaits_heir(env, &it.slave))
+        let Some(slave) = held.stored.issued.as_ref().map(|it| &it.slave) else { return false };
+        !self.lacks_wrap_for(env, held, None) && self.awaits_heir(env, slave)
+            || !Self::needs_wraps(env) && env.config.moves.home(slave).is_some_and(|home| home != env.me())
     }
 
     /// Whether this slave has a recovery node that could not open a new wrap.
@@ -292,8 +300,7 @@ impl Ledger {
         let is_inherited =
             self.get(own, id).is_some_and(|it| matches!(it.state, State::Loaded | State::InDoubt));
         if ending == Ending::Reported && self.may_be_old(env, stock) && is_inherited {
-            self.on_outdated(own, id);
-            self.finish(env, own, id, Ending::Reported);
+            self.finish_outdated(env, own, id);
         } else {
             self.may_lack_wraps = true;
         }

@@ -43,7 +43,7 @@ pub struct Witness {
 /// The witnesses that keep a node's facts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recorders {
-    /// The second member of a view that has no standby, or is guarded.
+    /// The second member of a view that has no standby, or is guarded. Any other view's only keeps a copy of the facts.
     pub member: Option<Member>,
     /// Each may have facts that the members were never sent, and that a disk lacks unless it is past that position.
     pub former: Vec<(MachineId, Position)>,

@@ -1,0 +1,98 @@
+//! L782. A site that loses both of its disks loses no more than one with a single machine.
+
+use keybraid_core::{AlarmKind, AlarmSubject, SECOND};
+use keybraid_sim::world::{DiskFate, Fault, Partition, Which};
+
+use crate::net::*;
+use crate::recovery::estates::retry_within;
+
+/// Out of `A`, and within it.
+fn calls(token: u8) -> [Pair; 2] {
+    [(0, B), (1, A)]
+        .map(|(number, to)| Pair::new(number, A, to).with(|it| it.retry = Some([token + number as u8; 16])))
+}
+
+fn covered() -> Net {
+    let mut net = Net::warm();
+    net.world().add_standby(A);
+    net.wait(5 * SECOND);
+    net
+}
+
+#[test]
+fn tokens_and_keys_within_the_site_outlive_both_disks_from_the_moment_of_the_reply() {
+    for (call, is_empty) in calls(1).iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut net = covered();
+        let disk = if is_empty { DiskFate::Empty } else { net.back_up() };
+        net.restart(&[A], DiskFate::Kept);
+        net.wait(5 * SECOND);
+        let keys = net.ask(call).unwrap();
+        net.restart(&[A], disk);
+        retry_within(&mut net, 10 * SECOND, call, &keys);
+        net.collect_within(SECOND, call, &keys);
+    }
+}
+
+/// W1030.
+#[test]
+fn a_token_outlives_two_disks_that_go_back_unseen() {
+    let (mut net, [call, _]) = (covered(), calls(1));
+    net.ask(&calls(3)[0]).unwrap();
+    net.rekey_for(3 * SECOND, &Pair::a_to_b());
+    let (disks, keys) = (net.back_up(), net.ask(&call).unwrap());
+    net.restart(&[A], disks);
+    retry_within(&mut net, 10 * SECOND, &call, &keys);
+    assert!(!net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)), "the witnesses have noticed");
+}
+
+#[test]
+fn a_key_never_has_one_copy_when_the_standby_goes() {
+    let (mut net, [_, call]) = (covered(), calls(1));
+    let keys = net.ask(&call).unwrap();
+    let cut = net.begin(Fault::Partition(Partition::of(vec![A])));
+    let loss = net.begin(Fault::Kill(A, Default::default()).at(Which::Standby));
+    net.wait(5 * SECOND);
+    net.end(loss);
+    net.restart(&[A], DiskFate::Empty);
+    net.end(cut);
+    retry_within(&mut net, 10 * SECOND, &call, &keys);
+}
+
+#[test]
+fn a_site_that_is_cut_off_serves_on_with_an_alarm_and_makes_up_for_it_later() {
+    let (mut net, [_, call]) = (covered(), calls(1));
+    let cut = net.begin(Fault::Partition(Partition::of(vec![A])));
+    let keys = net.ask(&call).unwrap();
+    net.wait(5 * SECOND);
+    assert!(net.was_raised(AlarmKind::OneCopy, AlarmSubject::Node(A)));
+    net.end(cut);
+    net.within(10 * SECOND, |net| net.status(A).alarms.is_empty());
+    net.wait(SECOND);
+    net.restart(&[A], DiskFate::Empty);
+    retry_within(&mut net, 10 * SECOND, &call, &keys);
+}
+
+#[test]
+fn no_call_or_takeover_waits_for_a_recorder_that_has_died() {
+    for rekeys in [0, 1, 10] {
+        let mut net = covered();
+        net.rekey_for(5 * SECOND, &Pair::new(2, A, A));
+        net.begin(Fault::Pause(net.recorder(A).unwrap()));
+        (0..rekeys).for_each(|number| _ = net.rekey(&calls(2 * number)[1]));
+        net.begin(Fault::Kill(A, Default::default()).at(Which::Active));
+        net.wait(SECOND / 2);
+        net.rekey(&calls(100)[1]);
+    }
+}
+
+#[test]
+fn a_key_would_outlive_both_disks_of_a_site_that_was_cut_off() {
+    let (mut net, pair) = (covered(), Pair::new(1, A, A));
+    let cut = net.begin(Fault::Partition(Partition::of(vec![A])));
+    let keys = net.ask(&pair).unwrap();
+    net.restart(&[A], DiskFate::Empty);
+    net.end(cut);
+    net.wait(10 * SECOND);
+    let denial = net.collect(&pair, &keys).err();
+    keybraid_bugs::open_bug("L782", "Some(NotFound)", || assert_eq!(denial, None));
+}
