@@ -168,7 +168,10 @@ impl Waiting {
         let has_news = std::mem::replace(&mut self.offered_in, view) != view || has_just_settled;
         if parts.port.is_due(&mut self.next_offer, OFFER_EVERY) || has_news {
             if !self.seeking.is_quiet() {
-                let offer = match is_fit(parts) {
+                // Its partner would wait for it to lead.
+                let is_in_the_way = parts.port.is_stopping
+                    && self.offer(&parts.port).is_some_and(|it| self.outranks(parts, &it.candidate));
+                let offer = match is_fit(parts) && !is_in_the_way {
                     true => ToPartner::Waiting(self.candidate(parts), parts.election.view().clone().into()),
                     false => ToPartner::Unfit,
                 };

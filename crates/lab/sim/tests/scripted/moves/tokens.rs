@@ -182,6 +182,7 @@ fn a_token_outlives_its_first_home_and_the_disk_of_its_next() {
         relocate(&mut net, &mut Mover::default(), "master-0", R2, A);
         net.wait(3 * SECOND);
         retire(&mut net, R2);
+        net.kill(R2, DiskFate::Empty);
         net.wait(5 * SECOND);
         if changes_recorder {
             net.restart(&[net.recorder(A).unwrap()], DiskFate::Empty);
