@@ -107,7 +107,7 @@ impl Stays {
                 self.reach(master, node) < Some(Reach { place, is_from_home: true })
                     && !stay.is_revoked
                     && ![Some(env.me()), Some(history.home), lost].contains(&Some(node))
-                    && !(env.is_retired(node) && history.home == env.me())
+                    && (history.home != env.me() || !env.is_retired(node))
                     && history.earlier[place as usize + 1..].iter().all(|later| later.node != node)
             })
         })
