@@ -135,12 +135,11 @@ async fn a_standby_leaves_only_once_each_key_within_its_node_is_wrapped() {
     fleet.admin("hand-over west --to west").succeeds();
     let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
     let mut keys = Vec::new();
-    // Under load a machine may be alone for a moment, and its key is then wrapped.
-    while unwrapped(&fleet).await == 0 {
-        keys.extend(alice.new_keys("carol", want).await.unwrap().keys);
-    }
     // A shielded key needs two keepers.
     fleet.admin("retire-link west north").succeeds();
+    while unwrapped(&fleet).await == 0 {
+        keys.extend(eventually(async || alice.new_keys("carol", want).await).await.keys);
+    }
     fleet.admin("remove-standby west").fails(2, "the second copy of");
     until("it is covered again", async || fleet.report("west").await.status.machine.covered).await;
 
@@ -399,9 +398,18 @@ async fn a_last_machine_does_not_leave_if_it_has_restarted_during_the_export() {
 /// Ends the order to stand alone, as a minute would. Returns a key that is not wrapped.
 async fn issue_after_a_lapse(fleet: &Fleet) -> Key {
     let (operator, stand_down) = (fleet.operator(), Request::post(STAND_ALONE_PATH, b"false".to_vec()));
+    let (alice, mut bits) = (fleet.app_at("alice", "west"), (264..1024).step_by(8).cycle());
+    let tell_keepers = |signal| ["north", "south"].map(|keeper| fleet.processes[keeper].signal(signal));
     eventually(async || {
         operator.call_machine(operator.map.machine_named("west").unwrap(), &stand_down).await.unwrap();
-        let key = issue(fleet, "alice", "carol").await;
+        if fleet.report("west").await.status.machine.is_alone {
+            return Err("it is still alone");
+        }
+        // No pad of a new size is ready, so each needs its keeper.
+        tell_keepers(Signal::STOP);
+        let reply = alice.send(&Request::enc_keys("carol", 1, bits.next().unwrap())).await;
+        tell_keepers(Signal::CONT);
+        let key = reply.and_then(|it| it.keys()).map_err(|_| "it is refused")?.keys.remove(0);
         if unwrapped(fleet).await > 0 { Ok(key) } else { Err("each key is wrapped") }
     })
     .await

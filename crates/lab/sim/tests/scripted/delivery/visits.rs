@@ -315,7 +315,7 @@ fn one_slaves_search_for_dead_keys_leaves_room_for_anothers() {
 fn a_moved_bulk_slaves_backlog_does_not_starve_a_critical_pair() {
     let mut net = Net::warm_with(&[(A, R1), (R1, B), (A, R2), (R2, B), (B, R3), (R3, R4)], Limits::default());
     let mut bulk = Pair::new(1, A, B).with(|request| request.grade.priority = Priority::Bulk);
-    // These cost no link key, with a standby to hold their second copies.
+    // These wait for no link key, with a standby to hold their second copies.
     bulk.request.slave_node = A;
     net.world().add_standby(A);
     net.wait(2 * SECOND);
