@@ -270,7 +270,7 @@ impl Clients {
         match (call.step, answer) {
             (Step::Issue, Some(Ok(served))) => self.acknowledged(call, &served, lab, coverage),
             // Only a batch that its slave has begun to collect can be gone in part.
-            (Step::Issue, Some(Err(Denied::NotFound))) if self.are_persistent && order.is_asked_for => {}
+            (Step::Issue, Some(Err(Denied::NotFound))) if self.are_persistent && !order.ids.is_empty() => {}
             (Step::Issue, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair))))
                 if self.are_persistent =>
             {
@@ -337,7 +337,6 @@ impl Clients {
             let Some(node) = self.moving.slave_node(&lab.world, habits) else {
                 return self.timers.add(now + 100 * MILLISECOND, Timer::Take(step, index));
             };
-            order.is_asked_for |= step == Step::Collect;
             order.has_travelled |=
                 node != order.exchange().ends.1 || self.moving.times_moved(&request.slave) > 1;
             (node, node)

@@ -16,8 +16,6 @@ pub(super) struct Order {
     pub token: Option<RetryToken>,
     /// The master's node and the slave's, as of its first call. For a persistent master, those that hold its keys.
     pub ends: Option<(NodeId, NodeId)>,
-    /// Some call has been made to collect its keys.
-    pub is_asked_for: bool,
     /// The slave has asked for the keys at a node that had to fetch them, or has been elsewhere.
     pub has_travelled: bool,
     /// The pair's counts as the master's node knew them at that call, and whether the operator's are higher.

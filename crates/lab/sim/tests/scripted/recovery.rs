@@ -421,12 +421,12 @@ fn a_recovery_node_fetches_the_wraps_from_a_recorder_that_was_silent_until_after
     mover.tell_all(net.world());
     net.wait(5 * SECOND);
     assert_eq!(net.status(HEIR).awaited_facts, [(A, recorder)]);
-    net.within(20 * SECOND, |net| net.ask(&calls[0].1).is_ok());
-    let second = net.ask(&calls[0].1).unwrap();
+    net.wait(20 * SECOND);
+    assert_eq!(refusal(&net.ask(&calls[0].1)), Some(Refusal::CatchingUp));
 
     net.end(silence);
     net.within(20 * SECOND, |net| net.status(HEIR).awaited_facts.is_empty());
-    assert_eq!(net.ask(&calls[0].1).unwrap().keys, second.keys);
+    estates::retry_within(&mut net, 5 * SECOND, &calls[0].1, &calls[0].0);
     retire(&mut net, A);
     for (keys, pair) in &calls {
         net.collect_within(5 * SECOND, pair, keys);

@@ -111,6 +111,9 @@ impl Waiting {
 
     pub fn on_offer(&mut self, port: &Port, line: u64, candidate: Candidate) {
         self.on_partner_heard(port);
+        if port.is_stopping && self.offer.is_none_or(|last| last.candidate.session != candidate.session) {
+            self.next_offer = 0;
+        }
         self.offer = Some(Offer { candidate, line, at: port.time() });
     }
 

@@ -185,8 +185,11 @@ fn a_token_outlives_its_first_home_and_the_disk_of_its_next() {
         net.kill(R2, DiskFate::Empty);
         net.wait(5 * SECOND);
         if changes_recorder {
-            net.restart(&[net.recorder(A).unwrap()], DiskFate::Empty);
+            let former = net.recorder(A).unwrap();
+            let outage = net.kill(former, DiskFate::Kept);
+            net.world().records_mut(former.into()).unwrap().retain(|name, _| name[0] != RECORDED_RECORD);
             net.wait(5 * SECOND);
+            net.end(outage);
         }
         net.restart(&[A], DiskFate::Empty);
         retry_within(&mut net, 10 * SECOND, &at(A, &pair), &first);
