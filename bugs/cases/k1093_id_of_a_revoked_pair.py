@@ -1,0 +1,33 @@
+"""An ID that another pair has had gets `failed`, at any gateway (docs/gateways.md)."""
+
+from bugs.rig import Faults, Key, Shape, bug, bundle, ids, links, stage, wait_for
+from bugs.rig.foreign import ZOE, KeyManager, foreign, new_keys, wait_for_books
+from bugs.rig.shapes import App
+
+
+def sent_again_after(*change: str) -> Faults:
+    homes: dict[str, list[App]] = {"west": ["alice"], "east": [ZOE], "north": [foreign("yann", "bob")], "south": ["bob"]}
+    with bundle(Shape(homes, links("west-north north-east west-south south-east north-south", 200))) as net:
+        first, second = KeyManager(net), KeyManager(net, gateway="north")
+        net.install_all()
+        wait_for_books(net)
+        keys, bob = first.relay(new_keys(8)), net.client("bob")
+        stage(net.client("alice").collect("zoe", keys, 30) == "ok", "Alice collects her keys")
+        if change:
+            net.must(*change)
+        wait_for_books(net)
+        wait_for("the second gateway", lambda: second.send(new_keys(), "bob", "north", "yann") == "relayed")
+
+        def is_given_again(key: Key) -> bool:
+            wait_for("an answer", lambda: second.send([key], "bob", "north", "yann") in ("relayed", "failed"))
+            reply = bob.insist("yann", "dec_keys", ids([key]))
+            return [it["key"] for it in reply.keys] == [key["key"]] and "keybraid_possible_repeat" not in reply.marks
+
+        if twice := sum(map(is_given_again, keys)):
+            yield f"Bob got {twice} of Alice's 8 keys, with no mark"
+
+
+@bug("K1093", "open", "with no mark", seconds=10)
+def through_another_gateway(control: bool) -> Faults:
+    """In the control Alice is not revoked."""
+    yield from sent_again_after(*([] if control else ["revoke", "alice"]))

@@ -1,0 +1,17 @@
+# K1091: a WireGuard tunnel's widened subnet stays with the wider peer
+
+**Known issue.** If `wg set` widens a WireGuard peer's subnet inside another peer's, the added part's packets still go to the other peer, although the agent's file names it. Reload WireGuard's whole file instead.
+
+**Found by** a model testing the fixes to the tunnels.
+
+**Promise.** A tunnel's traffic [takes no other tunnel](../../docs/tunnels.md#the-firewall), unless that names the destination as closely.
+
+**How it showed.** The office had 10.2.0.0/16, and the plant 10.2.7.0/24. The plant grew to 10.2.6.0/23, by `wg set` and in the agent's file, and the agent restarted. For the 15 s that followed, the office decrypted the packets for 10.2.6.1 and the plant got none, in 3 of 3 runs. With the /23 from the start, the plant got them. So it did in a build from before the fix of [K948](K948.md).
+
+**Cause.** That fix cuts the office's /16 into pieces, among them 10.2.6.0/24, which outranks the plant's /23. `around` (`crates/tunnel/src/devices/enclaves.rs`) looks only at the enclaves inside a piece, so it keeps a piece that lies inside an enclave.
+
+**The same mistake elsewhere.** Read, not run: a new peer whose subnet holds a piece, such as a /20 around the plant.
+
+**Fix to try.** Also drop an allowed IP that lies within an enclave's `parts`.
+
+**Test.** `bugs/cases/k1091_widened_subnet_stays_with_the_wider_peer.py`.

@@ -1,0 +1,16 @@
+# S1090: an IPsec tunnel gets no more keys once a child leaves its file
+
+**Known issue.** If an IPsec child is removed or renamed, even at both ends, its tunnel gets no new key until it has stopped at `max_age_s`. A renamed child inside another tunnel's subnet passes nothing meanwhile.
+
+**Found by** a model testing the fixes to the tunnels.
+
+**Promise.** A tunnel gets a key every `interval_s`, and [restarting the agent after a change](../../docs/tunnels.md#settings) interrupts no tunnel.
+
+**How it showed.** Both files dropped one of two children, and both agents restarted. Every round ended with "no session came up under the new key" until `max_age_s`, in 3 of 3 runs. In a fourth, pings then failed for 3 s. With the files unchanged, keys went on. So they did in a build from before the fix of [S966](S966.md).
+In one run with a renamed child inside another tunnel's subnet, that child lost every ping for the 30 s that it was watched.
+
+**Cause.** `Agent::run` (`crates/tunnel/src/agent.rs`) fills `proven` with the live session's children, whether or not the file still has them. `note_children` (`crates/tunnel/src/devices/ipsec.rs`) adds them again at each look. `is_up` demands them all of each new key. The firewall goes by the new name, which is not among them.
+
+**Fix to try.** Count only the children that the file names, and tell the firewall the session's subnets, as [K1092](K1092.md) needs. If only one end drops a child, the other still demands it. That stopped the tunnel in the earlier build too.
+
+**Test.** `bugs/cases/s1090_removed_child_stops_the_rekeys.py`.
