@@ -8,7 +8,7 @@ from bugs.rig.gateways import joined
 PATIENCE_S = 15
 
 
-@bug("A1011", "open", "a key of the revoked alice", seconds=40)
+@bug("A1011", "fixed", seconds=40)
 def while_the_peer_is_down(control: bool) -> Faults:
     """In the control, the name is not enrolled again."""
     with joined() as (ours, theirs):

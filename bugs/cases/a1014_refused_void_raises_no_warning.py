@@ -1,12 +1,10 @@
 """After a revocation, `status` warns until the peer has acknowledged the voids (docs/gateways.md)."""
 
-import time
-
-from bugs.rig import Faults, bug, stage
+from bugs.rig import Faults, bug, stage, wait_for, within
 from bugs.rig.gateways import joined
 
 
-@bug("A1014", "open", "`status` gave no warning", seconds=20)
+@bug("A1014", "fixed", seconds=20)
 def from_a_peer_that_does_not_know_this_machine(control: bool) -> Faults:
     """In the control, the peer is down instead."""
     with joined() as (ours, theirs):
@@ -19,8 +17,24 @@ def from_a_peer_that_does_not_know_this_machine(control: bool) -> Faults:
             theirs.start("east")
             theirs.settle()
         ours.must("revoke", "alice")
-        time.sleep(5)
-        status = ours.status()
+        is_warned = within(20, lambda: "abroad" in ours.status().stdout)
         stage(theirs.client("zoe").collect("alice", keys) == "ok", "the key is alive abroad")
-        if "abroad" not in status.stdout:
+        if not is_warned:
             yield "`status` gave no warning, and zoe collected a key of the revoked alice"
+
+
+@bug("A1014", "fixed", seconds=20)
+def but_not_for_a_pair_that_both_sides_have_revoked() -> Faults:
+    with joined() as (ours, theirs):
+        theirs.stop("east")
+        ours.must("revoke", "alice")
+        wait_for("the warning", lambda: "void" in ours.status().stdout)
+        ours.stop("east")
+        theirs.start("east")
+        theirs.settle()
+        theirs.must("revoke", "alice")
+        wait_for("the peer's warning", lambda: "void" in theirs.status().stdout)
+        ours.start("east")
+        ours.settle()
+        if not within(60, lambda: all("void" not in net.status().stdout for net in (theirs, ours))):
+            yield "a warning stays, although both sides have revoked the pair"

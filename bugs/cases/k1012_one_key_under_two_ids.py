@@ -7,7 +7,7 @@ from bugs.rig.foreign import wait_for_books
 from bugs.rig.gateways import joined
 
 
-@bug("K1012", "open", "the same bytes under a second ID", seconds=15)
+@bug("K1012", "fixed", seconds=15)
 def after_version_4_ids_is_set(control: bool) -> Faults:
     """The pair has had a key already. In the control, the gateway restarts with the same file."""
     with joined() as (ours, theirs):

@@ -7,7 +7,7 @@ from bugs.rig import Faults, bug, diamond, stage, within
 from bugs.rig.foreign import beside_a_peer, foreign, new_keys, wait_for_books
 
 
-@bug("S1013", "open", "got only 503", seconds=25)
+@bug("S1013", "fixed", seconds=25)
 def that_have_been_collected(control: bool) -> Faults:
     """They have 8,192 bits, or 256 in the control."""
     with beside_a_peer(diamond(5000, ["alice"], [foreign("zoe", "alice")])) as (net, peer):

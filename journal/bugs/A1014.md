@@ -1,7 +1,5 @@
 # A1014: a void that the peer refuses raises no warning
 
-**Known issue.** If a gateway's peer answers a revocation's voids with 400 or 401, `status` gives no warning while the revoked name's keys can still be collected abroad.
-
 **Found by** a model testing the fixes to gateways.
 
 **Promise.** [`status` warns](../../docs/gateways.md#after-a-revocation) until the peer has acknowledged the voids.
@@ -12,6 +10,8 @@
 
 **Other ways to it.** Read, not run: Keybraid also answers 401 while the foreign application is evacuated from its gateway, or while the pair is restricted. Another peer may answer 400 to a void that it finds too long.
 
-**Fix to try.** Warn of a refused void too. To keep a pair that both sides have revoked quiet, have Keybraid acknowledge a void for a pair that it has revoked.
+**Fix.** A refused void warns too. Keybraid acknowledges a void for a pair that it has revoked, if its book has any of the keys, so a pair that both sides revoke stays quiet.
+
+**Cost.** Another peer that refuses such voids leaves a warning until they lapse, after two hours by default.
 
 **Test.** `bugs/cases/a1014_refused_void_raises_no_warning.py`.

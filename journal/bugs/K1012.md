@@ -1,7 +1,5 @@
 # K1012: a gateway sends one key under two IDs
 
-**Known issue.** If `version_4_ids` differs from the form that a pair has had, the first call with an `Idempotency-Key` after each start of the gateway sends its keys under both forms. The slave can collect the same bytes twice, with no mark.
-
 **Found by** a model testing the fixes to gateways.
 
 **Promise.** No key is [used twice](../../README.md#promises). The manual counts [old bytes under a new ID](../../docs/gateways.md#what-rests-on-the-other-operator) as a breach, and here Keybraid sends them.
@@ -12,6 +10,10 @@
 
 **The same mistake elsewhere.** Read, not run: a pair's first call, if it is retried at a gateway's other machine whose setting differs.
 
-**Fix to try.** Read the stored form before the first export of a run. Also refuse to export a key that a book has under its other ID.
+**Fix.** A gateway reads the stored form before its first export, and exports no key that its book has under the other ID.
+
+**Cost.** If the first try did go out in the other form, as from an empty disk, its token gets 503 until `key_lifetime_s` is over.
+
+**Not covered.** Read, not run: a gateway's two machines have different settings, and one gets the retry of a pair's first call while its book has missed the other's export.
 
 **Test.** `bugs/cases/k1012_one_key_under_two_ids.py`.

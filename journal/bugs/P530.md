@@ -8,6 +8,6 @@
 
 **Cause.** The reply waits for commits at four nodes, [one after another](../decisions/gateway.md#measured).
 
-**Fix to try.** Run the gateways' two commits to the trail beside the next step, and write both books at once.
+**Fix to try.** Run the gateways' two commits to the trail beside the next step, and write both books at once. That would allow slower disks, but not 60 ms: the master's key, the far pad and its row must each be durable before the next step, which alone takes 180 ms.
 
 **Test.** `bugs/cases/p530_gateway_on_slow_disks.py`.

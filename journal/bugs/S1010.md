@@ -1,7 +1,5 @@
 # S1010: one pair decides the form of every pair's IDs
 
-**Known issue.** The first pair to export after a gateway starts decides `version_4_ids` for the others, even those of another peer. A peer that refuses version 8 then gets no keys. Give such a peer a gateway of its own.
-
 **Found by** a model testing the fixes to gateways.
 
 **Promise.** `version_4_ids` is [set for each peer](../../docs/gateways.md#set-one-up), and a pair keeps the form of its own first key.
@@ -12,6 +10,6 @@
 
 **The same mistake elsewhere.** Read, not run: `bind_label` stores nothing for the later pairs, so W990 is open for them. Their form can also change at a restart, with no change of settings, if another pair comes first.
 
-**Fix to try.** Key the map by the pair too.
+**Fix.** The map is keyed by the pair too.
 
 **Test.** `bugs/cases/s1010_one_pairs_ids_decide_for_all.py`.

@@ -1,7 +1,5 @@
 # S1013: a void of many long keys never ends
 
-**Known issue.** A peer's synchronous void that names over about 300 collected keys of 8,192 bits gets 503 at every try, although every machine runs.
-
 **Found by** a model testing the fixes to gateways.
 
 **Promise.** A void may name 1,024 IDs, and [gets 503](../../docs/gateways.md#what-a-peer-sees) only while a machine is silent or catching up.
@@ -12,6 +10,6 @@
 
 **The same mistake elsewhere.** Read, not run: the waiting keys' pads are not given up, and the stored duty is repeated for two hours. An asynchronous void gets `failed to void` for the waiting keys too.
 
-**Fix to try.** Have `end` ask in pieces of `ROWS_IN_A_PAGE`.
+**Fix.** The report on a void leaves out the hidden bytes.
 
 **Test.** `bugs/cases/s1013_void_of_many_long_keys.py`.

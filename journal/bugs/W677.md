@@ -18,6 +18,7 @@
 
 **Fix.** A Keybraid whose lifetime is not an hour states it in each `relayed`, and a key stays ready for a twelfth of the shorter lifetime. A revocation [voids backwards](A662.md), which takes those keys off the shelf.
 
-**Not tried.** Demanding a fresh answer from the peer would close the rest, but would [starve](S675.md) every pair of a slow one.
+**Not tried.** Demanding a fresh answer from the peer would close the rest, but would [starve](S675.md) every pair of a slow one. Within 200 ms a slow peer and a cut-off one look the same, so this is [A788](A788.md) across a gateway.
+Polling the peer while keys are ready would shorten the five minutes to seconds for a full cut. It would miss a far gateway that is cut off from its own network.
 
 **Tests.** `bugs/cases/w677_ready_key_is_dead_abroad.py`.

@@ -10,6 +10,7 @@
 
 **What it found.** With their fixes taken out, A662, K664, L971, W665 and W678 showed at seed 0, W786 at seed 1, and W663 at seed 21.
 With every fix in, 490 seeds showed [L992](../bugs/L992.md) ten times, [A991](../bugs/A991.md) once, and another way to [K664](../bugs/K664.md) once. What remains of that lets a second pair have an ID with a mark, so the judge allows one pair to have it without.
+After the [census](gateway-census.md), 450 fresh seeds showed [L1070](../bugs/L1070.md) once.
 
 **What failed.** With the fix for A972 taken out, 200 seeds showed nothing. A revoked name is always enrolled again at its old node, where the gateway copies its book anyway.
 

@@ -11,7 +11,7 @@ use uuid::{Builder, Uuid, Version};
 use crate::book::{Change, Row};
 use crate::peer::Peer;
 use crate::planted::{self, Bug};
-use crate::{Failure, Gateway, Route, lock};
+use crate::{Failure, Gateway, Pair, Route, lock};
 
 /// A master's `Idempotency-Key`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -29,9 +29,18 @@ pub struct Label {
 
 /// Those that are known to be stored, by their rows' names.
 #[derive(Default)]
-pub struct Labels(Mutex<HashMap<Uuid, Label>>);
+pub struct Labels(Mutex<HashMap<(Pair, Uuid), Label>>);
 
 impl Label {
+    /// If the books differ, the higher IDs may have been given out.
+    fn stored_in(rows: &[Row]) -> Self {
+        Self { is_version_4: rows.iter().all(|row| row.pad != Some(Uuid::nil())) }
+    }
+
+    pub fn other(self) -> Self {
+        Self { is_version_4: !self.is_version_4 }
+    }
+
     pub fn of(self, id: Uuid) -> Uuid {
         match self.is_version_4 {
             true => Builder::from_u128(id.as_u128()).with_version(Version::Random).into_uuid(),
@@ -52,28 +61,30 @@ impl Gateway {
             .ok_or(Failure::NotFound)
     }
 
-    pub(crate) fn label(&self, route: &Route, peer: &Peer) -> Label {
-        let stored = lock(&self.state.labels.0).get(&name(route, b"label")).copied();
-        stored.unwrap_or(Label { is_version_4: peer.settings.version_4_ids })
+    /// The one that this book has for the pair, or else the peer's.
+    pub(crate) async fn label(&self, route: &Route, peer: &Peer) -> Result<Label, Failure> {
+        let (id, set) = (name(route, b"label"), Label { is_version_4: peer.settings.version_4_ids });
+        if let Some(label) = lock(&self.state.labels.0).get(&(route.pair.clone(), id)) {
+            return Ok(*label);
+        }
+        let rows = self.state.book.apply(route, Change::Look(vec![id]), false).await?;
+        let label = if rows.is_empty() { set } else { Label::stored_in(&rows) };
+        if label != set {
+            let is_on = label.is_version_4;
+            tracing::warn!("{:?} has had keys with version_4_ids = {is_on}, so it keeps that", route.pair);
+        }
+        Ok(label)
     }
 
     /// Before a master gets a key with this label. Another than its earlier keys had could make its IDs fall.
     pub(crate) async fn bind_label(&self, route: &Route, label: Label) -> Result<(), Failure> {
         let (id, labels) = (name(route, b"label"), &self.state.labels.0);
-        if !lock(labels).contains_key(&id) {
+        let key = (route.pair.clone(), id);
+        if !lock(labels).contains_key(&key) {
             let rows = self.bind(route, id, label.of(Uuid::nil()), u32::MAX).await?;
-            // If the books differ, the higher IDs may have been given out.
-            let stored = Label { is_version_4: rows.iter().all(|row| row.pad != Some(Uuid::nil())) };
-            if stored != label {
-                let is_on = stored.is_version_4;
-                tracing::warn!(
-                    "{:?} has had keys with version_4_ids = {is_on}, so it keeps that",
-                    route.pair
-                );
-            }
-            lock(labels).insert(id, stored);
+            lock(labels).insert(key.clone(), Label::stored_in(&rows));
         }
-        (lock(labels)[&id] == label).then_some(()).ok_or(Failure::UNSURE)
+        (lock(labels)[&key] == label).then_some(()).ok_or(Failure::UNSURE)
     }
 
     /// Returns the rows that stand. A book that has caught up needs no second opinion.

@@ -9,8 +9,9 @@ use std::sync::{Arc, Mutex};
 
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
+use uuid::Uuid;
 
-use crate::book::{Change, ROWS_IN_A_PAGE, Tenant};
+use crate::book::{Change, Losses, ROWS_IN_A_PAGE, Tenant};
 use crate::errand::Task;
 use crate::peer::Backoff;
 use crate::{Failure, Gateway, Machine, Pair, Route, lock};
@@ -27,8 +28,9 @@ pub struct Copies {
 }
 
 struct Copying {
-    /// The pair's terms, and the book's losses.
-    cause: (u64, u64),
+    terms: u64,
+    /// After any, it must all be done again.
+    losses: Losses,
     is_inward: bool,
     /// By the machine that is copied.
     tasks: Vec<(String, JoinHandle<()>)>,
@@ -37,7 +39,11 @@ struct Copying {
 
 impl Copying {
     fn awaited(&self) -> impl Iterator<Item = &String> {
-        self.tasks.iter().filter(|(_, task)| !task.is_finished()).map(|(machine, _)| machine)
+        let is_undone = self.losses.count() > 0;
+        self.tasks
+            .iter()
+            .filter(move |(_, task)| is_undone || !task.is_finished())
+            .map(|(machine, _)| machine)
     }
 }
 
@@ -95,8 +101,8 @@ impl Gateway {
     /// Begins again after a loss. `stored` are the pairs that this book has rows of. A machine with an empty disk learns
     /// of one that is no longer listed only by being asked about it.
     pub(crate) fn keep_up(&self, mut stored: BTreeSet<Pair>) {
-        let (copies, losses) = (&self.state.copies, self.state.book.losses());
-        if lock(&copies.pairs).values().any(|copying| copying.cause.1 != losses) {
+        let copies = &self.state.copies;
+        if lock(&copies.pairs).values().any(|copying| copying.losses.count() > 0) {
             let listed = lock(&copies.listed).clone();
             self.catch_up(listed);
         }
@@ -109,7 +115,9 @@ impl Gateway {
     /// If it has yet to begin, it does.
     pub(crate) fn has_caught_up(&self, route: &Route) -> bool {
         let (mut all, losses) = (lock(&self.state.copies.pairs), self.state.book.losses());
-        if let Some(copying) = all.get(&route.pair).filter(|copying| copying.cause == (route.terms, losses)) {
+        if let Some(copying) =
+            all.get(&route.pair).filter(|it| it.terms == route.terms && it.losses.count() == 0)
+        {
             return copying.awaited().next().is_none();
         }
         // The caller's route may be the earlier one.
@@ -119,9 +127,12 @@ impl Gateway {
             let copy = |machine: &Machine| {
                 (machine.name.clone(), tokio::spawn(self.clone().copy_book(route.clone(), machine.clone())))
             };
-            let (cause, tasks) = ((route.terms, losses), others.map(copy).collect());
+            let (terms, tasks) = (route.terms, others.map(copy).collect());
             let counting = tokio::spawn(self.clone().count_old_rows(route.clone()));
-            all.insert(route.pair.clone(), Copying { cause, is_inward: route.is_inward, tasks, counting });
+            all.insert(
+                route.pair.clone(),
+                Copying { terms, losses, is_inward: route.is_inward, tasks, counting },
+            );
         }
         false
     }
@@ -166,8 +177,14 @@ impl Gateway {
         let new = || Arc::new(Semaphore::new(PAGES_AT_ONCE));
         let room = lock(&self.state.copies.room).entry(machine.clone()).or_insert_with(new).clone();
         let _turn = room.acquire().await;
-        let rows = self.ask(machine, route, Task::Book(Change::Page { before })).await?.rows;
+        let mut rows = self.ask(machine, route, Task::Book(Change::Page { before })).await?.rows;
         let next = rows.get(ROWS_IN_A_PAGE - 1).map(|last| last.place);
+        // A gateway drops a revoked key before the peer has voided it, so only an eviction may drop it here.
+        let dropped = rows.iter().filter(|row| row.entry.is_none()).map(|row| row.id).collect();
+        let own = self.state.book.apply(route, Change::Look(dropped), false).await?;
+        let revoked = own.iter().flat_map(|row| &row.entry).filter(|entry| self.is_revoked(route, entry));
+        let revoked = HashSet::<Uuid>::from_iter(revoked.map(|entry| entry.id));
+        rows.retain(|row| !revoked.contains(&row.id));
         self.state.book.apply(route, Change::Merge(rows), false).await?;
         Ok(next)
     }

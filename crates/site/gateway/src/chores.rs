@@ -98,11 +98,7 @@ impl Gateway {
             (Duty::Void(ids), _) => {
                 let _turn = peer()?.pace(ids.len()).await;
                 let is_accepted = self.ask_to_void(peer()?, &queue.pair, ids.clone()).await;
-                // A peer that disowns the pair has most likely revoked it too, so that is no cause for a warning.
-                match is_accepted {
-                    Ok(false) => lock(&self.state.owing).remove(queue),
-                    _ => lock(&self.state.owing).insert(queue.clone()),
-                };
+                lock(&self.state.owing).insert(queue.clone());
                 return if is_accepted? { Ok(false) } else { Err(Failure::UNREACHABLE) };
             }
         }

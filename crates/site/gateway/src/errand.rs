@@ -189,7 +189,13 @@ impl Gateway {
         // A void takes effect all the same. Only the verdict needs the pair's past.
         let needs_past = matches!(change, Change::Look(_) | Change::Void { .. } | Change::VoidAll);
         let has_caught_up = self.has_caught_up(route);
-        let rows = self.state.book.apply(route, change, has_caught_up).await?;
+        let is_void = matches!(change, Change::Void { .. });
+        let mut rows = self.state.book.apply(route, change, has_caught_up).await?;
+        // A verdict needs no bytes, and those of a whole void would not fit in a reply.
+        rows.iter_mut()
+            .flat_map(|row| &mut row.entry)
+            .filter(|_| is_void)
+            .for_each(|it| it.hidden = Default::default());
         // It may have dropped a damaged row meanwhile.
         let has_caught_up = has_caught_up && self.has_caught_up(route);
         match needs_past && !has_caught_up && route.is_held_here() {

@@ -109,7 +109,9 @@ impl Gateway {
         token: Option<Token>,
     ) -> Result<Report, Failure> {
         let first = own_ids.iter().copied().min().unwrap_or_default();
-        let (batch, is_new) = self.batch_of(&route, own_ids, may_repeat)?;
+        let peer = self.state.peers.get(&route.peer).ok_or(Failure::UNREACHABLE)?;
+        let label = self.label(&route, peer).await?;
+        let (batch, is_new) = self.batch_of(&route, (peer.clone(), label), own_ids, may_repeat)?;
         let binding = OptionFuture::from(token.map(|token| self.bind_token(&route, token, first)));
         let relaying = async {
             batch.outcome().await?;
@@ -136,12 +138,11 @@ impl Gateway {
     fn batch_of(
         &self,
         route: &Route,
+        (peer, label): (Arc<Peer>, Label),
         own_ids: Vec<Uuid>,
         may_repeat: bool,
     ) -> Result<(Arc<Batch>, bool), Failure> {
-        let (exports, peer) =
-            (&self.state.exports, self.state.peers.get(&route.peer).ok_or(Failure::UNREACHABLE)?.clone());
-        let label = self.label(route, &peer);
+        let exports = &self.state.exports;
         let ids = Vec::from_iter(own_ids.iter().map(|id| label.of(*id)));
         let mut batches = lock(&exports.batches);
         if let Some(batch) = ids.iter().find_map(|id| batches.get(id)) {
@@ -176,7 +177,11 @@ impl Gateway {
             let crossing =
                 |id: &Uuid| Crossing { kind: Kind::Exported, id: batch.label.of(*id), own_id: Some(*id) };
             let recording = self.record(route, own_ids.iter().map(crossing).collect());
-            tokio::try_join!(self.enter(route, &batch.ids, &own_ids, route.keep_s()), recording)?;
+            tokio::try_join!(
+                self.enter(route, &batch.ids, &own_ids, route.keep_s()),
+                recording,
+                self.check_no_alias(route, batch.label, &own_ids)
+            )?;
             let keys = keys.into_iter().map(|(id, key)| (batch.label.of(id), key)).collect();
             let request = Post::new(KEYS_PATH, Keys::encode(&route.pair, keys, peer.own_callback()));
             self.send(peer, batch, &request, &mut may_be_kept).await
@@ -204,6 +209,13 @@ impl Gateway {
             _ = self.state.book.owe(route, Duty::Void(batch.ids.clone())).await;
         }
         batch.ids.iter().for_each(|id| drop(lock(&exports.batches).remove(id)));
+    }
+
+    /// Fails with [`Failure::NotFound`] if an earlier try has sent these keys under their other IDs.
+    async fn check_no_alias(&self, route: &Route, label: Label, own_ids: &[Uuid]) -> Result<(), Failure> {
+        let aliases = own_ids.iter().map(|id| label.other().of(*id)).collect();
+        let rows = self.state.book.apply(route, Change::Look(aliases), false).await?;
+        rows.iter().all(|row| row.pad.is_none()).then_some(()).ok_or(Failure::NotFound)
     }
 
     /// No key leaves before its ID is stored here, and at a second machine if one answers. Fails with

@@ -278,7 +278,7 @@ impl Gateway {
         Ok(dead.map(|entry| entry.id).chain(void).collect())
     }
 
-    fn is_revoked(&self, route: &Route, entry: &Entry) -> bool {
+    pub(crate) fn is_revoked(&self, route: &Route, entry: &Entry) -> bool {
         entry.revoked.is_some_and(|then| self.host.is_revoked(&route.pair, then))
             && !planted::has(Bug::IgnoreCounts)
     }

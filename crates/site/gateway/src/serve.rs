@@ -185,8 +185,11 @@ impl Gateway {
 
     async fn on_void(&self, peer: &Arc<Peer>, body: &[u8]) -> Result<Response, Problem> {
         let call = Void::parse(body)?;
-        let route = self.route_for(peer, &call.initiator_sae_id, &call.target_sae_ids)?;
         call.ack_callback_url.iter().try_for_each(|url| peer.machine_at(url).map(drop))?;
+        let route = match self.route_for(peer, &call.initiator_sae_id, &call.target_sae_ids) {
+            Ok(route) => route,
+            Err(problem) => return self.on_void_of_revoked(peer, call).await?.ok_or(problem),
+        };
         let count = if call.key_ids.is_empty() { MAX_IDS } else { call.key_ids.len() };
         let _room = peer.admit(count)?;
         peer.charge(count);
@@ -205,6 +208,24 @@ impl Gateway {
             gateway.state.book.run(move |table| table.settle(place)).await
         });
         Ok(empty(StatusCode::ACCEPTED))
+    }
+
+    /// A pair's keys have ended with its revocation. The peer must hear that, or it would go on asking and warning.
+    async fn on_void_of_revoked(&self, peer: &Arc<Peer>, call: Void) -> Result<Option<Response>, Failure> {
+        let [slave] = &call.target_sae_ids[..] else { return Ok(None) };
+        let pair = Pair { master: call.initiator_sae_id, slave: slave.clone() };
+        if self.host.whereabouts(pair.clone()).is_some() || !self.host.is_revoked(&pair, [0; 2]) {
+            return Ok(None);
+        }
+        let (room, ids) = (peer.admit(call.key_ids.len())?, call.key_ids);
+        let acks = Ack::group(&pair, Vec::from_iter(ids.iter().map(|id| (*id, Status::FailedToVoid))));
+        if !self.state.book.run(move |table| table.has_any(&pair, ids)).await? {
+            return Ok(None);
+        }
+        let Some(callback) = call.ack_callback_url else { return Ok(Some(json(StatusCode::OK, &acks))) };
+        let peer = peer.clone();
+        tokio::spawn(async move { (peer.acknowledge(&callback, &acks).await, room).0 });
+        Ok(Some(empty(StatusCode::ACCEPTED)))
     }
 
     /// One that is refused spoils no other. The answer to a void is welcome although its pair has been revoked.

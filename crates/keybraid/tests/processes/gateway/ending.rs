@@ -91,7 +91,9 @@ async fn a_patient_retry_gets_a_slow_peers_key_until_that_is_voided() {
     let backwards = json!({ "initiator_sae_id": "alice", "target_sae_ids": ["zoe"] });
     peer.outcome(VOID, &with(ids(&first), backwards)).await;
     *peer.habit.lock().unwrap() = Habit::Acknowledges("relayed", 0);
-    let second = issue(&alice, &Request::enc_keys("zoe", 1, 256).with_idempotency_key("two")).await;
+    let two = Request::enc_keys("zoe", 1, 256).with_idempotency_key("two");
+    let second = issue(&alice, &two).await;
+    assert_eq!(issue(&alice, &two).await, second);
     assert!(second.id > first[0].id && peer.was_sent(&second));
     for _ in 0..10 {
         assert_eq!(alice.send(&request).await.unwrap().status, 503);

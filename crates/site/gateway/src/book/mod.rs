@@ -45,6 +45,18 @@ pub struct Book {
     failure: Arc<SetOnce<String>>,
 }
 
+/// The times that a book has dropped damaged rows, or failed to read its file.
+pub struct Losses {
+    before: u64,
+    all: Arc<AtomicU64>,
+}
+
+impl Losses {
+    pub fn count(&self) -> u64 {
+        self.all.load(SeqCst) - self.before
+    }
+}
+
 impl Book {
     pub fn new(data: &Path) -> Self {
         let (jobs, opened, losses, failure) = Default::default();
@@ -58,9 +70,9 @@ impl Book {
         }
     }
 
-    /// How often this run has dropped damaged rows, or failed to read the file.
-    pub fn losses(&self) -> u64 {
-        self.losses.load(SeqCst)
+    /// Counts those from now on.
+    pub fn losses(&self) -> Losses {
+        Losses { before: self.losses.load(SeqCst), all: self.losses.clone() }
     }
 
     /// A failed write or sync is never tried again, since the kernel may have dropped its pages.

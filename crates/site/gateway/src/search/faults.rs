@@ -67,13 +67,7 @@ async fn fault(world: &Arc<World>, kind: u8, (number, name): (usize, &str), time
         }
         3 if has_every_copy(world, number) => {
             log("has its rows damaged");
-            let (disk, run) =
-                world.network(number).servers.get(name).map(|it| (it.disk.clone(), it.run.clone())).unwrap();
-            lock(&disk)
-                .execute_batch("UPDATE keys SET hidden = zeroblob(32) WHERE length(hidden) = 32")
-                .unwrap();
-            // Damage is a bad disk until it has been found.
-            _ = run.unwrap().1.state.book.run(|table| table.read_all()).await;
+            damage_rows(world, number, name).await;
         }
         4 => {
             let node = NODES[choice as usize % NODES.len()];
@@ -110,7 +104,15 @@ async fn fault(world: &Arc<World>, kind: u8, (number, name): (usize, &str), time
 }
 
 /// As `status` shows it.
-fn has_every_copy(world: &World, number: usize) -> bool {
+pub fn has_every_copy(world: &World, number: usize) -> bool {
     let gateways = world.gateways(number);
     gateways.len() == world.names(number).len() && gateways.iter().all(|it| it.state.pairs_catching_up() == 0)
+}
+
+pub async fn damage_rows(world: &World, number: usize, name: &str) {
+    let (disk, run) =
+        world.network(number).servers.get(name).map(|it| (it.disk.clone(), it.run.clone())).unwrap();
+    lock(&disk).execute_batch("UPDATE keys SET hidden = zeroblob(32) WHERE length(hidden) = 32").unwrap();
+    // Damage is a bad disk until it has been found.
+    _ = run.unwrap().1.state.book.run(|table| table.read_all()).await;
 }

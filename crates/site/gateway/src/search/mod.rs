@@ -97,10 +97,10 @@ fn a_seed_runs_the_same_way_each_time() {
     (0..5).for_each(|seed| assert_eq!(run(seed, None), run(seed, None), "seed {seed}"));
 }
 
-/// The first is of A991, and the others of L992.
+/// The first is of L1070, the second of A991, and the others of L992.
 #[test]
 fn seeds_that_found_bugs_pass() {
-    [3087, 2016, 2122, 3007].into_iter().for_each(|seed| search(seed..seed + 1));
+    [10339, 3087, 2016, 2122, 3007].into_iter().for_each(|seed| search(seed..seed + 1));
 }
 
 /// With its fix taken out, some seed must break this promise.

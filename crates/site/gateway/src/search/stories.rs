@@ -51,3 +51,14 @@ fn an_id_that_comes_to_two_machines_at_once_reaches_one_pair_at_most() {
         }
     });
 }
+
+/// L1070.
+#[test]
+fn a_book_warns_as_soon_as_it_has_dropped_a_row() {
+    with_a_gate_of(1, async |world| {
+        sleep(SETTLING).await;
+        send(world, 0, &pair("alice"), &[new_key(1)]).await.unwrap();
+        super::faults::damage_rows(world, 0, "city").await;
+        assert!(!super::faults::has_every_copy(world, 0));
+    });
+}
