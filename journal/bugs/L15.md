@@ -1,6 +1,6 @@
 # L15: two copies of one machine put IDs out of order
 
-**Known issue.** IDs can fall if both of a pair's nodes have a second copy, and the originals reach only each other.
+**Known issue.** IDs can fall if both of a pair's nodes have a second copy, and the originals reach only each other. So they can after a false `take-over`, if the machine that was left still has its recorder.
 
 It is a limit, which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md).
 
@@ -36,3 +36,10 @@ A copy delivered a key without reaching its source, and the original then delive
 
 A copy must now seal the [recorder](../decisions/recorders.md) first. The original marks every key that its recorder has not confirmed. The same confirmation takes the place of both questions above, and `Check` is left only for a leader that has lost it.
 `and_although_a_copy_never_did` in `scripted/rivals.rs` shows the repeat.
+
+## An attempt
+
+[A patch](../unfinished/L15-refuse-in-a-minority.patch) has a node refuse every `enc_keys` while it has no second member. With it, `ids_fall_only_if_…` no longer shows the bug.
+But after a plain split, a healthy pair then gets no key for as long as its master's node is parted from its recorder and most witnesses. Two of the 102 other scripted tests that were run failed, one for just that. So it was not kept.
+
+Nor did it help a machine that still has its recorder, as in `ids_would_not_fall_after_a_false_take_over_that_no_recorder_heard`. That would take a quorum's answer in every call.

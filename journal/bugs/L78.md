@@ -45,6 +45,11 @@ It would help only a slave that has not asked yet, after every other machine was
 
 Letting the copy lead instead fails for the first reason: its peers have bound higher IDs by then.
 
+## An attempt
+
+[A patch](../unfinished/L78-listen-for-longer.patch) has two machines that restart together listen for 2 s before either leads. The test above then passes, but only because its cut lasts one second.
+Every blackout of a site takes that much longer, and 1 of the 17 other scripted tests that were run failed for it. A wait with no limit would leave each blackout to an operator. So it was not kept. The merge of three steps above has not been built.
+
 ## Independent check
 
 A model that did not write the proof found it sound **for today's IDs**, and agrees that it does not cover the remainder.

@@ -14,7 +14,7 @@
 
 **Cost.** A moved master's calls with tokens get `catching_up` until each former home has answered once.
 
-**A silent recorder.** `--stopped` counted only the recorders that answered the command, as 2 of the first 5,800 fresh lost-site seeds showed (12094627920174 and 12094627920634). It now counts those that the witnesses' latest view names too.
+**A silent recorder.** `--stopped` counted only the recorders that answered the command, as fresh lost-site seeds 12094627920174 and 12094627920634 showed. Four more of those 11,400 seeds looked the same, and were not traced. It now counts those that the witnesses' latest view names too.
 So the master's calls with tokens get 503 until that recorder or the site is back, or either is given up.
 
 **What remains.** A site with a standby [has a recorder](L782.md) only from `finalise` on, and serves without it if it must. If both machines are off, nothing that runs knows those tokens. `no_retry_gets_new_keys_while_a_site_that_had_no_recorder_is_away` shows it. Until `finalise` no token follows a move, since release 0.3.0 gives none.

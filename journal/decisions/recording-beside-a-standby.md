@@ -23,3 +23,5 @@ A call waits up to 40 ms for pads, and for the recorder until 60 ms after its co
 ## What else failed
 
 Wrapping a backlog took the link key that its moved slave needed to fetch it. Beside a standby, such keys now stay bare.
+
+Of those three tests, the hand-over turned out to be an [older bug](../bugs/P1031.md). The other two use no token, so they now name no recorder. With one forced on them, the flapping line passes, but one of the spreading cuts still gives a key that is marked as single-path. That has not been traced.
