@@ -6,7 +6,7 @@ Alice has about 9,000 keys under tokens, and the two sites are 20 ms apart. The 
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from bugs.rig import Client, Faults, Key, Net, Shape, bug, bundle, links, stage
+from bugs.rig import Client, Faults, Key, Net, Shape, bug, bundle, links, stage, within
 from bugs.rig.lines import Lines
 
 SHAPE = Shape(
@@ -32,7 +32,7 @@ def evacuated(control: bool) -> Iterator[tuple[Net, Client, list[Key]]]:
         yield net, alice, last
 
 
-@bug("S1025", "open", "a new token gets catching_up", seconds=30)
+@bug("S1025", "fixed", seconds=30)
 def then_the_site_is_stopped(control: bool) -> Faults:
     with evacuated(control) as (net, alice, _):
         net.stop("west")
@@ -41,8 +41,17 @@ def then_the_site_is_stopped(control: bool) -> Faults:
             yield f"`evacuate` exited with 0, and a new token gets {outcome}"
 
 
-@bug("W1026", "by-timing", "a second set of keys", seconds=30)
+@bug("W1026", "fixed", seconds=30)
 def then_the_site_is_retired(control: bool) -> Faults:
-    with evacuated(control) as (net, alice, last):
-        if net.admin("retire-node", "west").returncode == 0 and alice.issue("bob", **BATCH) != last:
-            yield "the retry got a second set of keys"
+    """The line between the two sites is cut, except in the control, so east cannot learn what tokens she has."""
+    with bundle(SHAPE) as net:
+        line = Lines(net).lines[frozenset(("west", "east"))]
+        net.install_all()
+        line.is_cut = not control
+        if (moved := net.admin("evacuate", "west", "--to", "east")).returncode != (0 if control else 1):
+            yield f"evacuate exited with {moved.returncode}"
+        if (retired := net.admin("retire-node", "west")).returncode != (0 if control else 2):
+            yield f"retire-node exited with {retired.returncode}"
+        line.is_cut = False
+        if not within(30, lambda: net.admin("sync").returncode == 0):
+            yield "no sync finishes the move"

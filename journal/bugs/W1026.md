@@ -1,7 +1,5 @@
 # W1026: a former home is retired before it has handed over its tokens
 
-**Known issue.** `retire-node` right after `evacuate` or `move` can exit with 0 before the new home has fetched the tokens. A retry then gets a second set of keys.
-
 **Found by** a model testing the operator's commands.
 
 **Promise broken.** Short of `--force`, no removal takes a needed copy of a token (`CHANGELOG.md`). After a move, a retry gets the same keys (`docs/operations.md#move-an-application`).
@@ -10,6 +8,6 @@
 
 **Cause.** No check in `crates/operator/cluster/src/departures` asks whether a home still awaits tokens from the node that leaves. `Stays::lacking` (`crates/site/core/src/stock/stays.rs`) then passes over the retired node, and takes the rest of its tokens for new.
 
-**Fix to try.** Refuse the removal while any home or recovery node awaits its tokens, or is silent. [W1021](W1021.md) is what remains after that.
+**Fix.** A node is not retired while a later home of its applications awaits its tokens, or is silent. It is the same wait as [S1025](S1025.md)'s.
 
-**Test.** `s1025_evacuation_ends_before_its_tokens.py`.
+**Test.** `then_the_site_is_retired` in `s1025_evacuation_ends_before_its_tokens.py`. It cuts the line between the two sites, so it does not depend on timing.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
-use keybraid_cluster::{Deployment, Finding, OpenStay, Operator, Survey};
+use keybraid_cluster::{Begun, Deployment, Finding, Layout, OpenStay, Operator, Survey};
 use keybraid_config::Application;
 use keybraid_core::{MachineId, NodeId, Unsettled};
 use keybraid_model::first_few;
@@ -82,6 +82,15 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: &Stoppe
         |stay: &OpenStay| stopped.covers(stay) || lost.contains(&(&stay.application, stay.place));
     let findings = operator.inquire(&stays, has_stopped, &stopped.machines, true).await?;
     Ok(conclude(deployment, stays.iter().zip(&findings))? && has_homes)
+}
+
+/// The last step, once every machine has the move. Returns whether no former home is needed for tokens any more.
+pub async fn see_tokens_follow(layout: &Layout, is_running: impl Fn(&MachineId) -> bool) -> Result<bool> {
+    let operator = Operator::shared(layout).context(Begun)?;
+    let followed = operator.wait_for_tokens(operator.map.machines().filter(is_running), |_| true).await;
+    Ok(followed
+        .map_err(|cause| eprintln!("not finished: {cause:#}. Keep both running, and run `admin sync`"))
+        .is_ok())
 }
 
 /// Saves the ceilings that were found, and returns whether all were.

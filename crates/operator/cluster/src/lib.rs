@@ -37,6 +37,7 @@ mod silence;
 mod snapshot;
 mod survey;
 mod sync;
+mod tokens;
 mod transaction;
 
 pub use cluster::Cluster;

@@ -44,6 +44,8 @@ pub struct Survey {
     /// The digest of the settings of each.
     pub(crate) settings: BTreeMap<MachineId, String>,
     pub(crate) recoveries: Recoveries,
+    /// Some machine has yet to fetch a moved master's tokens.
+    pub awaits_tokens: bool,
     /// The nodes that are ready to serve.
     pub ready: BTreeSet<NodeId>,
     /// By a gateway's machine, those that have yet to copy other operators' keys from it.
@@ -189,6 +191,7 @@ impl Operator {
             behind.extend(
                 report.status.alarms.iter().any(|it| it.kind == AlarmKind::ConfigBehind).then_some(machine),
             );
+            survey.awaits_tokens |= !report.status.awaited_tokens.is_empty();
             survey.ready.extend(report.status.ready.then_some(machine.node));
             survey.recoveries.hear(machine.node, &report.status.recoveries);
             survey.certificates.insert(machine, report.revision.certificate);

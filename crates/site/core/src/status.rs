@@ -45,6 +45,9 @@ pub struct NodeStatus {
     /// Each lost node whose facts this recovery node is fetching, and the recorder that it waits for.
     #[serde(default)]
     pub awaited_facts: Vec<(NodeId, NodeId)>,
+    /// The former homes of its masters whose tokens it has yet to fetch. Until then it refuses those masters' new ones.
+    #[serde(default)]
+    pub awaited_tokens: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -58,6 +58,7 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
         Proposal::Change { edition, files } => {
             let mut publication = Publication::begin(&deployment, manner);
             publication.is_about_removals = true;
+            publication.is_about_moves = survey.awaits_tokens;
             let (staged, pulled) = stage_approved(&mut deployment, edition, &files)?;
             let announce = |_: &Deployment| {
                 pull::mention_files_set_aside(&pulled);

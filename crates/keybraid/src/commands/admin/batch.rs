@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use super::Manner;
 use super::change::{self, Change};
 use super::publish::{Publication, begin_delta, report, send_deltas};
-use crate::commands::{certificates, pull};
+use crate::commands::{certificates, moves, pull};
 use errands::{Errands, Turn};
 
 /// Keeps a delta well within one message between nodes.
@@ -87,6 +87,7 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
     });
     let (layout, mut errands) = (Layout::new(dir)?, Errands::default());
     let (is_stream, mut made, mut is_done) = (!file.is_file(), None, true);
+    let mut has_moves = false;
     let make_all = async {
         loop {
             let mut batch = Vec::new();
@@ -101,6 +102,7 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
             {}
             let (began, batch) = (Instant::now(), batch.into_iter().collect::<Result<Vec<_>>>()?);
             let last = batch.last().and_then(|(line, _)| *line);
+            has_moves |= batch.iter().any(|(_, change)| matches!(change, Change::Move { .. }));
             is_done &= errands
                 .beside(&layout, async |turn| {
                     let names = turn.names();
@@ -124,6 +126,7 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
     })?;
     if made.is_some() && layout.editions()?.in_force.is_some_and(|last| last.deltas_bytes() > 0) {
         is_done &= send_deltas(&layout).await?;
+        is_done = is_done && (!has_moves || moves::see_tokens_follow(&layout, |_| true).await?);
     }
     Ok(reader.join().is_ok() && is_done)
 }
@@ -171,6 +174,7 @@ async fn make_in(
         deployment.take_renewals(&survey).await?
     };
     let mut publication = Publication::begin(&deployment, manner);
+    publication.is_about_moves = may_move;
     let last_line = changes.last().and_then(|(line, _)| *line);
     for (line, mut change) in changes {
         change.applications().into_iter().for_each(|name| deployment.respell(name));

@@ -234,6 +234,7 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
             | Change::RemoveStandby { .. }
             | Change::RetireNode { .. }
     );
+    publication.is_about_moves = matches!(change, Change::Sync) && survey.awaits_tokens;
     let (mut applied, mut signed) = (None, None);
     match &change {
         Change::Apply(args) => applied = args.lasting_file(),

@@ -37,6 +37,7 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
     deployment.take_revocations(&survey)?;
     let notes = deployment.take_renewals(&survey).await?;
     let mut publication = Publication::begin(&deployment, manner);
+    publication.is_about_moves = true;
     publication.stopped.node = args.stopped.then_some(home);
     publication.stopped.check(&deployment, &survey).await?;
     let is_lost = args.stopped && !operator.machines_of(home).any(|it| survey.has_heard(it));

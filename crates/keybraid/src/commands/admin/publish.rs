@@ -22,6 +22,8 @@ pub struct Publication {
     simulators: BTreeSet<PathBuf>,
     /// Whether `--force` is the operator's word on removals. In other commands it means something else.
     pub is_about_removals: bool,
+    /// It is not finished while a master awaits its tokens.
+    pub is_about_moves: bool,
     pub stopped: moves::Stopped,
 }
 
@@ -34,6 +36,7 @@ impl Publication {
             machines,
             reaches_newcomers: false,
             is_about_removals: false,
+            is_about_moves: false,
             simulators,
             stopped: moves::Stopped::default(),
         }
@@ -168,6 +171,7 @@ impl Publication {
         if self.stopped.node.is_some() {
             absent.extend(self.machines.iter().map(|(name, _)| name.clone()).filter(is_off));
         }
+        let is_about_moves = !offline && (self.is_about_moves || !deployment.open_stays().is_empty());
         let settled = moves::settle(deployment, offline, &self.stopped).await;
         let is_settled = settled.map_err(|cause| failures.push(cause)).unwrap_or(false);
         let sent = if offline { Ok(true) } else { send(deployment, &absent, survey).await };
@@ -176,7 +180,11 @@ impl Publication {
         }
         warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         failures.iter().for_each(|failure| eprintln!("not finished: {failure:#}"));
-        Ok(sent.context(Begun)? && is_settled && failures.is_empty() && (force || warnings.is_empty()))
+        let is_done =
+            sent.context(Begun)? && is_settled && failures.is_empty() && (force || warnings.is_empty());
+        let absent = Vec::from_iter(absent.iter().flat_map(|name| deployment.machine_id(name)));
+        let is_running = |it: &_| survey.has_heard(*it) && !absent.contains(it);
+        Ok(is_done && (!is_about_moves || moves::see_tokens_follow(deployment.layout(), is_running).await?))
     }
 
     /// A delta adds and removes no machine.
@@ -191,7 +199,9 @@ impl Publication {
         let announced = announce(deployment);
         let settled = moves::settle(deployment, false, &self.stopped).await;
         let is_sent = send_deltas(deployment.layout()).await?;
-        Ok(announced.and(settled).context(Begun)? && is_sent)
+        Ok(announced.and(settled).context(Begun)?
+            && is_sent
+            && (!self.is_about_moves || moves::see_tokens_follow(deployment.layout(), |_| true).await?))
     }
 
     /// Returns the names of the machines that are yet to be installed.

@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
+use keybraid_core::wire::WITH_FATES;
 use keybraid_core::{Custody, Entrusted, MachineId, NodeId, Recovery, Role, Tally};
 
 use super::only_copies::{check_wraps_are_fetched, ever_linked_to, has_left_no_keys, is_retired};
-use super::{Departure, Departures};
+use super::{Departure, Departures, Kind};
 use crate::{Deployment, NODES_AT_ONCE, Operator};
 
 /// Of each machine that answered, with whether it is active.
@@ -134,6 +135,19 @@ impl Departure {
             );
         }
         Ok(keepers)
+    }
+
+    /// A home takes any token that it lacks for new, once the former home is retired.
+    pub(super) async fn check_its_tokens_have_followed(&self, deployment: &Deployment) -> Result<()> {
+        if self.kind != Kind::Retired || self.has_spread || deployment.map.formats.protocol < WITH_FATES {
+            return Ok(());
+        }
+        let (node, operator) = (self.machine.node, Operator::open(deployment.layout.root())?);
+        let homes =
+            deployment.homes_of_those_from(node).into_iter().filter(|it| !is_retired(deployment, *it));
+        let machines = try_join_all(homes.map(|it| operator.active(it))).await;
+        let fetched = async { operator.wait_for_tokens(machines?.into_iter(), |it| it == node).await };
+        fetched.await.context("it may have the only record of its applications' retries")
     }
 
     /// For any running machine. A node that serves has its deeds on its own disk, and sends them to its next recorder.

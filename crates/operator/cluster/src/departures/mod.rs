@@ -312,6 +312,7 @@ impl Departure {
                 self.check_its_disk_is_not_needed(deployment, all).await?;
             }
             self.check_nothing_is_only_here(deployment, all).await?;
+            self.check_its_tokens_have_followed(deployment).await?;
         }
         if self.report.is_some() && !self.has_spread {
             self.check_its_recordings_are_not_needed(deployment, all).await?;

@@ -271,6 +271,7 @@ impl Node {
             voters: None,
             recoveries: Vec::new(),
             awaited_facts: Vec::new(),
+            awaited_tokens: self.stocks.common.stays.awaited_homes(&self.env),
             full_quotas: self.stocks.common.ledger.pairs.full_quotas(),
         }
     }

@@ -33,8 +33,22 @@ impl Stays {
 
     /// Whether a token that is unknown here may be one that this master has used elsewhere.
     pub fn are_awaited(&self, env: &Env, master: &str) -> bool {
+        self.awaited(env, master).next().is_some()
+    }
+
+    /// The nodes of which that is so for any master.
+    pub fn awaited_homes(&self, env: &Env) -> Vec<NodeId> {
+        let masters = env.config.moves.served_by(env.me());
+        let mut homes = Vec::from_iter(masters.flat_map(|(master, _)| self.awaited(env, master)));
+        homes.sort();
+        homes.dedup();
+        homes
+    }
+
+    fn awaited<'a>(&'a self, env: &'a Env, master: &'a str) -> impl Iterator<Item = NodeId> {
         self.lacking(env, master)
-            .any(|(place, stay)| self.needs_recorders(master, place, stay) != Some(false))
+            .filter(move |(place, stay)| self.needs_recorders(master, *place, stay) != Some(false))
+            .map(|(_, stay)| stay.node)
     }
 
     /// The masters to ask each giver about. A present home is asked since it may have those of a silent one.
