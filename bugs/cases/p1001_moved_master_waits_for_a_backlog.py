@@ -2,7 +2,7 @@
 
 import time
 
-from bugs.rig import Faults, Shape, bug, bundle, links, now
+from bugs.rig import KEYBRAID, Faults, Shape, bug, bundle, links, now, wait_for
 from bugs.rig.lines import Lines
 
 OTHERS = [f"master-{number}" for number in range(16)]
@@ -26,9 +26,10 @@ def after_a_move(control: bool) -> Faults:
         lines.set("south", round_trip_s=ROUND_TRIP_S)
         time.sleep(2)
 
-        net.must("move", "alice", "--node", "south")
-        alice = net.client("alice")
-        alice.issue("bob")
+        # The command itself waits for her tokens.
+        net.spawn("move", KEYBRAID, "admin", "--dir", net.dir, "move", "alice", "--node", "south")
+        alice = net.client("alice", "south")
+        wait_for("south to serve her", lambda: alice.call("bob", "enc_keys").status == 200)
         alice.token, began = "her-first", now()
         outcome = alice.insist("bob", "enc_keys", seconds=60).outcome
         if (took := now() - began) > 1.5 or outcome != "ok":

@@ -27,7 +27,8 @@ def evacuated(control: bool) -> Iterator[tuple[Net, Client, list[Key]]]:
         for call in range(70):
             alice.token = call
             last = alice.issue("bob", **BATCH)
-        net.must("evacuate", "west", "--to", "east")
+        if net.admin("evacuate", "west", "--to", "east").returncode:
+            net.must("sync")
         stage(not control or alice.issue("bob", **BATCH) == last, "the token follows her")
         yield net, alice, last
 

@@ -193,5 +193,6 @@ async fn reports_after_a_cut_and_a_lost_site_are_true() {
     net.kill("west");
     net.run("admin move alice --node east").fails(1, "--stopped");
     assert!(status(&net).contains("again with --stopped"));
+    net.run("admin move alice --node east --stopped").fails(1, "not updated: node \"west\"");
     assert!(net.run("admin retire-node west").succeeds().stdout.contains("No audit trail was exported"));
 }
