@@ -7,7 +7,7 @@ from bugs.cases.l781_retiring_a_stopped_site import SHAPE
 from bugs.rig import Faults, bug, deploy, wait_for
 
 
-@bug("L1080", "open", "the acknowledged keys then got 400", seconds=30)
+@bug("L1080", "fixed", seconds=30)
 def from_retire_node(control: bool) -> Faults:
     with deploy(SHAPE) as net:
         keys = net.caller("alice").issue("bob", number=4)

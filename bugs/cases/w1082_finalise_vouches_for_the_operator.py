@@ -10,7 +10,7 @@ from bugs.rig import Faults, bug, bundle, ring, stage
 from bugs.rig.operators import operators_ways
 
 
-@bug("W1082", "open", "vouch that node", seconds=20)
+@bug("W1082", "fixed", seconds=20)
 def that_a_running_node_has_stopped(control: bool) -> Faults:
     with bundle(ring(west=["alice"], north=[], east=[], south=["bob"])) as net:
         network = json.loads((net.dir / "map.json").read_text())

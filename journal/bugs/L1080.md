@@ -1,7 +1,5 @@
 # L1080: a hand-over hides a lost disk from `retire-node`
 
-**Known issue.** If one end of a pair loses its disk while the other is stopped, and then hands over to a new standby, `retire-node` of the stopped one exits with 0. Their acknowledged keys get a final 400. Start it first, and wait for a clean `status`.
-
 **Found by** a model testing the fixes to the operator's commands.
 
 **Promise broken.** `retire-node` of a node that does not answer is refused for at least an hour after a lost disk "at any node that has had applications" (`docs/operations.md#how-a-machine-leaves`).
@@ -10,4 +8,6 @@
 
 **Cause.** `check_has_its_keys` (`crates/operator/cluster/src/departures/lost_disks.rs`), the fix of [L936](L936.md), reads only the trail of the machine that is active now. A standby copies its partner's ledger, with whatever that lacks, but not its `rolled-back` entry. By reading, a takeover does the same.
 
-**Fix to try.** Read both machines' trails, and refuse if one is silent. That leaves a machine that was removed or replaced since, so also count it as a loss if every trail of an older node begins within the lifetime.
+**Fix.** It reads the trails of both machines, and refuses if one is silent. If a machine of the node has ever been replaced or removed, it also refuses while every trail there is younger than a key's lifetime.
+
+**Test.** `bugs/cases/l1080_hand_over_hides_a_lost_disk.py`.

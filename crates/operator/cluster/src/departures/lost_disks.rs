@@ -1,9 +1,10 @@
 //! Whether a node can speak for the keys that it shares with one that is silent.
 //!
-//! After an old or empty disk it lacks them until the other sends them again, and cannot tell that it does. Its trail has
-//! that loss, whatever restarts have come since.
+//! After an old or empty disk it lacks them until the other sends them again, and cannot tell that it does. The trail of
+//! one of its machines has that loss, whatever restarts have come since.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use keybraid_config::NodeSettings;
 use keybraid_config::admin_api::AUDIT_PATH;
 use keybraid_core::{Alarm, AlarmKind, AlarmSubject, Limits, MachineId, NodeId};
@@ -31,9 +32,17 @@ impl Operator {
         // Only its witnesses can tell an empty disk from a first one.
         let is_gone = |name: &String| self.map.nodes.iter().any(|it| it.name == *name && it.is_gone());
         let is_unremembered = own.former_witnesses.iter().any(|list| list.iter().all(is_gone));
+        // A machine that is no longer there may have lost a disk, and passed on what it then had.
+        let record = &deployment.inventory.nodes[node.index()];
+        let has_had_others = record.standby.iter().chain([&record.first]).any(|it| it.replacements > 0)
+            && !deployment.map.nodes[node.index()].retired;
+        let trails = try_join_all(self.machines_of(node).map(|it| self.gaps(it, lifetime_s))).await;
+        let trails = trails
+            .with_context(|| format!("each machine of {name:?} must say whether it has lost a disk"))?;
+        let are_all_new = trails.iter().all(|gaps| gaps.iter().any(|it| it.cause == GapCause::Beginning));
         let is_loss = |gap: &Gap| match gap.cause {
             GapCause::OldDisk | GapCause::Damage => true,
-            GapCause::Beginning => is_unremembered,
+            GapCause::Beginning => are_all_new && (is_unremembered || has_had_others),
             GapCause::Crash => false,
         };
         ensure!(
@@ -44,7 +53,7 @@ impl Operator {
         let is_short = |it: &Alarm| *it == awaits || it.kind == AlarmKind::RolledBack;
         ensure!(
             !self.status(node).await?.status.alarms.iter().any(is_short)
-                && !self.gaps(self.active(node).await?, lifetime_s).await?.iter().any(is_loss),
+                && !trails.iter().flatten().any(is_loss),
             "it may have the only copy of keys that {name:?} has lost with a disk. Start it, or wait until {lifetime_s} s \
              after that loss"
         );

@@ -202,10 +202,12 @@ impl Deployment {
     }
 
     pub fn close_stay(&mut self, stay: &OpenStay, ceiling: u64, finding: &Finding) -> Result<()> {
-        if finding.is_vouched {
-            self.unsaved.vouched.insert(format!("vouch that node {:?} has stopped", self.name(stay.node)));
-        }
-        let place = self.place(&stay.application)?;
+        let (place, node) = (self.place(&stay.application)?, self.name(stay.node));
+        let line = match self.applications[place].moved_from[stay.place].ceiling {
+            None => format!("vouch that node {node:?} has stopped"),
+            Some(_) => format!("let the recorders of node {node:?} stand in for it"),
+        };
+        self.unsaved.vouched.extend(finding.is_vouched.then_some(line));
         let home = &mut self.applications[place].moved_from[stay.place];
         if home.ceiling.is_none() {
             (home.ceiling, home.debt) = (Some(ceiling), finding.debt);
