@@ -39,6 +39,7 @@ class Run:
         self.has_spare = False
         """It is never started. Of two, either might have had the other's keys, so only `--force` could retire them."""
         self.faults: list[str] = []
+        self.issuers: dict[str, str] = {}
         self.revoked: set[str] = set()
         self.issued: dict[tuple[str, str], list[Key]] = {pair: [] for pair in PAIRS}
 
@@ -96,11 +97,17 @@ class Run:
                 self.admin(team[0], "pull")
                 self.change(team, "apply", self.with_recovery(team[0], "spare"))
 
+    def may_be_w1190(self, *issuers: str) -> bool:
+        """Whether one node stands in for the other while they are on two sides of a race. That bug has its own script."""
+        editions = {(self.net[node].folder / "edition.json").read_text() for node in issuers}
+        return len(editions) > 1 and any("recovered" in self.net[node].alarms() for node in issuers)
+
     def take_keys(self) -> None:
         for (master, slave), known in self.issued.items():
             for node in HOMES:
                 for key in self.operators.caller(master, node).insist(slave, "enc_keys", seconds=0.5).keys:
-                    if known and key["key_ID"] <= known[-1]["key_ID"]:
+                    last, self.issuers[master] = self.issuers.get(master, node), node
+                    if known and key["key_ID"] <= known[-1]["key_ID"] and not self.may_be_w1190(last, node):
                         self.faults.append(f"{master}'s ID fell from {known[-1]['key_ID']} to {key['key_ID']} at {node}")
                     known.append(key)
 

@@ -12,4 +12,8 @@
 
 **Fix to try.** Have the home name the stays or the edition that it guards, and cover only those.
 
+A recovery node that issued nothing during a race would stop a lost site's applications until `pull`, which [L684](L684.md)'s test rules out. Nothing has been built.
+
+Until this is fixed, `may_be_w1190` in `l684_several_operators_at_random.py` lets an ID fall between two nodes with different editions, if one has the `recovered` alarm. Delete it with the fix.
+
 **Test.** `bugs/cases/w1190_home_on_a_losing_edition.py`. Its control signs the two changes in the other order.
