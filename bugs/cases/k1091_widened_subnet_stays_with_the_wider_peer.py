@@ -5,7 +5,7 @@ from bugs.rig import Faults, bug, diamond, must, run, up, wait_for, within
 from bugs.rig.tunnels import Site, private_key, public_key
 
 
-@bug("K1091", "open", "went to the office", seconds=20, root=True, programs=PROGRAMS)
+@bug("K1091", "fixed", seconds=20, root=True, programs=PROGRAMS)
 def after_wg_set_and_a_restart(control: bool) -> Faults:
     """The plant grows from 10.2.7.0/24 to 10.2.6.0/23, inside the office's /16. In the control it begins so."""
     first, second = "10.2.6.0/23" if control else "10.2.7.0/24", "10.2.6.0/23"

@@ -10,7 +10,7 @@ def write_settings(site: Site, has_lab: bool) -> None:
     site.write_settings(site.ipsec() + lab * has_lab, interval_s=8, max_age_s=60)
 
 
-@bug("S1090", "open", "no new key", seconds=80, root=True, programs=PROGRAMS)
+@bug("S1090", "fixed", seconds=80, root=True, programs=PROGRAMS)
 def at_both_ends(control: bool) -> Faults:
     """The lab leaves both files, and both agents restart. In the control it stays."""
     with up(diamond()) as net:

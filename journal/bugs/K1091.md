@@ -1,7 +1,5 @@
 # K1091: a WireGuard tunnel's widened subnet stays with the wider peer
 
-**Known issue.** If `wg set` widens a WireGuard peer's subnet inside another peer's, the added part's packets still go to the other peer, although the agent's file names it. Reload WireGuard's whole file instead.
-
 **Found by** a model testing the fixes to the tunnels.
 
 **Promise.** A tunnel's traffic [takes no other tunnel](../../docs/tunnels.md#the-firewall), unless that names the destination as closely.
@@ -12,6 +10,8 @@
 
 **The same mistake elsewhere.** Read, not run: a new peer whose subnet holds a piece, such as a /20 around the plant.
 
-**Fix to try.** Also drop an allowed IP that lies within an enclave's `parts`.
+**Fix.** The wider tunnel's peer also gives up each allowed IP that lies within an enclave.
+
+**Not covered.** Read, not run: a piece still outranks a later peer that the agent does not guard, or whose subnet lies outside the wider tunnel's `subnets`, until WireGuard's file is reloaded.
 
 **Test.** `bugs/cases/k1091_widened_subnet_stays_with_the_wider_peer.py`.

@@ -1,6 +1,6 @@
 # K1092: a subnet that is added to an IPsec tunnel takes a wider tunnel
 
-**Known issue.** If one end adds a subnet to an IPsec child, and another tunnel has a wider subnet, that one carries its traffic until both ends have it. So it does for a new child with the same `remote_ts` as one that is up.
+**Known issue.** If one end adds a subnet to an IPsec child, and another tunnel has a wider subnet, that one carries its traffic until both ends have it. So it does for a new child with the same `remote_ts` as one that is up. A renamed child inside such a subnet passes nothing until the next key.
 
 **Found by** a model testing the fixes to the tunnels.
 

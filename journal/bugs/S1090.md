@@ -1,7 +1,5 @@
 # S1090: an IPsec tunnel gets no more keys once a child leaves its file
 
-**Known issue.** If an IPsec child is removed or renamed, even at both ends, its tunnel gets no new key until it has stopped at `max_age_s`. A renamed child inside another tunnel's subnet passes nothing meanwhile.
-
 **Found by** a model testing the fixes to the tunnels.
 
 **Promise.** A tunnel gets a key every `interval_s`, and [restarting the agent after a change](../../docs/tunnels.md#settings) interrupts no tunnel.
@@ -11,6 +9,8 @@ In one run with a renamed child inside another tunnel's subnet, that child lost 
 
 **Cause.** `Agent::run` (`crates/tunnel/src/agent.rs`) fills `proven` with the live session's children, whether or not the file still has them. `note_children` (`crates/tunnel/src/devices/ipsec.rs`) adds them again at each look. `is_up` demands them all of each new key. The firewall goes by the new name, which is not among them.
 
-**Fix to try.** Count only the children that the file names, and tell the firewall the session's subnets, as [K1092](K1092.md) needs. If only one end drops a child, the other still demands it. That stopped the tunnel in the earlier build too.
+**Fix.** A new key needs only children that the file names.
+
+**Not covered.** If only one end drops a child, the other demands it until `max_age_s`. A renamed child inside another tunnel's subnet is blocked until the next key, since the firewall goes by names, as in [K1092](K1092.md).
 
 **Test.** `bugs/cases/s1090_removed_child_stops_the_rekeys.py`.

@@ -9,6 +9,8 @@ pub(crate) struct Enclave {
     subnet: IpNet,
     /// Less what its tunnel excepts, and what this one names as closely.
     parts: Vec<IpNet>,
+    /// This tunnel is the wider one, so any allowed IP in there is a piece of an earlier cut.
+    is_enclosed: bool,
 }
 
 pub(super) fn enclaves<'a>(own: &Rules, all: impl Iterator<Item = &'a Rules>) -> Vec<Enclave> {
@@ -16,7 +18,8 @@ pub(super) fn enclaves<'a>(own: &Rules, all: impl Iterator<Item = &'a Rules>) ->
     for other in all.filter(|other| other.gate == own.gate) {
         for subnet in other.far().filter(|subnet| own.far().all(|it| it != *subnet)) {
             let spared = own.far().filter(|it| subnet.contains(it)).chain(other.except.iter().copied());
-            found.push(Enclave { subnet, parts: without(subnet, &Vec::from_iter(spared)) });
+            let is_enclosed = own.far().any(|it| it.contains(&subnet));
+            found.push(Enclave { subnet, is_enclosed, parts: without(subnet, &Vec::from_iter(spared)) });
         }
     }
     found
@@ -28,7 +31,9 @@ pub(super) fn around(
     allowed: IpNet,
     others: impl Iterator<Item = IpNet>,
 ) -> Vec<IpNet> {
-    let inside = enclaves.iter().filter(|it| allowed.contains(&it.subnet));
+    let inside = enclaves
+        .iter()
+        .filter(|it| allowed.contains(&it.subnet) || it.is_enclosed && it.subnet.contains(&allowed));
     let mut holes = Vec::from_iter(inside.flat_map(|it| &it.parts).copied());
     if !holes.is_empty() {
         holes.extend(others.filter(|it| allowed.contains(it)));

@@ -218,8 +218,9 @@ impl Ipsec {
     }
 
     fn is_up(&self, loaded: &Loaded, key: &Key) -> bool {
-        let up = loaded.children_up(&self.name, key);
-        !up.is_empty() && up.is_superset(&self.proven())
+        let (up, proven) = (loaded.children_up(&self.name, key), self.proven());
+        !up.is_empty()
+            && self.settings.children().all(|(child, _)| up.contains(child) || !proven.contains(child))
     }
 
     fn note_children(&self, loaded: &Loaded, keep: Option<&Key>) {
