@@ -6,7 +6,7 @@ CI has no release 0.3.0. That enters a change as this one does, but leaves `inst
 from bugs.rig import Faults, bug, deploy, diamond
 
 
-@bug("W1022", "open", "blames an edit while stopped", seconds=15)
+@bug("W1022", "fixed", seconds=15)
 def after_an_operators_change(control: bool) -> Faults:
     with deploy(diamond()) as net:
         installed = net["east"].data / "installed.json"

@@ -6,7 +6,7 @@ West's export ends after its first part. The other machines' follow in the same 
 from bugs.rig import Faults, bug, deploy, diamond, keybraid, must, scratch, stage
 
 
-@bug("W1023", "open", "verify exits with 0", "query exits with 0", seconds=30)
+@bug("W1023", "fixed", seconds=30)
 def in_one_file(control: bool) -> Faults:
     with deploy(diamond(3000)) as net:
         alice = net.client("alice")

@@ -30,7 +30,7 @@ def utc() -> str:
     return datetime.now(UTC).isoformat()
 
 
-@bug("W1024", "open", "every rekey was served", seconds=45)
+@bug("W1024", "fixed", seconds=45)
 def until_the_site_is_back(control: bool) -> Faults:
     with deploy(SHAPE) as net:
         alice, bob = net.client("alice", "east"), net.client("bob")

@@ -8,7 +8,7 @@ from bugs.rig import Faults, bug, sites, up
 DAY_S = 86_400
 
 
-@bug("W900", "open", "was down for", seconds=20, programs=["cc"])
+@bug("W900", "fixed", seconds=20, programs=["cc"])
 def for_three_seconds(control: bool) -> Faults:
     with up(sites(), shim=True) as net:
         for ahead_s in 0 if control else -10 * DAY_S, 0:

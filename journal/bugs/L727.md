@@ -22,4 +22,4 @@ Every query walks from the first row, whatever its period. `refill.rs` tries aga
 
 **Test.** `a_bad_page_anywhere_in_the_trail_hides_only_its_own_entries_and_stops_no_fold` zeroes each page of both tables in turn.
 
-**Cost.** The move needs free space for a second copy, and erasure waits for it. Damage is logged as an error and fails `audit`, but has no alarm of its own.
+**Cost.** The move needs free space for a second copy, and erasure waits for it. Damage raises `trail-gap` for two minutes each time that a query, an export or a fold meets it. The script checks that.

@@ -1,7 +1,5 @@
 # W1023: an export that was cut short passes, if another follows it
 
-**Known issue.** If an export stops between two parts, and another machine's follows in the same file, `audit verify` calls it unbroken and exits with 0. A query silently misses the rest.
-
 **Found by** a model testing the audit trail.
 
 **Promise broken.** `verify` exits with 1 for a trail that is incomplete (`docs/storage.md#verify`). Dropping a part of an export still shows ([W724](W724.md)).
@@ -11,3 +9,7 @@
 **Cause.** `Signatures::check` (`crates/site/store/src/audit/attest.rs`) overwrites `is_continued` at each signature, whoever made it. Only `finish` reads it, at the file's end.
 
 **Fix to try.** Keep that flag for each trail, and clear it only when a later export of that trail reaches an end at or past it. Report `CutShort` for any that is left.
+
+**Fix.** Each machine has its own mark that more follows. Only a signature of that machine which is later, or reaches as far, clears it.
+
+**Test.** `bugs/cases/w1023_cut_export_passes_before_another.py`.

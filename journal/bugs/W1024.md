@@ -1,7 +1,5 @@
 # W1024: a report charges a recovered pair for its lost site
 
-**Known issue.** `report` counts a lost site's time down against pairs that their recovery node serves, until an operator evacuates them.
-
 **Found by** a model testing reports.
 
 **Promise broken.** Availability is the time in which a pair was in no episode, and the sites that it then had were up (`docs/history.md`). [W722](W722.md) names this case, and is listed as fixed.
@@ -13,3 +11,7 @@
 **The same mistake elsewhere, by reading.** The `sites` table gives those keys to west, and `plan --peak` plans for them to leave from there.
 
 **Fix to try.** Describe a pair by where it is served, and call `describe_again` when the machine believes a recovery.
+
+**Fix.** The history takes an application's site from the machine's own `Moves::home`, which knows of recoveries, and describes its pairs again when that changes. The `sites` table and `plan --peak` read the same rows.
+
+**Test.** `bugs/cases/w1024_report_overlooks_a_recovery.py`.

@@ -22,4 +22,5 @@ The command then drops its cursor and starts over (`commands/audit/follow.rs:97-
 
 **Test.** `an_export_that_retention_overtakes_has_a_gap_and_still_cannot_be_shortened`, and the script, which now wants the newest key found whatever the exit code.
 
-**Limit.** If the collector crashes within a page and the node has lost that page before it returns, those lines have no signature and never can. `audit` names the place, and they must be removed by hand.
+**A narrower case.** If the collector crashed within a page, and the node lost that page before it returned, those lines were never signed and spoilt the file.
+With `--cursor`, the collector now syncs each page to its draft before it writes any of it, and the next run writes that draft again. That costs a second write of each page. `bugs/cases/w724_collector_crashes_within_a_page.py` tests it.

@@ -1,7 +1,5 @@
 # W725: a hand-over takes keys out of the report
 
-**Known issue.** A hand-over takes keys out of the report.
-
 **Found by** a model testing storage.
 
 **What happens.** With 16 hand-overs under load, and no process killed or stopped, the report has 8,020 `keys` where the trail has 8,024 `issued`; in another run 7,908 and 7,916. `collected` fell short in a run that also had orderly stops. The report exits with 0.
@@ -15,6 +13,10 @@ with any that were queued behind a sync, is committed afterwards. Both machines 
 
 **The same elsewhere (by reading).** Any step down, as for SIGTERM or a slow disk. The other way round, entries that a standby has queued, and commits once it runs the node, would count twice. `run` also returns on a disk's failure without saving the history (`daemon.rs`, `ended = &mut engine`).
 
-**Fix to try.** Count entries where the node makes them (`Active::write`), or mark in the batch which entries are this machine's own.
-
 **Runs.** 2 of 2, and once in a run with mixed faults. The control held.
+
+**Fix.** The node itself says which keys to count, as it answers with them (`core/src/uncounted.rs`). So nothing depends on who runs the node when a commit reaches the disk, and a refused call counts nothing ([W799](W799.md)).
+
+**Tests.** `the_history_counts_each_key_once_whenever_a_hand_over_comes`, and the script, which now compares the report with what the clients got.
+
+**Cost.** `keys` and `collected` can be below the trail's entries. If a machine is killed between a key's commit and its answer, and a retry gets that key, nobody counts it.

@@ -80,6 +80,7 @@ fn a_links_supply_is_unknown_while_its_devices_count_has_stopped_below_its_backl
     let _cut = net.break_link(A, R1, LinkFault::Cut);
     net.wait(60 * SECOND);
     assert!(net.link(A, R1).is_supply_unknown, "it is called sound a minute after the cut");
+    keybraid_bugs::open_bug("W799", "raises no alarm", || assert!(is_dry(&net), "the cut raises no alarm"));
 }
 
 /// What one link of this rate has taken in after so many seconds.

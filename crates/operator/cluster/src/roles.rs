@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use keybraid_config::admin_api::{HAND_OVER_PATH, STAND_ALONE_PATH, STOP_PATH, StatusReport, TAKE_OVER_PATH};
-use keybraid_core::{MachineId, NodeId, Role, Side, Voters};
+use keybraid_core::{HAND_OVER_WITHIN, MachineId, NodeId, Role, Side, Voters};
 use keybraid_etsi::{ApiError, Request};
 use keybraid_model::Exposure;
 use tokio::time::{Instant, sleep};
@@ -36,24 +36,33 @@ impl Operator {
         self.wait_for(to, "in step", |report| report.status.machine.role == Role::Standby).await?;
         self.wait_until_connected(to).await?;
         self.begin(to.partner(), HAND_OVER_PATH).await?;
-        self.finish_hand_over(to).await.context(Begun)
+        ensure!(
+            self.finish_hand_over(to).await.context(Begun)?,
+            "{} serves on, since it gives way only if most of its witnesses answer",
+            self.describe(to.partner())
+        );
+        Ok(())
     }
 
     /// The active machine ignores the order until it, too, knows that they are in step. And it takes the
     /// role back if the other stalls just then. So the order is repeated until it has had its effect.
-    async fn finish_hand_over(&self, to: MachineId) -> Result<()> {
-        let (from, deadline) = (to.partner(), Instant::now() + HANDING_OVER);
+    /// Returns false if it has had none, and can have none any more.
+    async fn finish_hand_over(&self, to: MachineId) -> Result<bool> {
+        let (from, deadline, mut has_given_way) = (to.partner(), Instant::now() + HANDING_OVER, false);
         loop {
-            sleep(10 * POLL_INTERVAL).await;
+            let is_last = Instant::now() >= deadline;
+            sleep(if is_last { Duration::from_micros(HAND_OVER_WITHIN) } else { 10 * POLL_INTERVAL }).await;
             let has_arrived = is_serving(&self.machine_status(to).await?);
             let role = self.machine_status(from).await?.status.machine.role;
+            has_given_way |= role != Role::Active;
             let (late, state) = match (role, has_arrived) {
-                (Role::Standby, true) => return Ok(()),
+                (Role::Standby, true) => return Ok(true),
+                (Role::Active, false) if is_last && !has_given_way => return Ok(false),
                 (Role::Active, _) => (from, "given way, for which most of its witnesses must answer,"),
                 (_, false) => (to, "become active"),
                 (_, true) => (from, "got in step"),
             };
-            ensure!(Instant::now() < deadline, "{} has not {state} in {HANDING_OVER:?}", self.describe(late));
+            ensure!(!is_last, "{} has not {state} in {HANDING_OVER:?}", self.describe(late));
             if role == Role::Active {
                 self.order(from, HAND_OVER_PATH).await?;
             }

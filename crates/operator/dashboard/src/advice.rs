@@ -159,6 +159,9 @@ fn advice(kind: AlarmKind) -> &'static str {
         AlarmKind::OldMask => {
             "It cannot renew mask.key. Bring back or retire each silent neighbour, former neighbour and recovery node."
         }
+        AlarmKind::TrailGap => {
+            "Its audit trail has lost entries, which `audit verify DIR` names. Check its disk."
+        }
         AlarmKind::NoMask => "Run `admin DIR sync`, which sends it a mask.key.",
         AlarmKind::ConfigConflict => "Two changes raced. Run `admin DIR pull`.",
         AlarmKind::ConfigBehind => {

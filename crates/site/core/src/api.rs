@@ -128,11 +128,24 @@ pub enum Progress {
     ReadUnder(RetryToken),
 }
 
+/// A hand-over is refused if the witnesses have not shown by then that they would give the successor a lease.
+pub const HAND_OVER_WITHIN: Micros = SECOND;
 /// The most commits that a machine leaves outstanding.
 pub const COMMITS_IN_FLIGHT: usize = 8;
 
+/// A key that an application is being sent.
+#[derive(Debug)]
+pub struct Given {
+    /// The master and the slave.
+    pub names: [AppName; 2],
+    pub is_slave: bool,
+    pub key_bits: u32,
+}
+
 #[derive(Debug)]
 pub enum Output {
+    /// For the history. A retry that gets the same key brings no second one.
+    Given(Given),
     /// Send to any node, in order if possible. Drop it if that node's queue is full.
     Send {
         to: NodeId,
@@ -411,6 +424,8 @@ pub enum AlarmKind {
     Recovered,
     /// This node has long been unable to go on to its next mask, so it erases none.
     OldMask,
+    /// This machine has just found that its audit trail has lost entries. The daemon raises it.
+    TrailGap,
 }
 
 /// A record's name in the store. It holds no secret.
@@ -464,6 +479,8 @@ pub enum AuditEvent {
     /// In a recorder's trail: its node's word that it has issued the key.
     IssuedCopy,
     DeliveredCopy,
+    /// Erased like one that has expired, but by a node that cannot tell whether its slave has had it.
+    Unknown,
 }
 
 impl AuditEvent {

@@ -12,6 +12,8 @@ use crate::sheet::*;
 
 /// Only hours that have a sheet count, so a clock that jumps ahead adds one and ages none. A day is spare for those.
 const KEPT_HOURS: u32 = 401 * 24;
+/// If a clock stays before the start of the record for longer, it was the first clock that was wrong.
+const MOST_BACKDATED_HOURS: usize = 24;
 /// Past this, the oldest sheets go early.
 const MAX_BYTES: i64 = 256 << 20;
 /// An answer is made in a serving node's memory. Past so many refusals and conditions, it has only totals and time up.
@@ -127,18 +129,42 @@ impl Book {
         Ok(self.db.query_row(find, params![of.hour, of.run], page).optional()?)
     }
 
-    pub fn answer(&self, period: Span) -> Result<Answer> {
-        let mut answer = Answer::default();
-        let oldest = "SELECT hour, bytes FROM sheets WHERE hour = (SELECT min(hour) FROM sheets)";
-        for found in self.db.prepare(oldest)?.query_map([], |row| Ok((row.get(0)?, row.get(1)?)))? {
-            let (hour, bytes): (u32, Vec<u8>) = found?;
-            let Some(sheet) = unpack(&bytes) else {
-                answer.begins = Some(Millis::from(hour) * HOUR);
-                continue;
+    /// For a sheet that this machine has just made.
+    pub fn put_own(&mut self, head: Head, sheet: Sheet) -> Result<()> {
+        let find = "SELECT EXISTS (SELECT 1 FROM sheets WHERE hour > ?)";
+        let is_backdated = self.db.query_row(find, [head.hour], |row| row.get(0))?
+            && self.begins()?.is_some_and(|begins| Millis::from(head.hour) < begins / HOUR);
+        self.put(&Page::new(head, &Sheet { is_backdated, ..sheet })?)
+    }
+
+    fn begins(&self) -> Result<Option<Millis>> {
+        let mut query = self.db.prepare("SELECT hour, bytes FROM sheets ORDER BY hour")?;
+        let (mut rows, mut backdated, mut begins) =
+            (query.query([])?, BTreeMap::new(), None::<(u32, Millis)>);
+        while let Some(row) = rows.next()?
+            && let hour = row.get(0)?
+            && begins.is_none_or(|(first, _)| first == hour)
+            && backdated.len() <= MOST_BACKDATED_HOURS
+        {
+            let start = match unpack(row.get_ref(1)?.as_blob()?) {
+                None => Millis::from(hour) * HOUR,
+                Some(sheet) => {
+                    let Some((_, first)) = sheet.conditions.first() else { continue };
+                    if sheet.is_backdated {
+                        backdated.entry(hour).or_insert(first.from);
+                        continue;
+                    }
+                    first.from
+                }
             };
-            let starts = sheet.conditions.iter().map(|(_, span)| span.from);
-            answer.begins = starts.chain(answer.begins).min();
+            begins = begins.into_iter().chain([(hour, start)]).min();
         }
+        Ok(begins.or(backdated.pop_first()).map(|(_, start)| start))
+    }
+
+    pub fn answer(&self, period: Span) -> Result<Answer> {
+        let first_hour = self.db.query_row("SELECT min(hour) FROM sheets", [], |row| row.get(0))?;
+        let mut answer = Answer { begins: self.begins()?, first_hour, ..Answer::default() };
         let hour = |time: Millis| u32::try_from(time / HOUR).unwrap_or(u32::MAX);
         let mut query = self.db.prepare(
             "SELECT hour, run, version, bytes FROM sheets WHERE hour BETWEEN ? AND ? ORDER BY hour",
@@ -207,6 +233,19 @@ mod tests {
 
     fn book() -> Book {
         Book::open(Path::new(":memory:")).unwrap()
+    }
+
+    /// W900.
+    #[test]
+    fn a_clock_that_goes_back_moves_the_beginning_only_if_it_stays_there() {
+        let mut book = book();
+        let mut begins_after = |hour| {
+            let Page { head, bytes } = page(hour, 1, 1);
+            book.put_own(head, unpack(&bytes).unwrap()).unwrap();
+            book.answer(ALWAYS).unwrap().begins.unwrap() / HOUR
+        };
+        assert_eq!([1000, 100, 1001].map(&mut begins_after), [1000; 3]);
+        assert_eq!((101..130).map(begins_after).min(), Some(100));
     }
 
     fn hours(book: &Book) -> Vec<u32> {

@@ -138,6 +138,9 @@ pub struct Sheet {
     /// Rows of `totals`, each with a time from which its pair had those sites. Any other had them as the hour began.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub began: Vec<(usize, Millis)>,
+    /// The clock had gone back to before the record began.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_backdated: bool,
 }
 
 impl Sheet {
@@ -191,8 +194,11 @@ pub struct Head {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Answer {
-    /// The start of the oldest sheet that the machine has, in any period.
+    /// When the machine's record begins, in any period.
     pub begins: Option<Millis>,
+    /// That of its earliest sheet, which may be [backdated](Sheet::is_backdated).
+    #[serde(default)]
+    pub first_hour: Option<u32>,
     pub runs: BTreeMap<i64, Run>,
     /// Sheets of the period that cannot be read.
     pub damaged: u64,
@@ -211,7 +217,8 @@ impl Answer {
             whole.begins = whole.begins.or(part.begins);
             whole.damaged += part.damaged;
             part.runs.into_iter().for_each(|(id, run)| whole.runs.entry(id).or_default().add(run));
-            from = until.max(whole.begins.map_or(0, |begins| begins / HOUR * HOUR));
+            let first_hour = part.first_hour.map(Millis::from).or(whole.begins.map(|begins| begins / HOUR));
+            from = until.max(first_hour.unwrap_or(0) * HOUR);
             if from >= period.until {
                 return Ok(whole);
             }

@@ -7,8 +7,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use keybraid_config::{Change, Delta, Loaded, NodeSettings, Revision, Vouched};
-use keybraid_store::AuditReader;
 use keybraid_store::audit::Event;
+use keybraid_store::{AuditQuery, AuditReader};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -18,11 +18,16 @@ const ENTERED_FILE: &str = "editions.txt";
 /// Holds the [`Installed`] that was last entered, as JSON.
 const INSTALLED_FILE: &str = "installed.json";
 
+const INSTALL: &str = "install this node's";
+
 /// The files that no edition need cover.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Installed {
     revision: Revision,
     settings: BTreeMap<String, Value>,
+    /// When they had been entered. Release 0.3.0 enters later changes without a note.
+    #[serde(default)]
+    unix_ms: u64,
 }
 
 impl Installed {
@@ -30,7 +35,7 @@ impl Installed {
         let Revision { edition, settings, certificate, .. } = config.revision.clone();
         let own = Revision { settings, certificate, ..Revision::default() };
         let revision = if edition == 0 { config.revision.clone() } else { own };
-        Self { revision, settings: config.settings.by_name() }
+        Self { revision, settings: config.settings.by_name(), unix_ms: 0 }
     }
 }
 
@@ -56,18 +61,20 @@ impl ChangeTrail {
     /// `before` is what a running node had, and who brought the change. Blocks until it is durable.
     pub fn record(&mut self, before: Option<(&Loaded, &str)>, new: &Loaded) {
         self.record_editions(before, new);
-        self.record_installed(
-            new,
-            before.map_or("whoever edited its files while it was stopped", |(_, by)| by),
-        );
+        self.record_installed(new, before.map(|(_, by)| by));
     }
 
-    fn record_installed(&mut self, config: &Loaded, by: &str) {
-        let new = Installed::of(config);
-        let event = self.installed.as_ref().and_then(|old| unsigned_change(old, &new, by));
-        if self.installed.as_ref() == Some(&new) || event.is_some_and(|event| !self.enter(vec![event])) {
+    fn record_installed(&mut self, config: &Loaded, by: Option<&str>) {
+        let (old, mut new) = (self.installed.as_ref(), Installed::of(config));
+        let event = old.and_then(|old| match by {
+            Some(by) => unsigned_change(old, &new, by),
+            None => self.change_at_start(old, &new),
+        });
+        let is_same = old.is_some_and(|old| (&old.revision, &old.settings) == (&new.revision, &new.settings));
+        if is_same || event.is_some_and(|event| !self.enter(vec![event])) {
             return;
         }
+        new.unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let (path, text) =
             (self.path.with_file_name(INSTALLED_FILE), serde_json::to_vec(&new).expect("plain data"));
         let draft = path.with_extension("new");
@@ -77,6 +84,21 @@ impl ChangeTrail {
             tracing::warn!("cannot write {}: {cause}", path.display());
         }
         self.installed = Some(new);
+    }
+
+    fn change_at_start(&self, old: &Installed, new: &Installed) -> Option<Event> {
+        let change = unsigned_change(old, new, "whoever edited its files while it was stopped")?;
+        let (events, since_ms) = (Some(vec![change.kind.clone()]), Some(old.unix_ms + 1));
+        let query = AuditQuery { events, since_ms, ..AuditQuery::default() };
+        let page = |from| self.audit.query(&AuditQuery { from, ..query.clone() }).ok();
+        let pages = std::iter::successors(page(0), |last| page(last.next?));
+        let mut unnoted = Vec::from_iter(pages.flat_map(|page| page.events).map(|(_, event)| event.details));
+        unnoted.retain(|details| details.iter().any(|(_, text)| text.starts_with(INSTALL)));
+        match unnoted.last() {
+            None => Some(change),
+            Some(last) if *last == change.details => None,
+            Some(_) => unsigned_change(old, new, "whoever changed its files since this release last ran"),
+        }
     }
 
     fn record_editions(&mut self, before: Option<(&Loaded, &str)>, new: &Loaded) {
@@ -191,8 +213,7 @@ fn unsigned_change(before: &Installed, after: &Installed, by: &str) -> Option<Ev
     ];
     let changed: Vec<&str> =
         files.into_iter().filter(|(_, differs)| *differs).map(|(name, _)| name).collect();
-    let mut event =
-        Event::new("changed", by).with("what", format!("install this node's {}", changed.join(", ")));
+    let mut event = Event::new("changed", by).with("what", format!("{INSTALL} {}", changed.join(", ")));
     if let settings @ [_, ..] = &NodeSettings::changes_between(&before.settings, &after.settings)[..] {
         event = event.with("settings", settings.join(", "));
     }

@@ -51,6 +51,7 @@ pub struct Folder {
     /// Taken before `front` by whoever needs both.
     pub(crate) back: Mutex<Back>,
     pub(crate) refusals: Mutex<Refusals>,
+    pub(crate) last_loss: crate::audit::loss::LastLoss,
     _lock: Lock,
 }
 
@@ -133,6 +134,7 @@ impl Folder {
             }),
             due: Condvar::new(),
             settled: Condvar::new(),
+            last_loss: database.last_loss.clone(),
             back: Mutex::new(Back { database, spare, reserve }),
             refusals: Mutex::default(),
             _lock: lock,

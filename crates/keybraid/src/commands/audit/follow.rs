@@ -49,14 +49,25 @@ struct Cursor {
     unsigned_from: u64,
 }
 
+/// A page on its way to the output. Its signature comes last, and the node may lose the page before the next run asks.
+#[derive(Serialize, Deserialize)]
+struct Draft {
+    lines: Vec<String>,
+    end: Cursor,
+}
+
 impl Follow {
     /// `out` leads to standard output. Returns whether what it wrote has no hole.
     pub async fn run(self, out: &mut impl Write) -> Result<bool> {
         let mut cursor = self.cursor.as_deref().map_or(Ok(None), Cursor::read)?;
         let mut operator = Operator::open(&self.dir)?;
-        if self.cursor.as_deref().is_some_and(|path| draft_of(path).exists()) {
+        if let Some(path) = self.cursor.as_deref().filter(|path| draft_of(path).exists()) {
             // The last run crashed while it wrote, perhaps in the middle of a line.
             writeln!(out)?;
+            if let Some(draft) = Draft::read(path)? {
+                draft.publish(Some(path), out)?;
+                cursor = Some(draft.end);
+            }
         }
         if !self.follow {
             return self.catch_up(&operator, &mut cursor, out).await?;
@@ -110,25 +121,44 @@ impl Follow {
             }
             is_whole &= report_holes(&self.node, None, &page);
             has_written |= blocks.len() > 0;
-            let path = self.cursor.as_deref().filter(|_| blocks.len() > 0);
-            if let Some(draft) = path.map(draft_of) {
-                File::create(&draft)
-                    .and_then(|_| sync_name(&draft))
-                    .with_context(|| format!("cannot write {}", draft.display()))?;
-            }
+            let mut lines = Vec::new();
             for block in blocks {
-                writeln!(out, "{}", serde_json::to_string(block)?)?;
+                lines.push(serde_json::to_string(block)?);
                 *cursor = Some(Cursor::after(*cursor, block));
             }
-            out.flush()?;
-            if let (Some(path), Some(cursor)) = (path, &cursor) {
-                sync_output().context("cannot sync the output")?;
-                cursor.write(path).with_context(|| format!("cannot write {}", path.display()))?;
+            if let Some(end) = cursor.filter(|_| !lines.is_empty()) {
+                let draft = Draft { lines, end };
+                self.cursor.iter().try_for_each(|path| draft.save(path))?;
+                draft.publish(self.cursor.as_deref(), out)?;
             }
             if page.next.is_none() {
                 return Ok(Ok(is_whole));
             }
         }
+    }
+}
+
+impl Draft {
+    /// `None` if it is torn. Nothing of it has then been written.
+    fn read(cursor: &Path) -> Result<Option<Self>> {
+        let path = draft_of(cursor);
+        let text = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(serde_json::from_slice(&text).ok())
+    }
+
+    fn save(&self, cursor: &Path) -> Result<()> {
+        let path = draft_of(cursor);
+        let saved = write_synced(&path, self).and_then(|()| Ok(sync_name(&path)?));
+        saved.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn publish(&self, cursor: Option<&Path>, out: &mut impl Write) -> Result<()> {
+        self.lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;
+        out.flush()?;
+        let Some(path) = cursor else { return Ok(()) };
+        sync_output().context("cannot sync the output")?;
+        let moved = self.end.write(path).and_then(|()| Ok(std::fs::remove_file(draft_of(path))?));
+        moved.with_context(|| format!("cannot write {}", path.display()))
     }
 }
 
@@ -152,11 +182,16 @@ impl Cursor {
     }
 
     fn write(&self, path: &Path) -> Result<()> {
-        let mut draft = File::create(draft_of(path))?;
-        writeln!(draft, "{}", serde_json::to_string(self)?)?;
-        draft.sync_all()?;
-        Ok(std::fs::rename(draft_of(path), path)?)
+        let next = draft_of(path).with_extension("keybraid-next");
+        write_synced(&next, self)?;
+        Ok(std::fs::rename(next, path)?)
     }
+}
+
+fn write_synced(path: &Path, value: &impl Serialize) -> Result<()> {
+    let mut file = File::create(path)?;
+    writeln!(file, "{}", serde_json::to_string(value)?)?;
+    Ok(file.sync_all()?)
 }
 
 /// It exists from before a page's first byte is written until the cursor is past that page.

@@ -172,6 +172,7 @@ impl Coverage {
                 | AlarmKind::BadPath
                 | AlarmKind::GuaranteeAtRisk
                 | AlarmKind::NoMask
+                | AlarmKind::TrailGap
                 | AlarmKind::OldMask
                 | AlarmKind::Recovered
                 | AlarmKind::ConfigConflict

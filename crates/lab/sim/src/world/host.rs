@@ -601,6 +601,7 @@ impl World {
         match output {
             Output::Send { .. } => self.misbehaved(node, "it sent to a node, and not to a machine".into()),
             Output::Commit(batch) => self.commit(process, batch),
+            Output::Given(key) => self.given[usize::from(key.is_slave)] += 1,
             Output::Draw { peer, sizes } => self.draw(process, peer, &sizes),
             Output::Fetch { peer, device, block, ids } => self.fetch(process, peer, device, block, &ids),
             Output::Reply(id, reply) => self.reply(process, id, reply),

@@ -134,6 +134,8 @@ pub struct World {
     now: Micros,
     agenda: Agenda<Event>,
     notices: VecDeque<Notice>,
+    /// The keys that histories would count for masters, and for slaves.
+    pub given: [u64; 2],
     rng: ChaCha8Rng,
     hosts: Vec<Host>,
     /// The nodes that have a standby.
@@ -184,6 +186,7 @@ impl World {
             now: 0,
             agenda: Agenda::new(),
             notices: VecDeque::new(),
+            given: [0; 2],
             rng: ChaCha8Rng::seed_from_u64(scenario.seed),
             hosts: network.node_ids().map(config).flat_map(Host::for_node).collect(),
             paired: Arc::new(network.node_ids().filter(|node| network.node(*node).standby).collect()),

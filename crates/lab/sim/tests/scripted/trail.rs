@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use keybraid_core::{AuditEvent, KeyId, MILLISECOND, MachineId, NodeId, Refusal, SECOND};
-use keybraid_sim::world::{Crash, DiskFate, Fault, Which};
+use keybraid_core::{AuditEvent, KeyId, Limits, MILLISECOND, MachineId, NodeId, Refusal, SECOND};
+use keybraid_sim::world::{Crash, Cut, DiskFate, Fault, Which};
 
 use crate::net::*;
 
@@ -92,6 +92,61 @@ fn calls_that_come_during_a_sync_share_the_next() {
     let asked = net.now();
     calls.into_iter().for_each(|id| assert!(net.finish_asking(&pair, id).unwrap().is_ok()));
     assert!(net.now() <= asked + 130 * MILLISECOND);
+}
+
+/// W799.
+#[test]
+fn a_source_that_cannot_hear_the_slaves_node_does_not_call_a_key_expired() {
+    let (mut net, pair) =
+        (Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 10, ..Limits::default() }), Pair::a_to_b());
+    net.world().trail(A.into());
+    let keys = net.ask(&pair).unwrap();
+    net.begin(Fault::Cut(B, Cut::Everyone));
+    net.collect_within(5 * SECOND, &pair, &keys);
+    net.wait(30 * SECOND);
+    assert_eq!(recorded(&mut net, A.into(), AuditEvent::Expired), [].into());
+    assert_eq!(recorded(&mut net, A.into(), AuditEvent::Unknown), [keys.keys[0].0.untagged()].into());
+}
+
+/// W799.
+#[test]
+fn the_history_counts_no_refused_key_and_no_retry() {
+    for (slave_node, retry) in [A, B].into_iter().flat_map(|it| [(it, None), (it, Some(Default::default()))])
+    {
+        let (mut net, plain) = (Net::warm(), Pair::new(1, A, slave_node));
+        net.within(5 * SECOND, |net| net.try_rekey(&plain).is_ok());
+        net.wait(2 * SECOND);
+        let pair = plain.with(|request| request.retry = retry);
+        net.world().given = [0, 0];
+        let hung = net.begin(Fault::HungDisk(A));
+        assert!(net.ask(&pair).is_err());
+        net.end(hung);
+        net.wait(2 * SECOND);
+        assert_eq!(net.world().given, [0, 0]);
+        let keys = net.ask(&pair).unwrap();
+        retry.inspect(|_| drop(net.ask(&pair).unwrap()));
+        let hung = net.begin(Fault::HungDisk(slave_node));
+        assert!(net.collect(&pair, &keys).is_err());
+        net.end(hung);
+        net.collect_within(5 * SECOND, &pair, &keys);
+        assert_eq!(net.world().given, [1, 1]);
+    }
+}
+
+/// W725.
+#[test]
+fn the_history_counts_each_key_once_whenever_a_hand_over_comes() {
+    let ((mut net, _), mut served) = (recording(&[A]), 0);
+    net.world().given = [0, 0];
+    for step in 0..40 {
+        let pair =
+            Pair::a_to_b().with(|it| it.retry = (step % 2 == 0).then(|| std::array::from_fn(|_| step as u8)));
+        net.world().hand_over(A);
+        net.wait(step * MILLISECOND / 10);
+        served += u64::from(net.ask(&pair).is_ok());
+        net.wait(3 * SECOND);
+    }
+    assert_eq!(net.world().given, [served, 0]);
 }
 
 /// Those in any trail but that of `node`.

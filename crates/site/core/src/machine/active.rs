@@ -25,8 +25,8 @@ use crate::tenure::Second;
 use crate::view::register::Member;
 use crate::wire::{Incarnation, MachineMessage, Position};
 use crate::{
-    Batch, DamagedRecord, Denied, Grade, Input, MILLISECOND, Micros, Node, NodeId, Output, Refusal,
-    RequestId, SECOND,
+    Batch, DamagedRecord, Denied, Grade, HAND_OVER_WITHIN, Input, MILLISECOND, Micros, Node, NodeId, Output,
+    Refusal, RequestId, SECOND,
 };
 
 /// Shorter than the standby's patience, so that a cut between two that are serving costs no takeover.
@@ -38,8 +38,6 @@ const ASK_LAGGARD_AFTER: Micros = 10 * MILLISECOND;
 const PROBATION: Micros = SECOND;
 /// An operator's command that was cut short leaves the node without cover for no longer.
 const STAND_ALONE_FOR: Micros = 60 * SECOND;
-/// A hand-over is refused if the witnesses have not shown by then that they would give the successor a lease.
-const HAND_OVER_WITHIN: Micros = SECOND;
 /// What the witnesses have shown of their disks counts for this long.
 const PROBE_LASTS: Micros = SECOND;
 const ADMITTED_WITHIN: Micros = 50 * MILLISECOND;

@@ -59,6 +59,7 @@ impl Node {
     pub(crate) fn set_recorder(&mut self, recorder: Option<NodeId>) {
         self.facts().set_recorded(recorder.is_some());
         self.trail_copies().on_new_session();
+        self.service.caps.tell_again();
         self.service.news.of_this_node = true;
     }
 
@@ -130,7 +131,10 @@ impl Node {
     pub(crate) fn recall(&mut self, now: Now, name: &[u8], value: &[u8]) {
         self.set_time(now);
         self.env.tenure.want_second();
-        journal::decode(name).and_then(|record| self.stocks.recall(&mut self.env, record, value));
+        journal::decode(name).and_then(|record| match record {
+            Record::Debt(_) => self.service.caps.load(&self.env, value),
+            _ => self.stocks.recall(&mut self.env, record, value),
+        });
     }
 
     /// Whether a call has waited to hear that the node has no rival, since this was last asked.

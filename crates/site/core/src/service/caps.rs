@@ -51,11 +51,15 @@ pub(crate) struct Caps {
 }
 
 impl Caps {
-    /// Returns `None` if it is damaged.
+    /// From the disk, and then from the recorder. Either may have the later charge. Returns `None` if it is damaged.
     pub fn load(&mut self, env: &Env, value: &[u8]) -> Option<()> {
         let (debt, unix_ms): (StoredDebt, u64) = journal::decode(value)?;
         let passed = env.unix_ms.saturating_sub(unix_ms).saturating_mul(MILLISECOND);
+        let known = self.debts.remove_entry(&debt.0);
         self.open(env.now, debt, passed.min(CLOCK_TRUSTED_FOR));
+        let rank = |it: &Account| (it.revoked, it.owed(env.now, it.bits_per_s));
+        let larger = known.filter(|(master, known)| rank(known) > rank(&self.debts[master]));
+        self.debts.extend(larger);
         Some(())
     }
 
@@ -116,6 +120,11 @@ impl Caps {
         has_room
     }
 
+    /// For a new recorder.
+    pub fn tell_again(&mut self) {
+        self.next_refresh = 0;
+    }
+
     /// A charge goes in the same commit as its keys, or an earlier one.
     pub fn store(&mut self, env: &mut Env) {
         if std::mem::take(&mut self.have_arrivals_changed) {
@@ -130,8 +139,11 @@ impl Caps {
             let (record, owed) = (record_of(&master), debt.owed(env.now, debt.bits_per_s));
             if owed > 0 {
                 let stored: StoredDebt = (master, owed, debt.bits_per_s as u32, debt.revoked);
-                env.journal.put(record, &(stored, env.unix_ms));
+                let value = (stored, env.unix_ms);
+                env.journal.put(record, &value);
+                env.journal.tell(record, || value);
             } else {
+                env.journal.untell(record);
                 env.journal.delete(record);
                 self.debts.remove(&master);
             }

@@ -51,7 +51,7 @@ pub(super) fn look(
     if !is_done && !planted::has(Bug::ReplyUnconfirmed) && !planted::has(Bug::RetryWithoutCommit) {
         return Step::Wait(for_second(env), Stage::Issue(order, Some((commit, ticket))));
     }
-    stocks.common.ledger.on_seen(request);
+    stocks.common.ledger.on_seen(env, request);
     Step::Answer(answer)
 }
 

@@ -133,6 +133,7 @@ impl Service {
     }
 
     fn look(&mut self, env: &mut Env, stocks: &mut Stocks, mut call: Call) {
+        let is_slave = matches!(&call.stage, Stage::Reply(reply) if !matches!(reply.to, Caller::Master(_)));
         let is_unordered = matches!(call.stage, Stage::Issue(..));
         let (step, timer) = env.with_timer(|env| match call.stage {
             Stage::Issue(order, commit) => {
@@ -153,7 +154,10 @@ impl Service {
             Step::Wait(what, stage) => return self.keep(env, stocks, Call { stage, ..call }, what, timer),
             Step::GoOn(stage) => return self.look(env, stocks, Call { stage, ..call }),
             Step::Answer(Err(Denied::Refused(refusal))) => env.refuse(call.id, refusal),
-            Step::Answer(answer) => env.out.push(Output::Reply(call.id, answer)),
+            Step::Answer(answer) => {
+                answer.iter().for_each(|served| env.uncounted.on_answer(served, is_slave, &mut env.out));
+                env.out.push(Output::Reply(call.id, answer))
+            }
             Step::Ordered => {}
         }
         call.wait.end(&mut env.counters.waits, env.now);

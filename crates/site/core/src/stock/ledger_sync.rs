@@ -228,11 +228,12 @@ impl LedgerSync {
     pub fn finish_lapsed(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
         let patience = RECOUNT_WITHIN + shared.round_trip() + env.slack;
         while let Some(&(at, id)) = ledger.account(shared.id).lapsed.front()
-            && (self.is_current(env, at, shared)
-                || env.reached(at.max(env.started_at + CONNECTS_WITHIN) + patience))
+            && let is_heard = self.is_current(env, at, shared)
+            && (is_heard || env.reached(at.max(env.started_at + CONNECTS_WITHIN) + patience))
         {
             ledger.account(shared.id).lapsed.pop_front();
-            ledger.finish(env, shared.id, id, Ending::Expired);
+            let heard = if is_heard { shared.id.destination } else { env.me() };
+            ledger.finish_having_heard(env, shared.id, id, Ending::Expired, heard);
         }
     }
 

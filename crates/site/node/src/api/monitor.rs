@@ -19,6 +19,8 @@ use crate::{expiry, metrics};
 
 pub const TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 const SCRAPE_LIMIT: Duration = Duration::from_secs(10);
+/// Long enough for an alert that waits for a minute.
+const TRAIL_GAP_LASTS: Duration = Duration::from_secs(120);
 const MAX_HEAD_BYTES: usize = 8 << 10;
 
 impl Api {
@@ -36,6 +38,12 @@ impl Api {
         let expiring = self.due_callers.warnings(&self.config());
         if !expiring.is_empty() {
             report.status.alarms.push(Alarm { kind: AlarmKind::CertificateExpiring, about });
+        }
+        // Release 0.3.0 could not read a status with this alarm.
+        if self.audit.last_found_loss().is_some_and(|at| at.elapsed() < TRAIL_GAP_LASTS)
+            && !self.config().formats.are_of_0_3_0()
+        {
+            report.status.alarms.push(Alarm { kind: AlarmKind::TrailGap, about });
         }
         for (reason, count) in self.keys.own_refusals() {
             *report.status.counters.refusals.entry(reason).or_default() += count;

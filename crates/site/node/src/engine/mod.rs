@@ -227,9 +227,7 @@ impl Engine {
     }
 
     async fn finish(self) -> Result<(), DiskFailure> {
-        let (runs_the_node, last) = (self.machine.node().is_some(), self.machine.stop());
-        self.handle.history.note_trail(&last.audit, runs_the_node);
-        self.disk.submit(Job::Commit(last));
+        self.disk.submit(Job::Commit(self.machine.stop()));
         self.disk.submit(Job::NoteStop);
         // The disk may be slow, or hung. Without these, every call is refused at once meanwhile.
         drop((self.events, self.calls, self.stock_queries, self.inquiries));
@@ -354,6 +352,7 @@ impl Engine {
     fn follow_recoveries(&mut self) {
         let moves = self.machine.moves();
         if !Arc::ptr_eq(moves, &self.handle.moves.borrow()) {
+            self.handle.history.note_moves(moves.clone());
             let before = self.handle.moves.send_replace(moves.clone());
             for lost in
                 moves.refuges.recoveries().filter(|it| before.refuges.recoveries().all(|known| known != *it))
@@ -385,9 +384,12 @@ impl Engine {
             Output::Send { .. } => unreachable!("a machine addresses its own messages"),
             Output::Commit(batch) => {
                 self.refused.note_trail(std::time::Instant::now(), &batch.audit, |_| Duration::ZERO);
-                self.handle.history.note_trail(&batch.audit, self.machine.node().is_some());
+                if self.machine.node().is_none() {
+                    self.handle.history.note_partners_trail(&batch.audit);
+                }
                 self.disk.submit(Job::Commit(batch));
             }
+            Output::Given(key) => self.handle.history.note_given(key),
             Output::Draw { peer, sizes } => self.devices.draw(peer, &sizes),
             Output::Fetch { peer, device, block, ids } => self.devices.fetch(peer, device, block, ids),
             Output::Reply(request, reply) => self.calls.answer(now, request, reply, &self.handle),

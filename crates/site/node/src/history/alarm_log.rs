@@ -23,8 +23,9 @@ pub fn log_alarm(config: &Loaded, Alarm { kind, about }: Alarm, raised: bool) {
 /// The engine logs its own alarms as they come. These show only in a status.
 pub(super) fn log_changes(config: &Loaded, before: &[Alarm], now: &[Alarm]) {
     use AlarmKind::*;
-    let is_ours =
-        |it: &&Alarm| matches!(it.kind, ConfigConflict | ConfigBehind | NoMask | CertificateExpiring);
+    let is_ours = |it: &&Alarm| {
+        matches!(it.kind, ConfigConflict | ConfigBehind | NoMask | CertificateExpiring | TrailGap)
+    };
     for (these, others, raised) in [(now, before, true), (before, now, false)] {
         let changed = these.iter().filter(is_ours).filter(|alarm| !others.contains(alarm));
         changed.for_each(|alarm| log_alarm(config, *alarm, raised));

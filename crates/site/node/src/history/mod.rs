@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_config::admin_api::StatusReport;
-use keybraid_history::{Answer, Book, Page, SAMPLE_EVERY, Span, Tally};
+use keybraid_history::{Answer, Book, SAMPLE_EVERY, Span, Tally};
 use keybraid_store::free_bytes;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
@@ -57,14 +57,17 @@ impl History {
         status: impl Fn() -> F,
     ) -> Result<()> {
         let (mut recent, mut active, mut described) = (Vec::new(), Vec::new(), self.config.borrow().clone());
+        let mut described_moves = self.notes.moves();
         while let Some(report) = status().await {
             let (this, config) = (self.clone(), self.config.borrow().clone());
-            let has_changed = !Arc::ptr_eq(&std::mem::replace(&mut described, config.clone()), &config);
+            let moves = self.notes.moves();
+            let has_changed = !Arc::ptr_eq(&described, &config) || !Arc::ptr_eq(&described_moves, &moves);
+            (described, described_moves) = (config.clone(), moves.clone());
             let sample = move || {
                 let mut tally = this.tally();
                 let now = this.notes.count(&config, &mut tally);
                 if has_changed {
-                    tally.describe_again(now, |names| describe(&config, names));
+                    tally.describe_again(now, |names| describe(&config, &moves, names));
                 }
                 tally.sample(now, conditions(&config, &report, &recent));
                 if tally.is_due() {
@@ -113,7 +116,7 @@ impl History {
             this.notes.count(&config, &mut this.tally());
             let sheets = this.tally().sheets();
             for (head, sheet) in sheets {
-                book.put(&Page::new(head, &sheet)?)?;
+                book.put_own(head, sheet)?;
                 this.tally().saved(head);
             }
             Ok(())

@@ -3,14 +3,18 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use keybraid_config::Loaded;
-use keybraid_core::{AppName, AuditEntry, AuditEvent, Refusal};
+use keybraid_core::{AppName, AuditEntry, AuditEvent, Given, Moves, Refusal};
 use keybraid_history::{Millis, Pair, Tally};
 
 /// Several seconds of the most that a machine can answer. The list is emptied once a second.
 const MAX_WAITING: usize = 1 << 20;
 
 #[derive(Clone, Default)]
-pub struct Notes(Arc<Mutex<Waiting>>);
+pub struct Notes {
+    waiting: Arc<Mutex<Waiting>>,
+    /// With recoveries, of which the directory knows nothing.
+    moves: Arc<Mutex<Arc<Moves>>>,
+}
 
 #[derive(Default)]
 struct Waiting {
@@ -42,9 +46,12 @@ enum Outcome {
 }
 
 impl Notes {
-    /// Keys are counted from the trail, where a call that is retried, or sent to both machines, has one entry.
-    /// Both machines store it, and the one that `made` it counts it.
-    pub fn note_trail(&self, trail: &[AuditEntry], made: bool) {
+    /// By the machine that runs the node, so that a call that is sent to both counts once.
+    pub fn note_given(&self, Given { names, is_slave, key_bits: bits }: Given) {
+        self.waiting().add(Note { at: unix_ms(), names, is_slave, outcome: Outcome::Served { bits } });
+    }
+
+    pub fn note_partners_trail(&self, trail: &[AuditEntry]) {
         if trail.is_empty() {
             return;
         }
@@ -55,7 +62,7 @@ impl Notes {
                 at,
                 names: [key.master.clone(), key.slave.clone()],
                 is_slave: key.event == AuditEvent::Delivered,
-                outcome: if made { Outcome::Served { bits: key.key_bits } } else { Outcome::PartnerServed },
+                outcome: Outcome::PartnerServed,
             });
         }
     }
@@ -78,8 +85,9 @@ impl Notes {
             (std::mem::take(&mut *waiting), unix_ms())
         };
         tally.leave_out(left_out);
+        let moves = self.moves();
         for Note { at, names, is_slave, outcome } in notes {
-            let describe = || describe(config, &names);
+            let describe = || describe(config, &moves, &names);
             match outcome {
                 Outcome::Served { bits } => tally.served(at, &names, is_slave, bits, describe),
                 Outcome::PartnerServed => tally.partner_served(&names, is_slave),
@@ -95,15 +103,24 @@ impl Notes {
         now
     }
 
+    pub fn note_moves(&self, moves: Arc<Moves>) {
+        *self.moves.lock().expect("no holder panics") = moves;
+    }
+
+    pub(super) fn moves(&self) -> Arc<Moves> {
+        self.moves.lock().expect("no holder panics").clone()
+    }
+
     fn waiting(&self) -> MutexGuard<'_, Waiting> {
-        self.0.lock().expect("no holder panics")
+        self.waiting.lock().expect("no holder panics")
     }
 }
 
 /// A name that has just been revoked has no site.
-pub(super) fn describe(config: &Loaded, names: &[AppName; 2]) -> Pair {
+pub(super) fn describe(config: &Loaded, moves: &Moves, names: &[AppName; 2]) -> Pair {
     let (ends, [master, slave]) = (names.each_ref().map(|name| config.directory.find(name)), names.clone());
-    let sites = ends.map(|end| end.map_or("", |end| config.name(end.node)).into());
+    let home = |side: usize| ends[side].map(|end| moves.home(&names[side]).unwrap_or(end.node));
+    let sites = [0, 1].map(|side| home(side).map_or("", |node| config.name(node)).into());
     let grade = ends[0].map(|own| own.grade_with(ends[1].unwrap_or(own))).unwrap_or_default();
     Pair { master, slave, class: grade.priority, shielded: grade.shielded, sites }
 }

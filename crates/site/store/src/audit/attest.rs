@@ -4,7 +4,7 @@
 //! that has lost its last line is still known to have had one. Each page is signed, since the node may have dropped it by
 //! the time of the next. A hole in the trail is then a gap between two exports.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use keybraid_tls::{Credentials, Identity, Role, Signature, Trust};
 use serde::{Deserialize, Serialize};
@@ -98,8 +98,8 @@ pub struct Signatures<'a> {
     allow_unsigned: bool,
     run: Option<Run>,
     last_signed: Option<Run>,
-    /// The last signature says that more follows.
-    is_continued: bool,
+    /// The machines whose latest signature says that more follows, each with its end and its time.
+    continued: HashMap<String, (u64, u64)>,
     is_reported: bool,
     pub signed: Vec<Signed>,
     /// Some lines were taken for those of release 0.1.0, which did not sign.
@@ -134,8 +134,11 @@ impl<'a> Signatures<'a> {
                 Some(Finding::NotAsSigned)
             }
             Ok(by) => {
-                self.is_continued = attestation.more;
+                let (end, unix_ms) = (block.end(), attestation.unix_ms);
+                // A trail can lose its end, and a clock can go back.
+                self.continued.retain(|other, last| other != node || end < last.0 && unix_ms < last.1);
                 if attestation.more {
+                    self.continued.entry(node.clone()).or_insert((end, unix_ms));
                     run.passed.insert(run.tip.clone());
                 }
                 self.signed.push(Signed { by, attestation: attestation.clone() });
@@ -147,7 +150,8 @@ impl<'a> Signatures<'a> {
 
     /// At the end of the file.
     pub fn finish(&mut self) -> Option<Finding> {
-        (self.run.take().is_some() | std::mem::take(&mut self.is_continued)).then_some(Finding::CutShort)
+        (self.run.take().is_some() | !std::mem::take(&mut self.continued).is_empty())
+            .then_some(Finding::CutShort)
     }
 
     fn check_unsigned(&mut self, block: &Block) -> Option<Finding> {

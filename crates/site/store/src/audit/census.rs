@@ -56,7 +56,7 @@ impl Census {
         let AuditEntry { unix_ms, event, id, master, slave, paths, .. } = entry;
         let is_in_period = self.period_ms.contains(&unix_ms);
         match event {
-            AuditEvent::Issued | AuditEvent::Delivered | AuditEvent::Expired => {
+            AuditEvent::Issued | AuditEvent::Delivered | AuditEvent::Expired | AuditEvent::Unknown => {
                 let pair = *self.pair_numbers.entry([master, slave]).or_insert_with_key(|pair| {
                     self.pairs.push(pair.clone());
                     self.pairs.len() as u32 - 1

@@ -7,6 +7,7 @@ mod attest;
 mod census;
 mod event;
 mod later;
+pub(crate) mod loss;
 mod reader;
 mod refusals;
 pub(crate) mod rows;

@@ -206,6 +206,7 @@ impl AuditReader {
                     database.path.display(),
                     end - 1
                 );
+                self.0.last_loss.note();
                 // No page ends here, so the next one's reader knows whether it follows a hole.
                 take(Found::Damage(start..end));
                 return Ok(ControlFlow::Continue(()));

@@ -84,6 +84,7 @@ impl<'a> Work<'a> {
 }
 
 pub struct Database {
+    pub last_loss: crate::audit::loss::LastLoss,
     pub(crate) connection: Connection,
     pub(crate) path: PathBuf,
     format: i32,
@@ -140,6 +141,7 @@ impl Database {
 
         let (summary, packs) = read_state(&connection, &sealer, path)?;
         Ok(Self {
+            last_loss: Default::default(),
             connection,
             path: path.into(),
             format,

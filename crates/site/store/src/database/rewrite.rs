@@ -18,6 +18,7 @@ impl Database {
     pub(super) fn rewrite(&mut self) -> Result<(), StoreError> {
         let (path, draft) = (self.path.clone(), draft_of(&self.path));
         tracing::error!("{} has a damaged page: moving the rest to a new file", path.display());
+        self.last_loss.note();
         let copied = Self::create(&draft, &self.sealer, self.format).and_then(|()| {
             self.copy_to(&draft).map_err(StoreError::sqlite(&draft))?;
             File::open(&draft).and_then(|file| file.sync_all()).map_err(StoreError::io("sync", &draft))

@@ -196,8 +196,9 @@ fn a_key_that_was_sent_at_a_new_home_is_not_recorded_as_expired() {
     net.restart(&[A], DiskFate::Kept);
     net.world().trail(A.into());
     net.wait(60 * SECOND);
-    let expired = net.world().trail(A.into()).iter().filter(|entry| entry.event == AuditEvent::Expired);
-    assert_eq!(Vec::from_iter(expired.map(|entry| entry.id)), [left.keys[0].0]);
+    let entries = net.world().trail(A.into()).iter().map(|entry| (entry.event, entry.id));
+    let ended = entries.filter(|(event, _)| matches!(event, AuditEvent::Expired | AuditEvent::Unknown));
+    assert_eq!(Vec::from_iter(ended), [(AuditEvent::Unknown, left.keys[0].0)]);
 }
 
 #[test]

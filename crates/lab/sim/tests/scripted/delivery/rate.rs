@@ -72,6 +72,21 @@ fn a_debt_outlasts_a_restart_until_it_is_paid() {
     }
 }
 
+/// W799.
+#[test]
+fn a_debt_outlasts_a_lost_disk_until_it_is_paid() {
+    let mut net = Net::warm();
+    let pair =
+        Pair::a_to_b().with(|request| (request.count, request.max_bits_per_s) = (30, 256.try_into().ok()));
+    net.ask(&pair).unwrap();
+    for (rest_s, expected) in [(0, Some(Refusal::RateLimit)), (30, None)] {
+        net.wait(rest_s * SECOND);
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(10 * SECOND);
+        assert_eq!(refusal(&net.ask(&pair)), expected);
+    }
+}
+
 #[test]
 fn restarts_neither_add_to_a_masters_lead_nor_take_from_its_rate() {
     let mut net = Net::warm();

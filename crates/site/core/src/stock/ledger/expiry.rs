@@ -10,7 +10,7 @@ use super::{Ending, HeldKey, Ledger, Promise};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::StockId;
-use crate::{AuditEvent, KeyId, MILLISECOND, Micros, SECOND, Secret};
+use crate::{KeyId, MILLISECOND, Micros, SECOND, Secret};
 
 /// A step looks at no more keys than this, and ends no more than that.
 const SEEN_PER_STEP: usize = 4096;
@@ -260,8 +260,7 @@ impl Ledger {
                 && is_waiting_here(env, stock, held)
                 && !may_be_behind
             {
-                env.counters.keys_expired += 1;
-                issued.audit(env, AuditEvent::Expired, None, key_bytes, stored);
+                issued.audit_end(env, env.me(), stock, key_bytes, stored);
             }
             self.finish(env, stock, untagged, Ending::Expired);
         }

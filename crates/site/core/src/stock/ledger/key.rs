@@ -4,10 +4,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Stage, TagKey};
 use crate::env::{Env, UNISSUED_LIFETIME};
-use crate::wire::{Issued, Shares, Wrap};
+use crate::wire::{Issued, Shares, StockId, WITH_FATES, Wrap};
 use crate::{
-    AppName, AuditEntry, AuditEvent, CollectRequest, KeyId, Micros, Path, RetryToken, Revoked, Secret,
-    ShortFingerprint,
+    AppName, AuditEntry, AuditEvent, CollectRequest, Given, KeyId, Micros, NodeId, Path, RetryToken, Revoked,
+    Secret, ShortFingerprint,
 };
 
 /// A token belongs to the holders that the pair's names had when it was first used.
@@ -113,6 +113,28 @@ impl Issued {
         (self.master.clone(), self.slave.clone())
     }
 
+    pub(super) fn await_answer(&self, env: &mut Env, is_slave: bool, key_bytes: usize) {
+        let names = [self.master.clone(), self.slave.clone()];
+        env.uncounted.add(self.id, Given { names, is_slave, key_bits: 8 * key_bytes as u32 });
+    }
+
+    /// It has ended with no word of a delivery. `heard` is the node that is known to have made none.
+    pub(super) fn audit_end(
+        &self,
+        env: &mut Env,
+        heard: NodeId,
+        stock: StockId,
+        key_bytes: usize,
+        stored: &StoredKey,
+    ) {
+        env.counters.keys_expired += 1;
+        if heard == env.config.moves.home(&self.slave).unwrap_or(stock.destination) {
+            self.audit(env, AuditEvent::Expired, None, key_bytes, stored);
+        } else if env.config.topology.allows(WITH_FATES) {
+            self.audit(env, AuditEvent::Unknown, None, key_bytes, stored);
+        }
+    }
+
     pub(crate) fn audit(
         &self,
         env: &mut Env,
@@ -127,6 +149,9 @@ impl Issued {
                 || 2 * most_seen(paths) <= key_bytes as u32)
         {
             env.counters.spread_keys += 1;
+        }
+        if matches!(event, AuditEvent::Issued | AuditEvent::Delivered) {
+            self.await_answer(env, event == AuditEvent::Delivered, key_bytes);
         }
         env.journal.audit(AuditEntry {
             unix_ms: env.unix_ms,

@@ -56,7 +56,7 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::wire::{Deposit, Issued, Place, StockId, WITH_FATES};
-use crate::{AuditEvent, IssueRequest, KeyId, RetryToken, Revocations, Secret, Served};
+use crate::{AuditEvent, IssueRequest, KeyId, NodeId, RetryToken, Revocations, Secret, Served};
 
 /// Every call looks up several names. The hasher is fixed so that a run can be repeated, and only an
 /// operator chooses names.
@@ -264,7 +264,21 @@ impl Ledger {
     }
 
     pub fn finish(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, ending: Ending) {
+        let heard = if stock.is_for_guests() { env.me() } else { stock.destination };
+        self.finish_having_heard(env, stock, untagged, ending, heard);
+    }
+
+    /// `heard` is the node that would have said by now if it had delivered the key.
+    pub fn finish_having_heard(
+        &mut self,
+        env: &mut Env,
+        stock: StockId,
+        untagged: KeyId,
+        ending: Ending,
+        heard: NodeId,
+    ) {
         let Some(HeldKey { stored, .. }) = self.remove(env, stock, untagged) else { return };
+        env.uncounted.forget(untagged);
         self.erase_deposit(env, (stock, untagged));
         let account = self.account(stock);
         account.store_watermark(env, stock, untagged);
@@ -279,8 +293,7 @@ impl Ledger {
             self.read.remove(issued);
             let was_uncollected = self.pairs.remove(issued, ending) && !stored.stage.may_be_delivered();
             if let Some(key) = stored.key.as_ref().filter(|_| was_uncollected && ending == Ending::Expired) {
-                env.counters.keys_expired += 1;
-                issued.audit(env, AuditEvent::Expired, None, key.len(), &stored);
+                issued.audit_end(env, heard, stock, key.len(), &stored);
             }
         }
         if stock.source == env.me() {
