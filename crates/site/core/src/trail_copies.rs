@@ -6,8 +6,8 @@ use crate::AuditEntry;
 
 /// While there is no recorder, the latest wait for the next.
 const MOST_WAITING: usize = 100_000;
-/// A backlog goes so many to a message, so that no confirmation waits long behind it.
-const BACKLOG_PER_PART: usize = 64;
+/// So many of a backlog go in a session's first message, and so many in a later one on a line that is clear.
+const BACKLOG_PER_PART: [usize; 2] = [64, 8];
 
 #[derive(Default)]
 pub(crate) struct TrailCopies {
@@ -62,12 +62,13 @@ impl TrailCopies {
     }
 
     /// For the session's message of this number. Replies may be waiting for the latest of a backlog, so those go first.
-    pub fn take(&mut self, number: u64, most_fresh: usize) -> Vec<AuditEntry> {
+    pub fn take(&mut self, number: u64, most_fresh: usize, is_clear: bool) -> Vec<AuditEntry> {
         if !self.is_wanted {
             return Vec::new();
         }
         let fresh = self.fresh.drain(..self.fresh.len().min(most_fresh)).map(|(_, entry)| entry);
-        let older = self.backlog.drain(self.backlog.len().saturating_sub(BACKLOG_PER_PART)..);
+        let most_older = if is_clear { BACKLOG_PER_PART[usize::from(number > 1)] } else { 0 };
+        let older = self.backlog.drain(self.backlog.len().saturating_sub(most_older)..);
         let taken = Vec::from_iter(older.chain(fresh));
         self.unstored.extend(taken.iter().map(|entry| (number, entry.clone())));
         self.unstored.drain(..self.unstored.len().saturating_sub(MOST_WAITING));

@@ -171,10 +171,10 @@ impl Session {
                 self.send(port, view, Entry { position, changes, ..Entry::default() });
             }
             let copies = node.trail_copies();
-            let mut trail = copies.take(self.sent + 1, KEYS_PER_PART);
+            let mut trail = copies.take(self.sent + 1, KEYS_PER_PART, self.unconfirmed.is_empty());
             while copies.has_fresh() {
                 self.send(port, view, Entry { position, trail, ..Entry::default() });
-                trail = copies.take(self.sent + 1, KEYS_PER_PART);
+                trail = copies.take(self.sent + 1, KEYS_PER_PART, false);
             }
             let is_urgent = has_ticket || ends_copy;
             self.send(port, view, Entry { position, changes, ends_copy, is_urgent, trail, unix_ms: 0 });
