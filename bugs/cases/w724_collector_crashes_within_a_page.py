@@ -22,6 +22,7 @@ def and_the_node_loses_its_disk(control: bool) -> Faults:
         if not control:
             net["a"].wipe()
         net.start("a")
+        net.settle()
         (folder / "export").write_text(written + net.run("audit export", *words).stdout)
         query = net.run("audit query", "--id", keys[-1], "--export", folder / "export")
         if keys[-1] not in query.stdout:

@@ -17,6 +17,8 @@ with any that were queued behind a sync, is committed afterwards. Both machines 
 
 **Fix.** The node itself says which keys to count, as it answers with them (`core/src/uncounted.rs`). So nothing depends on who runs the node when a commit reaches the disk, and a refused call counts nothing ([W799](W799.md)).
 
-**Tests.** `the_history_counts_each_key_once_whenever_a_hand_over_comes`, and the script, which now compares the report with what the clients got.
+**Tests.** `the_history_counts_each_key_once_whenever_a_hand_over_comes`, which is exact. The script only holds the report between what the clients got and the trail's entries, since a stall can lose an answer between two machines.
+
+**What failed first.** Counting at the node's answer gave 3 to 6 keys too many in 7,000: a hand-over drops the replies that the fence holds, and their calls get new keys. Those now count as they leave the fence.
 
 **Cost.** `keys` and `collected` can be below the trail's entries. If a machine is killed between a key's commit and its answer, and a retry gets that key, nobody counts it.

@@ -74,7 +74,9 @@ async fn an_export_that_crashes_in_the_middle_of_a_line_resumes_to_a_file_that_v
     let (ca, file) = (net.layout().ca(), out.to_str().unwrap());
     let verify = || keybraid(&["audit", "verify", "--allow-partial", "--ca", ca.to_str().unwrap(), file]);
 
-    let in_third_line = whole.match_indices('\n').nth(1).unwrap().0 + 100;
+    // The limit must leave room for the draft.
+    fs::write(&out, " ".repeat(1 << 20)).unwrap();
+    let in_third_line = (1 << 20) + whole.match_indices('\n').nth(1).unwrap().0 + 100;
     assert!(!append(&format!("prlimit --core=0 --fsize={in_third_line}")));
     verify().fails(2, "line 3");
     assert!(append(""));

@@ -41,7 +41,7 @@ fn says(site: &str, runs: Vec<(i64, u64, Sheet)>) -> Asked {
     Asked {
         site: site.into(),
         machine: site.into(),
-        answer: Ok(Answer { begins: Some(0), runs, damaged: 0 }),
+        answer: Ok(Answer { begins: Some(0), runs, ..Answer::default() }),
     }
 }
 

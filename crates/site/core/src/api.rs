@@ -140,6 +140,8 @@ pub struct Given {
     pub names: [AppName; 2],
     pub is_slave: bool,
     pub key_bits: u32,
+    /// If this answer is dropped, the same call gets the same key from whoever runs the node next.
+    pub has_token: bool,
 }
 
 #[derive(Debug)]

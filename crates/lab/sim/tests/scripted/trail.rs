@@ -138,11 +138,17 @@ fn the_history_counts_no_refused_key_and_no_retry() {
 fn the_history_counts_each_key_once_whenever_a_hand_over_comes() {
     let ((mut net, _), mut served) = (recording(&[A]), 0);
     net.world().given = [0, 0];
-    for step in 0..40 {
+    for step in 0..150 {
         let pair =
             Pair::a_to_b().with(|it| it.retry = (step % 2 == 0).then(|| std::array::from_fn(|_| step as u8)));
+        let early = net.begin_asking(&pair);
+        net.wait(step * MILLISECOND / 100);
         net.world().hand_over(A);
-        net.wait(step * MILLISECOND / 10);
+        served += u64::from(net.finish_asking(&pair, early).unwrap().is_ok());
+        net.wait(3 * SECOND);
+        let pair = pair.with(|it| it.retry.iter_mut().for_each(|token| token[0] = u8::MAX));
+        net.world().hand_over(A);
+        net.wait(step * MILLISECOND / 50);
         served += u64::from(net.ask(&pair).is_ok());
         net.wait(3 * SECOND);
     }

@@ -708,6 +708,7 @@ impl Active {
                 self.fence.send(parts, self.standby.as_mut(), is_alone, to, bytes)
             }
             Output::Commit(batch) => self.write(parts, batch),
+            Output::Given(key) if !key.has_token => self.fence.given.push(key),
             Output::Reply(id, Err(Denied::NotFound)) if parts.replaced.is_in_doubt(parts.port.time()) => {
                 self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::CatchingUp))))
             }

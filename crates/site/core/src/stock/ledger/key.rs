@@ -115,7 +115,10 @@ impl Issued {
 
     pub(super) fn await_answer(&self, env: &mut Env, is_slave: bool, key_bytes: usize) {
         let names = [self.master.clone(), self.slave.clone()];
-        env.uncounted.add(self.id, Given { names, is_slave, key_bits: 8 * key_bytes as u32 });
+        env.uncounted.add(
+            self.id,
+            Given { names, is_slave, key_bits: 8 * key_bytes as u32, has_token: self.retry.is_some() },
+        );
     }
 
     /// It has ended with no word of a delivery. `heard` is the node that is known to have made none.
