@@ -47,7 +47,7 @@ enum Outcome {
 
 impl Notes {
     /// By the machine that runs the node, so that a call that is sent to both counts once.
-    pub fn note_given(&self, Given { names, is_slave, key_bits: bits }: Given) {
+    pub fn note_given(&self, Given { names, is_slave, key_bits: bits, .. }: Given) {
         self.waiting().add(Note { at: unix_ms(), names, is_slave, outcome: Outcome::Served { bits } });
     }
 

@@ -17,7 +17,7 @@ impl LastLoss {
 }
 
 impl AuditReader {
-    /// To damage, or to an old or empty disk that a [`Tip`](super::Tip) has shown up.
+    /// To damage, or to an old disk that a [`Tip`](super::Tip) has shown up.
     pub fn last_found_loss(&self) -> Option<Instant> {
         *self.0.last_loss.0.lock()
     }

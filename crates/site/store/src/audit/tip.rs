@@ -30,7 +30,10 @@ impl AuditReader {
         drop(back);
         if earlier.trail != tip.trail || earlier.end > tip.end || is_forked {
             tracing::warn!("this machine's disk is old or empty: its audit trail has lost entries");
-            self.0.last_loss.note();
+            // The status says already that a disk is new.
+            if earlier.trail == tip.trail {
+                self.0.last_loss.note();
+            }
             self.0.commit(&[], vec![Stored::RolledBack(crate::unix_ms())])?;
         }
         Ok(tip)
