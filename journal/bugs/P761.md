@@ -1,6 +1,6 @@
 # P761: guaranteed pairs that ask at the same moment are refused in a shortage
 
-**Known issue.** Guaranteed pairs that ask at the same moment are refused in a shortage.
+**Known issue.** In a shortage, guaranteed pairs that ask at the same moment can be refused until their links have saved a key for each. That takes up to one of their periods after a guarantee is booked or a link's node restarts.
 
 **Found by** a model doing a bank's daily work.
 
@@ -14,6 +14,12 @@
 
 **The same elsewhere (by reading).** Guarantees from different sites share that one key on a common link. A key within a site needs two pads, each larger than the key.
 
-**Fix to try.** Hold one key for each guarantee that is booked on the link. To keep that small, let a guarantee state its largest key, by default 256 bits, and cover no more than that ahead.
+**Fix.** A link saves the booked rate that its guarantees leave unused, until it holds the largest key for each of them.
+
+**Not built.** Holding all that at once would leave no gap. But 200 guarantees would take 240 kB, and stop every class for four minutes on a link of 8 kbit/s. A stated key size needs a new field in the map.
+
+**Cost.** In a shortage, unused guaranteed rate goes to others only once a link holds 1.2 kB for each guarantee.
 
 **Runs.** Each case 2 of 2: 36 and 26 of 800 calls, and 4 and 7 of 24. Both controls, in which the pairs take turns, held.
+
+**Tests.** Both cases of `bugs/cases/p761_guaranteed_pairs_ask_together.py` now hold. `pairs_that_ask_at_one_moment_are_all_served_in_a_shortage` in `crates/lab/sim/tests/scripted/guarantees.rs` shows the fix, and expects the first round to fail.

@@ -1,7 +1,5 @@
 # P769: after a hand-over, bulk pairs get `shortage` although supply is nearly three times demand
 
-**Known issue.** After a hand-over, bulk pairs get `shortage` although supply is nearly three times demand.
-
 **Found by** a model doing a bank's daily work.
 
 **What happens.** The links make 20 kbit/s. A critical pair asks for 5 and a bulk pair for 2, and nothing is refused. After `admin hand-over`, about 15 of the bulk pair's next 70 calls get `shortage`, while the site's links hold over 800 kB and are filling. The rolling upgrade of `docs/runbooks.md` showed it too, on 11 nodes: `status` then said "More key is asked for than the links can carry. Repair or add links", at a supply of 2.5.
@@ -14,6 +12,9 @@
 
 **The same elsewhere.** A few bulk calls were refused after a `thaw`, which also raises the held key at once. By reading, so does a critical pair that starts on a link with a large reserve.
 
-**Fix to try.** When the held key changes, move `terms.kept` by as much. A new leader could also start from the held key that the other end last heard, as `Strain::recall` does for the price.
+**Fix.** When the held key grows faster than the link makes key, bulk's mark goes down by the difference.
 
-**Runs.** 2 of 2, and twice by hand. The control, with no hand-over, held.
+**What failed.** Moving the mark with every change of the held key mended this too. But the worst pair of sites in `a_bulk_flood_between_cities_is_shared_fairly` then got just under the 60% of its share that it must.
+
+**Test.** `bulk_is_served_while_a_new_leader_learns_…` in `crates/lab/sim/tests/scripted/supply/ample.rs` had 9 and 19 of 120 calls refused after two hand-overs, and now has none.
+It replaces a script on real processes that showed the bug only by timing: in 2 of 2 runs before the fix, and not in one run after it.

@@ -1,6 +1,8 @@
 # S797: takeovers are worse than in 0.2.0
 
-**Open, with no test in CI yet.** Takeovers are worse than in 0.2.0. On 12 quiet cores, `drill takeovers --standbys --seed 8801 --head-start 15 --duration 45` missed 170, 22 and 4 rekeys, against none in three runs. Eight failed outright, and some got `warming_up`. Neither missed on 32. One run in the journal had 151 violations of unknown kind.
+**Known issue.** Takeovers miss rekeys on machines that are short of CPU. A standby that has been waking 40 ms late waits about a second before it takes over. On 12 cores, `drill takeovers --standbys --seed 8801 --head-start 15 --duration 45` misses rekeys, where 0.2.0 missed none.
+
+**How it showed.** Release 0.3.0 missed 170, 22 and 4 in that drill, and none on 32 cores. Eight failed outright, and some got `warming_up`. One run in the journal had 151 violations of unknown kind.
 
 **Found by** a model reading the journal against the code.
 
@@ -19,5 +21,13 @@ Each release missed in one of those: 48 rekeys, and 24 for 0.2.0. With the proxy
 
 **The drill, after that fix.** It [still fails](../measurements/fixes-beside-0.3.0.md), about as 0.3.0 did on the same machine.
 
-**A lead.** On a busy host, `a_drill_strikes_whichever_machine_is_active_and_breaks_no_promise` once had calls wait up to 1.3 s after `east` was paused. In 12 more runs, beside 12 of 0.3.0, no call waited over 161 ms.
-That host was taking up to a quarter of the CPU time. Three of five runs of the upgrade's runbook there had 1 to 7 late rekeys of 4,000. On the same host when quiet, four more had no wait over 61 ms. The 1.3 s is not traced.
+**A wait of 1.3 s.** On a busy host, `a_drill_strikes_whichever_machine_is_active_and_breaks_no_promise` once had calls wait up to 1.3 s after `east` was paused. In 12 more runs, beside 12 of 0.3.0, no call waited over 161 ms.
+That host was taking up to a quarter of the CPU time. Three of five runs of the upgrade's runbook there had 1 to 7 late rekeys of 4,000. On the same host when quiet, four more had no wait over 61 ms.
+
+**Its cause,** from that run's report and the code. Its median wait was 52 ms, so machines were waking tens of milliseconds late. Such a standby allows its partner 40 times its own lateness, and 35 ms makes 1.3 s.
+In virtual time, pauses of 40 ms put a takeover off for 0.72 s. Meanwhile a starved machine kept each `dec_keys` for up to 900 ms, after its client had waited up to 500 ms at the paused one. So six calls hung.
+
+**Fix of the hang.** A standby refuses every call once its partner is 300 ms overdue, however long it waits to take over. So a partner that stalls for longer than that now costs slaves a retry.
+The allowance was left, since it prevents [needless takeovers](S11.md) and there was no quiet machine to tune it on.
+
+**Tests.** The last two in `crates/lab/sim/tests/scripted/starving.rs`. The late takeover is expected to fail.

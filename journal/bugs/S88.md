@@ -1,17 +1,18 @@
 # S88: a few far pairs never get a key
 
-**Known issue.** A pair can go without keys for as long as its site's witnesses are 150 ms away, or every link of its path is that long.
+**Known issue.** A shielded pair within one site that asks for large batches can go without keys for as long as every other site is 150 ms away.
 
-**Found by** the fault search with [lines](../decisions/lines-in-the-laboratory.md), in 98 of its first 1,000 seeds. It now shows in 14 of the first 700, of which the six that were looked at all have such lines.
+**Found by** the fault search with [lines](../decisions/lines-in-the-laboratory.md), in 98 of its first 1,000 seeds.
 
 **What was fixed.** Key was shipped and bound only while a call waited, and a far call ran out of time first. See [the decision](../decisions/distance.md).
 
-**What is left.**
+**Fixed later.**
 
-| Seed | Answer | Cause |
+| Seed | Cause | Fix |
 |---|---|---|
-| 8796093022226, 8796093022267 | `overloaded`, which is not the true reason | The recorder is 150 ms away. Probably a reply's commit queues behind another, so it needs two round trips. |
-| 8796093022211 | `warming_up` | Every hop takes 75 ms. Probably a booking is given up after 1 s. |
-| 8796093022283 | `shortage`, for a large bulk request | Not traced |
+| 8796093022211, 8796190036272 | A lane of 14 or more hops of 75 ms took over a second to book, and every booking was given up after 1 s | A far stock allows 125 ms for each node, up to 4 s. Links hold the pad for a second longer. |
+| 8796093022226 | With only one path, a pair that refuses such keys kept any from being bound ahead for another. That one's calls needed two round trips. | A far stock binds them anyway, and the first pair passes over them |
 
-**Test.** `a_hundred_seeds_with_poor_lines_…` in `scenarios/lines.rs`.
+**What is left.** In 9895701650483 a pair within its site asks for 128 shielded keys at a time, and mostly gets `overloaded`. It was not traced further.
+
+**Tests.** `the_seeds_of_s88_and_s1060_pass` and `a_shielded_pair_within_a_far_site_would_get_its_batches` in `crates/lab/sim/tests/search.rs`.

@@ -171,6 +171,31 @@ fn ids_rise_at_a_machine_that_wakes_after_its_copy_has_served() {
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
+/// Two have lanes that take over a second to book, and one a pair that refuses single paths. The last has a pair that asks
+/// both machines for its whole quota.
+#[test]
+fn the_seeds_of_s88_and_s1060_pass() {
+    for seed in [8_796_093_022_211, 8_796_190_036_272, 8_796_093_022_226, 10_995_116_280_190] {
+        assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_shielded_pair_within_a_far_site_would_get_its_batches() {
+    const SEED: u64 = 9_895_701_650_483;
+    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
+    open_bug_seed("S88", "gets no keys", SEED, &mut summary.failures);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn the_largest_batches_would_be_served_over_a_far_and_lossy_line() {
+    const SEED: u64 = 8_796_127_022_596;
+    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
+    open_bug_seed("S420", "gets no keys", SEED, &mut summary.failures);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
 #[test]
 fn the_seeds_of_w580_pass() {
     for seed in [21_990_317_557_188, 21_990_317_557_492] {

@@ -126,6 +126,7 @@ pub struct Guarantees {
     /// Those that have room, by the master's node and then its name.
     by_master: BTreeMap<NodeId, BTreeMap<String, Vec<Guarantee>>>,
     bits_per_s: BTreeMap<LinkEnds, u64>,
+    pairs: BTreeMap<LinkEnds, u32>,
     /// The masters' nodes of those that are not protected.
     unprotected: BTreeSet<NodeId>,
 }
@@ -136,6 +137,9 @@ impl Guarantees {
         for guarantee in all {
             let [home, _] = guarantee.nodes;
             guarantee.bookings.iter().for_each(|booked| loads.add(booked, 1));
+            for link in BTreeSet::from_iter(guarantee.links()) {
+                *new.pairs.entry(link).or_default() += 1;
+            }
             new.unprotected.extend((!guarantee.is_protected()).then_some(home));
             if !guarantee.bookings.is_empty() && guarantee.bits_per_s > 0 {
                 let of_master = new.by_master.entry(home).or_default().entry(guarantee.master.clone());
@@ -155,6 +159,11 @@ impl Guarantees {
     /// The most that the link must carry for them, after the loss of any other.
     pub fn bits_per_s_on(&self, link: LinkEnds) -> u64 {
         self.bits_per_s.get(&link).copied().unwrap_or(0)
+    }
+
+    /// How many have a path or a backup over the link.
+    pub(crate) fn pairs_on(&self, link: LinkEnds) -> u32 {
+        self.pairs.get(&link).copied().unwrap_or(0)
     }
 
     /// Whether none has any room.

@@ -12,6 +12,11 @@ const FAR: Micros = 3 * MILLISECOND;
 const STAYS_NEAR: Micros = 60 * SECOND;
 const SURELY_FAR: Micros = 30 * MILLISECOND;
 
+/// How long a lane of so many nodes may take to book, if each is far from the next.
+pub(crate) fn booking_time(nodes: usize) -> Micros {
+    (nodes as Micros * LONGEST / 4).clamp(SECOND, 4 * SECOND)
+}
+
 /// The quickest answer in the last two windows that had any.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RoundTrip {

@@ -2,10 +2,14 @@
 //!
 //! Links, stocks and calls learn that only here. The protocols that decide it report here.
 
-use crate::Micros;
 use crate::facts::{Fate, Ticket};
 use crate::journal::Journal;
+use crate::round_trip::RoundTrip;
 use crate::view::register::Memos;
+use crate::{Micros, SECOND};
+
+/// A far recorder's line counts as full for this long after a confirmation has come too late for any call.
+const FULL_FOR: Micros = 10 * SECOND;
 
 /// The second member of the node's view, which shows that no copy of this run serves too.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,6 +34,8 @@ pub(crate) struct Tenure {
     is_guarded: bool,
     unrivalled_as_of: Option<Micros>,
     awaits_confirmation: bool,
+    round_trip: RoundTrip,
+    line_full_until: Micros,
 }
 
 /// The questions.
@@ -87,6 +93,12 @@ impl Tenure {
         if self.second == Second::Impossible { Fate::Stored } else { journal.facts.fate(ticket) }
     }
 
+    /// The round trip to the recorder, if that is far and has lately been sent more than its line carries in time.
+    pub fn full_line(&self, now: Micros) -> Option<Micros> {
+        (self.second == Second::Recorder && now < self.line_full_until && self.round_trip.is_far(now))
+            .then(|| self.round_trip.get())
+    }
+
     /// Whether it has been shown that no copy of this node had taken over by then. If not, that is asked for.
     pub fn confirm_since(&mut self, since: Micros) -> bool {
         let is_shown = matches!(self.second, Second::Standby | Second::Impossible)
@@ -110,6 +122,8 @@ impl Tenure {
             is_guarded: false,
             unrivalled_as_of: None,
             awaits_confirmation: false,
+            round_trip: RoundTrip::default(),
+            line_full_until: 0,
         }
     }
 
@@ -149,7 +163,14 @@ impl Tenure {
     }
 
     /// Returns whether that is news.
-    pub fn on_confirmed(&mut self, as_of: Micros) -> bool {
-        self.unrivalled_as_of.replace(as_of) != Some(as_of)
+    pub fn on_confirmed(&mut self, now: Micros, as_of: Micros, was_due: Micros) -> bool {
+        let is_news = self.unrivalled_as_of.replace(as_of) != Some(as_of);
+        if is_news {
+            self.round_trip.note(now, as_of);
+            if now > was_due {
+                self.line_full_until = now + FULL_FOR;
+            }
+        }
+        is_news
     }
 }

@@ -1,6 +1,8 @@
 //! Pairs of applications that share one stock, when some ask for far more than the links carry.
 
+use keybraid_bugs::open_bug;
 use keybraid_check::Report;
+use keybraid_check::report::Kind;
 use keybraid_model::{Network, Scenario, Traffic};
 use keybraid_sim::scenario::{Settings, simulate};
 
@@ -85,4 +87,32 @@ fn a_greedy_pair_that_starts_on_thin_pools_costs_its_neighbours_nothing() {
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
     assert!(report.violations.is_empty() && report.rekeys.refused > 500, "{report}");
     assert_eq!(report.refused.len(), 1, "{report}");
+}
+
+/// Six links join two rings. Each of 36 pairs of sites is due over two keys a second, and 36 more ask every 10 to 120 s.
+#[test]
+fn sites_that_seldom_ask_would_be_served_in_a_rush() {
+    let nodes = (0..6).map(|at| format!("{{ name = 'w{at}' }}, {{ name = 'e{at}' }},"));
+    let links = (0..6).map(|at| {
+        let next = (at + 1) % 6;
+        format!(
+            "{{ ends = ['w{at}', 'w{next}'], kbps = 30 }}, {{ ends = ['e{at}', 'e{next}'], kbps = 30 }},
+             {{ ends = ['w{at}', 'e{at}'], kbps = 4 }},"
+        )
+    });
+    let traffic = (0..36).map(|nth| {
+        let (west, east) = (nth / 6, nth % 6);
+        let hz = [0.1, 1.0 / 30.0, 1.0 / 120.0][(west + east) % 3];
+        format!(
+            "{{ from = 'w{west}', to = 'e{east}', pairs = 5 }},
+             {{ from = 'e{west}', to = 'w{east}', pairs = 1, rekey_hz = {hz} }},"
+        )
+    });
+    let network = format!("node = [{}]\nlink = [{}]", String::from_iter(nodes), String::from_iter(links));
+    let text = format!("head_start_s = 5\nduration_s = 240\ntraffic = [{}]", String::from_iter(traffic));
+    let scenario = Scenario::parse_on(Network::parse(&network, "network.toml").unwrap(), &text).unwrap();
+    let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
+    assert!(report.violations.is_empty() && report.rekeys.shed > 20_000, "{report}");
+    let slow = &report.kinds[&Kind::NearSlow];
+    open_bug("P799", "under 99%", || assert!(100 * slow.refused <= slow.asked, "under 99%\n{report}"));
 }

@@ -2,11 +2,11 @@
 
 use std::thread::available_parallelism;
 
-use keybraid_bugs::{open_bug, timing_bug};
+use keybraid_bugs::timing_bug;
 use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND};
 use keybraid_model::{Conditions, Network, Place, Scenario};
 use keybraid_sim::scenario::{Settings, simulate};
-use keybraid_sim::search::{LINE_SEEDS, Reached, Trial, search};
+use keybraid_sim::search::{LINE_SEEDS, Reached, search};
 use keybraid_sim::world::{Notice, World};
 
 fn two_sites(lists: &str) -> Scenario {
@@ -64,16 +64,10 @@ fn a_machine_is_silent_while_it_works_through_long_messages() {
 fn a_hundred_seeds_with_poor_lines_break_no_promise() {
     let mut summary = search(LINE_SEEDS..LINE_SEEDS + 100, available_parallelism().unwrap(), || {});
     assert!(summary.reached[&Reached::PoorLine] > 0, "{summary}");
-    let starved = Vec::from_iter(summary.failures.extract_if(.., |seed, violations| {
-        let is_far =
-            Trial::draw(*seed).scenario.lines.iter().any(|line| line.conditions.round_trip_ms >= 60.0);
-        is_far && violations.iter().all(|violation| violation.detail.ends_with("gets no keys"))
-    }));
     let behind_backlog = summary.failures.remove(&(LINE_SEEDS + 64)).unwrap_or_default();
     assert!(behind_backlog.iter().all(|it| it.detail.ends_with("pair 1 gets no keys")), "{behind_backlog:?}");
     timing_bug("P140", "starved by a backlog", || assert!(behind_backlog.is_empty(), "starved by a backlog"));
     assert!(summary.failures.is_empty(), "{summary}");
-    open_bug("S88", "far pairs starve", || assert!(starved.is_empty(), "far pairs starve: {starved:?}"));
 }
 
 /// Its stocks all begin in one second, which is more than such lines carry.

@@ -344,5 +344,6 @@ fn large_batches_would_leave_a_lossy_line_to_the_recorder_to_other_pairs() {
     };
     let [beside_small, beside_large] = [1, 128].map(served_beside);
     assert!(beside_small >= 50, "{beside_small} of 100 were served");
+    assert!(beside_large >= 25, "only {beside_large} of 100 were served");
     open_bug("S420", "it is starved", || assert!(beside_large >= 50, "it is starved: {beside_large} of 100"));
 }

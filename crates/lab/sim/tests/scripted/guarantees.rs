@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{
     AlarmKind, AlarmSubject, Guarantee, Guarantees, Lanes, MILLISECOND, Priority, SECOND, Served, book,
 };
@@ -14,15 +15,21 @@ use crate::net::*;
 
 /// Returns whether it survives the loss of a link.
 fn guarantee(net: &mut Net, pair: &Pair, bits_per_s: u32) -> bool {
-    let names = [&pair.request.master, &pair.request.slave].map(ToString::to_string);
-    let mut all = [Guarantee::new(names, [pair.node, pair.request.slave_node], Lanes::One, bits_per_s)];
+    guarantee_each(net, std::slice::from_ref(pair), bits_per_s)
+}
+
+fn guarantee_each(net: &mut Net, pairs: &[Pair], bits_per_s: u32) -> bool {
+    let mut all = Vec::from_iter(pairs.iter().map(|pair| {
+        let names = [&pair.request.master, &pair.request.slave].map(ToString::to_string);
+        Guarantee::new(names, [pair.node, pair.request.slave_node], Lanes::One, bits_per_s)
+    }));
     book(net.world().topology(), &mut all);
     for node in EVERY_NODE {
         let guarantees = Guarantees::new(&all);
         net.world().reconfigure(node, |config| Arc::make_mut(&mut config.topology).guarantees = guarantees);
     }
     net.wait(SECOND);
-    all[0].is_protected()
+    all.iter().all(Guarantee::is_protected)
 }
 
 fn is_guaranteed(served: &Served) -> bool {
@@ -142,4 +149,26 @@ fn a_critical_slaves_backlog_follows_it_without_taking_a_guarantees_key() {
         net.wait(next.saturating_sub(net.now()));
     }
     assert_eq!(refused, 0);
+}
+
+/// P761. Every 20 s, twelve pairs take one of the largest keys each. A critical pair asks for more than the links make.
+#[test]
+fn pairs_that_ask_at_one_moment_are_all_served_in_a_shortage() {
+    let (mut net, critical) = (Net::warm(), of_class(99, Priority::Critical, 1000));
+    let pairs = Vec::from_iter((0..12).map(|number| of_class(number, Priority::Normal, 1024)));
+    let flood = |net: &mut Net, seconds| {
+        for _ in 0..10 * seconds {
+            _ = net.try_rekey(&critical);
+            net.wait(100 * MILLISECOND);
+        }
+    };
+    flood(&mut net, 90);
+    assert!(guarantee_each(&mut net, &pairs, 512));
+    let [first, later @ ..] = [3, 20, 20, 20, 20].map(|seconds| {
+        flood(&mut net, seconds);
+        let calls = Vec::from_iter(pairs.iter().map(|pair| (pair, net.begin_asking(pair))));
+        calls.into_iter().filter(|(pair, call)| net.finish_asking(pair, *call).unwrap().is_err()).count()
+    });
+    assert_eq!(later, [0; 4]);
+    open_bug("P761", "yet to save", || assert_eq!(first, 0, "the links have yet to save their keys"));
 }

@@ -1,5 +1,6 @@
 //! Sites whose machines are short of CPU, played as a string of pauses.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{MILLISECOND, MachineId, Micros, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, Fault, Which};
 
@@ -77,4 +78,48 @@ fn a_starved_site_serves_its_slaves_late_and_refuses_only_masters() {
     let call = net.begin_asking(&master);
     (0..4).for_each(|_| take_turns(&mut net));
     assert_eq!(refusal(&net.finish_asking(&master, call).unwrap()), Some(Refusal::Overloaded));
+}
+
+/// S797. Both machines have been waking 40 ms late when the active one stops.
+fn pause_after_lateness(net: &mut Net) {
+    for which in [Which::Standby, Which::Active].repeat(40) {
+        let pause = net.begin(Fault::Pause(A).at(which));
+        net.wait(40 * MILLISECOND);
+        net.end(pause);
+        net.wait(2 * MILLISECOND);
+        net.begin_asking(&Pair::new(9, A, B));
+    }
+    net.begin(Fault::Pause(A).at(Which::Active));
+}
+
+/// A client may have waited half a second for the other machine, and gives up after one.
+#[test]
+fn a_starved_standby_keeps_no_slave_waiting_for_a_partner_that_has_stopped() {
+    let (mut net, _) = covered();
+    let pair = Pair::new(1, B, A);
+    let keys = net.ask(&pair).unwrap();
+    pause_after_lateness(&mut net);
+    net.wait(300 * MILLISECOND);
+    let standby = net.world().resolve(A, Which::Standby);
+    let call = net.world().call_machine(standby, pair.collection(&keys), Delivery::Whole);
+    for _ in 0..6 {
+        let pause = net.begin(Fault::Pause(A).at(Which::Standby));
+        net.wait(30 * MILLISECOND);
+        net.end(pause);
+        net.wait(25 * MILLISECOND);
+    }
+    assert!(net.answers.contains_key(&call), "it is still waiting");
+    assert_eq!(refusal(&net.finish_collecting(&pair, &keys, call).unwrap()), Some(Refusal::CatchingUp));
+    net.wait(5 * SECOND);
+    net.collect(&pair, &keys).unwrap();
+}
+
+#[test]
+fn a_standby_that_has_been_running_late_would_take_over_in_time() {
+    let (mut net, _) = covered();
+    pause_after_lateness(&mut net);
+    let (before, began) = (takeovers(&mut net), net.now());
+    net.within(6 * SECOND, |net| takeovers(net) > before);
+    let took = net.now() - began;
+    open_bug("S797", "it took", || assert!(took <= DEADLINE, "it took {took} µs"));
 }

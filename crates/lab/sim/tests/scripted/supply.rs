@@ -1,5 +1,6 @@
 //! Paths, shortage, priorities and the size of stocks.
 
+mod ample;
 mod hitches;
 mod recovery;
 

@@ -27,6 +27,8 @@ const SEEN_DOWN_FOR: Micros = 5 * MILLISECOND;
 const REOPENS_WITHIN: Micros = 100 * MILLISECOND;
 /// Beyond this many links, news is often old and a booking slow to correct it. Other stocks must not take it for fresh meanwhile.
 const NEAR_HOPS: usize = 8;
+/// No link counts as more than this many typical ones, or a stock that takes a sliver of it would seem huge.
+const FAR_FASTER: u32 = 8;
 
 /// The best that is known of a link.
 #[derive(Clone, Copy)]
@@ -38,7 +40,7 @@ pub(crate) struct Quote<'a> {
     pub burst: Burst,
     pub terms: Terms,
     pub age: Micros,
-    /// The median rate of all links.
+    /// The median rate of all links, or more if this one is [`FAR_FASTER`].
     pub typical_bytes_per_s: u32,
     /// For how long this node has been running.
     pub uptime: Micros,
@@ -111,7 +113,8 @@ impl Levels {
     }
 
     fn last_word(&self, link: usize, heard: Option<&Gossip>, now: Micros) -> Quote<'_> {
-        let (spec, typical_bytes_per_s) = (&self.topology.links()[link], self.topology.typical_bytes_per_s());
+        let spec = &self.topology.links()[link];
+        let typical_bytes_per_s = self.topology.typical_bytes_per_s().max(spec.bytes_per_s / FAR_FASTER);
         let (reported, burst, terms) = match heard {
             Some(gossip) => ((gossip.level, gossip.reported_at), gossip.burst, gossip.terms),
             None => ((unheard::level(spec), 0), Burst::default(), unheard::terms()),

@@ -7,6 +7,7 @@ use super::disk::apply;
 use super::lateness::Transit;
 use super::messages::{Call, Follow, Lead, Order, ToPartner};
 use super::parts::Parts;
+use super::port::Port;
 use super::reach::ANSWER_WITHIN;
 use super::standby::{IDLE_BEAT, OVERDUE};
 use crate::encoding::encode_secret;
@@ -91,6 +92,11 @@ impl Following {
     /// Whether its disk has a commit of the active run's. Until then it may pledge keys that an earlier run has issued.
     pub fn is_heir(&self, parts: &Parts) -> bool {
         self.has_caught_up() && parts.disk.place.position.incarnation.nonce == self.active
+    }
+
+    /// Whether the active machine's next message is this far overdue.
+    pub fn is_unheard(&self, port: &mut Port, time: Micros) -> bool {
+        port.has_waited_until(self.beat_due + time)
     }
 
     pub fn pass_on(&mut self, call: Call) {

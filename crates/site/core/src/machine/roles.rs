@@ -71,7 +71,9 @@ impl Machine {
         self.served_at = if is_serving { now } else { self.served_at };
         self.covered_at = if is_covered || !port.has_partner() { now } else { self.covered_at };
         calls.forget_stored(now, is_serving && !port.has_just_woken());
-        calls.refuse_overdue(port, now >= self.served_at + PATIENCE || is_out);
+        // A starved standby waits for seconds before it takes over, but its callers must not.
+        let is_unheard = matches!(&self.state, State::Following(it) if it.is_unheard(port, PATIENCE));
+        calls.refuse_overdue(port, now >= self.served_at + PATIENCE || is_out || is_unheard);
         port.set_alarm(AlarmKind::NoActive, !replaced.is_copy && now >= self.served_at + ALARM_AFTER);
         port.set_alarm(AlarmKind::NoCover, is_serving && now >= self.covered_at + ALARM_AFTER);
     }

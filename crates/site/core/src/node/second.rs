@@ -6,6 +6,7 @@ use serde_bytes::ByteBuf;
 
 use super::Node;
 use crate::env::Env;
+use crate::env::REQUEST_DEADLINE;
 use crate::facts::{Facts, Ticket};
 use crate::journal::{self, Record};
 use crate::tenure::Second;
@@ -143,7 +144,8 @@ impl Node {
     }
 
     pub(crate) fn on_confirmed(&mut self, as_of: Micros) {
-        self.service.news.of_this_node |= self.env.tenure.on_confirmed(as_of);
+        self.service.news.of_this_node |=
+            self.env.tenure.on_confirmed(self.env.now, as_of, as_of + REQUEST_DEADLINE);
     }
 
     pub(crate) fn on_facts_stored(&mut self, ticket: Ticket) {

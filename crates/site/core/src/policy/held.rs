@@ -17,11 +17,29 @@ const ONE_KEY_BYTES: f32 = 1200.0;
 /// Prices are gentle in the level, so each byte that a link lacks of half of all that counts as a debt of this many.
 const LACK_WEIGHT: u32 = 16;
 
-/// `bytes_per_s` is what is booked on the link.
-pub(super) fn for_guarantees(link: Quote, bytes_per_s: u32) -> u32 {
-    let until_burst = link.burst.bridge as f32 + SHORT_BURST * link.burst.bytes as f32;
-    let seconds = GUARANTEED_S + until_burst / link.spec.bytes_per_s.max(1) as f32;
-    if bytes_per_s > 0 { (seconds * bytes_per_s as f32 + ONE_KEY_BYTES) as u32 } else { 0 }
+/// What is booked on a link, and what its leader has put by for that.
+#[derive(Default)]
+pub(crate) struct ForGuarantees {
+    pub bytes_per_s: u32,
+    pub pairs: u32,
+    /// Each pair may take a key at the same moment. Those are saved from the rate that they leave unused, since holding
+    /// them all at once would stop every class for minutes.
+    saved: f32,
+}
+
+impl ForGuarantees {
+    pub(super) fn on_carried(&mut self, bytes: u32) {
+        self.saved = (self.saved - bytes as f32).max(0.0);
+    }
+
+    /// Returns what to hold.
+    pub(super) fn review(&mut self, link: Quote, seconds: f32) -> u32 {
+        let (rate, others) = (self.bytes_per_s as f32, self.pairs.saturating_sub(1) as f32);
+        let until_burst = link.burst.bridge as f32 + SHORT_BURST * link.burst.bytes as f32;
+        let least = (GUARANTEED_S + until_burst / link.spec.bytes_per_s.max(1) as f32) * rate + ONE_KEY_BYTES;
+        self.saved = (self.saved + seconds * rate).min(others * ONE_KEY_BYTES).min(link.whole_level() as f32);
+        if self.bytes_per_s > 0 { (least + self.saved) as u32 } else { 0 }
+    }
 }
 
 /// What a link's leader remembers, to tell how much to hold for the critical class.

@@ -102,6 +102,8 @@ fn admit(
         Quota::HasRoom => {}
         Quota::Recounting => return Err(Passing(WaitingFor::Answer)),
         Quota::Unanswered => return Err(Lasting(Refusal::PeerUnreachable)),
+        // It may be the same call, made at both machines, whose client would take this refusal for the answer.
+        Quota::Full if queues.is_held_up(request) => return Err(Passing(WaitingFor::Answer)),
         Quota::Full => return Err(Lasting(Refusal::Quota)),
     }
     if is_within_node && !stocks.common.serials.has(request.count) {
@@ -113,6 +115,11 @@ fn admit(
     if !queues.is_confirmed(env, order) {
         stocks.open(env, request);
         return Err(Passing(for_second(env)));
+    }
+    if let Some(round_trip) = env.tenure.full_line(env.now)
+        && !queues.batches.admit(env, request)
+    {
+        return unless(env.now + 2 * round_trip > order.deadline, WaitingFor::Commit);
     }
     if !std::mem::replace(&mut order.is_charged, true) && !caps.admit(env, request) {
         return Err(Lasting(Refusal::RateLimit));

@@ -3,6 +3,7 @@
 //! A [`Call`] has one deadline. Each look takes it as far as it can go, and leaves it in the [`Table`] under what it
 //! waits for. A master's call that needs key waits in its stock instead, which decides whose turn it is.
 
+mod batches;
 mod call;
 mod caps;
 mod collect;
@@ -116,7 +117,10 @@ impl Service {
                     }
                     self.queues.join(
                         &order,
-                        order.awaits_bind || env.tenure.lacks_second() || request.slave_node == env.me(),
+                        order.awaits_bind
+                            || env.tenure.lacks_second()
+                            || request.slave_node == env.me()
+                            || stocks.common.ledger.pairs.exceeds_quota(env, request),
                     );
                     let unbound = std::mem::take(&mut order.awaits_bind).then(|| order.clone().into());
                     let reply = Reply { ids, served, to: Caller::Master(Backing::of(env, order)), unbound };

@@ -3,10 +3,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::batches::Batches;
 use crate::env::Env;
 use crate::planted::{self, Bug};
 use crate::stock::Order;
-use crate::{AppName, Micros, RequestId};
+use crate::{AppName, IssueRequest, Micros, RequestId};
 
 #[derive(Default)]
 pub(super) struct Queues {
@@ -14,6 +15,7 @@ pub(super) struct Queues {
     pairs: BTreeMap<RequestId, [AppName; 2]>,
     /// When each pair's last call came that had to wait for a confirmation.
     unconfirmed: BTreeMap<[AppName; 2], Micros>,
+    pub batches: Batches,
 }
 
 impl Queues {
@@ -42,14 +44,18 @@ impl Queues {
         is_over || *arrived < since
     }
 
-    /// The order has just been filled.
-    pub fn join(&mut self, Order { id, request, .. }: &Order, awaits_peer: bool) {
+    /// The order has just been filled. It `holds_up` its pair if it awaits a peer, or has left no room in the quota.
+    pub fn join(&mut self, Order { id, request, .. }: &Order, holds_up: bool) {
         self.leave(*id);
         let pair = || [request.master.clone(), request.slave.clone()];
-        if awaits_peer || !self.pairs.is_empty() && self.by_pair.contains_key(&pair()) {
+        if holds_up || !self.pairs.is_empty() && self.by_pair.contains_key(&pair()) {
             self.by_pair.entry(pair()).or_default().push_back(*id);
             self.pairs.insert(*id, pair());
         }
+    }
+
+    pub fn is_held_up(&self, request: &IssueRequest) -> bool {
+        self.by_pair.contains_key(&[request.master.clone(), request.slave.clone()])
     }
 
     pub fn is_behind(&self, id: RequestId) -> bool {

@@ -8,7 +8,7 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::policy::Route;
-use crate::round_trip::{self, RoundTrip};
+use crate::round_trip::{self, RoundTrip, booking_time};
 use crate::wire::{
     BlockId, Booking, Claim, HybridMessage, Manifest, Packet, Receipt, RunId, Span, StockId, Ticket, Waybill,
 };
@@ -23,6 +23,7 @@ const STALL_REMEMBERED: Micros = 2 * SECOND;
 const URGENT_STALL: Micros = 40 * MILLISECOND;
 const STALL_PER_HOP: Micros = 2 * MILLISECOND;
 const ROUTINE_STALL: Micros = 500 * MILLISECOND;
+/// A far stock's may take longer, unless a node on the way is silent.
 const BOOKING_TIMEOUT: Micros = SECOND;
 /// Its pad is spent, so a late arrival is still worth having.
 pub(super) const ARRIVAL_TIMEOUT: Micros = 30 * SECOND;
@@ -454,6 +455,7 @@ impl Shipping {
         for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.stalled) {
             let hops = shipment.longest_lane() as u64;
             let trip = match (direct.is_far(env.now), self.booking_trip.is_known()) {
+                (true, _) if self.booking_trip.get() == round_trip::LONGEST => booking_time(hops as usize),
                 (true, true) => self.booking_trip.get().max(direct.get()) * 3 / 2,
                 (true, false) => (hops * direct.get()).min(round_trip::LONGEST),
                 (false, _) if direct.is_known() => 0,
@@ -468,7 +470,13 @@ impl Shipping {
         }
         let now = env.now;
         self.remove_if(carrier, |shipment| {
-            now >= shipment.started + if shipment.is_launched() { ARRIVAL_TIMEOUT } else { BOOKING_TIMEOUT }
+            let may_be_slow = direct.is_far(now) && shipment.lanes.iter().all(|lane| lane.silent.is_none());
+            let timeout = match shipment.is_launched() {
+                true => ARRIVAL_TIMEOUT,
+                false if may_be_slow => booking_time(shipment.longest_lane()),
+                false => BOOKING_TIMEOUT,
+            };
+            now >= shipment.started + timeout
         });
     }
 

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::round_trip::booking_time;
 use crate::wire::{Booking, Claim, Span, Ticket};
 use crate::{MILLISECOND, Micros, Path, SECOND};
 
-/// A booking that no frame has used by then is freed.
-const HOLD: Micros = 2 * SECOND;
+/// A booking that no frame has used is freed this long after its source has given it up.
+const HOLD: Micros = SECOND;
 /// How long a booking may wait for a grant, or for the other end to give up pad.
 pub(super) const PARK: Micros = 100 * MILLISECOND;
 
@@ -154,7 +155,8 @@ impl Outbound {
     }
 
     pub fn expire(&mut self, now: Micros) {
-        for (_, hold) in self.holds.extract_if(.., |_, hold| now >= hold.since + HOLD) {
+        let ends = |hold: &Hold| hold.since + booking_time(hold.booking.path.len()) + HOLD;
+        for (_, hold) in self.holds.extract_if(.., |_, hold| now >= ends(hold)) {
             self.held -= hold.booking.bytes;
         }
     }

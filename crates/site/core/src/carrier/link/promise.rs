@@ -22,7 +22,8 @@ impl Link {
     pub(super) fn review_promise(&mut self, env: &mut Env) {
         let (now, booked) =
             (env.now, env.config.topology.guarantees.bits_per_s_on(self.spec.ends).div_ceil(8));
-        self.strain.guaranteed_bytes_per_s = booked.min(self.spec.bytes_per_s.into()) as u32;
+        self.strain.for_guarantees.bytes_per_s = booked.min(self.spec.bytes_per_s.into()) as u32;
+        self.strain.for_guarantees.pairs = env.config.topology.guarantees.pairs_on(self.spec.ends);
         let is_up = self.is_usable(now) && !(self.leads() && self.intake.cadence.is_overdue(now));
         let span = self.intake.cadence.period().map(|period| MEASURED_FOR.max(MEASURED_BURSTS * period));
         let promise = &mut self.promise;

@@ -167,7 +167,8 @@ impl Source {
         if !self.can_bind_ahead(cx) || count > MOST_BOUND {
             return;
         }
-        let allow_single = self.supply.second_path.is_given_up(now) && now >= self.picky_until;
+        let allow_single =
+            self.supply.second_path.is_given_up(now) && (now >= self.picky_until || shared.is_far(now));
         let next = || self.supply.lots.cut(key_bytes, allow_single);
         let keys: Vec<_> =
             std::iter::from_fn(next).take(target.saturating_sub(count).min(BATCH) as usize).collect();
@@ -214,11 +215,15 @@ impl Source {
     /// Returns, for each waiting request, how many of its keys could not be bound.
     fn bind_for_waiting(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) -> Vec<u32> {
         let only_one_path = self.supply.second_path.is_given_up(cx.env.now) || self.is_pressed(cx.env);
+        let keeps_single_path = self.keeps_single_path(cx.env.now, shared);
         let mut unclaimed_by_size = BTreeMap::new();
         let provide = |(Order { request, .. }, _): &(Order, _)| {
-            let unclaimed = unclaimed_by_size
-                .entry(request.key_bytes)
-                .or_insert_with(|| self.ready.count(request.key_bytes));
+            let is_picky = request.refuse_single_path && keeps_single_path;
+            let unclaimed =
+                unclaimed_by_size.entry((request.key_bytes, is_picky)).or_insert_with(|| match is_picky {
+                    true => self.ready.count_on_two_paths(request.key_bytes),
+                    false => self.ready.count(request.key_bytes),
+                });
             let lacking = request.count.saturating_sub(*unclaimed);
             *unclaimed = unclaimed.saturating_sub(request.count);
             let allow_single = only_one_path && !request.refuse_single_path;

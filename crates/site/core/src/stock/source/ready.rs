@@ -91,6 +91,14 @@ impl ReadyKeys {
         (self.by_size.get(&key_bytes).map_or(0, |ready| ready.keys.len()) + binding.sum::<usize>()) as u32
     }
 
+    /// Those of them that took two paths.
+    pub fn count_on_two_paths(&self, key_bytes: u32) -> u32 {
+        let ready = self.by_size.get(&key_bytes).into_iter().flat_map(|ready| ready.keys.values());
+        let binding =
+            self.binding.iter().filter(|bind| bind.key_bytes == key_bytes).flat_map(|bind| &bind.keys);
+        ready.chain(binding).filter(|key| !key.single_path).count() as u32
+    }
+
     pub fn bytes(&self) -> u64 {
         self.by_size.iter().map(|(key_bytes, ready)| u64::from(*key_bytes) * ready.keys.len() as u64).sum()
     }
@@ -187,6 +195,7 @@ impl ReadyKeys {
         (key_bytes, count): (u32, u32),
         (mut last, takes_carried): (KeyId, bool),
         unfit: impl Fn(&ReadyKey) -> bool,
+        leaves_single_path: bool,
     ) -> Option<Vec<ReadyKey>> {
         let ready = self.by_size.get_mut(&key_bytes)?;
         if !takes_carried {
@@ -194,7 +203,8 @@ impl ReadyKeys {
         }
         let mut fit = Vec::with_capacity(count as usize);
         while fit.len() < count as usize {
-            let (_, key) = ready.keys.range((Excluded(last), Unbounded)).next()?;
+            let mut later = ready.keys.range((Excluded(last), Unbounded));
+            let (_, key) = later.find(|(_, key)| !(key.single_path && leaves_single_path))?;
             last = key.id;
             // The destination reports as finished any key that it could not bind.
             if unfit(key) || ledger.get(self.stock, last).is_none() {
