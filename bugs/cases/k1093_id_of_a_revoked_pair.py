@@ -5,8 +5,10 @@ from bugs.rig.foreign import ZOE, KeyManager, foreign, new_keys, wait_for_books
 from bugs.rig.shapes import App
 
 
-def sent_again_after(*change: str) -> Faults:
+def sent_again_after(*change: str, has_another_pair: bool = False) -> Faults:
     homes: dict[str, list[App]] = {"west": ["alice"], "east": [ZOE], "north": [foreign("yann", "bob")], "south": ["bob"]}
+    if has_another_pair:
+        homes["east"].append(foreign("xavier", "bob"))
     with bundle(Shape(homes, links("west-north north-east west-south south-east north-south", 200))) as net:
         first, second = KeyManager(net), KeyManager(net, gateway="north")
         net.install_all()
@@ -16,6 +18,7 @@ def sent_again_after(*change: str) -> Faults:
         if change:
             net.must(*change)
         wait_for_books(net)
+        net.stop(*["east"] * has_another_pair)
         wait_for("the second gateway", lambda: second.send(new_keys(), "bob", "north", "yann") == "relayed")
 
         def is_given_again(key: Key) -> bool:
@@ -27,7 +30,17 @@ def sent_again_after(*change: str) -> Faults:
             yield f"Bob got {twice} of Alice's 8 keys, with no mark"
 
 
-@bug("K1093", "open", "with no mark", seconds=10)
+@bug("K1093", "fixed", seconds=10)
 def through_another_gateway(control: bool) -> Faults:
     """In the control Alice is not revoked."""
     yield from sent_again_after(*([] if control else ["revoke", "alice"]))
+
+
+@bug("K1093", "fixed", seconds=10)
+def after_its_master_is_revoked() -> Faults:
+    yield from sent_again_after("revoke", "zoe")
+
+
+@bug("K1093", "open", "with no mark", seconds=10)
+def while_its_gateway_is_down_and_has_another_pair(control: bool) -> Faults:
+    yield from sent_again_after(*([] if control else ["revoke", "alice"]), has_another_pair=True)

@@ -1,6 +1,6 @@
 # K1093: a revoked pair's key goes to another pair, through another gateway
 
-**Known issue.** Once either name of a gateway's only pair is revoked, a peer can send that pair's IDs and bytes again through another gateway. A second pair gets them with no mark.
+**Known issue.** A peer can send a revoked pair's IDs and bytes again through another gateway, and a second pair gets them with no mark, if the first gateway is silent and has other pairs, or its last foreign name has been enrolled elsewhere.
 
 **Found by** a model testing the fix of [K664](K664.md).
 
@@ -11,6 +11,10 @@
 **Cause.** `Gateway::catch_up` (`crates/site/gateway/src/catch_up.rs`) makes the districts from the pairs that the directory lists now. A revoked pair has none, so `census` asks neither east nor west, although their books had the IDs, and calls itself whole.
 
 **The same mistake elsewhere.** Read, not run: if the first gateway has other pairs but is silent, their slaves' nodes are asked in its place, and the revoked pair's is not.
+
+**Fixed in part.** A census asks every node that has a foreign name, revoked or not, and marks the key if one with no pair is silent.
+
+**Cost.** Such a node, while it is down and not retired, has every peer's keys marked.
 
 **Fix to try.** Keep a revoked pair's district for as long as its rows live. A machine that restarts must find it too, so derive it from the directory.
 

@@ -316,6 +316,14 @@ impl AppIndex {
         self.shard(application.shard).behind.get(&application.name_at).map(|[_, peer]| peer.as_str())
     }
 
+    /// The nodes of foreign applications, revoked ones too.
+    pub fn gateways(&self) -> impl Iterator<Item = NodeId> {
+        self.shards
+            .iter()
+            .flat_map(|shard| shard.behind.values())
+            .filter_map(|[name, _]| self.last_home(name))
+    }
+
     /// Each foreign application, with each of those that it may pair with.
     pub fn foreign_pairs(&self) -> impl Iterator<Item = [String; 2]> {
         self.shards.iter().flat_map(|shard| shard.behind.values()).flat_map(|[name, _]| {

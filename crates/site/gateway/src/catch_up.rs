@@ -94,7 +94,7 @@ impl Gateway {
             }
             routes.extend(route);
         }
-        self.state.districts.set(routes.into_iter());
+        self.state.districts.set(self.host.gateways(), routes.into_iter());
         self.state.news.notify_one();
     }
 

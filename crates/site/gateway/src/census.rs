@@ -15,12 +15,12 @@ use crate::{Failure, Gateway, Machine, Pair, Route, lock};
 /// For a machine that answered its last errand, while no other can speak for it.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
-/// A route for each set of machines that keep books together, and a second if those have two pairs.
+/// The gateways' machines. Then a route for each set of machines that keep books together, and a second if those have two pairs.
 #[derive(Default)]
-pub struct Districts(Mutex<Arc<Vec<Route>>>);
+pub struct Districts(Mutex<Arc<(Vec<Machine>, Vec<Route>)>>);
 
 impl Districts {
-    pub fn set(&self, routes: impl Iterator<Item = Route>) {
+    pub fn set(&self, gateways: Vec<Machine>, routes: impl Iterator<Item = Route>) {
         let mut counts = HashMap::<_, usize>::new();
         let is_needed = |route: &Route| {
             let count =
@@ -28,7 +28,7 @@ impl Districts {
             *count += 1;
             *count <= 2
         };
-        *lock(&self.0) = Arc::new(routes.filter(is_needed).collect());
+        *lock(&self.0) = Arc::new((gateways, routes.filter(is_needed).collect()));
     }
 }
 
@@ -83,10 +83,17 @@ impl Gateway {
     /// machine's book to the caller, and fails while another machine is taking one of the IDs in for another pair.
     pub(crate) async fn census(&self, route: &Route, ids: Vec<Uuid>) -> Result<Census, Failure> {
         let (districts, task) = (lock(&self.state.districts.0).clone(), Task::Taken(ids));
-        let others = Vec::from_iter(districts.iter().filter(|other| other.pair != route.pair));
+        let (gateways, routes) = &*districts;
+        let others = Vec::from_iter(routes.iter().filter(|other| other.pair != route.pair));
         let unknown = |count: &Count| {
             Vec::from_iter(others.iter().filter(|other| other.is_inward && !other.is_known_to(&count.heard)))
         };
+        // No slave's node can speak for a gateway that has no pair left.
+        let unpaired = Vec::from_iter(
+            gateways.iter().filter(|it| routes.iter().all(|route| !route.gateway.contains(it))),
+        );
+        let is_whole =
+            |count: &Count| unknown(count).is_empty() && unpaired.iter().all(|it| count.heard.contains(it));
         let ask = |count: &mut Count, machine: &Machine| {
             if !machine.is_this_one && count.asked.insert(machine.clone()) {
                 count
@@ -99,13 +106,13 @@ impl Gateway {
         if !self.state.copies.lacks_another_pairs(&route.pair) {
             count.heard.extend(route.gateway.iter().find(|machine| machine.is_this_one).cloned());
         }
-        others.iter().flat_map(|other| &other.gateway).for_each(|machine| ask(&mut count, machine));
+        gateways.iter().for_each(|machine| ask(&mut count, machine));
         while !count.awaited.is_empty() && count.hear(began + GRACE).await? {}
 
         unknown(&count).into_iter().flat_map(|it| it.holders()).for_each(|machine| ask(&mut count, machine));
         let deadline = |count: &Count| began + if count.awaited.is_empty() { GRACE } else { LONGEST_WAIT };
-        while !unknown(&count).is_empty() && count.hear(deadline(&count)).await? {}
-        Ok(Census { is_whole: unknown(&count).is_empty(), taken: count.taken })
+        while !is_whole(&count) && count.hear(deadline(&count)).await? {}
+        Ok(Census { is_whole: is_whole(&count), taken: count.taken })
     }
 
     /// An intake lasts from before its census until its rows are stored. So of two at once, one at least meets the other.

@@ -88,6 +88,9 @@ pub trait Host: Send + Sync {
     /// Every machine that may have had a book of these two names, under any of their holders.
     fn haunts(&self, pair: &Pair) -> Vec<Machine>;
 
+    /// The machines of every gateway, even one whose pairs have all been revoked.
+    fn gateways(&self) -> Vec<Machine>;
+
     /// Whether either of the pair has been revoked since it had these counts.
     fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool;
 

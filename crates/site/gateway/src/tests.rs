@@ -47,6 +47,10 @@ impl Host for Core {
         })
     }
 
+    fn gateways(&self) -> Vec<Machine> {
+        Vec::new()
+    }
+
     fn is_revoked(&self, _: &Pair, _: Revoked) -> bool {
         false
     }

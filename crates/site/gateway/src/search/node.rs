@@ -161,6 +161,10 @@ impl Host for Run {
             .collect()
     }
 
+    fn gateways(&self) -> Vec<Machine> {
+        self.world.network(self.number).machines("gate", &self.name)
+    }
+
     fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool {
         self.world.network(self.number).core.counts(pair).into_iter().zip(then).any(|(now, then)| now > then)
     }

@@ -119,6 +119,13 @@ impl Host for KeyService {
             .collect()
     }
 
+    fn gateways(&self) -> Vec<Machine> {
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        let mut nodes = BTreeSet::from_iter(config.directory.gateways());
+        nodes.retain(|node| config.dial_address((*node).into()).is_some());
+        nodes.into_iter().flat_map(|node| machines_of(&config, node)).collect()
+    }
+
     fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool {
         self.config.borrow().core.revocations.since(&pair.master, &pair.slave, then)
     }
