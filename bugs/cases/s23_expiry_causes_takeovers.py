@@ -21,9 +21,10 @@ def one_age_for_all() -> Faults:
             return sum(net[name].total(metric) for name in west)
 
         net.set_limits("west", key_lifetime_s=LIFETIME_S)
+        last = {}
         for master, slave in zip(map(net.client, masters), slaves):
             for _ in range(CALLS):
-                master.issue(slave, number=128)
+                last[master.app, slave] = master.issue(slave, number=128)[-1:]
             master.close()
         standby, active = sorted(west, key=lambda name: net[name].is_active())
         net.kill(active)
@@ -34,8 +35,12 @@ def one_age_for_all() -> Faults:
         stage(backlog >= PAIRS * CALLS * 128, f"the backlog is only {backlog:.0f} keys")
         # The new active machine cannot tell that the stock was never issued. It counts that too, and keeps it longer.
         stock = backlog - PAIRS * CALLS * 128
+        stage(stock < backlog / 20, f"{stock:.0f} keys were in stock")
         within(LIFETIME_S + 30, lambda: total("takeovers") > takeovers or total("uncollected") <= stock)
         time.sleep(1)
         left, more = total("uncollected"), total("takeovers") - takeovers
         if left > stock or more:
             yield f"{left:.0f} keys are left, and there were {more:.0f} more takeovers"
+        outcomes = {net.caller(slave).collect(master, keys) for (master, slave), keys in last.items()}
+        if outcomes != {"400"}:
+            yield f"the pairs' last keys got {outcomes}"
