@@ -53,14 +53,14 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K654](K654.md): saved firewall rules bring an old table back, and neither the guard nor the agent replaces it
 - [K664](K664.md) (**open**): one ID, with its bytes, goes to two pairs through one gateway
 - [K677](K677.md) (**open**): a key that the peer sends again is delivered twice, with no mark
-- [K726](K726.md): if the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired
+- [K726](K726.md) (**open**): if the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired
 - [K733](K733.md): two nodes get the same `mask.key`
 - [K734](K734.md): a key that crossed a gateway stays on both of our disks, if its master sent an `Idempotency-Key`
 - [K740](K740.md): an IPsec session from before the agent carried the tunnel's traffic, with no PPK
 - [K741](K741.md): a saved ruleset brought back an old firewall table
 - [K744](K744.md): with over 40 local subnets, a valid tunnel.toml got no firewall
-- [K789](K789.md): a keeper or a former home can choose the key for a token that it guesses
-- [K793](K793.md) (**open**): a node that restarts within every 6 hours never renews its mask, with no alarm
+- [K789](K789.md) (**open**): a keeper or a former home can choose the key for a token that it guesses
+- [K793](K793.md): a node that restarts within every 6 hours never renews its mask, with no alarm
 - [K794](K794.md): a tunnel is no longer guarded once its file is bad, or has dropped it
 - [K795](K795.md) (**open**): a restart puts off the end of keys that were read under a token
 - [K820](K820.md): a false `rolled-back`, and perhaps a key issued twice
@@ -78,7 +78,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K967](K967.md): a translated connection from before the guard goes on in clear
 - [K975](K975.md): a recovery node fetches a finished key again, and keeps it
 - [K1002](K1002.md) (**open**): a key crosses one path for a moved master's retry, and is then served with no mark
-- [K1012](K1012.md) (**open**): a gateway sends one key under two IDs
+- [K1012](K1012.md): a gateway sends one key under two IDs
+- [K1091](K1091.md): a WireGuard tunnel's widened subnet stays with the wider peer
+- [K1092](K1092.md) (**open**): a subnet that is added to an IPsec tunnel takes a wider tunnel
+- [K1093](K1093.md) (**open**): a revoked pair's key goes to another pair, through another gateway
 
 ## Saved data is lost
 
@@ -240,6 +243,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L971](L971.md): a void that fails still ends a slave's retry
 - [L992](L992.md): a void ends a slave's retry at a book that has not heard of the claim
 - [L1000](L1000.md): retiring a master's former home leaves its waiting keys, and their tokens, on one disk each
+- [L1070](L1070.md): a book that has dropped a damaged row gives no warning for a second
+- [L1080](L1080.md): a hand-over hides a lost disk from `retire-node`
+- [L1081](L1081.md) (**open**): a restart forgets which audit entries have no copy
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -338,8 +344,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A953](A953.md): the upgrade swaps a renewed CA's name constraints for its earlier ones
 - [A972](A972.md): a revocation while the gateway's disk is lost voids nothing
 - [A991](A991.md): the answer to one void settles another, so a revoked master's keys live on abroad
-- [A1011](A1011.md) (**open**): enrolling a name again leaves its voids on one disk
-- [A1014](A1014.md) (**open**): a void that the peer refuses raises no warning
+- [A1011](A1011.md): enrolling a name again leaves its voids on one disk
+- [A1014](A1014.md): a void that the peer refuses raises no warning
 
 ## Wrong answers
 
@@ -494,7 +500,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W720](W720.md): an old or empty disk goes unnoticed by `audit` if its machine has a partner
 - [W722](W722.md): a report charges a pair for the time down of a site that it has left
 - [W724](W724.md): retention overtakes an export, which exits with 0 and is then called a forgery
-- [W725](W725.md) (**open**): a hand-over takes keys out of the report
+- [W725](W725.md): a hand-over takes keys out of the report
 - [W728](W728.md): settings that a node takes at its start are in no trail
 - [W730](W730.md): two refusals at a standby that is cut off become one long episode, although the pair was served between them
 - [W732](W732.md): `audit query` finds nothing for a key that is in the trail, and exits with 0
@@ -507,9 +513,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W783](W783.md): nineteen places in the manual contradicted each other
 - [W786](W786.md) (**open**): a retry gets a second key after `move`, after a minute across a gateway, or after `evacuate --stopped`
 - [W790](W790.md) (**open**): after a restart, an ID with other bytes is called `relayed`, so the two ends differ
-- [W799](W799.md): the trail says `expired` where it cannot know (W38)
-- [W900](W900.md) (**open**): a clock that is behind for a moment makes the history seem to begin early
-- [W906](W906.md) (**open**): a batch that was half collected under 0.3.0 gets a second set of keys
+- [W799](W799.md) (**open**): five reports that claim too much
+- [W900](W900.md): a clock that is behind for a moment makes the history seem to begin early
+- [W906](W906.md): a batch that was half collected under 0.3.0 gets a second set of keys
 - [W907](W907.md): after an old disk, a half-collected batch gets a second set of keys
 - [W914](W914.md): a node goes on after a failed sync of `crossings.db`, and looks healthy
 - [W923](W923.md): `--offline` skips the checks on retiring a lost site
@@ -523,14 +529,18 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W970](W970.md): `relayed` for a key that a refused call had named, and that has been dropped
 - [W990](W990.md): a late change of `version_4_ids` makes a pair's IDs fall
 - [W993](W993.md): a revoked caller's new connection is closed, with no 401
-- [W1007](W1007.md) (**open**): a new recovery node never fetches the tokens of a retired home
+- [W1007](W1007.md): a new recovery node never fetches the tokens of a retired home
 - [W1021](W1021.md): once a master's old home is retired, its tokens are on one disk
-- [W1022](W1022.md) (**open**): after going back, the trail reports an edit that nobody made
-- [W1023](W1023.md) (**open**): an export that was cut short passes, if another follows it
-- [W1024](W1024.md) (**open**): a report charges a recovered pair for its lost site
-- [W1026](W1026.md) (**open**): a former home is retired before it has handed over its tokens
+- [W1022](W1022.md): after going back, the trail reports an edit that nobody made
+- [W1023](W1023.md): an export that was cut short passes, if another follows it
+- [W1024](W1024.md): a report charges a recovered pair for its lost site
+- [W1026](W1026.md): a former home is retired before it has handed over its tokens
+- [W1030](W1030.md): a site whose two disks go back unseen ignores its recorder, and a retry gets a second key
 - [W1040](W1040.md): a false word that a machine has stopped is taken while others hear it
 - [W1041](W1041.md): `apply` makes a node `relay_only` while applications live there
+- [W1082](W1082.md): `finalise --force` enters a word that the operator never gave
+- [W1083](W1083.md) (**open**): `--stopped` is taken while a node that is no neighbour hears the machine
+- [W1190](W1190.md) (**open**): in a race, a home and its recovery node both issue to one master
 
 ## Limits of the design
 
@@ -685,7 +695,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S750](S750.md): a forked Python process's own client never connects, if its parent was waiting for DNS
 - [S766](S766.md): the runbook for a lost site stops the streams that were recovered
 - [S796](S796.md) (**open**): fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
-- [S797](S797.md): takeovers are worse than in 0.2.0
+- [S797](S797.md) (**open**): takeovers are worse than in 0.2.0
 - [S798](S798.md) (**open**): a site that can serve nobody is never recovered if its lines lose 40% to 60%
 - [S905](S905.md): keys of refused calls stop a pair once the slow disk is replaced
 - [S911](S911.md): across a gateway, our client stays with a cut-off machine although its partner serves
@@ -700,12 +710,14 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S965](S965.md): an old table blocks an agent that has a new folder and a new name
 - [S966](S966.md): a new IPsec child stops its tunnel after a boot
 - [S968](S968.md): an IPsec gateway's answers stop when their server stops listening
-- [S1003](S1003.md) (**open**): a retry waits for a mask that will never come, although the former home has the key
+- [S1003](S1003.md): a retry waits for a mask that will never come, although the former home has the key
 - [S1005](S1005.md) (**open**): a master that returns to a home is refused for keys that its slave has long passed
-- [S1010](S1010.md) (**open**): one pair decides the form of every pair's IDs
-- [S1013](S1013.md) (**open**): a void of many long keys never ends
+- [S1010](S1010.md): one pair decides the form of every pair's IDs
+- [S1013](S1013.md): a void of many long keys never ends
 - [S1020](S1020.md): `finalise` stops a master that was evacuated with `--stopped`
-- [S1025](S1025.md) (**open**): `evacuate` exits with 0 before the tokens have followed
+- [S1025](S1025.md): `evacuate` exits with 0 before the tokens have followed
+- [S1060](S1060.md): a call that goes to both machines is refused for the quota that it has just filled
+- [S1090](S1090.md): an IPsec tunnel gets no more keys once a child leaves its file
 
 ## Not served in 200 ms, or not refused at once
 
@@ -797,16 +809,17 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P760](P760.md): a guarantee within one site is booked for less link key than it burns
 - [P761](P761.md) (**open**): guaranteed pairs that ask at the same moment are refused in a shortage
 - [P762](P762.md): another pair's keys that are sent again take a guarantee's link key
-- [P769](P769.md) (**open**): after a hand-over, bulk pairs get `shortage` although supply is nearly three times demand
-- [P799](P799.md): p48 is not mended
-- [P800](P800.md) (**open**): very slow links elsewhere make an ample link refuse its only pair
+- [P769](P769.md): after a hand-over, bulk pairs get `shortage` although supply is nearly three times demand
+- [P799](P799.md) (**open**): p48 is not mended
+- [P800](P800.md): very slow links elsewhere make an ample link refuse its only pair
 - [P913](P913.md): one revoked pair spoils a peer's whole acknowledgement
-- [P930](P930.md): with two witnesses, a recovery node lets one other node stop the site
+- [P930](P930.md) (**open**): with two witnesses, a recovery node lets one other node stop the site
 - [P933](P933.md): a site that has lost its disk waits for its recovery node
 - [P973](P973.md): a repeat gets 503 while the slave's node runs release 0.3.0
 - [P1001](P1001.md) (**open**): a moved master waits while its former home goes through every waiting key
-- [P1004](P1004.md) (**open**): a moved master's old tokens are never freed while its former home counts as recovered
+- [P1004](P1004.md): a moved master's old tokens are never freed while its former home counts as recovered
 - [P1006](P1006.md) (**open**): after a lost disk, a moved caller's key waits behind the whole backlog
+- [P1031](P1031.md): a standby that wakes during a hand-over waits for the machine that is stopping
 
 ## Checks that judge wrongly
 
@@ -829,6 +842,6 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T530](T530.md): two of the audit's probes failed on a sound network
 - [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md) (**open**): the search takes two kinds of timely refusal for a hang
-- [T780](T780.md) (**open**): fourteen known issues have a test that passes whether or not the bug shows
+- [T780](T780.md) (**open**): some known issues have only tests that pass whether or not the bug shows
 - [T781](T781.md): `scenarios/lines.rs:66` lets any number of seeds starve a pair at 60 ms as S88, which claims 150
 - [T782](T782.md): the judges skip retries after a move or two lost disks

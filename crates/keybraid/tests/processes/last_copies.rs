@@ -18,7 +18,7 @@ use rustix::process::Signal;
 
 use crate::harness::*;
 
-const TWO_VIEWS: std::time::Duration = std::time::Duration::from_secs(8);
+const TWO_VIEWS: Duration = Duration::from_secs(8);
 
 /// `alice` and `carol` are at `west`, `bob` at `east` and `dave` at `north`.
 fn sites() -> String {
