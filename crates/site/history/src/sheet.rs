@@ -215,9 +215,10 @@ impl Answer {
             let until = (from / HOUR * HOUR).saturating_add(ASKED_AT_ONCE).min(period.until);
             let part = ask(Span { from, until }).await?;
             whole.begins = whole.begins.or(part.begins);
+            whole.first_hour = whole.first_hour.or(part.first_hour);
             whole.damaged += part.damaged;
             part.runs.into_iter().for_each(|(id, run)| whole.runs.entry(id).or_default().add(run));
-            let first_hour = part.first_hour.map(Millis::from).or(whole.begins.map(|begins| begins / HOUR));
+            let first_hour = whole.first_hour.map(Millis::from).or(whole.begins.map(|begins| begins / HOUR));
             from = until.max(first_hour.unwrap_or(0) * HOUR);
             if from >= period.until {
                 return Ok(whole);
