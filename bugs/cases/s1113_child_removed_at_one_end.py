@@ -1,0 +1,38 @@
+"""Restarting an agent after a change to its file interrupts no tunnel (docs/tunnels.md#settings)."""
+
+from bugs.cases.s645_new_child_stops_the_tunnel import PROGRAMS
+from bugs.cases.s1090_removed_child_stops_the_rekeys import write_settings
+from bugs.rig import Faults, bug, diamond, must, up, wait_for
+from bugs.rig.tunnels import Site
+
+
+@bug("S1113", "open", "was stopped", seconds=80, root=True, programs=PROGRAMS)
+def at_the_slave(control: bool) -> Faults:
+    """The lab leaves east's file, and that agent restarts. In the control it stays."""
+    with up(diamond()) as net:
+        sites = west, east = Site.both(net)
+        for site in sites:
+            must(
+                site.run("ip", "address", "add", f"10.1{site.here}.0.1/32", "dev", "lo")
+            )
+            site.start_strongswan()
+            write_settings(site, has_lab=True)
+            site.start_agent()
+        ping = "ping", "-qc1", "-W0.3", "-I", "10.11.0.1", "10.12.0.1"
+        wait_for(
+            "the lab",
+            lambda: west.metric("rekeys_total") >= 2 and not west.run(*ping).returncode,
+            120,
+        )
+        east.end("agent")
+        write_settings(east, has_lab=control)
+        east.start_agent()
+        enough = west.metric("rekeys_total") + 3
+        wait_for(
+            "three keys or a stop",
+            lambda: west.metric("rekeys_total") >= enough or west.metric("stops_total"),
+            120,
+        )
+        print(net.log("west-agent"), net.log("east-agent"))
+        if west.metric("stops_total"):
+            yield "the tunnel got no new key, and was stopped"

@@ -1,0 +1,15 @@
+# S1110: a WireGuard tunnel's widened subnet goes to no peer
+
+**Known issue.** If a WireGuard tunnel is widened inside another's subnet, and a third tunnel lies inside it, the added addresses can be taken from both peers. Their traffic stops until WireGuard's whole file is reloaded.
+
+**Found by** a model testing the second fixes to gateways and tunnels.
+
+**Promise.** A peer loses [only another tunnel's subnets](../../docs/tunnels.md#wireguard).
+
+**How it showed.** The office had 10.2.0.0/16, the plant 10.2.7.0/24, and the lab 10.2.7.128/25. The plant grew to 10.2.6.0/23, by `wg set` and in the agent's file. After the agent's restart, no peer had 10.2.6.0/24. With the lab elsewhere, the plant had it. It first showed with a plain `wg`. The script slows `wg addconf`, to fix the order.
+
+**Cause.** The two tunnels cut by one look. The plant has a hole for the lab, so `around` (`crates/tunnel/src/devices/enclaves.rs`) also takes out every other peer's allowed IP, among them the office's old piece 10.2.6.0/24. Since the fix of [K1091](K1091.md), the office gives up that piece at the same time.
+
+**Fix to try.** Leave out of `others` what the peer of a wider tunnel has, since it is about to give that up.
+
+**Test.** `bugs/cases/s1110_widened_subnet_goes_to_no_peer.py`.
