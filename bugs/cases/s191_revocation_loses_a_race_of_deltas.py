@@ -4,10 +4,17 @@ A long batch revokes `carol`. Before it is saved, another operator's change reac
 """
 
 import json
+import os
 import signal
 import time
+from pathlib import Path
 
 from bugs.rig import KEYBRAID, Faults, Net, bug, bundle, ring, stage, within
+
+
+def entries(folder: Path) -> int:
+    """`os.walk` passes over a folder that vanishes meanwhile."""
+    return sum(len(folders + files) for _, folders, files in os.walk(folder))
 
 
 def lose_a_race(net: Net, *winners_change: object) -> Faults:
@@ -22,8 +29,8 @@ def lose_a_race(net: Net, *winners_change: object) -> Faults:
     lines.write_text("revoke carol\n" + "".join(f"enrol new{number} --node a\n" for number in range(999)))
     batch = net.spawn("batch", KEYBRAID, "admin", "--dir", loser, "batch", lines)
     # It has asked the nodes by the time that it writes to its directory.
-    files = len(list(loser.rglob("*")))
-    while batch.poll() is None and len(list(loser.rglob("*"))) < files + 10:
+    files = entries(loser)
+    while batch.poll() is None and entries(loser) < files + 10:
         time.sleep(0.001)
     batch.send_signal(signal.SIGSTOP)
     net.must(*winners_change)

@@ -82,6 +82,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1091](K1091.md): a WireGuard tunnel's widened subnet stays with the wider peer
 - [K1092](K1092.md) (**open**): a subnet that is added to an IPsec tunnel takes a wider tunnel
 - [K1093](K1093.md) (**open**): a revoked pair's key goes to another pair, through another gateway
+- [K1114](K1114.md) (**open**): a gateway with an empty disk sends one key under two IDs
 
 ## Saved data is lost
 
@@ -246,6 +247,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1070](L1070.md): a book that has dropped a damaged row gives no warning for a second
 - [L1080](L1080.md): a hand-over hides a lost disk from `retire-node`
 - [L1081](L1081.md) (**open**): a restart forgets which audit entries have no copy
+- [L1100](L1100.md) (**open**): a later wrap takes an unmarked key from its SKIP slave
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -346,6 +348,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A991](A991.md): the answer to one void settles another, so a revoked master's keys live on abroad
 - [A1011](A1011.md): enrolling a name again leaves its voids on one disk
 - [A1014](A1014.md): a void that the peer refuses raises no warning
+- [A1112](A1112.md) (**open**): a peer gets an answer about another peer's revoked pair
 
 ## Wrong answers
 
@@ -540,6 +543,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1041](W1041.md): `apply` makes a node `relay_only` while applications live there
 - [W1082](W1082.md): `finalise --force` enters a word that the operator never gave
 - [W1083](W1083.md) (**open**): `--stopped` is taken while a node that is no neighbour hears the machine
+- [W1111](W1111.md) (**open**): `status` warns of voids for a pair that both sides have revoked
 - [W1190](W1190.md) (**open**): in a race, a home and its recovery node both issue to one master
 
 ## Limits of the design
@@ -710,6 +714,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S965](S965.md): an old table blocks an agent that has a new folder and a new name
 - [S966](S966.md): a new IPsec child stops its tunnel after a boot
 - [S968](S968.md): an IPsec gateway's answers stop when their server stops listening
+- [S994](S994.md): `take-over` exits with 0, and the node goes back to waiting for its recorder
 - [S1003](S1003.md): a retry waits for a mask that will never come, although the former home has the key
 - [S1005](S1005.md) (**open**): a master that returns to a home is refused for keys that its slave has long passed
 - [S1010](S1010.md): one pair decides the form of every pair's IDs
@@ -718,6 +723,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1025](S1025.md): `evacuate` exits with 0 before the tokens have followed
 - [S1060](S1060.md): a call that goes to both machines is refused for the quota that it has just filled
 - [S1090](S1090.md): an IPsec tunnel gets no more keys once a child leaves its file
+- [S1110](S1110.md) (**open**): a WireGuard tunnel's widened subnet goes to no peer
+- [S1113](S1113.md) (**open**): an IPsec tunnel stops if a child leaves only one end's file
 
 ## Not served in 200 ms, or not refused at once
 
@@ -843,5 +850,5 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md) (**open**): the search takes two kinds of timely refusal for a hang
 - [T780](T780.md) (**open**): some known issues have only tests that pass whether or not the bug shows
-- [T781](T781.md): `scenarios/lines.rs:66` lets any number of seeds starve a pair at 60 ms as S88, which claims 150
+- [T781](T781.md): the fault search excuses too much
 - [T782](T782.md): the judges skip retries after a move or two lost disks

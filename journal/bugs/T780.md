@@ -1,6 +1,6 @@
 # T780: some known issues have only tests that pass whether or not the bug shows
 
-**Known issue.** These known issues have only tests that pass whether or not the bug shows: W906, W1026, S11, P4, P410, P769, P800, P8, S76, S460, P52 and P140. The last five are in virtual time. P4's was loosened after it failed, with no review.
+**Known issue.** These known issues have only tests that pass whether or not the bug shows: S11, P4, P410, P8, S76, S460, P52 and P140. The last five are in virtual time. P4's was loosened after it failed, with no review.
 
 **Found by** a model reading the journal against the code.
 

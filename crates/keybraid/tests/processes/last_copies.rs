@@ -18,8 +18,6 @@ use rustix::process::Signal;
 
 use crate::harness::*;
 
-const TWO_VIEWS: Duration = Duration::from_secs(8);
-
 /// `alice` and `carol` are at `west`, `bob` at `east` and `dave` at `north`.
 fn sites() -> String {
     let with_carol = SMALL.replace("apps = [\"alice\"]", "apps = ['alice', 'carol']");
@@ -68,16 +66,11 @@ async fn a_slaves_node_waits_for_a_dead_masters_node_and_for_no_other() {
     collect(&fleet, "bob", &key).await;
 }
 
-/// A site's first view has only the witnesses that had started by then, and its recorder is one of those.
-async fn recorded_at_east() -> Fleet {
-    let fleet = eventually(async || {
-        let fleet = Fleet::start(&sites()).await;
-        let recorder = fleet.report("west").await.status.machine.recorder;
-        if recorder == fleet.operator().node_id("east").ok() { Ok(fleet) } else { Err(recorder) }
-    })
-    .await;
-    tokio::time::sleep(TWO_VIEWS).await;
-    fleet
+/// On a busy machine, `west` may have taken another witness for nearer.
+async fn record_at_east(fleet: &Fleet) {
+    let east = Some(fleet.report("east").await.id);
+    until("its recorder is `east`", async || fleet.report("west").await.status.machine.recorder == east)
+        .await;
 }
 
 /// `west`'s is `east`, which it cannot reach.
@@ -89,7 +82,7 @@ async fn serve_without_recorder(fleet: &Fleet) {
 
 #[tokio::test]
 async fn a_node_waits_for_a_new_disk_that_serves_but_has_not_met_it() {
-    let mut fleet = recorded_at_east().await;
+    let mut fleet = Fleet::start(&sites()).await;
     let key = issue(&fleet, "alice", "bob").await;
     // As with a firewall that does not know the new host: the two dial each other in vain.
     let (host, hole) = (fleet.new_host(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
@@ -101,9 +94,7 @@ async fn a_node_waits_for_a_new_disk_that_serves_but_has_not_met_it() {
             is_cut.then(|| (to.into(), hole.local_addr().unwrap().to_string())).into_iter().collect();
         std::fs::write(path, settings.to_text().unwrap()).unwrap();
     };
-    let east = Some(fleet.report("east").await.id);
-    until("its recorder is `east`", async || fleet.report("west").await.status.machine.recorder == east)
-        .await;
+    record_at_east(&fleet).await;
     fleet.kill(&["west"]);
     fleet.admin(&format!("replace west --host {host}")).succeeds();
     [("west", "east"), ("east", "west")].into_iter().for_each(|(from, to)| dial(&fleet, from, to, true));
@@ -288,12 +279,13 @@ async fn a_node_that_retired_in_silence_keeps_only_the_nodes_that_hold_its_keys(
 
 #[tokio::test]
 async fn a_node_that_has_lost_its_disk_does_not_retire_as_having_left_no_keys() {
-    let mut fleet = recorded_at_east().await;
+    let mut fleet = Fleet::start(&sites()).await;
     let key = issue(&fleet, "alice", "bob").await;
     for change in ["move alice --node north", "revoke carol"] {
         fleet.admin(change).succeeds();
     }
-    fleet.kill(&["east"]);
+    record_at_east(&fleet).await;
+    fleet.kill(&["west", "east"]);
     fleet.install(&fleet.dir.clone(), "west");
     serve_without_recorder(&fleet).await;
     // A restart ends the alarm about its disk, as a minute would.
@@ -327,11 +319,12 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_before_its_keepers_have_a
 
 #[tokio::test]
 async fn a_node_that_waits_for_its_recorder_does_not_retire() {
-    let mut fleet = recorded_at_east().await;
+    let mut fleet = Fleet::start(&sites()).await;
     issue(&fleet, "alice", "carol").await;
     for name in ["alice", "carol"] {
         fleet.admin(&format!("move {name} --node north")).succeeds();
     }
+    record_at_east(&fleet).await;
     fleet.kill(&["west", "east"]);
     fleet.install(&fleet.dir.clone(), "west");
     until("it waits", async || fleet.report("west").await.status.machine.awaited_recorder.is_some()).await;

@@ -113,20 +113,12 @@ fn the_seeds_of_l230_to_l234_and_t230_pass() {
     }
 }
 
-#[test]
-fn a_call_that_each_machine_refuses_in_time_would_not_count_as_unanswered() {
-    const SEED: u64 = 9_895_689_651_336;
-    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
-    open_bug_seed("T560", "µs to answer", SEED, &mut summary.failures);
-    assert!(summary.failures.is_empty(), "{summary}");
-}
-
-/// The first two once showed T560.
+/// The first three once showed T560.
 #[test]
 fn the_seeds_of_k975_p1004_w786_and_w1030_pass() {
     let lost_sites =
         [12_094_627_905_681, 12_094_627_917_412, 12_094_627_920_174, 12_094_627_920_634, 12_094_627_923_045];
-    for seed in [8_796_154_032_450, 10_995_189_278_042].into_iter().chain(lost_sites) {
+    for seed in [8_796_154_032_450, 9_895_689_651_336, 10_995_189_278_042].into_iter().chain(lost_sites) {
         let summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
         assert!(summary.failures.is_empty(), "{summary}");
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keybraid_core::view::register::Verb;
 use keybraid_core::wire::{CheckMessage, MachineMessage, Message, Packet, RecorderMessage};
 use keybraid_core::{MILLISECOND, NodeId, Refusal, SECOND, Side};
 use keybraid_sim::mover::Mover;
@@ -417,4 +418,27 @@ fn a_restart_waits_for_no_standby_that_the_map_says_was_removed() {
     net.world()
         .reconfigure(A, |config| Arc::make_mut(&mut config.topology).removed_standbys = [recorder].into());
     net.within(5 * SECOND, |net| net.try_rekey(&Pair::a_to_b()).is_ok());
+}
+
+/// The view that was being chosen comes to light only when the new run tries to choose its own.
+#[test]
+fn an_operators_word_outlasts_a_view_that_was_half_chosen() {
+    for delay in (0..8).map(|step| step * MILLISECOND / 2) {
+        let (mut net, recorder) = recorded();
+        net.sent.clear();
+        let proposes = |sent: &Sent| {
+            sent.from == A && sent.to_voter().is_some_and(|(_, it)| matches!(it.verb, Verb::Accept(..)))
+        };
+        while !net.sent.iter().any(proposes) {
+            net.sent.clear();
+            assert!(net.step(net.now() + 10 * SECOND));
+        }
+        net.wait(delay);
+        let down = net.kill(A, DiskFate::Kept);
+        net.kill(recorder, DiskFate::Kept);
+        net.end(down);
+        net.within(5 * SECOND, |net| net.status(A).machine.awaited_recorder.is_some());
+        net.world().take_over(A.into());
+        retry(&mut net, &Pair::new(1, A, A));
+    }
 }

@@ -4,7 +4,7 @@
 //! Any run of the recorder's machine will do. If that is not the named one, then either this machine is bad and the named
 //! run has ended, or that one is bad and this disk has everything.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde_bytes::ByteBuf;
 
@@ -33,6 +33,12 @@ struct Open {
     took: Micros,
 }
 
+impl Open {
+    fn is_silent(&self, now: Micros) -> bool {
+        now >= self.since + SILENT_AFTER
+    }
+}
+
 #[derive(Default)]
 pub(in crate::machine) struct Recall {
     /// The view to be succeeded, the disk that is to lead, and whether its recorder can be done without.
@@ -41,6 +47,8 @@ pub(in crate::machine) struct Recall {
     /// The latest position at which each former recorder may have been sent any.
     until: BTreeMap<MachineId, Position>,
     facts: BTreeMap<MachineId, VecDeque<(ByteBuf, ByteBuf)>>,
+    /// By an operator's word, which must outlast the view that it was given in: a later one may yet come to light.
+    given_up: BTreeSet<MachineId>,
     next_step: Micros,
     has_met_silence: bool,
 }
@@ -69,7 +77,8 @@ impl Recall {
         if planted::has(Bug::SkipSeal) {
             self.open.clear();
         }
-        self.open.retain(|it, _| !port.is_gone(*it));
+        self.open
+            .retain(|it, open| !(port.is_gone(*it) || self.given_up.contains(it) && open.is_silent(now)));
         for (machine, Open { from, since, asked_at, took }) in &mut self.open {
             if asked_at.is_none_or(|at| port.reached(repeat_page_at(*since, at, *took))) {
                 let question = Sealing { view: view.name, run: port.run, from: from.clone() };
@@ -118,7 +127,7 @@ impl Recall {
 
     /// An operator says that no other process serves the node, so it goes on without the recorders that are silent.
     pub fn on_word(&mut self, now: Micros) {
-        self.open.retain(|_, open| now < open.since + SILENT_AFTER);
+        self.given_up.extend(self.open.extract_if(.., |_, open| open.is_silent(now)).map(|(it, _)| it));
     }
 
     /// Whether a recorder that can be done without has had its chance.
@@ -128,7 +137,7 @@ impl Recall {
     }
 
     pub fn silent(&self, now: Micros) -> Option<NodeId> {
-        self.open.iter().find(|(_, open)| now >= open.since + SILENT_AFTER).map(|(it, _)| it.node)
+        self.open.iter().find(|(_, open)| open.is_silent(now)).map(|(it, _)| it.node)
     }
 
     /// This run has taken a role. Returns the facts that its node has yet to be given.
