@@ -24,6 +24,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [recovery-sites](decisions/recovery-sites.md): fencing a lost site, and moving its applications with no operator.
 - [ending-an-estate](decisions/ending-an-estate.md): who ends a lost site's deeds.
 - [tokens-follow-a-move](decisions/tokens-follow-a-move.md): a retry at its master's next home.
+- [checks-on-a-stalling-host](decisions/checks-on-a-stalling-host.md): what runs beside what in CI.
 - [wrapped-keys](decisions/wrapped-keys.md): a second copy of keys within one node, and of tokens.
 - [deposits](decisions/deposits.md): such a key rests only on its keepers, across an upgrade too.
 - [recording-ahead](decisions/recording-ahead.md): why every reply still waits for a sync.
@@ -142,6 +143,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [hybrid-and-calls](measurements/hybrid-and-calls.md): drills and `demo` with hybrid keys, beside 0.2.0.
 - [beside-0.2.0](measurements/beside-0.2.0.md): cost and peak rates beside 0.2.0, a cheaper build, and a lost site at full load.
 - [fixes-beside-0.3.0](measurements/fixes-beside-0.3.0.md): two drills, before and after the fixes.
+- [recorders-and-copies](measurements/recorders-and-copies.md): what recorders beside standbys and copies of the trail cost.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.
 `unfinished/` has patches for open bugs, each described on its bug's page.

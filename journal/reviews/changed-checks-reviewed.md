@@ -18,7 +18,6 @@ A second such model read the rest, from `5a7ec097` to `993be506`, with the scrip
 | `standbys/exposed.rs`, `a_local_key_that_comes_back…` | A read key that returns unmarked with both old disks, at a site that was not cut off | Run it with no cut too. The read key must be marked or refused, and the waiting one served. |
 | `recorders.rs`, `a_wrapped_key_outlives_both…` | Any fault after `finalise`, since it runs only under protocol 4. `standbys/fire.rs` has no read key, and no second restore. | Run it under protocol 5 too, without the waits for the recorder to go |
 | `delivery/visits.rs`, `expired` | `unknown` for the key of a slave that never moved, and `expired` for a moved slave's | Count each event apart, as `delivery/moved.rs` does |
-| `last_copies.rs`, the three tests on `recorded_at_east` | Any fault in a site's first 8 s. They start the network again until east is the recorder, which they need, and then sleep. No page says why the sleep is needed. | Drop the sleep. Or wait for the view that they need, and test a disk that is lost before it. |
 | `a1014_*`, its first function | A warning that shows for a moment, or up to 20 s late. It had to be there after 5 s. | Sleep for 5 s, and then demand it |
 | `s1010_*` | 20 s of refusals, where it allowed 5 s | Allow 5 s again, after `wait_for_books` if the start is slow |
 | `a937_*`, its first function | A 401 that ends within 3 s of `sync` | Put that sleep back |
@@ -76,3 +75,12 @@ A second such model read the rest, from `5a7ec097` to `993be506`, with the scrip
 | `editions.rs`, `guarantees.rs`, `trail.rs`, `only_two.rs`, `delivery/released.rs`, `upgrade/tokens.rs`, the two `.golden` files | Cases were added, or code followed a new interface. The golden bytes are the same. |
 
 One run of L684's second seed failed, which led to [W1190](../bugs/W1190.md).
+
+## Changed since, and not reviewed
+
+| Check | Change |
+|---|---|
+| `last_copies.rs`, two tests | They wait until east is west's recorder, and kill the two together |
+| T560 | Its last seed no longer showed it, and must now pass. A scripted call shows it. |
+| `w677_*`, `s191_*` | Staging only: up to ten slow calls to get one refused, and a count of files that allows for one vanishing |
+| The dashboard's `all_that_the_advice_quotes…` | It looks for the directory after `audit`'s own command, where that takes it |

@@ -160,7 +160,7 @@ fn advice(kind: AlarmKind) -> &'static str {
             "It cannot renew mask.key. Bring back or retire each silent neighbour, former neighbour and recovery node."
         }
         AlarmKind::TrailGap => {
-            "Its audit trail has lost entries, which `audit DIR verify` names. Check its disk."
+            "Its audit trail has lost entries, which `audit verify DIR` names. Check its disk."
         }
         AlarmKind::NoMask => "Run `admin DIR sync`, which sends it a mask.key.",
         AlarmKind::ConfigConflict => "Two changes raced. Run `admin DIR pull`.",

@@ -140,7 +140,9 @@ fn all_that_the_advice_quotes_is_a_command_for_this_network() {
     let (_, texts) = include_str!("../src/advice.rs").split_once("\nconst ").unwrap();
     let quoted = Vec::from_iter(texts.split('`').skip(1).step_by(2));
     assert!(quoted.contains(&"admin DIR sync"));
-    assert_eq!(Vec::from_iter(quoted.into_iter().filter(|it| it.split(' ').nth(1) != Some("DIR"))), [""; 0]);
+    // `audit` takes the directory only after its own command.
+    let lacks_dir = |it: &&str| it.split(' ').nth(1 + usize::from(it.starts_with("audit "))) != Some("DIR");
+    assert_eq!(Vec::from_iter(quoted.into_iter().filter(lacks_dir)), [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
