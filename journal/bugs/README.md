@@ -77,6 +77,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K961](K961.md): a WireGuard tunnel's traffic left by another tunnel
 - [K967](K967.md): a translated connection from before the guard goes on in clear
 - [K975](K975.md): a recovery node fetches a finished key again, and keeps it
+- [K995](K995.md): a collected key is still stored long after a site was lost
 - [K1002](K1002.md) (**open**): a key crosses one path for a moved master's retry, and is then served with no mark
 - [K1012](K1012.md): a gateway sends one key under two IDs
 - [K1091](K1091.md): a WireGuard tunnel's widened subnet stays with the wider peer
