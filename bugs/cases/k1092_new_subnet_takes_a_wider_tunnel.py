@@ -1,5 +1,7 @@
 """A tunnel's traffic takes no other tunnel, unless that names the destination as closely (docs/tunnels.md#the-firewall)."""
 
+from pathlib import Path
+
 from bugs.cases.k947_ipsec_traffic_takes_a_wider_tunnel import WATCH
 from bugs.cases.s645_new_child_stops_the_tunnel import PROGRAMS
 from bugs.rig import Faults, bug, diamond, must, up, wait_for, within
@@ -40,15 +42,52 @@ def send_to_the_lab(at_both: Children, at_west: Children) -> Faults:
             yield f"{count} packets for the lab went by another tunnel"
 
 
-@bug("K1092", "open", "by another tunnel", seconds=15, root=True, programs=PROGRAMS)
+@bug("K1092", "fixed", seconds=15, root=True, programs=PROGRAMS)
 def in_a_child_that_is_up(control: bool) -> Faults:
     """IKE narrows the child to what both ends have. In the control the new subnet has a child of its own."""
     near, far, lab = ["10.1.0.0/16"], ["10.12.0.0/16"], ["10.2.7.0/24"]
     yield from send_to_the_lab({"net": (near, far)}, {"lab": (near, lab)} if control else {"net": (near, far + lab)})
 
 
-@bug("K1092", "open", "by another tunnel", seconds=15, root=True, programs=PROGRAMS)
+@bug("K1092", "fixed", seconds=15, root=True, programs=PROGRAMS)
 def beside_a_child_for_other_senders(control: bool) -> Faults:
     """The child that is up has the same far subnet as the new one. In the control it has another."""
     lab = ["10.2.7.0/24"]
     yield from send_to_the_lab({"net": (["10.11.0.0/16"], ["10.12.0.0/16"] if control else lab)}, {"lab": (["10.1.0.0/16"], lab)})
+
+
+@bug("K1092", "fixed", seconds=15, root=True, programs=PROGRAMS)
+def in_the_near_subnets(control: bool) -> Faults:
+    """In the control the child that is up has another far subnet."""
+    near, lab, senders = ["10.11.0.0/16"], ["10.2.7.0/24"], ["10.1.0.0/16"]
+    if control:
+        yield from send_to_the_lab({"net": (near, ["10.12.0.0/16"])}, {"lab": (senders, lab)})
+    else:
+        yield from send_to_the_lab({"net": (near, lab)}, {"net": (near + senders, lab)})
+
+
+@bug("K1092", "fixed", seconds=15, root=True, programs=PROGRAMS)
+def a_renamed_child_goes_on(control: bool) -> Faults:
+    """East's agent is down, so no new key comes. The control keeps the name."""
+    with up(diamond()) as net:
+        west, east = Site.both(net)
+        subnets = ["10.1.0.0/16", "fd01::/64"], ["fd02::/64", "10.2.7.0/24"]
+        must(east.run("ip", "address", "add", "10.2.7.1/32", "dev", "lo"))
+        for site in west, east:
+            must(site.run("ip", "address", "add", f"fd0{site.here}::1/128", "dev", "lo"))
+            site.start_strongswan()
+            write_settings(site, {"net": subnets})
+            site.start_agent()
+
+        def reaches_the_lab() -> bool:
+            return not west.run("ping", "-qc1", "-W0.3", "-I", "10.1.0.1", "10.2.7.1").returncode
+
+        wait_for("the tunnels", lambda: west.metric("keyed") == east.metric("keyed") == 2 and reaches_the_lab())
+        wait_for("its record", lambda: '"trial":null' in Path("/run/west-agent/plant.json").read_text())
+        for site in east, west:
+            site.end("agent")
+        write_settings(west, {"net" if control else "lab": subnets})
+        west.start_agent()
+        wait_for("the agent", lambda: west.metric("keyed") == 2)
+        if not within(10, reaches_the_lab):
+            yield "the child passes nothing"

@@ -8,7 +8,7 @@ from bugs.rig import Faults, bug, diamond, up, wait_for, within
 from bugs.rig.tunnels import Site, public_key
 
 
-@bug("S1110", "open", "no peer", seconds=20, root=True, programs=PROGRAMS)
+@bug("S1110", "fixed", seconds=20, root=True, programs=PROGRAMS)
 def with_a_third_tunnel_inside(control: bool) -> Faults:
     """The plant grows from 10.2.7.0/24 to 10.2.6.0/23, inside the office's /16. In the control the lab lies elsewhere."""
     lab = "10.2.9.0/24" if control else "10.2.7.128/25"

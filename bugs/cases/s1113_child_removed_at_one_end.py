@@ -6,11 +6,10 @@ from bugs.rig import Faults, bug, diamond, must, up, wait_for
 from bugs.rig.tunnels import Site
 
 
-@bug("S1113", "open", "was stopped", seconds=80, root=True, programs=PROGRAMS)
-def at_the_slave(control: bool) -> Faults:
-    """The lab leaves east's file, and that agent restarts. In the control it stays."""
+def drop_the_lab(end: int, control: bool) -> Faults:
+    """The lab leaves one file, and that agent restarts. In the control it stays."""
     with up(diamond()) as net:
-        sites = west, east = Site.both(net)
+        sites = west, _ = Site.both(net)
         for site in sites:
             must(
                 site.run("ip", "address", "add", f"10.1{site.here}.0.1/32", "dev", "lo")
@@ -24,9 +23,9 @@ def at_the_slave(control: bool) -> Faults:
             lambda: west.metric("rekeys_total") >= 2 and not west.run(*ping).returncode,
             120,
         )
-        east.end("agent")
-        write_settings(east, has_lab=control)
-        east.start_agent()
+        sites[end].end("agent")
+        write_settings(sites[end], has_lab=control)
+        sites[end].start_agent()
         enough = west.metric("rekeys_total") + 3
         wait_for(
             "three keys or a stop",
@@ -34,5 +33,15 @@ def at_the_slave(control: bool) -> Faults:
             120,
         )
         print(net.log("west-agent"), net.log("east-agent"))
-        if west.metric("stops_total"):
+        if any(site.metric("stops_total") for site in sites):
             yield "the tunnel got no new key, and was stopped"
+
+
+@bug("S1113", "fixed", seconds=35, root=True, programs=PROGRAMS)
+def at_the_master(control: bool) -> Faults:
+    yield from drop_the_lab(0, control)
+
+
+@bug("S1113", "fixed", seconds=35, root=True, programs=PROGRAMS)
+def at_the_slave(control: bool) -> Faults:
+    yield from drop_the_lab(1, control)

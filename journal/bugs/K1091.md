@@ -14,4 +14,6 @@
 
 **Not covered.** Read, not run: a piece still outranks a later peer that the agent does not guard, or whose subnet lies outside the wider tunnel's `subnets`, until WireGuard's file is reloaded.
 
+**Cost.** None to traffic. It was not timed.
+
 **Test.** `bugs/cases/k1091_widened_subnet_stays_with_the_wider_peer.py`.

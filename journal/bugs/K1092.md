@@ -1,7 +1,5 @@
 # K1092: a subnet that is added to an IPsec tunnel takes a wider tunnel
 
-**Known issue.** If one end adds a subnet to an IPsec child, and another tunnel has a wider subnet, that one carries its traffic until both ends have it. So it does for a new child with the same `remote_ts` as one that is up. A renamed child inside such a subnet passes nothing until the next key.
-
 **Found by** a model testing the fixes to the tunnels.
 
 **Promise.** A tunnel's traffic [takes no other tunnel](../../docs/tunnels.md#the-firewall), unless that names the destination as closely.
@@ -10,8 +8,10 @@
 
 **Cause.** It is a remainder of [K957](K957.md). `Table::keyless` (`crates/tunnel/src/devices/table.rs`) knows only the names of the children that are up. IKE narrows a child to what both ends have, so its name says nothing of a subnet. And `ways_out` passes all that is bound for such a child's `remote_ts`, from any source.
 
-**The same mistake elsewhere.** Read, not run: a subnet that is added to `local_ts`.
+**The same mistake elsewhere.** A subnet that is added to `local_ts`.
 
-**Fix to try.** Give the firewall the live children's selectors, and pass by source and destination together.
+**Fix.** The firewall gets the live children's subnets in place of their names, as soon as a key is kept, and passes by source and destination together.
+
+**Cost.** A tunnel inside another's subnet keeps its extra rules while it is up, so a packet can meet one rule for each of the agent's children. If the other end narrows such a tunnel to a port or a range, that part passes nothing. Packets' speed was not timed.
 
 **Test.** `bugs/cases/k1092_new_subnet_takes_a_wider_tunnel.py`.

@@ -11,6 +11,8 @@ In one run with a renamed child inside another tunnel's subnet, that child lost 
 
 **Fix.** A new key needs only children that the file names.
 
-**Not covered.** If only one end drops a child, the other demands it until `max_age_s`. A renamed child inside another tunnel's subnet is blocked until the next key, since the firewall goes by names, as in [K1092](K1092.md).
+**The rest** was [S1113](S1113.md) and [K1092](K1092.md).
+
+**Cost.** None: a new key waits for less.
 
 **Test.** `bugs/cases/s1090_removed_child_stops_the_rekeys.py`.

@@ -1,7 +1,5 @@
 # S1110: a WireGuard tunnel's widened subnet goes to no peer
 
-**Known issue.** If a WireGuard tunnel is widened inside another's subnet, and a third tunnel lies inside it, the added addresses can be taken from both peers. Their traffic stops until WireGuard's whole file is reloaded.
-
 **Found by** a model testing the second fixes to gateways and tunnels.
 
 **Promise.** A peer loses [only another tunnel's subnets](../../docs/tunnels.md#wireguard).
@@ -10,6 +8,8 @@
 
 **Cause.** The two tunnels cut by one look. The plant has a hole for the lab, so `around` (`crates/tunnel/src/devices/enclaves.rs`) also takes out every other peer's allowed IP, among them the office's old piece 10.2.6.0/24. Since the fix of [K1091](K1091.md), the office gives up that piece at the same time.
 
-**Fix to try.** Leave out of `others` what the peer of a wider tunnel has, since it is about to give that up.
+**Fix.** A tunnel cuts around only what the other peers will keep, by the same function that makes their cuts.
+
+**Cost.** None to traffic. It was not timed, since only a cut does more work.
 
 **Test.** `bugs/cases/s1110_widened_subnet_goes_to_no_peer.py`.

@@ -1,7 +1,5 @@
 # S1113: an IPsec tunnel stops if a child leaves only one end's file
 
-**Known issue.** If an IPsec child is taken out of only one end's file, the whole tunnel gets no new key, and is stopped at `max_age_s`. Take it out at both ends within that time.
-
 **Found by** a model testing the second fixes to gateways and tunnels.
 
 **Promise.** [Restarting the agent after a change](../../docs/tunnels.md#settings) interrupts no tunnel.
@@ -10,6 +8,10 @@
 
 **Cause.** It is the remainder that [S1090](S1090.md) names. `start_children` and `is_up` (`crates/tunnel/src/devices/ipsec.rs`) demand each proven child that this end's file has, until the tunnel has no key.
 
-**Fix to try.** Stop demanding a child that the other end has refused for its selectors under a new session, or that has failed several rounds in which the others came up.
+**Fix.** The master gives up a child that the other end refuses. Either end waits only for the children that an older session still carries, so the slave keeps the new key once the master has ended that session. If the word of that end is lost, the slave keeps it after 23 s. No test loses that word.
+
+**What failed.** Giving a refused child a second session stopped the whole tunnel for a second: the slave had kept the key that the master then withdrew.
+
+**Cost.** A child that is refused once, for a passing reason, passes nothing until the next key. It used to stay under the old one. Nothing was timed.
 
 **Test.** `bugs/cases/s1113_child_removed_at_one_end.py`.

@@ -16,12 +16,13 @@ use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::clock;
 use crate::config::{Config, Tunnel};
 use crate::devices::charon::Charon;
 use crate::devices::firewall::{Firewall, Keys};
-use crate::devices::ipsec::{Handshakes, Ipsec};
+use crate::devices::ipsec::{Children, Handshakes, Ipsec};
 use crate::devices::wireguard::{Interface, WireGuard};
 use crate::devices::{Absent, Device};
 use crate::last_good;
@@ -60,7 +61,7 @@ impl Agent {
         let peers_trust = Trust::load([config.peer_ca.as_ref().unwrap_or(&config.ca)])?;
         for tunnel in &config.tunnels {
             ensure!(
-                tunnel.peer != *own.identity.name,
+                tunnel.peer.nfc().ne(own.identity.name.nfc()),
                 "tunnel {:?}: `peer` is this agent's own name",
                 tunnel.name
             );
@@ -112,8 +113,8 @@ impl Agent {
         let keys_of = |name: &str| {
             let tunnel = config.tunnels.iter().find(|it| it.name == name).expect("it guards only these");
             let record = record(tunnel);
-            let children =
-                loaded.as_ref().zip(record.held.as_ref()).map(|(it, held)| it.children_up(name, &held.key));
+            let children = (loaded.as_ref().zip(tunnel.ipsec.as_ref()).zip(record.held.as_ref()))
+                .map(|((loaded, settings), held)| loaded.children_up(name, settings, &held.key));
             Keys { expiry: record.expiry(config.times(tunnel)[1]), children: children.unwrap_or_default() }
         };
         shared.firewall.raise(keys_of).await?;
@@ -125,11 +126,18 @@ impl Agent {
             let new = || Arc::new(Interface::new(name, shared.firewall.clone()));
             interfaces.entry(name.to_owned()).or_insert_with(new).clone()
         };
+        let enclaves = |it: &Tunnel| Some((it.wireguard_peer()?, shared.firewall.enclaves(&it.name)));
+        let enclaves = Arc::new(HashMap::from_iter(config.tunnels.iter().filter_map(enclaves)));
         for (place, keys) in shared.records.wireguard_keys()? {
             if config.tunnels.iter().all(|tunnel| tunnel.wireguard_peer().as_ref() != Some(&place)) {
                 let [name, peer] = place;
                 tasks.spawn(give_up(
-                    WireGuard { interface: interface(&name), peer, is_master: false, enclaves: Vec::new() },
+                    WireGuard {
+                        interface: interface(&name),
+                        peer,
+                        is_master: false,
+                        enclaves: Arc::default(),
+                    },
                     keys,
                 ));
             }
@@ -147,7 +155,7 @@ impl Agent {
                     let (inboxes, (line, _)) = called.entry((address, &tunnel.peer)).or_insert_with(new);
                     (inboxes, Some(line.clone()))
                 }
-                None => (callers.entry(peer.clone()).or_default(), None),
+                None => (callers.entry(peer.nfc().collect()).or_default(), None),
             };
             inboxes.insert(name.clone(), post);
             let ([interval, max_age], me) = (config.times(tunnel), own.identity.name.to_string());
@@ -172,14 +180,14 @@ impl Agent {
                 let device = Ipsec {
                     charon: charon.clone(),
                     handshakes,
-                    proven: keys_of(&name).children.into(),
+                    children: Children { in_use: keys_of(&name).children, ..Children::default() }.into(),
                     name,
                     settings,
                     max_age,
                 };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             } else if let Some(settings) = &tunnel.wireguard {
-                let (interface, enclaves) = (interface(&settings.interface), shared.firewall.enclaves(&name));
+                let (interface, enclaves) = (interface(&settings.interface), enclaves.clone());
                 let device = WireGuard { interface, peer: settings.peer.clone(), is_master, enclaves };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             }
@@ -265,7 +273,8 @@ impl Keeper {
                     None
                 }
                 Step::Wait(time) => tokio::select! {
-                    Some((message, way_back)) = inbox.recv() => {
+                    Some((message, peer, way_back)) = inbox.recv() => {
+                        end.spell_peer(&peer);
                         line = Some(way_back);
                         end.receive(clock::now(), message)
                     }
@@ -286,7 +295,13 @@ impl Keeper {
     async fn carry_out(&self, job: Job, device: &impl Device, expiry: Option<Millis>) -> Result<Outcome> {
         let allow =
             || self.shared.firewall.allow(&self.name, Keys { expiry, children: device.children_in_use() });
-        let done = |()| Outcome::Done;
+        let (before, done) = (device.children_in_use(), |()| Outcome::Done);
+        let seen = async move |is_sound| {
+            if device.children_in_use() != before {
+                allow().await?;
+            }
+            Ok(Outcome::Seen(is_sound))
+        };
         match job {
             Job::Fetch { id, until } => by(until, self.fetch(id), "no key came in time").await,
             Job::Save(record) => self
@@ -299,7 +314,7 @@ impl Keeper {
                 allow().await?;
                 by(until, device.load(&trial), "the key was not loaded in time").await.map(done)
             }
-            Job::Try(trial) => device.try_out(&trial).await.map(Outcome::Seen),
+            Job::Try(trial) => seen(device.try_out(&trial).await?).await,
             Job::Settle { keep, withdrawn } => {
                 let settled = device.settle(keep.as_ref(), withdrawn.as_ref()).await;
                 if settled.as_ref().err().is_none_or(|cause| cause.is::<Absent>()) {
@@ -308,13 +323,7 @@ impl Keeper {
                 settled.map(done)
             }
             Job::IsStalled => device.is_stalled().await.map(Outcome::Seen),
-            Job::Audit(keep) => {
-                let (before, is_sound) = (device.children_in_use(), device.audit(keep.as_ref()).await?);
-                if device.children_in_use() != before {
-                    allow().await?;
-                }
-                Ok(Outcome::Seen(is_sound))
-            }
+            Job::Audit(keep) => seen(device.audit(keep.as_ref()).await?).await,
         }
     }
 

@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keybraid_etsi::Host;
 use keybraid_tls::{ClientConfig, Identity, Role, ServerConfig, ServerName};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
@@ -17,6 +17,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tracing::{debug, warn};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::protocol::{Message, Says};
 
@@ -31,8 +32,8 @@ const REDIAL: Duration = Duration::from_millis(250);
 /// Past this, the oldest unfinished handshake is dropped.
 const MAX_HANDSHAKES: usize = 512;
 
-/// A message, and the way to answer it.
-pub type Delivery = (Message, Sender<Message>);
+/// A message, its sender as its certificate spells it, and the way to answer.
+pub type Delivery = (Message, Arc<str>, Sender<Message>);
 /// The tunnels that one peer may speak of, by name.
 pub type Inboxes = HashMap<String, Sender<Delivery>>;
 
@@ -58,7 +59,8 @@ pub async fn dial(
         let Err(cause) = async {
             let stream = timeout(HANDSHAKE, connect).await.context("it does not answer")??;
             while queue.1.try_recv().is_ok() {}
-            converse(stream, &inboxes, &mut queue).await
+            let peer = Identity::of_peer(stream.get_ref().1)?;
+            converse(stream, &peer.name, &inboxes, &mut queue).await
         }
         .await;
         let complaint = format!("{cause:#}");
@@ -70,7 +72,7 @@ pub async fn dial(
     }
 }
 
-/// The slave's side. `peers` has each master's tunnels.
+/// The slave's side. `peers` has each master's tunnels, under the composed form of its name.
 pub async fn answer(listener: TcpListener, tls: Arc<ServerConfig>, peers: HashMap<String, Inboxes>) {
     let (peers, mut handshakes, mut lines) = (Arc::new(peers), JoinSet::new(), JoinSet::new());
     let mut by_age = std::collections::VecDeque::<AbortHandle>::new();
@@ -91,17 +93,18 @@ pub async fn answer(listener: TcpListener, tls: Arc<ServerConfig>, peers: HashMa
                         socket.set_nodelay(true)?;
                         let stream = timeout(HANDSHAKE, acceptor.accept(socket)).await??;
                         let caller = Identity::of_peer(stream.get_ref().1)?;
-                        let is_known = caller.role == Role::Application && peers.contains_key(&*caller.name);
-                        ensure!(is_known, "{caller} is the `peer` of no tunnel that waits for a call");
-                        Ok((caller.name, stream))
+                        let name = String::from_iter(caller.name.nfc());
+                        let Some(inboxes) = peers.get(&name).filter(|_| caller.role == Role::Application) else {
+                            bail!("{caller} is the `peer` of no tunnel that waits for a call");
+                        };
+                        Ok((caller.name, inboxes.clone(), stream))
                     };
                     greet.await.inspect_err(|cause| debug!("refused {address}: {cause:#}")).ok()
                 }));
             }
-            Some(greeted) = handshakes.join_next() => if let Ok(Some((caller, stream))) = greeted {
-                let peers = peers.clone();
+            Some(greeted) = handshakes.join_next() => if let Ok(Some((caller, inboxes, stream))) = greeted {
                 lines.spawn(async move {
-                    let Err(cause) = converse(stream, &peers[&*caller], &mut channel(QUEUE)).await;
+                    let Err(cause) = converse(stream, &caller, &inboxes, &mut channel(QUEUE)).await;
                     debug!("the line from {caller} has ended: {cause:#}");
                 });
             },
@@ -112,12 +115,13 @@ pub async fn answer(listener: TcpListener, tls: Arc<ServerConfig>, peers: HashMa
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite,
+    peer: &str,
     inboxes: &Inboxes,
     (outbox, queue): &mut (Sender<Message>, Receiver<Message>),
 ) -> Result<std::convert::Infallible> {
     let (reader, mut writer) = tokio::io::split(stream);
     let read = async {
-        let mut reader = BufReader::new(reader);
+        let (mut reader, peer) = (BufReader::new(reader), Arc::<str>::from(peer));
         loop {
             let mut line = Vec::new();
             let mut limited = (&mut reader).take(MAX_LINE_BYTES);
@@ -127,7 +131,7 @@ async fn converse(
             ensure!(!has_ended && read? > 0, "it hung up: it has ended, or has no tunnel with this peer");
             let message: Message = serde_json::from_slice(&line).context("it sent a malformed message")?;
             if let Some(inbox) = inboxes.get(&message.tunnel) {
-                let _ = inbox.try_send((message, outbox.clone()));
+                let _ = inbox.try_send((message, peer.clone(), outbox.clone()));
             } else if message.says == Says::Ask {
                 let says =
                     Says::Refused("it waits for no call from this peer about a tunnel of this name".into());

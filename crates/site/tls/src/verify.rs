@@ -7,6 +7,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{DigitallySignedStruct, DistinguishedName, SignatureScheme};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::constraints::{alternative_names, is_host};
 use crate::path::{Fault, Purpose};
@@ -88,7 +89,7 @@ impl ServerCertVerifier for ServerVerifier {
         let impostor = match &self.expected {
             Expected::Anyone => false,
             Expected::Node(name) | Expected::Application(name) => {
-                !identity.as_ref().is_some_and(|is| is.role == role && *is.name == **name)
+                !identity.as_ref().is_some_and(|is| is.role == role && is.name.nfc().eq(name.nfc()))
             }
             Expected::Host(role) => {
                 if !(goes_by_common_name && identity.as_ref().is_some_and(|is| *is.name == host.to_str())) {

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use super::rules::{Flow, subnet};
 use super::selectors::Selectors;
 use super::vici::{self, Section};
 use super::{MAX_CALLS, SharedLook, TIMEOUT};
@@ -15,7 +16,8 @@ use super::{MAX_CALLS, SharedLook, TIMEOUT};
 const MAX_HANDSHAKES: usize = 6;
 
 pub(super) struct Child {
-    pub name: String,
+    /// IKE narrows it to what both ends have. Ranges and single ports are left out.
+    pub flow: Flow,
     pub id: String,
     pub is_working: bool,
     pub selectors: Selectors,
@@ -84,7 +86,11 @@ impl Charon {
         let session = |(connection, session): (&str, &Section)| {
             let children = session.section("child-sas").into_iter().flat_map(Section::sections);
             let child = |(_, child): (&str, &Section)| Child {
-                name: child.text("name").unwrap_or_default().into(),
+                flow: Flow {
+                    child: child.text("name").unwrap_or_default().into(),
+                    near: child.list("local-ts").flat_map(subnet).collect(),
+                    far: child.list("remote-ts").flat_map(subnet).collect(),
+                },
                 id: child.text("uniqueid").unwrap_or_default().into(),
                 is_working: matches!(child.text("state"), Some("INSTALLED" | "REKEYING")),
                 selectors: Selectors::of_live(child),

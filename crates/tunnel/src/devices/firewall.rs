@@ -27,7 +27,7 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::enclaves::{Enclave, enclaves};
-use super::rules::{Gate, Rules};
+use super::rules::{Flow, Gate, Rules};
 use super::table::{self, Moment};
 use super::{connections, run};
 use crate::clock;
@@ -52,7 +52,7 @@ pub(crate) struct Keys {
     /// When the oldest passes its age.
     pub expiry: Option<Millis>,
     /// The IPsec children that are up under the one in use.
-    pub children: BTreeSet<String>,
+    pub children: BTreeSet<Flow>,
 }
 
 #[derive(Default)]
@@ -60,7 +60,7 @@ struct Lease {
     /// When each tunnel's oldest key that may be in use passes its age.
     expiries: HashMap<String, Millis>,
     /// By tunnel, as in [`Keys`].
-    children: HashMap<String, BTreeSet<String>>,
+    children: HashMap<String, BTreeSet<Flow>>,
     /// What the kernel was last given.
     until: Millis,
     /// Where a WireGuard device was last seen to listen.

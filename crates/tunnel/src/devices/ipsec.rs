@@ -23,7 +23,7 @@ use super::rules::{Flow, Gate, Rules, subnets};
 use super::selectors::Selectors;
 use super::vici::{Section, Value};
 use crate::clock;
-use crate::protocol::{Key, Millis, Trial};
+use crate::protocol::{Key, MASTER_HAS_DECIDED, Millis, Trial};
 
 /// For packets that are still on their way under the old session.
 const LINGER: Duration = Duration::from_millis(300);
@@ -189,9 +189,15 @@ pub(crate) struct Ipsec {
     pub name: String,
     pub settings: Settings,
     pub max_age: Millis,
-    /// The children that have been up since the tunnel last had no key. Nothing waits for any other, since the other
-    /// end may not have it yet.
-    pub proven: Mutex<BTreeSet<String>>,
+    pub children: Mutex<Children>,
+}
+
+#[derive(Default)]
+pub(crate) struct Children {
+    /// Those that have been up under the key in use.
+    pub in_use: BTreeSet<Flow>,
+    /// Those that failed in the last session in which another came up.
+    pub refused: BTreeSet<String>,
 }
 
 /// Of both the key and its connection.
@@ -200,11 +206,23 @@ fn name_of(tunnel: &str, key: &Key) -> String {
 }
 
 impl Loaded {
-    pub(crate) fn children_up(&self, tunnel: &str, key: &Key) -> BTreeSet<String> {
+    fn working(&self, is_wanted: impl Fn(&str) -> bool) -> impl Iterator<Item = &Child> {
+        let sessions = self.sessions.iter().filter(move |it| it.is_under_ppk && is_wanted(&it.connection));
+        sessions.flat_map(|it| &it.children).filter(|it| it.is_working)
+    }
+
+    /// A steered child has no subnets here, since it need not take their packets.
+    pub(crate) fn children_up(&self, tunnel: &str, settings: &Settings, key: &Key) -> BTreeSet<Flow> {
+        let flow = |Child { flow, selectors, .. }: &Child| {
+            let in_file = settings.children().find(|(name, _)| *name == flow.child);
+            if selectors.is_steered() || in_file.is_some_and(|(_, it)| settings.selectors(it).is_steered()) {
+                Flow { child: flow.child.clone(), ..Flow::default() }
+            } else {
+                flow.clone()
+            }
+        };
         let name = name_of(tunnel, key);
-        let sessions =
-            self.sessions.iter().filter(|session| session.connection == name && session.is_under_ppk);
-        sessions.flat_map(|it| &it.children).filter(|it| it.is_working).map(|it| it.name.clone()).collect()
+        self.working(|it| it == name).map(flow).collect()
     }
 }
 
@@ -213,28 +231,35 @@ impl Ipsec {
         name.split_once('@').is_some_and(|(tunnel, mark)| tunnel == self.name && mark != "guard")
     }
 
-    fn proven(&self) -> MutexGuard<'_, BTreeSet<String>> {
-        self.proven.lock().expect("no holder panics")
+    fn children(&self) -> MutexGuard<'_, Children> {
+        self.children.lock().expect("no holder panics")
     }
 
-    fn is_up(&self, loaded: &Loaded, key: &Key) -> bool {
-        let (up, proven) = (loaded.children_up(&self.name, key), self.proven());
-        !up.is_empty()
-            && self.settings.children().all(|(child, _)| up.contains(child) || !proven.contains(child))
+    /// Whether some child is up, and each of `earlier` that both ends still have.
+    fn is_whole<'a>(&self, up: &BTreeSet<Flow>, earlier: impl Iterator<Item = &'a Flow>) -> bool {
+        let missing =
+            &BTreeSet::from_iter(earlier.map(|it| &*it.child)) - &up.iter().map(|it| &*it.child).collect();
+        let mut awaited = self.settings.children().filter(|(child, _)| missing.contains(child));
+        !up.is_empty() && awaited.all(|(child, _)| self.children().refused.contains(child))
     }
 
-    fn note_children(&self, loaded: &Loaded, keep: Option<&Key>) {
-        match keep {
-            Some(key) => self.proven().extend(loaded.children_up(&self.name, key)),
-            None => self.proven().clear(),
-        }
+    /// Returns those that are up.
+    fn note_children(&self, loaded: &Loaded, keep: Option<&Key>) -> BTreeSet<Flow> {
+        let Some(key) = keep else {
+            self.children().in_use.clear();
+            return BTreeSet::new();
+        };
+        let up = loaded.children_up(&self.name, &self.settings, key);
+        self.children().in_use.extend(up.iter().cloned());
+        up
     }
 
-    /// It fails if a proven child does, or every one.
+    /// It fails if every child does. One that is refused waits for the next key, since the slave may have kept this one.
     async fn start_children(&self, connection: &str) -> Result<()> {
-        let (proven, mut failures) = (self.children_in_use(), Vec::new());
+        let in_use = BTreeSet::from_iter(self.children_in_use().into_iter().map(|it| it.child));
         let mut children = Vec::from_iter(self.settings.children().map(|(child, _)| child));
-        children.sort_by_key(|child| !proven.contains(*child));
+        children.sort_by_key(|child| !in_use.contains(*child));
+        let mut refused = BTreeSet::new();
         for &child in &children {
             let start =
                 Section::default().with("ike", connection).with("child", child).with("timeout", HANDSHAKE_MS);
@@ -242,14 +267,15 @@ impl Ipsec {
             match self.charon.ask("initiate", start, None).await {
                 // A slow one goes on.
                 Err(cause) if cause.root_cause().to_string().contains("not established after") => {}
-                Err(cause) if proven.contains(child) || failures.len() + 1 == children.len() => {
-                    return Err(cause);
+                Err(cause) if refused.len() + 1 == children.len() => return Err(cause),
+                Err(cause) => {
+                    warn!(tunnel = self.name, "child {child:?}: {cause:#}");
+                    refused.insert(child.into());
                 }
-                Err(cause) => failures.push((child, cause)),
                 Ok(_) => {}
             }
         }
-        failures.iter().for_each(|(child, cause)| warn!(tunnel = self.name, "child {child:?}: {cause:#}"));
+        self.children().refused = refused;
         Ok(())
     }
 
@@ -322,8 +348,17 @@ impl Device for Ipsec {
         Ok(())
     }
 
+    /// It waits for what an older session carries, until the master ends that. The word of that end can be lost.
     async fn try_out(&self, trial: &Trial) -> Result<bool> {
-        Ok(self.is_up(&*self.charon.look().await?, &trial.held.key))
+        let loaded = self.charon.look().await?;
+        let up = loaded.children_up(&self.name, &self.settings, &trial.held.key);
+        let is_undecided = clock::now() < trial.began + MASTER_HAS_DECIDED;
+        let carried = loaded.working(|it| is_undecided && self.is_a_keys(it));
+        let is_whole = self.is_whole(&up, carried.map(|it| &it.flow));
+        if is_whole {
+            *self.children() = Children { in_use: up, ..Children::default() };
+        }
+        Ok(is_whole)
     }
 
     async fn settle(&self, keep: Option<&Key>, _withdrawn: Option<&Key>) -> Result<()> {
@@ -358,8 +393,8 @@ impl Device for Ipsec {
         }
     }
 
-    fn children_in_use(&self) -> BTreeSet<String> {
-        self.proven().clone()
+    fn children_in_use(&self) -> BTreeSet<Flow> {
+        self.children().in_use.clone()
     }
 
     /// A session goes on without its key.
@@ -372,10 +407,10 @@ impl Device for Ipsec {
         if !loaded.connections.contains(&self.guards_name()) {
             self.guard().await?;
         }
-        self.note_children(&loaded, keep);
+        let up = self.note_children(&loaded, keep);
         self.end_rivals(&loaded).await;
         Ok(match keep {
-            Some(key) => self.is_up(&loaded, key),
+            Some(_) => self.is_whole(&up, self.children_in_use().iter()),
             None => !loaded.sessions.iter().any(|session| self.is_a_keys(&session.connection)),
         })
     }

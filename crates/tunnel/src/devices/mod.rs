@@ -44,7 +44,7 @@ pub(crate) trait Device: Send + Sync + 'static {
     fn is_stalled(&self) -> impl Future<Output = Result<bool>> + Send;
 
     /// The IPsec children that are up under the key in use.
-    fn children_in_use(&self) -> BTreeSet<String> {
+    fn children_in_use(&self) -> BTreeSet<rules::Flow> {
         BTreeSet::new()
     }
 }

@@ -36,7 +36,7 @@ impl Rules {
 }
 
 /// An IPsec child's traffic, or a WireGuard peer's.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Flow {
     pub child: String,
     /// WireGuard has none. A packet's source says nothing there, since that follows the route.

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::iter::successors;
+use std::iter::{repeat, successors};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -52,7 +52,7 @@ pub(super) struct Moment<'a> {
     /// The ports of the machine's own connections from before the table, whose packets are no answers.
     pub dialled_from: BTreeSet<u16>,
     /// Each tunnel's, under its key in use.
-    pub children_up: Vec<BTreeSet<String>>,
+    pub children_up: Vec<BTreeSet<Flow>>,
 }
 
 /// Replaces every rule and lease of the table. Its hooks stay, since a packet could pass between old ones and new.
@@ -146,33 +146,38 @@ impl Table {
         self.add("outward", "jump wireguard");
     }
 
-    /// strongSwan ranks a guard below every session, so a wider tunnel's would take the traffic of a child that is down.
-    fn keyless(&mut self, tunnels: &[&Rules], children_up: &[BTreeSet<String>]) {
-        let flows = |is_up: bool| {
-            let ipsec = tunnels.iter().enumerate().filter(|(_, rules)| rules.gate == Gate::Ipsec);
-            let all = ipsec.flat_map(|(nth, rules)| rules.flows.iter().map(move |flow| (nth, flow)));
-            all.filter(move |(nth, flow)| children_up[*nth].contains(&flow.child) == is_up)
-        };
-        let carriers =
-            BTreeMap::from_iter(flows(true).flat_map(|(nth, it)| it.far.iter().map(move |far| (*far, nth))));
-        let carrier = |far: &IpNet| successors(Some(*far), IpNet::supernet).find_map(|it| carriers.get(&it));
+    /// strongSwan ranks a guard below every session, so a wider tunnel's would take what no child of its own carries.
+    fn keyless(&mut self, tunnels: &[&Rules], children_up: &[BTreeSet<Flow>]) {
+        let mut carriers = BTreeMap::<IpNet, Vec<(usize, &Flow)>>::new();
+        for (nth, live) in children_up.iter().enumerate().flat_map(|(nth, all)| repeat(nth).zip(all)) {
+            live.far.iter().for_each(|far| carriers.entry(*far).or_default().push((nth, live)));
+        }
         let mut drops = Vec::new();
-        for (nth, Flow { near, far, .. }) in flows(false).filter(|(nth, _)| tunnels[*nth].is_inside_another) {
-            let chain = format!("keyless_{}", drops.len());
-            self.add(&chain, closest_first("daddr", &[(&tunnels[nth].except, "return")]));
-            self.add(
-                &chain,
-                closest_first("daddr", &[(far, format!("goto {chain}_from")), (near, "return".into())]),
-            );
-            self.add(&format!("{chain}_from"), closest_first("saddr", &[(near, "drop")]));
-            let astray = Vec::from_iter(far.iter().copied().filter(|far| carrier(far) != Some(&nth)));
-            drops.push((astray, format!("jump {chain}")));
+        for (nth, rules) in tunnels.iter().enumerate().filter(|(_, rules)| rules.is_inside_another) {
+            for Flow { near, far, .. } in &rules.flows {
+                let chain = format!("keyless_{}", drops.len());
+                self.add(&chain, closest_first("daddr", &[(&rules.except, "return")]));
+                self.add(
+                    &chain,
+                    closest_first("daddr", &[(far, format!("goto {chain}_wider")), (near, "return".into())]),
+                );
+                let wider =
+                    BTreeSet::from_iter(far.iter().flat_map(|it| successors(it.supernet(), IpNet::supernet)));
+                let mut cases = Vec::new();
+                for (subnet, all) in wider.iter().filter_map(|it| carriers.get_key_value(it)) {
+                    for (whose, live) in all {
+                        let verdict = if *whose == nth { "return" } else { "drop" };
+                        cases.extend(between(&live.near, std::slice::from_ref(subnet), verdict));
+                    }
+                }
+                self.add(&format!("{chain}_wider"), closest_first("daddr", &cases) + "drop");
+                drops.push(between(near, far, &format!("jump {chain}")));
+            }
         }
         if !drops.is_empty() {
-            let ways_out = flows(true).map(|(_, flow)| (&flow.far[..], "return"));
-            let cases = Vec::from_iter(ways_out.chain(drops.iter().map(|(far, jump)| (&far[..], &**jump))));
+            let ways_out = children_up.iter().flatten().map(|live| between(&live.near, &live.far, "return"));
             self.add("keyless", beneath_ipsec("oif", "saddr", "sport"));
-            self.add("keyless", closest_first("daddr", &cases));
+            self.add("keyless", closest_first("daddr", &Vec::from_iter(ways_out.chain(drops).flatten())));
             self.add("outward", "jump keyless");
         }
     }
@@ -248,13 +253,25 @@ fn set(elements: &BTreeSet<impl ToString>) -> String {
     format!("{{ {} }}", Vec::from_iter(elements.iter().map(ToString::to_string)).join(", "))
 }
 
+/// Cases of destinations, for just the packets that come from `near`.
+fn between<'a>(near: &[IpNet], far: &'a [IpNet], verdict: &str) -> Vec<(&'a [IpNet], String)> {
+    let case = |far: &'a [IpNet]| {
+        let near = BTreeSet::from_iter(near.iter().filter(|it| family(it) == family(&far[0])));
+        (!near.is_empty()).then(|| (far, format!("{} saddr {} {verdict}", family(&far[0]), set(&near))))
+    };
+    far.chunk_by(|one, next| family(one) == family(next)).filter_map(case).collect()
+}
+
+fn family(subnet: &IpNet) -> &'static str {
+    if subnet.addr().is_ipv4() { "ip" } else { "ip6" }
+}
+
 /// Rules that try the smallest subnets first, and those of one size in the order given.
 fn closest_first(field: &str, cases: &[(&[IpNet], impl Display)]) -> String {
     let mut rules = BTreeMap::<_, BTreeSet<&IpNet>>::new();
     for (nth, (subnets, _)) in cases.iter().enumerate() {
         for subnet in *subnets {
-            let family = if subnet.addr().is_ipv4() { "ip" } else { "ip6" };
-            rules.entry((Reverse(subnet.prefix_len()), nth, family)).or_default().insert(subnet);
+            rules.entry((Reverse(subnet.prefix_len()), nth, family(subnet))).or_default().insert(subnet);
         }
     }
     rules

@@ -24,6 +24,7 @@ use super::table::KEYED_GROUP;
 use super::{Absent, Device, MAX_CALLS, SharedLook, run};
 use crate::clock;
 use crate::protocol::{Key, Trial};
+use crate::records::WireGuardPeer;
 
 /// Only a peer with a keepalive shakes hands without waiting for traffic.
 const KEEPALIVE_S: &str = "25";
@@ -169,7 +170,8 @@ pub(crate) struct WireGuard {
     pub interface: Arc<Interface>,
     pub peer: String,
     pub is_master: bool,
-    pub enclaves: Vec<Enclave>,
+    /// Every tunnel's.
+    pub enclaves: Arc<HashMap<WireGuardPeer, Vec<Enclave>>>,
 }
 
 impl WireGuard {
@@ -208,14 +210,25 @@ impl WireGuard {
         }
     }
 
+    fn enclaves_of(&self, peer: &str) -> &[Enclave] {
+        self.enclaves.get(&[self.interface.name.clone(), peer.into()]).map_or(&[], Vec::as_slice)
+    }
+
     async fn leave_enclaves(&self) -> Result<()> {
-        if self.enclaves.is_empty() {
+        let enclaves = self.enclaves_of(&self.peer);
+        if enclaves.is_empty() {
             return Ok(());
         }
         let peers = self.interface.peers.get(self.interface.list_peers()).await?;
-        let others = || peers.iter().filter(|it| *it.0 != self.peer).flat_map(|it| it.1.subnets());
+        // The others cut by the same look, so only what they will keep counts.
+        let kept_inside = |outer: IpNet| {
+            peers.iter().filter(|it| *it.0 != self.peer).flat_map(move |(key, peer)| {
+                let inside = peer.subnets().filter(move |it| outer.contains(it));
+                inside.flat_map(|it| around(self.enclaves_of(key), it, std::iter::empty()))
+            })
+        };
         let allowed = Vec::from_iter(peers.get(&self.peer).into_iter().flat_map(Peer::subnets));
-        let left = Vec::from_iter(allowed.iter().flat_map(|it| around(&self.enclaves, *it, others())));
+        let left = Vec::from_iter(allowed.iter().flat_map(|it| around(enclaves, *it, kept_inside(*it))));
         if left != allowed {
             let list = Vec::from_iter(left.iter().map(IpNet::to_string)).join(",");
             self.interface.allow_ips(&self.peer, &list).await?;

@@ -38,8 +38,10 @@ pub const SECOND: Millis = 1000;
 const PATIENCE: Millis = 10 * SECOND;
 /// How long the master waits for a session. It covers two repeats of a lost handshake.
 const MASTER_TRIAL: Millis = 13 * SECOND;
+/// This far into a slave's trial, the master has kept the key or withdrawn it.
+pub(crate) const MASTER_HAS_DECIDED: Millis = PATIENCE + MASTER_TRIAL;
 /// The slave loads first, and must still hold the key when the master gives up.
-const SLAVE_TRIAL: Millis = PATIENCE + MASTER_TRIAL + 7 * SECOND;
+const SLAVE_TRIAL: Millis = MASTER_HAS_DECIDED + 7 * SECOND;
 
 #[derive(Clone, Debug)]
 pub struct Terms {
@@ -140,6 +142,14 @@ impl End {
         let part =
             if is_master { Part::Master(Master::new(&mut rng)) } else { Part::Slave(Slave::default()) };
         Self { terms, custody, part, rng, job: None }
+    }
+
+    /// Keys are derived from the names in the two certificates, however each end's file spells the other's.
+    pub fn spell_peer(&mut self, name: &str) {
+        name.clone_into(match self.part {
+            Part::Master(_) => &mut self.terms.slave,
+            Part::Slave(_) => &mut self.terms.master,
+        });
     }
 
     /// The key that was last seen in use, unless the tunnel has been stopped since.
