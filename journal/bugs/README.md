@@ -81,7 +81,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1002](K1002.md) (**open**): a key crosses one path for a moved master's retry, and is then served with no mark
 - [K1012](K1012.md): a gateway sends one key under two IDs
 - [K1091](K1091.md): a WireGuard tunnel's widened subnet stays with the wider peer
-- [K1092](K1092.md) (**open**): a subnet that is added to an IPsec tunnel takes a wider tunnel
+- [K1092](K1092.md): a subnet that is added to an IPsec tunnel takes a wider tunnel
 - [K1093](K1093.md) (**open**): a revoked pair's key goes to another pair, through another gateway
 - [K1114](K1114.md) (**open**): a gateway with an empty disk sends one key under two IDs
 
@@ -249,6 +249,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1080](L1080.md): a hand-over hides a lost disk from `retire-node`
 - [L1081](L1081.md) (**open**): a restart forgets which audit entries have no copy
 - [L1100](L1100.md) (**open**): a later wrap takes an unmarked key from its SKIP slave
+- [L1214](L1214.md) (**open**): a busy node never copies its backlog of trail entries
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -546,6 +547,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1083](W1083.md) (**open**): `--stopped` is taken while a node that is no neighbour hears the machine
 - [W1111](W1111.md) (**open**): `status` warns of voids for a pair that both sides have revoked
 - [W1190](W1190.md) (**open**): in a race, a home and its recovery node both issue to one master
+- [W1210](W1210.md) (**open**): `report` counts keys for calls that a gateway refused
+- [W1212](W1212.md) (**open**): `report` counts a retry again after a restart or a move
 
 ## Limits of the design
 
@@ -724,8 +727,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1025](S1025.md): `evacuate` exits with 0 before the tokens have followed
 - [S1060](S1060.md): a call that goes to both machines is refused for the quota that it has just filled
 - [S1090](S1090.md): an IPsec tunnel gets no more keys once a child leaves its file
-- [S1110](S1110.md) (**open**): a WireGuard tunnel's widened subnet goes to no peer
-- [S1113](S1113.md) (**open**): an IPsec tunnel stops if a child leaves only one end's file
+- [S1110](S1110.md): a WireGuard tunnel's widened subnet goes to no peer
+- [S1113](S1113.md): an IPsec tunnel stops if a child leaves only one end's file
+- [S1211](S1211.md) (**open**): under approvals, `finalise --force` stops a master whose former home is down
+- [S1213](S1213.md) (**open**): `finalise` exits with 0 before moved masters have their tokens
 
 ## Not served in 200 ms, or not refused at once
 
