@@ -26,10 +26,11 @@ def drop_the_lab(end: int, control: bool) -> Faults:
         sites[end].end("agent")
         write_settings(sites[end], has_lab=control)
         sites[end].start_agent()
-        enough = west.metric("rekeys_total") + 3
+        enough = {site: site.metric("rekeys_total") + 3 for site in sites}
         wait_for(
-            "three keys or a stop",
-            lambda: west.metric("rekeys_total") >= enough or west.metric("stops_total"),
+            "three keys at each end, or a stop",
+            lambda: all(site.metric("rekeys_total") >= enough[site] for site in sites)
+            or any(site.metric("stops_total") for site in sites),
             120,
         )
         print(net.log("west-agent"), net.log("east-agent"))
