@@ -249,6 +249,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1080](L1080.md): a hand-over hides a lost disk from `retire-node`
 - [L1081](L1081.md) (**open**): a restart forgets which audit entries have no copy
 - [L1100](L1100.md) (**open**): a later wrap takes an unmarked key from its SKIP slave
+- [L1200](L1200.md) (**open**): a slave that pipelines under a token loses its key after a minute
 - [L1214](L1214.md) (**open**): a busy node never copies its backlog of trail entries
 
 ## A revocation does not hold, or one caller stops a node
@@ -549,6 +550,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1190](W1190.md) (**open**): in a race, a home and its recovery node both issue to one master
 - [W1210](W1210.md) (**open**): `report` counts keys for calls that a gateway refused
 - [W1212](W1212.md) (**open**): `report` counts a retry again after a restart or a move
+- [W1215](W1215.md) (**open**): an export that resumes in a new file is called a forgery
 
 ## Limits of the design
 
