@@ -1,6 +1,9 @@
 """After a revocation, `status` warns until the peer has acknowledged the voids (docs/gateways.md)."""
 
-from bugs.rig import Faults, bug, stage, wait_for, within
+import time
+
+from bugs.rig import Faults, bug, diamond, stage, wait_for, within
+from bugs.rig.foreign import ZOE, beside_a_peer, new_keys, said
 from bugs.rig.gateways import joined
 
 
@@ -17,7 +20,8 @@ def from_a_peer_that_does_not_know_this_machine(control: bool) -> Faults:
             theirs.start("east")
             theirs.settle()
         ours.must("revoke", "alice")
-        is_warned = within(20, lambda: "abroad" in ours.status().stdout)
+        time.sleep(5)
+        is_warned = "abroad" in ours.status().stdout
         stage(theirs.client("zoe").collect("alice", keys) == "ok", "the key is alive abroad")
         if not is_warned:
             yield "`status` gave no warning, and zoe collected a key of the revoked alice"
@@ -38,3 +42,13 @@ def but_not_for_a_pair_that_both_sides_have_revoked() -> Faults:
         ours.settle()
         if not within(60, lambda: all("void" not in net.status().stdout for net in (theirs, ours))):
             yield "a warning stays, although both sides have revoked the pair"
+
+
+@bug("A1014", "fixed", seconds=10)
+def and_an_evacuated_gateway_refuses_no_void_for_good() -> Faults:
+    with beside_a_peer(diamond(200, ["alice"], [ZOE])) as (net, peer):
+        net.install_all()
+        [key] = peer.relay(new_keys())
+        net.must("evacuate", "east", "--to", "west")
+        if (reply := peer.call("ext_keys/void", key_ids=[key["key_ID"]])).status != 503:
+            yield f"a void of a live key got {said(reply)}"

@@ -6,7 +6,7 @@ from bugs.rig import Faults, bug, diamond, stage
 from bugs.rig.foreign import ZOE, beside_a_peer, new_keys, said
 
 
-@bug("A1112", "open", "another peer", seconds=10)
+@bug("A1112", "fixed", seconds=10)
 def once_it_is_revoked(control: bool) -> Faults:
     """One mock plays both peers, each at its own port. In the control, nobody is revoked."""
     with beside_a_peer(diamond(200, ["alice"], [ZOE])) as (net, peer):

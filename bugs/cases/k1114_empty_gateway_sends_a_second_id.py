@@ -26,7 +26,7 @@ def lose_the_gateways_disk(net: Net, setting: str) -> None:
     net.settle()
 
 
-@bug("K1114", "open", "second ID", seconds=15, root=True, programs=["nft"])
+@bug("K1114", "fixed", seconds=25, root=True, programs=["nft"])
 def at_a_retry(control: bool) -> Faults:
     """In the control, `version_4_ids` stays as it was."""
     with joined() as (ours, theirs):
@@ -60,7 +60,7 @@ def has_a_form(net: Net) -> bool:
     return False
 
 
-@bug("K1114", "open", "token", seconds=15, root=True, programs=["nft"])
+@bug("K1114", "fixed", seconds=40, root=True, programs=["nft"])
 def after_the_next_start(control: bool) -> Faults:
     """The book has caught up by then. The control is the same."""
     with joined() as (ours, _):

@@ -3,7 +3,7 @@
 from uuid import UUID
 
 from bugs.rig import Faults, bug, diamond
-from bugs.rig.foreign import Body, beside_a_peer, foreign, relayed
+from bugs.rig.foreign import Body, beside_a_peer, foreign, relayed, wait_for_books
 
 
 def only_version_4_for_yann(call: Body) -> list[Body]:
@@ -22,7 +22,8 @@ def with_two_peers(control: bool) -> Faults:
         file.write_text(f"{first}{second}version_4_ids = true\n")
         peer.on_keys = only_version_4_for_yann
         net.install_all()
+        wait_for_books(net)
         if not control:
             net.client("alice").issue("zoe")
-        if (outcome := net.client("carol").insist("yann", "enc_keys", seconds=20).outcome) != "ok":
+        if (outcome := net.client("carol").insist("yann", "enc_keys", seconds=5).outcome) != "ok":
             yield f"with `version_4_ids`, carol got {outcome} from a peer that takes only version 4"

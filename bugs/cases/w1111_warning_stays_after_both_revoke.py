@@ -4,7 +4,7 @@ from bugs.rig import Faults, bug, stage, within
 from bugs.rig.gateways import joined
 
 
-@bug("W1111", "open", "still warns", seconds=55)
+@bug("W1111", "fixed", seconds=25)
 def after_a_refused_call(control: bool) -> Faults:
     """The peer revokes Zoe, and then we do. In the control, Alice asks for no key in between."""
     with joined() as (ours, theirs):

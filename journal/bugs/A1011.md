@@ -10,4 +10,6 @@
 
 **Fix.** A book that copies another keeps its own entries of a revoked pair, so only an eviction drops them.
 
+**Cost.** One more look at the book for each page that is copied. It was not timed alone.
+
 **Test.** `bugs/cases/a1011_enrolling_again_forgets_owed_voids.py`.

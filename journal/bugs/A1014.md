@@ -10,7 +10,8 @@
 
 **Other ways to it.** Read, not run: Keybraid also answers 401 while the foreign application is evacuated from its gateway, or while the pair is restricted. Another peer may answer 400 to a void that it finds too long.
 
-**Fix.** A refused void warns too. Keybraid acknowledges a void for a pair that it has revoked, if its book has any of the keys, so a pair that both sides revoke stays quiet.
+**Fix.** A refused void warns too. Keybraid acknowledges a void for a pair that it has revoked ([W1111](W1111.md)), so a pair that both sides revoke stays quiet.
+An evacuated gateway answers a void with 503, since a peer may take 401 as final while the key lives. See also [A1241](A1241.md).
 
 **Cost.** Another peer that refuses such voids leaves a warning until they lapse, after two hours by default.
 

@@ -1,7 +1,5 @@
 # A1112: a peer gets an answer about another peer's revoked pair
 
-**Known issue.** At a gateway with two peers, either can learn whether a key ID was that of the other's revoked pair, by asking to void it. It must know the ID, and changes nothing.
-
 **Found by** a model testing the second fixes to gateways and tunnels.
 
 **Promise.** A peer that names [another's application gets 401](../../docs/gateways.md#what-a-peer-sees).
@@ -10,6 +8,8 @@
 
 **Cause.** `on_void_of_revoked` (`crates/site/gateway/src/serve.rs`) never asks whose the pair was. Read, not run: it does not charge the IDs to `max_keys_per_s` either.
 
-**Fix to try.** Keep the name of a revoked pair's peer for as long as its rows, and compare it. See [W1111](W1111.md).
+**Fix.** The directory says whose a revoked pair was (`behind_until_revoked`, in `crates/site/config/src/index.rs`), and the IDs play no part. Such a void is charged like any other.
+
+**Cost.** By voiding for an application of its own, a peer can learn that a name of ours is revoked. It cannot learn which are enrolled.
 
 **Test.** `bugs/cases/a1112_void_for_another_peers_pair.py`.

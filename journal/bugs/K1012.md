@@ -14,6 +14,6 @@
 
 **Cost.** If the first try did go out in the other form, as from an empty disk, its token gets 503 until `key_lifetime_s` is over.
 
-**Not covered.** Read, not run: a gateway's two machines have different settings, and one gets the retry of a pair's first call while its book has missed the other's export.
+**The gateway's other machine** asks the other books too, since [K1114](K1114.md). That page has what remains when all of them are lost or silent.
 
-**Test.** `bugs/cases/k1012_one_key_under_two_ids.py`.
+**Tests.** `bugs/cases/k1012_one_key_under_two_ids.py`, and `crates/site/gateway/src/search/stories.rs`.

@@ -1,6 +1,6 @@
 # K1093: a revoked pair's key goes to another pair, through another gateway
 
-**Known issue.** A peer can send a revoked pair's IDs and bytes again through another gateway, and a second pair gets them with no mark, if the first gateway is silent and has other pairs, or its last foreign name has been enrolled elsewhere.
+**Known issue.** A peer can send a revoked pair's IDs and bytes again, and a second pair gets them with no mark, if the first gateway is silent and the foreign name no longer lists the slave, or if that gateway has since lost its disk or retired.
 
 **Found by** a model testing the fix of [K664](K664.md).
 
@@ -13,9 +13,10 @@
 **The same mistake elsewhere.** Read, not run: if the first gateway has other pairs but is silent, their slaves' nodes are asked in its place, and the revoked pair's is not.
 
 **Fixed in part.** A census asks every node that has a foreign name, revoked or not, and marks the key if one with no pair is silent.
+A pair that has ever been revoked also keeps a district, made of every node where its names have lived. So its slave's node speaks for a silent gateway, and a former gateway is asked too.
 
-**Cost.** Such a node, while it is down and not retired, has every peer's keys marked.
+**Cost.** A gateway with no pair, while it is down and not retired, has every peer's keys marked. So has a silent former home of a revoked pair's slave, while that pair's gateway is silent too. A foreign name that was enrolled elsewhere adds its former nodes to every census. That was not timed alone.
 
-**Fix to try.** Keep a revoked pair's district for as long as its rows live. A machine that restarts must find it too, so derive it from the directory.
+**Fix to try.** The directory forgets a pair at `restrict`, at `apply` and when its foreign name is enrolled with other peers, and no new disk copies a revoked pair's rows. Books would have to tell every gateway which such pairs they hold.
 
-**Test.** `bugs/cases/k1093_id_of_a_revoked_pair.py`.
+**Test.** `bugs/cases/k1093_id_of_a_revoked_pair.py`. The lost disk and the retirement are read, not run.

@@ -1,6 +1,6 @@
 # K1114: a gateway with an empty disk sends one key under two IDs
 
-**Known issue.** If `version_4_ids` differs from the form that a pair has had, and its gateway gets a retry after losing its disk and before copying the book, the slave can collect the same bytes under a second ID, with no mark of a repeat. After any call in that time, the first token after the next start is refused.
+**Known issue.** If `version_4_ids` differs from the form that a pair has had, and every book with that form is lost or silent, at the gateway and at the master's node, the pair changes its form. A retry then sends the same bytes under a second ID.
 
 **Found by** a model testing the second fixes to gateways and tunnels.
 
@@ -10,6 +10,10 @@
 
 **Cause.** It is a remainder of [K1012](K1012.md). `label` (`crates/site/gateway/src/bindings.rs`) and `check_no_alias` (`export.rs`) read only this machine's book, whether or not it has caught up. `bind` then stores the wrong form there, and `merge` never replaces it. So a later run exports in that form first, and refuses the retry as an alias.
 
-**Fix to try.** Unless the form is in `Labels`, have `label` ask the other books by `ask_enough`, and send nothing until they answer. Binding the form before the export would also stop the second ID.
+**Fixed in part.** Unless a gateway is one machine that has caught up, both functions ask the other books first (`recall`), and nothing is sent until the master's node or a whole gateway has answered.
 
-**Test.** `bugs/cases/k1114_empty_gateway_sends_a_second_id.py`.
+**Not chosen.** Storing the form before the export: a pair whose peer refuses version 8 could then never be mended by the setting. Waiting for every book: one dead machine would stop each new pair.
+
+**Cost.** At a gateway of two machines, or one that is catching up, an export under a token waits for one more errand, as does a pair's first in each run. That was not timed alone.
+
+**Tests.** `bugs/cases/k1114_empty_gateway_sends_a_second_id.py`. `a_pair_keeps_its_form_although_every_book_is_lost`, in `crates/site/gateway/src/search/stories.rs`, shows the remainder.

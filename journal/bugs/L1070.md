@@ -10,4 +10,6 @@
 
 **Fix.** A copy counts as undone from the moment of a later loss. The warning, the check at a departure and the [census](../decisions/gateway-census.md) all ask that one function.
 
+**Cost.** The warning, and the marks on keys, begin up to a second sooner. A check reads one more counter, which was not timed.
+
 **Tests.** `a_book_warns_as_soon_as_it_has_dropped_a_row`, in `crates/site/gateway/src/search/stories.rs`, and seed 10339.

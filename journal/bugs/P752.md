@@ -1,7 +1,5 @@
 # P752: `recovery`, `behind` and a tunnel's `peer` take two Unicode spellings for two names
 
-**Known issue.** A peer's `name` in `gateway.toml`, and a tunnel's `peer`, must have the same Unicode spelling as in the directory.
-
 **Found by** a model trying what others' public reports describe.
 
 **What happens.** An unchanged network file, saved with its accents decomposed, is refused by `apply`. For `recovery` it says "no node is called …", at a line of `applications.jsonl`. For `behind` it advises revoking the application.
@@ -14,8 +12,11 @@
 
 **Elsewhere.** `enrol --behind` takes the other spelling with exit 0 (run), and the gateway compares bytes (gateway/src/export.rs:95, serve.rs; read). A tunnel's `peer` in the other spelling never connects (run once): tls/src/verify.rs and tunnel/src/lines.rs compare bytes.
 
-**Fixed in part.** `apply` and `enrol` respell `recovery`, and `apply` an unchanged `behind` (`respell_terms`).
+**Fix.** `apply` and `enrol` respell `recovery`, and `apply` an unchanged `behind` (`respell_terms`). The gateway has a peer's name, and those of its `machines`, in their composed form.
+The agent compares a peer's name in its composed form, and derives keys from the two certificates' names, so it agrees with an agent of 0.3.0.
 
-**Fix to try for the rest.** Compare peers' names in their normal form in the gateway and the agent, and derive tunnel keys from the certificates' names.
+**Cost.** A `gateway.toml` with two peers whose names differ only in spelling is refused. A name is composed at each call, which was not timed.
+
+**Tests.** `bugs/cases/p752_*.py`.
 
 **Runs.** 2 of 2, and once by hand. The control holds.

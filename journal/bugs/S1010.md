@@ -12,4 +12,6 @@
 
 **Fix.** The map is keyed by the pair too.
 
+**Cost.** An entry in memory for each pair, and a stored row at each pair's first key. It was not timed alone.
+
 **Test.** `bugs/cases/s1010_one_pairs_ids_decide_for_all.py`.

@@ -12,4 +12,6 @@
 
 **Fix.** The report on a void leaves out the hidden bytes.
 
+**Cost.** None is known: the report is shorter. It was not timed.
+
 **Test.** `bugs/cases/s1013_void_of_many_long_keys.py`.

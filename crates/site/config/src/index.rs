@@ -70,7 +70,7 @@ impl Enrolment {
 struct Shard {
     names: String,
     enrolments: HashTable<Enrolment>,
-    /// In order, each with the length of its name.
+    /// In order, each with the length of its name. A foreign application keeps them when it is revoked.
     peers: HashMap<u32, Arc<[(Place, u16)]>>,
     /// Of each name whose line says that it ever was.
     times_revoked: HashMap<u32, u32>,
@@ -188,7 +188,8 @@ impl AppIndex {
         };
         let (shard, at) = entry.place();
         let shard = Arc::make_mut(&mut self.shards[usize::from(shard)]);
-        set(&mut shard.peers, at, (state == State::Restricted).then(|| peers.into()));
+        let has_peers = state == State::Restricted || application.behind.is_some();
+        set(&mut shard.peers, at, has_peers.then(|| peers.into()));
         let is_naming = home == self.here && state == State::Restricted;
         set(&mut shard.naming, at, is_naming.then(|| application.name.as_str().into()));
         set(&mut shard.times_revoked, at, (times > 0).then_some(times));
@@ -291,10 +292,18 @@ impl AppIndex {
         (owner.state == State::Restricted).then(|| &*self.shard(owner.shard).peers[&owner.name_at])
     }
 
+    fn name_of(&self, &((shard, at), bytes): &(Place, u16)) -> &str {
+        &self.shard(shard).names[at as usize..][..bytes.into()]
+    }
+
+    fn named_by(&self, owner: Enrolment) -> impl Iterator<Item = &str> {
+        let peers = self.shard(owner.shard).peers.get(&owner.name_at);
+        peers.into_iter().flat_map(|peers| peers.iter()).map(|peer| self.name_of(peer))
+    }
+
     /// The names, in order, that an application may pair with. `None` if it is not restricted.
     pub fn peers(&self, application: Enrolment) -> Option<Vec<String>> {
-        let name =
-            |&((shard, at), bytes): &(Place, u16)| &self.shard(shard).names[at as usize..][..bytes.into()];
+        let name = |peer| self.name_of(peer);
         let is_mutual = |name: &&str| self.find(name).is_some_and(|peer| self.may_pair(application, peer));
         let mut names = Vec::from_iter(
             self.allowed_by(application)?.iter().map(name).filter(is_mutual).map(String::from),
@@ -330,6 +339,22 @@ impl AppIndex {
             let peers = self.find(name).and_then(|own| self.peers(own)).unwrap_or_default();
             peers.into_iter().map(|peer| [name.to_string(), peer])
         })
+    }
+
+    /// Each foreign name, with each that it names, whether or not they are revoked.
+    pub fn named_foreign_pairs(&self) -> impl Iterator<Item = [&str; 2]> {
+        self.shards.iter().flat_map(|shard| shard.behind.values()).flat_map(|[name, _]| {
+            self.entry(name).into_iter().flat_map(|it| self.named_by(it)).map(|own| [name.as_str(), own])
+        })
+    }
+
+    /// The peer that `foreign` lives or lived behind, if a revocation has parted it from `own`. A revoked name need not be
+    /// among its peers, since a network file drops that.
+    pub fn behind_until_revoked(&self, foreign: &str, own: &str) -> Option<&str> {
+        let (entry, partner) = (self.entry(foreign)?, self.entry(own).filter(|it| !it.is_foreign)?);
+        let are_parted = partner.state == State::Revoked
+            || entry.state == State::Revoked && self.named_by(entry).any(|name| name == own);
+        self.behind(entry).filter(|_| are_parted)
     }
 
     /// Whether each allows the other. A foreign application allows only those that it names.

@@ -61,13 +61,13 @@ impl Gateway {
             .ok_or(Failure::NotFound)
     }
 
-    /// The one that this book has for the pair, or else the peer's.
+    /// The one that the books have for the pair, or else the peer's.
     pub(crate) async fn label(&self, route: &Route, peer: &Peer) -> Result<Label, Failure> {
         let (id, set) = (name(route, b"label"), Label { is_version_4: peer.settings.version_4_ids });
         if let Some(label) = lock(&self.state.labels.0).get(&(route.pair.clone(), id)) {
             return Ok(*label);
         }
-        let rows = self.state.book.apply(route, Change::Look(vec![id]), false).await?;
+        let rows = self.recall(route, vec![id]).await?;
         let label = if rows.is_empty() { set } else { Label::stored_in(&rows) };
         if label != set {
             let is_on = label.is_version_4;
@@ -87,9 +87,22 @@ impl Gateway {
         (lock(labels)[&key] == label).then_some(()).ok_or(Failure::UNSURE)
     }
 
-    /// Returns the rows that stand. A book that has caught up needs no second opinion.
+    /// Returns the rows that stand.
     async fn bind(&self, route: &Route, id: Uuid, pad: Uuid, keep_s: u32) -> Result<Vec<Row>, Failure> {
-        let (change, has_caught_up) = (Change::Bind { id, pad, keep_s }, self.has_caught_up(route));
+        self.consult(route, Change::Bind { id, pad, keep_s }).await
+    }
+
+    /// The rows with these IDs, also those that an earlier disk or the gateway's other machine has stored.
+    pub(crate) async fn recall(&self, route: &Route, ids: Vec<Uuid>) -> Result<Vec<Row>, Failure> {
+        match route.gateway.len() == 1 && self.has_caught_up(route) {
+            true => self.state.book.apply(route, Change::Look(ids), true).await,
+            false => self.consult(route, Change::Look(ids)).await,
+        }
+    }
+
+    /// A book that has caught up needs no second opinion.
+    async fn consult(&self, route: &Route, change: Change) -> Result<Vec<Row>, Failure> {
+        let has_caught_up = self.has_caught_up(route);
         let own = self.state.book.apply(route, change.clone(), has_caught_up);
         match tokio::join!(own, self.ask_enough(route, change)) {
             (own, Ok((others, _))) => Ok([own?, others].concat()),

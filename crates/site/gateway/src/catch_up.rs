@@ -12,6 +12,7 @@ use tokio::task::JoinHandle;
 use uuid::Uuid;
 
 use crate::book::{Change, Losses, ROWS_IN_A_PAGE, Tenant};
+use crate::census::Districts;
 use crate::errand::Task;
 use crate::peer::Backoff;
 use crate::{Failure, Gateway, Machine, Pair, Route, lock};
@@ -94,7 +95,7 @@ impl Gateway {
             }
             routes.extend(route);
         }
-        self.state.districts.set(self.host.gateways(), routes.into_iter());
+        *lock(&self.state.districts) = Arc::new(Districts::new(&*self.host, routes));
         self.state.news.notify_one();
     }
 

@@ -1,7 +1,6 @@
 //! An ID belongs to one pair in the whole network. A book sees to that among its own rows, and a **census** asks the others.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -10,25 +9,54 @@ use uuid::Uuid;
 
 use crate::errand::{Answers, Report, Task};
 use crate::import::GRACE;
-use crate::{Failure, Gateway, Machine, Pair, Route, lock};
+use crate::{Failure, Gateway, Host, Machine, Pair, Route, lock};
 
 /// For a machine that answered its last errand, while no other can speak for it.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
-/// The gateways' machines. Then a route for each set of machines that keep books together, and a second if those have two pairs.
+/// The machines that keep a pair's books together, or did until it was revoked.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct District {
+    pub gateway: Vec<Machine>,
+    pub home: Vec<Machine>,
+    /// Those, and any keepers.
+    pub holders: Vec<Machine>,
+}
+
+impl District {
+    pub(crate) fn of(route: Route) -> (Pair, Self) {
+        let holders = route.holders().cloned().collect();
+        (route.pair, Self { gateway: route.gateway, home: route.home, holders })
+    }
+
+    /// A relayed key is in two books, among them one of the gateway's and one of the slave's node.
+    fn is_known_to(&self, heard: &HashSet<Machine>) -> bool {
+        [&self.gateway, &self.home].iter().any(|node| node.iter().all(|machine| heard.contains(machine)))
+            || self.holders.iter().filter(|machine| !heard.contains(machine)).count() < 2
+    }
+}
+
 #[derive(Default)]
-pub struct Districts(Mutex<Arc<(Vec<Machine>, Vec<Route>)>>);
+pub struct Districts {
+    gateways: Vec<Machine>,
+    /// Those with no pair left. The directory may not say who could speak for them.
+    unpaired: Vec<Machine>,
+    /// Each with one of its inward pairs, and again with a second if it has one.
+    all: Vec<(Pair, District)>,
+}
 
 impl Districts {
-    pub fn set(&self, gateways: Vec<Machine>, routes: impl Iterator<Item = Route>) {
-        let mut counts = HashMap::<_, usize>::new();
-        let is_needed = |route: &Route| {
-            let count =
-                counts.entry((route.is_inward, route.gateway.clone(), route.home.clone())).or_default();
-            *count += 1;
-            *count <= 2
+    pub fn new(host: &dyn Host, routes: Vec<Route>) -> Self {
+        let gateways = host.gateways();
+        let is_unpaired = |it: &&Machine| routes.iter().all(|route| !route.gateway.contains(it));
+        let unpaired = gateways.iter().filter(is_unpaired).cloned().collect();
+        let present = routes.into_iter().filter(|route| route.is_inward).map(District::of);
+        let mut pairs = HashMap::<District, HashSet<Pair>>::new();
+        let is_needed = |(pair, district): &(Pair, District)| {
+            let pairs = pairs.entry(district.clone()).or_default();
+            pairs.len() < 2 && pairs.insert(pair.clone())
         };
-        *lock(&self.0) = Arc::new((gateways, routes.filter(is_needed).collect()));
+        Self { gateways, unpaired, all: present.chain(host.revoked_districts()).filter(is_needed).collect() }
     }
 }
 
@@ -37,14 +65,6 @@ pub struct Census {
     pub taken: HashSet<Uuid>,
     /// No other has been called `relayed` for another pair.
     pub is_whole: bool,
-}
-
-impl Route {
-    /// A relayed key is in two books, among them one of the gateway's and one of the slave's node.
-    fn is_known_to(&self, heard: &HashSet<Machine>) -> bool {
-        [&self.gateway, &self.home].iter().any(|node| node.iter().all(|machine| heard.contains(machine)))
-            || self.holders().filter(|machine| !heard.contains(machine)).count() < 2
-    }
 }
 
 /// One that is under way.
@@ -82,16 +102,11 @@ impl Gateway {
     /// Asks every gateway's machines, and then the other holders in place of any that are slow or behind. It leaves this
     /// machine's book to the caller, and fails while another machine is taking one of the IDs in for another pair.
     pub(crate) async fn census(&self, route: &Route, ids: Vec<Uuid>) -> Result<Census, Failure> {
-        let (districts, task) = (lock(&self.state.districts.0).clone(), Task::Taken(ids));
-        let (gateways, routes) = &*districts;
-        let others = Vec::from_iter(routes.iter().filter(|other| other.pair != route.pair));
-        let unknown = |count: &Count| {
-            Vec::from_iter(others.iter().filter(|other| other.is_inward && !other.is_known_to(&count.heard)))
-        };
-        // No slave's node can speak for a gateway that has no pair left.
-        let unpaired = Vec::from_iter(
-            gateways.iter().filter(|it| routes.iter().all(|route| !route.gateway.contains(it))),
-        );
+        let (districts, task) = (lock(&self.state.districts).clone(), Task::Taken(ids));
+        let Districts { gateways, unpaired, all } = &*districts;
+        let others = Vec::from_iter(all.iter().filter(|(pair, _)| *pair != route.pair).map(|(_, it)| it));
+        let unknown =
+            |count: &Count| Vec::from_iter(others.iter().filter(|it| !it.is_known_to(&count.heard)));
         let is_whole =
             |count: &Count| unknown(count).is_empty() && unpaired.iter().all(|it| count.heard.contains(it));
         let ask = |count: &mut Count, machine: &Machine| {
@@ -109,7 +124,7 @@ impl Gateway {
         gateways.iter().for_each(|machine| ask(&mut count, machine));
         while !count.awaited.is_empty() && count.hear(began + GRACE).await? {}
 
-        unknown(&count).into_iter().flat_map(|it| it.holders()).for_each(|machine| ask(&mut count, machine));
+        unknown(&count).into_iter().flat_map(|it| &it.holders).for_each(|machine| ask(&mut count, machine));
         let deadline = |count: &Count| began + if count.awaited.is_empty() { GRACE } else { LONGEST_WAIT };
         while !is_whole(&count) && count.hear(deadline(&count)).await? {}
         Ok(Census { is_whole: is_whole(&count), taken: count.taken })

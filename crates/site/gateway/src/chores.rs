@@ -92,14 +92,16 @@ impl Gateway {
             }
             (Duty::EndUpTo(pad), Some(route)) => self.end_up_to(&route, *pad).await?,
             (Duty::End(_) | Duty::EndUpTo(_), None) => {}
-            (Duty::Acknowledge { callback, outcomes }, _) => {
-                peer()?.acknowledge(callback, &Ack::group(&queue.pair, outcomes.clone())).await?
+            // Only one of the peer's machines can be told, so its silence must hold up no void.
+            (Duty::Acknowledge { callback, outcomes, goes_on }, _) => {
+                let acks = Ack::of_void(&queue.pair, outcomes.clone(), *goes_on);
+                return Ok(peer()?.acknowledge(callback, &acks).await.is_ok());
             }
             (Duty::Void(ids), _) => {
                 let _turn = peer()?.pace(ids.len()).await;
-                let is_accepted = self.ask_to_void(peer()?, &queue.pair, ids.clone()).await;
+                let outcome = self.ask_to_void(peer()?, &queue.pair, ids.clone()).await;
                 lock(&self.state.owing).insert(queue.clone());
-                return if is_accepted? { Ok(false) } else { Err(Failure::UNREACHABLE) };
+                return outcome.map(|_| false);
             }
         }
         Ok(true)

@@ -50,6 +50,8 @@ pub(crate) enum Task {
     Pads(Vec<Uuid>),
     /// The peer has voided the keys that these hide. A report with no `pads` is from a machine that could do nothing.
     GiveUp(Vec<Uuid>),
+    /// The pair is revoked, and the peer has voided these IDs.
+    Bar(Vec<Uuid>),
     /// The pair has been revoked since it had these counts and these keys, which the peer must void.
     Evict {
         peer: String,
@@ -101,6 +103,7 @@ impl Errand {
             | Task::Pads(ids)
             | Task::GiveUp(ids)
             | Task::Unshelve(ids)
+            | Task::Bar(ids)
             | Task::Evict { ids, .. }
                 if ids.len() > MAX_IDS =>
             {
@@ -125,6 +128,7 @@ impl Gateway {
             Task::Evict { peer, revoked, ids } => {
                 return self.serve_eviction(caller, Tenant { pair, peer, revoked }, ids).await;
             }
+            Task::Bar(ids) => return self.serve_bar(caller, pair, ids).await,
             Task::Export { .. } => self.host.route(pair)?,
             _ => self.host.whereabouts(pair).ok_or(Failure::UNSURE)?,
         };
@@ -134,7 +138,7 @@ impl Gateway {
         let may_ask = match task {
             Task::Export { .. } | Task::Mark => is_home && !route.is_inward,
             Task::ClearShelf | Task::Unshelve(_) => is_gateway && !route.is_inward,
-            Task::Evict { .. } => false,
+            Task::Evict { .. } | Task::Bar(_) => false,
             Task::Pads(_) => has_book && route.is_inward,
             Task::GiveUp(_) | Task::Taken(_) => is_gateway && route.is_inward,
             Task::Book(Change::Page { .. }) => has_book,
@@ -160,7 +164,7 @@ impl Gateway {
             }
             Task::Taken(ids) => return self.serve_census(route.pair, ids).await,
             Task::Record(crossings) => self.host.record(&route, crossings).await?,
-            Task::Evict { .. } => {}
+            Task::Evict { .. } | Task::Bar(_) => {}
             Task::Mark => {
                 report.mark = self.state.shelves.mark(&route.pair, self.host.company().map(|it| it.run))
             }
@@ -186,8 +190,9 @@ impl Gateway {
             Change::Claim { ids, .. } if !route.is_held_here() => Change::Look(ids),
             change => change,
         };
-        // A void takes effect all the same. Only the verdict needs the pair's past.
-        let needs_past = matches!(change, Change::Look(_) | Change::Void { .. } | Change::VoidAll);
+        // A void takes effect all the same. Only the verdict needs the pair's past. An export goes by what is found.
+        let needs_past = matches!(change, Change::Void { .. } | Change::VoidAll)
+            || matches!(change, Change::Look(_)) && route.is_inward;
         let has_caught_up = self.has_caught_up(route);
         let is_void = matches!(change, Change::Void { .. });
         let mut rows = self.state.book.apply(route, change, has_caught_up).await?;

@@ -180,7 +180,7 @@ impl Gateway {
             tokio::try_join!(
                 self.enter(route, &batch.ids, &own_ids, route.keep_s()),
                 recording,
-                self.check_no_alias(route, batch.label, &own_ids)
+                self.check_no_alias(route, batch, &own_ids)
             )?;
             let keys = keys.into_iter().map(|(id, key)| (batch.label.of(id), key)).collect();
             let request = Post::new(KEYS_PATH, Keys::encode(&route.pair, keys, peer.own_callback()));
@@ -204,7 +204,7 @@ impl Gateway {
         if has_failed
             && may_be_kept
             && !batch.may_repeat
-            && self.ask_to_void(peer, &route.pair, batch.ids.clone()).await.is_err()
+            && self.ask_to_void(peer, &route.pair, batch.ids.clone()).await != Ok(true)
         {
             _ = self.state.book.owe(route, Duty::Void(batch.ids.clone())).await;
         }
@@ -212,9 +212,11 @@ impl Gateway {
     }
 
     /// Fails with [`Failure::NotFound`] if an earlier try has sent these keys under their other IDs.
-    async fn check_no_alias(&self, route: &Route, label: Label, own_ids: &[Uuid]) -> Result<(), Failure> {
-        let aliases = own_ids.iter().map(|id| label.other().of(*id)).collect();
-        let rows = self.state.book.apply(route, Change::Look(aliases), false).await?;
+    async fn check_no_alias(&self, route: &Route, batch: &Batch, own_ids: &[Uuid]) -> Result<(), Failure> {
+        if !batch.may_repeat {
+            return Ok(());
+        }
+        let rows = self.recall(route, own_ids.iter().map(|id| batch.label.other().of(*id)).collect()).await?;
         rows.iter().all(|row| row.pad.is_none()).then_some(()).ok_or(Failure::NotFound)
     }
 
@@ -271,7 +273,8 @@ impl Gateway {
         }
     }
 
-    /// Tries each of the peer's machines once. Returns whether it took the call, or refused it for good.
+    /// Tries each of the peer's machines once. Returns whether one has taken the call or refused it for good, and fails
+    /// if all are silent.
     pub(crate) async fn ask_to_void(
         &self,
         peer: &Peer,
@@ -281,22 +284,25 @@ impl Gateway {
         let (request, mut machine) =
             (Post::new(VOID_PATH, Void::encode(pair, ids, peer.own_callback())), peer.preferred());
         let is_answer = |status: StatusCode| status.is_success() || is_final(status);
+        let mut outcome = Err(Failure::UNREACHABLE);
         for _ in &peer.settings.urls {
-            let reply = peer.call(&mut machine, &request, is_answer).await;
-            if let Some(status) = reply.as_ref().map(|reply| reply.status).filter(|status| is_answer(*status))
-            {
-                for ack in acks_in(reply) {
-                    self.settle_voids(peer, pair.clone(), &ack).await?;
+            match peer.call(&mut machine, &request, is_answer).await {
+                Some(reply) if is_answer(reply.status) => {
+                    for ack in acks_in(Some(reply)) {
+                        self.settle_voids(peer, pair.clone(), &ack).await?;
+                    }
+                    return Ok(true);
                 }
-                return Ok(status.is_success());
+                Some(_) => outcome = Ok(false),
+                None => {}
             }
         }
-        Err(Failure::UNREACHABLE)
+        outcome
     }
 
     /// Returns whether it was the answer to a void that was owed.
     pub(crate) async fn settle_voids(&self, peer: &Peer, pair: Pair, ack: &Ack) -> Result<bool, Failure> {
-        if matches!(ack.ack_status, Status::Relayed | Status::Failed) {
+        if !ack.ends_a_void() {
             return Ok(false);
         }
         let (peer, ids) = (peer.settings.name.clone(), Vec::from_iter(ack.ids()));

@@ -9,7 +9,7 @@ use keybraid_types::{Refusal, Secret};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{Crossing, Pads};
+use crate::{Crossing, District, Pads};
 
 /// How often the master's name has been revoked, and the slave's.
 pub type Revoked = [u32; 2];
@@ -90,6 +90,12 @@ pub trait Host: Send + Sync {
 
     /// The machines of every gateway, even one whose pairs have all been revoked.
     fn gateways(&self) -> Vec<Machine>;
+
+    /// Those of the inward pairs that the directory names, and of which either name has ever been revoked.
+    fn revoked_districts(&self) -> Vec<(Pair, District)>;
+
+    /// The peer whose pair this was, if either name is revoked now.
+    fn peer_of_revoked(&self, pair: &Pair) -> Option<String>;
 
     /// Whether either of the pair has been revoked since it had these counts.
     fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool;

@@ -46,6 +46,7 @@ use keybraid_tls::Credentials;
 
 pub use bindings::Token;
 pub use book::Entry;
+pub use census::District;
 pub use host::{Company, Failure, Host, Machine, Pair, Revoked, Route};
 pub use pads::{Pad, Pads};
 pub use ready::Order;
@@ -58,7 +59,7 @@ pub struct State {
     book: book::Book,
     wire: Option<Arc<dyn lines::Wire>>,
     copies: catch_up::Copies,
-    districts: census::Districts,
+    districts: Mutex<Arc<census::Districts>>,
     imports: import::Imports,
     exports: export::Exports,
     labels: bindings::Labels,
@@ -67,6 +68,8 @@ pub struct State {
     lines: Mutex<HashMap<(Machine, String), Arc<lines::Lines>>>,
     /// The queues with a void that its peer has yet to acknowledge.
     owing: Mutex<HashSet<book::Queue>>,
+    /// The revoked ones whose keys no gateway has undertaken to void.
+    stranded: Mutex<HashSet<book::Tenant>>,
     /// There may be chores to do.
     news: tokio::sync::Notify,
 }
@@ -89,8 +92,23 @@ impl State {
         book: book::Book,
         wire: Option<Arc<dyn lines::Wire>>,
     ) -> Self {
-        let (copies, districts, imports, exports, labels, shelves, lines, owing, news) = Default::default();
-        Self { peers, book, wire, copies, districts, imports, exports, labels, shelves, lines, owing, news }
+        let (copies, districts, imports, exports, labels, shelves, lines, owing, stranded, news) =
+            Default::default();
+        Self {
+            peers,
+            book,
+            wire,
+            copies,
+            districts,
+            imports,
+            exports,
+            labels,
+            shelves,
+            lines,
+            owing,
+            stranded,
+            news,
+        }
     }
 
     /// Each peer, with whether the last call to it failed.
@@ -100,7 +118,8 @@ impl State {
 
     /// The peers that have yet to acknowledge a void.
     pub fn peers_owing(&self) -> BTreeSet<String> {
-        lock(&self.owing).iter().map(|queue| queue.peer.clone()).collect()
+        let stranded = Vec::from_iter(lock(&self.stranded).iter().map(|tenant| tenant.peer.clone()));
+        lock(&self.owing).iter().map(|queue| queue.peer.clone()).chain(stranded).collect()
     }
 
     /// The machines from which this one has yet to copy some of a peer's keys.

@@ -20,6 +20,8 @@ pub const MIN_KEY_BYTES: u32 = 16;
 /// The standard says nothing of how long a peer keeps a key. A Keybraid that keeps it for any other time says so.
 pub(crate) const USUAL_LIFETIME_S: u64 = 3600;
 const LIFETIME: &str = "keybraid_key_lifetime_s=";
+/// The standard's `failed to void` does not say whether the key has been collected, or still can be.
+const VOID_GOES_ON: &str = "keybraid_void_goes_on";
 pub(crate) const UNCONFIRMED: &str = "key_ids is empty, and all_confirmation is not true";
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -237,6 +239,16 @@ impl Ack {
         };
         // The standard wants at least one.
         outcomes.chunk_by(|a, b| a.1 == b.1).chain(outcomes.is_empty().then_some(&[][..])).map(ack).collect()
+    }
+
+    pub(crate) fn of_void(pair: &Pair, outcomes: Vec<(Uuid, Status)>, goes_on: bool) -> Vec<Self> {
+        let message = if goes_on { VOID_GOES_ON } else { "" };
+        Self::group(pair, outcomes).into_iter().map(|ack| Self { message: message.into(), ..ack }).collect()
+    }
+
+    /// Whether it is the last word on a void.
+    pub(crate) fn ends_a_void(&self) -> bool {
+        !matches!(self.ack_status, Status::Relayed | Status::Failed) && self.message != VOID_GOES_ON
     }
 
     pub(crate) fn stating(self, lifetime_s: u64) -> Self {

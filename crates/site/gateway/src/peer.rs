@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::lines::{Answer, Lines, Post, Wire};
 use crate::messages::{ACK_PATH, Ack};
 use crate::serve::Problem;
-use crate::settings::PeerSettings;
+use crate::settings::{PeerSettings, one_spelling};
 use crate::{Failure, lock};
 
 /// In each direction.
@@ -109,7 +109,8 @@ impl Peer {
     pub fn is(&self, holder: &Identity) -> bool {
         let is_among = |names: &[String], name: &str| names.iter().any(|listed| listed == name);
         let mut names = [&holder.name].into_iter().chain(&holder.alternative_names);
-        let is_named = holder.role == Role::Node && is_among(&self.settings.machines, &holder.name)
+        let is_named = holder.role == Role::Node
+            && is_among(&self.settings.machines, &one_spelling(&holder.name))
             || names.any(|name| is_among(&self.settings.identities, name));
         is_named && !self.has_lapsed(holder)
     }

@@ -1,7 +1,7 @@
 //! A revoked name's keys are voided abroad. Every book that has one keeps it until the peer has acknowledged that, so no
 //! lost disk undoes a revocation.
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
 use uuid::Uuid;
 
@@ -10,11 +10,17 @@ use crate::chores::{LONGEST_PAUSE, LOOK_EVERY};
 use crate::errand::{Report, Task};
 use crate::holders::LEAST_KEEP_S;
 use crate::planted::{self, Bug};
-use crate::{Failure, Gateway, Machine};
+use crate::{Failure, Gateway, Machine, Pair, lock};
 
 impl Gateway {
     /// Ends once the book has no key of this one's.
     pub(crate) async fn evict(self, tenant: Tenant) -> Result<(), Failure> {
+        let outcome = self.evict_all(&tenant).await;
+        lock(&self.state.stranded).remove(&tenant);
+        outcome
+    }
+
+    async fn evict_all(&self, tenant: &Tenant) -> Result<(), Failure> {
         let (book, is_gateway) = (&self.state.book, self.state.peers.contains_key(&tenant.peer));
         if planted::has(Bug::ForgetRevocation) || planted::has(Bug::IgnoreCounts) {
             return Ok(());
@@ -30,7 +36,7 @@ impl Gateway {
                 continue;
             }
             let mut pause = LOOK_EVERY;
-            while !self.are_void_abroad(&tenant, &ids).await {
+            while !self.are_void_abroad(tenant, &ids).await {
                 sleep(pause).await;
                 pause = LONGEST_PAUSE.min(2 * pause);
                 let own = tenant.clone();
@@ -44,11 +50,17 @@ impl Gateway {
     }
 
     /// It has a gateway see to that.
-    async fn are_void_abroad(&self, Tenant { pair, peer, revoked }: &Tenant, ids: &[Uuid]) -> bool {
+    async fn are_void_abroad(&self, tenant: &Tenant, ids: &[Uuid]) -> bool {
+        let Tenant { pair, peer, revoked } = tenant;
         let task = Task::Evict { peer: peer.clone(), revoked: *revoked, ids: ids.to_vec() };
         let ask = |machine: Machine| self.ask_first_running(vec![machine], (pair, peer), task.clone());
         let others = self.host.haunts(pair).into_iter().filter(|machine| !machine.is_this_one);
-        join_all(Vec::from_iter(others.map(ask))).await.into_iter().flatten().any(|report| !report.is_owed)
+        let reports = Vec::from_iter(join_all(Vec::from_iter(others.map(ask))).await.into_iter().flatten());
+        match reports.is_empty() {
+            true => lock(&self.state.stranded).insert(tenant.clone()),
+            false => lock(&self.state.stranded).remove(tenant),
+        };
+        reports.iter().any(|report| !report.is_owed)
     }
 
     pub(crate) async fn serve_eviction(
@@ -64,6 +76,27 @@ impl Gateway {
             true => Ok(Report { is_owed: self.void_abroad(tenant, ids).await?, ..Report::default() }),
             false => Err(Failure::Forbidden(format!("{caller:?} may not have this machine void those keys"))),
         }
+    }
+
+    /// The peer has voided these IDs of a revoked pair. Their keys may yet come, once it is enrolled again.
+    pub(crate) async fn bar(&self, pair: &Pair, peer: &str, ids: &[Uuid]) -> Result<(), Failure> {
+        let ask = |machine| self.ask_first_running(vec![machine], (pair, peer), Task::Bar(ids.to_vec()));
+        try_join_all(Vec::from_iter(self.host.haunts(pair).into_iter().map(ask))).await.map(drop)
+    }
+
+    pub(crate) async fn serve_bar(
+        &self,
+        caller: &str,
+        pair: Pair,
+        ids: Vec<Uuid>,
+    ) -> Result<Report, Failure> {
+        let is_among = |machines: Vec<Machine>| machines.iter().any(|machine| machine.name == caller);
+        if !is_among(self.host.gateways()) || !is_among(self.host.haunts(&pair)) {
+            return Err(Failure::Forbidden(format!("{caller:?} was not that pair's gateway")));
+        }
+        let peer = self.host.peer_of_revoked(&pair).ok_or(Failure::UNSURE)?;
+        self.state.book.run(move |table| table.bar(&pair, &peer, &ids, LEAST_KEEP_S)).await?;
+        Ok(Report::default())
     }
 
     /// Returns whether the peer has yet to acknowledge some of the pair's voids.

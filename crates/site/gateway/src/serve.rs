@@ -9,6 +9,7 @@ use keybraid_https::{HttpRequest, Response, StatusCode, listen};
 use keybraid_tls::Identity;
 use keybraid_types::Refusal;
 use serde_json::json;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use crate::book::{Duty, Row};
@@ -188,21 +189,21 @@ impl Gateway {
         call.ack_callback_url.iter().try_for_each(|url| peer.machine_at(url).map(drop))?;
         let route = match self.route_for(peer, &call.initiator_sae_id, &call.target_sae_ids) {
             Ok(route) => route,
-            Err(problem) => return self.on_void_of_revoked(peer, call).await?.ok_or(problem),
+            Err(problem) => return self.on_void_with_no_route(peer, call).await?.ok_or(problem),
         };
-        let count = if call.key_ids.is_empty() { MAX_IDS } else { call.key_ids.len() };
-        let _room = peer.admit(count)?;
-        peer.charge(count);
+        let _room = admit_void(peer, &call)?;
         let void = self.accept_void(&route, call.key_ids).await?;
         let Some(callback) = call.ack_callback_url else {
             return Ok(json(StatusCode::OK, &Ack::group(&route.pair, self.void(&route, &void).await?)));
         };
         let outcomes = timeout(VOID_DEADLINE, self.void(&route, &void)).await.ok().and_then(Result::ok);
+        let goes_on = outcomes.is_none();
         let outcomes =
             outcomes.unwrap_or_else(|| void.ids.iter().map(|id| (*id, Status::FailedToVoid)).collect());
-        let (gateway, peer, acks) = (self.clone(), peer.clone(), Ack::group(&route.pair, outcomes.clone()));
-        let place =
-            self.state.book.owe(&route, Duty::Acknowledge { callback: callback.clone(), outcomes }).await?;
+        let (gateway, peer) = (self.clone(), peer.clone());
+        let acks = Ack::of_void(&route.pair, outcomes.clone(), goes_on);
+        let duty = Duty::Acknowledge { callback: callback.clone(), outcomes, goes_on };
+        let place = self.state.book.owe(&route, duty).await?;
         tokio::spawn(async move {
             peer.acknowledge(&callback, &acks).await?;
             gateway.state.book.run(move |table| table.settle(place)).await
@@ -211,17 +212,19 @@ impl Gateway {
     }
 
     /// A pair's keys have ended with its revocation. The peer must hear that, or it would go on asking and warning.
-    async fn on_void_of_revoked(&self, peer: &Arc<Peer>, call: Void) -> Result<Option<Response>, Failure> {
+    /// Those of a pair that has moved to another gateway live on, so it must hear nothing final.
+    async fn on_void_with_no_route(&self, peer: &Arc<Peer>, call: Void) -> Result<Option<Response>, Failure> {
         let [slave] = &call.target_sae_ids[..] else { return Ok(None) };
-        let pair = Pair { master: call.initiator_sae_id, slave: slave.clone() };
-        if self.host.whereabouts(pair.clone()).is_some() || !self.host.is_revoked(&pair, [0; 2]) {
+        let pair = Pair { master: call.initiator_sae_id.clone(), slave: slave.clone() };
+        if self.host.route(pair.clone()).is_ok_and(|route| route.peer == peer.settings.name) {
+            return Err(Failure::UNREACHABLE);
+        }
+        if self.host.peer_of_revoked(&pair).as_ref() != Some(&peer.settings.name) {
             return Ok(None);
         }
-        let (room, ids) = (peer.admit(call.key_ids.len())?, call.key_ids);
-        let acks = Ack::group(&pair, Vec::from_iter(ids.iter().map(|id| (*id, Status::FailedToVoid))));
-        if !self.state.book.run(move |table| table.has_any(&pair, ids)).await? {
-            return Ok(None);
-        }
+        let room = admit_void(peer, &call)?;
+        self.bar(&pair, &peer.settings.name, &call.key_ids).await?;
+        let acks = Ack::group(&pair, call.key_ids.iter().map(|id| (*id, Status::FailedToVoid)).collect());
         let Some(callback) = call.ack_callback_url else { return Ok(Some(json(StatusCode::OK, &acks))) };
         let peer = peer.clone();
         tokio::spawn(async move { (peer.acknowledge(&callback, &acks).await, room).0 });
@@ -242,6 +245,11 @@ impl Gateway {
         }
         outcome
     }
+}
+
+fn admit_void(peer: &Peer, call: &Void) -> Result<OwnedSemaphorePermit, Failure> {
+    let count = if call.key_ids.is_empty() { MAX_IDS } else { call.key_ids.len() };
+    peer.admit(count).inspect(|_| peer.charge(count))
 }
 
 async fn close_lapsed(peer: Arc<Peer>) {

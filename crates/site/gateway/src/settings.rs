@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use unicode_normalization::UnicodeNormalization;
 
 #[derive(Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,6 +52,11 @@ pub struct PeerSettings {
     pub max_keys_per_s: NonZeroU32,
 }
 
+/// An accented letter can be one character or two. A gateway has each peer's name, and its machines', in this form.
+pub fn one_spelling(name: &str) -> String {
+    name.nfc().collect()
+}
+
 fn usual_rate() -> NonZeroU32 {
     NonZeroU32::new(2000).expect("it is not zero")
 }
@@ -70,6 +76,7 @@ impl Settings {
         let mut settings: Self = toml::from_str(text.trim_start_matches('\u{feff}'))?;
         let mut names = BTreeSet::new();
         for peer in &mut settings.peers {
+            peer.machines.iter_mut().chain([&mut peer.name]).for_each(|name| *name = one_spelling(name));
             let name = &peer.name;
             ensure!(names.insert(name.clone()), "two peers are called {name:?}");
             ensure!(!peer.urls.is_empty(), "peer {name:?} needs an address in `urls`");

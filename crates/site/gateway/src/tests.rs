@@ -51,6 +51,14 @@ impl Host for Core {
         Vec::new()
     }
 
+    fn revoked_districts(&self) -> Vec<(Pair, crate::District)> {
+        Vec::new()
+    }
+
+    fn peer_of_revoked(&self, _: &Pair) -> Option<String> {
+        None
+    }
+
     fn is_revoked(&self, _: &Pair, _: Revoked) -> bool {
         false
     }

@@ -317,6 +317,7 @@ impl Departure {
         if self.report.is_some() && !self.has_spread {
             self.check_its_recordings_are_not_needed(deployment, all).await?;
             self.check_its_book_is_copied(all)?;
+            self.check_no_void_is_owed()?;
         }
         let Some(survivor) = self.survivor else { return Ok(()) };
         let partner = operator.map.machine_name(survivor);

@@ -180,12 +180,6 @@ impl Table<'_> {
         Ok(rows.iter().flatten().filter(|row| row.bars(pair)).map(|row| row.id).collect())
     }
 
-    /// Whether the pair has had any of these IDs.
-    pub fn has_any(&self, pair: &Pair, ids: Vec<Uuid>) -> Result<bool> {
-        let rows: Vec<_> = ids.into_iter().map(|id| self.with_id(id)).collect::<Result<_>>()?;
-        Ok(rows.iter().flatten().any(|row| row.pair == *pair))
-    }
-
     fn with_id(&self, id: Uuid) -> Result<Vec<Stored>> {
         self.select("WHERE id = ?", [id.as_bytes()], |row| row.id == id)
     }

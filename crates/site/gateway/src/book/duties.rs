@@ -28,8 +28,13 @@ pub enum Duty {
     EndUpTo(Uuid),
     /// The peer must void these keys. An acknowledgement of the first settles those that it names.
     Void(Vec<Uuid>),
-    /// The peer must hear how its void has ended.
-    Acknowledge { callback: String, outcomes: Vec<(Uuid, Status)> },
+    /// The peer must hear how its void has ended, or that it goes on.
+    Acknowledge {
+        callback: String,
+        outcomes: Vec<(Uuid, Status)>,
+        #[serde(default)]
+        goes_on: bool,
+    },
 }
 
 fn text(value: &impl Serialize) -> Value {
@@ -44,9 +49,17 @@ impl Table<'_> {
     /// It lapses after `keep_s`, by when its keys have expired. Returns its place.
     pub fn owe(&self, pair: &Pair, peer: &str, duty: &Duty, keep_s: u32) -> Result<i64> {
         let calls_peer = matches!(duty, Duty::Void(_) | Duty::Acknowledge { .. });
-        let id = if let Duty::Void(ids) = duty { ids.first().map(Uuid::as_bytes) } else { None };
+        let id =
+            if let Duty::Void(ids) | Duty::End(ids) = duty { ids.first().map(Uuid::as_bytes) } else { None };
         let (values, until) =
             ([queue(pair, peer, calls_peer), text(duty)], self.now.saturating_add(keep_s.into()));
+        // A peer repeats its void for as long as a holder is silent.
+        if let Duty::End(_) = duty {
+            self.execute(
+                "DELETE FROM duties INDEXED BY duties_by_id WHERE id = ? AND queue = ? AND duty = ? AND until <= ?",
+                (id, &values[0], &values[1], until),
+            )?;
+        }
         self.execute(
             "INSERT INTO duties VALUES (NULL, ?, ?, ?, ?, ?)",
             (&values[0], id, until, &values[1], checksum(&values)),

@@ -113,6 +113,17 @@ impl Table<'_> {
         Ok(!self.duties(&Queue { pair: pair.clone(), peer: peer.clone(), calls_peer: true }, 0)?.is_empty())
     }
 
+    /// Bars those of these IDs that are new. Only an eviction drops a revoked pair's keys.
+    pub fn bar(&self, pair: &Pair, peer: &str, ids: &[Uuid], keep_s: u32) -> Result<()> {
+        let chapter = Chapter { table: self, pair, peer, has_caught_up: false };
+        for id in ids {
+            if chapter.find(*id)?.is_none() {
+                chapter.keep(chapter.barred(*id), keep_s)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Some of the rows that have been kept for their time.
     pub fn due(&self) -> Result<Vec<(Pair, Row)>> {
         let rows =

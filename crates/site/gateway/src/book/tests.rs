@@ -168,3 +168,11 @@ fn a_repeat_of_a_forgotten_key_is_marked() {
         assert!(again[0].entry.as_ref().is_none_or(|entry| entry.has_twin), "it was taken for a new key");
     });
 }
+
+#[test]
+fn a_void_that_is_repeated_is_stored_once() {
+    let (database, duty) = (new_book(), Duty::End(vec![ID]));
+    let table = Table::of(&database).unwrap();
+    let [_, last] = [(); 2].map(|()| table.owe(&pair("alice"), "abroad", &duty, 60).unwrap());
+    assert_eq!(table.duties(&table.queues().unwrap()[0], 0).unwrap(), [(last, Some(duty))]);
+}

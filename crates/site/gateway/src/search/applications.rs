@@ -28,7 +28,12 @@ fn reach(
     Ok((run, gateway, network.route(pair.clone(), name).ok_or(Failure::UNSURE)?))
 }
 
-async fn enc_keys(world: &World, number: usize, pair: &Pair, token: Option<u64>) -> Result<Keys, Failure> {
+pub async fn enc_keys(
+    world: &World,
+    number: usize,
+    pair: &Pair,
+    token: Option<u64>,
+) -> Result<Keys, Failure> {
     let ((run, gateway, route), came) = (reach(world, number, &pair.master, pair)?, Instant::now());
     gateway.check_worth_trying(pair)?;
     let keys = run.call_core(|core| Ok(core.issue(pair, 2, token))).await?;

@@ -49,9 +49,14 @@ fn simulate<T>(seed: u64, bug: Option<Bug>, story: impl AsyncFnOnce(&Arc<World>)
 
 /// With the first seed whose first gateway has this many machines.
 fn with_a_gate_of(machines: usize, story: impl AsyncFn(&Arc<World>)) {
+    where_first(|world| world.network(0).machines("gate", "").len() == machines, story);
+}
+
+/// With the first seed whose world fits.
+fn where_first(fits: impl Fn(&World) -> bool, story: impl AsyncFn(&Arc<World>)) {
     let has_run = |seed| {
         simulate(seed, None, async |world| {
-            let fits = world.network(0).machines("gate", "").len() == machines;
+            let fits = fits(world);
             if fits {
                 story(world).await;
             }

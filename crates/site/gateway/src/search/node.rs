@@ -17,7 +17,7 @@ use super::world::{NODES, PEER, World, ms, node_of};
 use crate::book::Change;
 use crate::errand::{Errand, Task};
 use crate::lines::{Answer, Post, Wire};
-use crate::{Company, Crossing, Failure, Host, Machine, Pads, Pair, Revoked, Route, lock};
+use crate::{Company, Crossing, District, Failure, Host, Machine, Pads, Pair, Revoked, Route, lock};
 
 pub struct Run {
     pub world: Arc<World>,
@@ -163,6 +163,20 @@ impl Host for Run {
 
     fn gateways(&self) -> Vec<Machine> {
         self.world.network(self.number).machines("gate", &self.name)
+    }
+
+    /// A name is enrolled again where it was, so only a vacant one's differs from a route.
+    fn revoked_districts(&self) -> Vec<(Pair, District)> {
+        let network = self.world.network(self.number);
+        let district = |pair: Pair| {
+            let route = network.last_route(pair, &self.name).filter(|route| route.is_inward)?;
+            Some(District::of(route))
+        };
+        network.named().filter(|pair| network.is_vacant(pair)).filter_map(district).collect()
+    }
+
+    fn peer_of_revoked(&self, pair: &Pair) -> Option<String> {
+        self.world.network(self.number).is_vacant(pair).then(|| PEER.into())
     }
 
     fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool {

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use tokio::time::sleep;
+use uuid::{Builder, Uuid, Version};
 
-use super::applications::{collect, dec_keys};
+use super::applications::{collect, dec_keys, enc_keys};
 use super::stranger::{new_key, pair, send};
-use super::world::{World, ms};
-use super::{SETTLING, with_a_gate_of};
+use super::world::{World, empty_disk, ms, pairs};
+use super::{CALM, SETTLING, where_first, with_a_gate_of};
 use crate::messages::Status;
 
 /// So that no book of Alice's node has his keys.
@@ -61,4 +62,103 @@ fn a_book_warns_as_soon_as_it_has_dropped_a_row() {
         super::faults::damage_rows(world, 0, "city").await;
         assert!(!super::faults::has_every_copy(world, 0));
     });
+}
+
+/// K1012.
+#[test]
+fn a_first_call_that_is_retried_at_a_machine_with_another_setting_sends_no_second_id() {
+    with_a_gate_of(2, async |world| {
+        let (pair, cut) = (&pairs()[0].1, |name, is_cut| world.regroup(0, name, |it| it.is_cut = is_cut));
+        world.kill(0, "gate.standby");
+        world.regroup(0, "gate.standby", |it| it.version_4_ids = true);
+        world.boot(0, "gate.standby");
+        sleep(SETTLING).await;
+        cut("gate.standby", true);
+        let cut_once_sent = async {
+            while world.network(1).core.births.is_empty() {
+                sleep(ms(1)).await;
+            }
+            cut("gate", true);
+        };
+        assert!(tokio::join!(enc_keys(world, 0, pair, Some(1)), cut_once_sent).0.is_err());
+        cut("gate.standby", false);
+        assert_one_id_after_retries(world).await;
+    });
+}
+
+#[test]
+fn a_pair_keeps_its_form_although_every_book_is_lost() {
+    let story = async |world: &Arc<World>| {
+        sleep(SETTLING).await;
+        enc_keys(world, 0, &pairs()[0].1, Some(1)).await.unwrap();
+        for name in world.names(0) {
+            world.kill(0, &name);
+            world.regroup(0, &name, |it| (it.disk, it.version_4_ids) = (empty_disk(), true));
+            world.boot(0, &name);
+        }
+        assert_one_id_after_retries(world).await;
+    };
+    keybraid_bugs::open_bug("K1114", "a second ID", || with_a_gate_of(1, story));
+}
+
+async fn assert_one_id_after_retries(world: &World) {
+    let pair = &pairs()[0].1;
+    for _ in 0..10 {
+        _ = enc_keys(world, 0, pair, Some(1)).await;
+        sleep(ms(500)).await;
+    }
+    let id = *world.network(0).core.births.keys().min().unwrap();
+    let alias = Builder::from_u128(id.as_u128()).with_version(Version::Random).into_uuid();
+    assert!(dec_keys(world, 1, pair, &[id], None).await.is_ok());
+    assert!(dec_keys(world, 1, pair, &[alias], None).await.is_err(), "the key has a second ID");
+}
+
+/// Alice makes this many calls, and is revoked once `meanwhile` is done. Returns her first key's ID.
+async fn revoke_alice_after(world: &World, calls: usize, meanwhile: impl Fn()) -> Uuid {
+    let mut ids = Vec::new();
+    sleep(SETTLING).await;
+    for _ in 0..calls {
+        ids.push(enc_keys(world, 0, &pairs()[0].1, None).await.unwrap()[0].0);
+    }
+    meanwhile();
+    world.amend(0, |network| {
+        network.core.revoke("alice");
+        network.vacant.insert("alice".into());
+    });
+    sleep(CALM).await;
+    ids[0]
+}
+
+fn warns_of_voids(world: &World) -> bool {
+    world.gateways(0).iter().any(|it| !it.state.peers_owing().is_empty())
+}
+
+/// A1240.
+#[test]
+fn voids_that_get_503_hold_up_no_others() {
+    let fits = |world: &World| world.is_synchronous(0) && world.network(1).machines("city", "").len() == 2;
+    where_first(fits, async |world| {
+        let first = revoke_alice_after(world, 1100, || world.kill(1, "city.standby")).await;
+        for _ in 0..20 {
+            assert!(dec_keys(world, 1, &pairs()[0].1, &[first], None).await.is_err());
+            sleep(ms(1)).await;
+        }
+    });
+}
+
+/// A1241.
+#[test]
+fn a_void_that_has_yet_to_reach_the_far_slaves_node_leaves_the_warning() {
+    where_first(
+        |world| !world.is_synchronous(0),
+        async |world| {
+            let city = world.network(1).machines("city", "");
+            let cut = |is_cut| city.iter().for_each(|it| world.regroup(1, &it.name, |it| it.is_cut = is_cut));
+            revoke_alice_after(world, 1, || cut(true)).await;
+            assert!(warns_of_voids(world));
+            cut(false);
+            sleep(CALM).await;
+            assert!(!warns_of_voids(world));
+        },
+    );
 }

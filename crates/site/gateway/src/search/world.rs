@@ -45,6 +45,8 @@ pub struct Server {
     pub is_cut: bool,
     /// It answers errands as release 0.3.0 does.
     pub is_old: bool,
+    /// From its next start.
+    pub version_4_ids: bool,
 }
 
 pub struct Network {
@@ -93,8 +95,18 @@ impl World {
             let has_standby = |node: &&str| draw((seed, number, node), 2) == 0;
             let standbys =
                 NODES[..2].iter().copied().filter(has_standby).map(|node| format!("{node}.standby"));
-            let server =
-                |name| (name, Server { disk: empty_disk(), run: None, is_cut: false, is_old: false });
+            let server = |name| {
+                (
+                    name,
+                    Server {
+                        disk: empty_disk(),
+                        run: None,
+                        is_cut: false,
+                        is_old: false,
+                        version_4_ids: false,
+                    },
+                )
+            };
             let home = |name: &str| vec![if OWN[number].contains(&name) { "city" } else { "gate" }];
             let mut core = Core::default();
             core.number = number;
@@ -163,6 +175,10 @@ impl World {
         }
     }
 
+    pub fn is_synchronous(&self, number: usize) -> bool {
+        draw((self.seed, number), 4) == 0
+    }
+
     pub fn boot(self: &Arc<Self>, number: usize, name: &str) {
         let (id, is_alive) = (self.draw((number, name), u64::MAX), AtomicBool::new(true));
         let run = Arc::new(Run { world: self.clone(), number, name: name.into(), id, is_alive });
@@ -171,11 +187,12 @@ impl World {
         let urls = Vec::from_iter(
             urls.iter().map(|name| format!("https://{name}.{}", ["west", "east"][1 - number])),
         );
+        let version_4_ids = self.network(number).servers[name].version_4_ids;
         let settings = format!(
             "[[peer]]\nname = '{PEER}'\nlisten = '127.0.0.1:0'\nown_url = 'https://{name}.{}'\nurls = {urls:?}\n\
-             ca = 'ca.pem'\nmachines = ['gate']\nsynchronous = {}",
+             ca = 'ca.pem'\nmachines = ['gate']\nsynchronous = {}\nversion_4_ids = {version_4_ids}",
             ["west", "east"][number],
-            draw((self.seed, number), 4) == 0
+            self.is_synchronous(number)
         );
         let settings = Settings::parse(&settings, self.folder.path()).unwrap().peers;
         let peer =
@@ -236,18 +253,26 @@ impl Network {
         self.homes[name].last().unwrap()
     }
 
-    fn listed(&self) -> HashSet<Pair> {
+    pub fn named(&self) -> impl Iterator<Item = Pair> {
         let strangers =
             ["alice", "bob"].map(super::stranger::pair).into_iter().filter(|_| self.core.number == 0);
-        let all = pairs().map(|(_, pair)| pair).into_iter().chain(strangers);
-        all.filter(|pair| self.route(pair.clone(), "").is_some()).collect()
+        pairs().map(|(_, pair)| pair).into_iter().chain(strangers)
+    }
+
+    fn listed(&self) -> HashSet<Pair> {
+        self.named().filter(|pair| !self.is_vacant(pair)).collect()
+    }
+
+    pub fn is_vacant(&self, pair: &Pair) -> bool {
+        self.vacant.contains(&pair.master) || self.vacant.contains(&pair.slave)
     }
 
     /// As a node makes it. `north` and `south` are the gate's neighbours.
     pub fn route(&self, pair: Pair, asker: &str) -> Option<Route> {
-        if self.vacant.contains(&pair.master) || self.vacant.contains(&pair.slave) {
-            return None;
-        }
+        self.last_route(pair, asker).filter(|route| !self.is_vacant(&route.pair))
+    }
+
+    pub fn last_route(&self, pair: Pair, asker: &str) -> Option<Route> {
         let is_inward = !OWN[self.core.number].contains(&&*pair.master);
         let homes = &self.homes[if is_inward { &pair.slave } else { &pair.master }];
         let (home, neighbours) = (*homes.last()?, ["north", "south"]);

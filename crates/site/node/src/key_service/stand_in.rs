@@ -10,7 +10,10 @@ use keybraid_config::Loaded;
 use keybraid_core::{Input, KeyId, MachineId, NodeId, Progress, Refusal, Secret, Side};
 use keybraid_etsi::{ClientError, Endpoint};
 use keybraid_gateway::messages::is_sae_id;
-use keybraid_gateway::{Company, Crossing, Failure, Host, Kind, Machine, Pad, Pads, Pair, Revoked, Route};
+use keybraid_gateway::settings::one_spelling;
+use keybraid_gateway::{
+    Company, Crossing, District, Failure, Host, Kind, Machine, Pad, Pads, Pair, Revoked, Route,
+};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::{Caller, Event};
 use keybraid_tls::{Identity, Role, api_client, now_unix_s};
@@ -66,7 +69,7 @@ impl KeyService {
         Some(Route {
             terms: BuildHasherDefault::<DefaultHasher>::default().hash_one(terms),
             pair,
-            peer: peer.into(),
+            peer: one_spelling(peer),
             is_inward: master.is_foreign,
             gateway,
             home,
@@ -113,17 +116,31 @@ impl Host for KeyService {
 
     fn haunts(&self, pair: &Pair) -> Vec<Machine> {
         let config: Arc<Loaded> = self.config.borrow().clone();
-        nodes_with_books(&config, pair, true)
-            .into_iter()
-            .flat_map(|node| machines_of(&config, node))
-            .collect()
+        machines_in_service(&config, nodes_with_books(&config, pair, true))
     }
 
     fn gateways(&self) -> Vec<Machine> {
         let config: Arc<Loaded> = self.config.borrow().clone();
-        let mut nodes = BTreeSet::from_iter(config.directory.gateways());
-        nodes.retain(|node| config.dial_address((*node).into()).is_some());
-        nodes.into_iter().flat_map(|node| machines_of(&config, node)).collect()
+        machines_in_service(&config, config.directory.gateways().collect())
+    }
+
+    fn revoked_districts(&self) -> Vec<(Pair, District)> {
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        let machines = |nodes| machines_in_service(&config, nodes);
+        let district = |names @ [master, slave]: [&str; 2]| {
+            let pair = Pair { master: master.into(), slave: slave.into() };
+            let [gateway, home] = names.map(|name| machines(homes_of(&config, name, true)));
+            let holders = machines(nodes_with_books(&config, &pair, true));
+            (pair, District { gateway, home, holders })
+        };
+        let was_revoked = |[master, slave]: &[&str; 2]| config.core.revocations.since(master, slave, [0; 2]);
+        config.directory.named_foreign_pairs().filter(was_revoked).map(district).collect()
+    }
+
+    fn peer_of_revoked(&self, Pair { master, slave }: &Pair) -> Option<String> {
+        let directory = &self.config.borrow().directory;
+        let peer = directory.behind_until_revoked(master, slave);
+        peer.or_else(|| directory.behind_until_revoked(slave, master)).map(one_spelling)
     }
 
     fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool {
@@ -223,15 +240,22 @@ fn machines_of(config: &Loaded, node: NodeId) -> Vec<Machine> {
     [Side::First, Side::Second].into_iter().filter_map(machine).collect()
 }
 
+fn machines_in_service(config: &Loaded, mut nodes: BTreeSet<NodeId>) -> Vec<Machine> {
+    nodes.retain(|node| config.dial_address((*node).into()).is_some());
+    nodes.into_iter().flat_map(|node| machines_of(config, node)).collect()
+}
+
+fn homes_of(config: &Loaded, name: &str, with_revoked_holders: bool) -> BTreeSet<NodeId> {
+    let stays = config.core.moves.of(name).into_iter().flat_map(|history| &history.earlier);
+    let earlier = stays.filter(|stay| with_revoked_holders || !stay.is_revoked).map(|stay| stay.node);
+    let latest = [config.core.moves.of(name).map(|history| history.home), config.directory.last_home(name)];
+    earlier.chain(latest.into_iter().flatten()).collect()
+}
+
 /// Where either name has lived, and the neighbours of a node where both have. None is retired.
 fn nodes_with_books(config: &Loaded, pair: &Pair, with_revoked_holders: bool) -> BTreeSet<NodeId> {
-    let [masters, slaves] = [&pair.master, &pair.slave].map(|name| {
-        let stays = config.core.moves.of(name).into_iter().flat_map(|history| &history.earlier);
-        let earlier = stays.filter(|stay| with_revoked_holders || !stay.is_revoked).map(|stay| stay.node);
-        let latest =
-            [config.core.moves.of(name).map(|history| history.home), config.directory.last_home(name)];
-        BTreeSet::from_iter(earlier.chain(latest.into_iter().flatten()))
-    });
+    let [masters, slaves] =
+        [&pair.master, &pair.slave].map(|name| homes_of(config, name, with_revoked_holders));
     let mut nodes = &masters | &slaves;
     nodes.extend(masters.intersection(&slaves).flat_map(|node| config.core.topology.ever_linked_to(*node)));
     nodes.retain(|node| config.dial_address((*node).into()).is_some());
