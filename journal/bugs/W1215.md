@@ -1,7 +1,5 @@
 # W1215: an export that resumes in a new file is called a forgery
 
-**Known issue.** If `audit export --cursor` is interrupted within a long export, and its next run writes a new file, `verify` says that lines were rewritten. Join the two files with `cat`.
-
 **Found by** a model testing the fixes to the trail.
 
 **Promise broken.** A collector "resumes from `FILE`", and checking needs only "each machine's exports oldest first" (`docs/storage.md#export`).
@@ -10,4 +8,8 @@
 
 **Cause.** Each part's signature names the whole export's start, which the cursor keeps as `unsigned_from` (`crates/keybraid/src/commands/audit/follow.rs`). `Signatures` (`crates/site/store/src/audit/attest.rs`) begins afresh with each file, so it expects that file's first entry.
 
-**Fix to try.** Carry a machine's open export from one file to the next. Let a new run begin a new export, so that its file can be checked alone.
+**Fix.** `verify` and `query` carry each machine's open export from one file to the next, so a collector's output may also be rotated between parts. A new run begins a new export, so its file can be checked alone.
+
+**Cost.** None that could be timed. A run that follows a crash within a part repeats that part, so its file still needs the one before.
+
+**Test.** `bugs/cases/w1215_resumed_export_is_called_a_forgery.py`.

@@ -329,7 +329,8 @@ fn export_in_parts(
 fn forgeries(blocks: &[Block], trust: &Trust) -> Vec<Finding> {
     let mut signatures = Signatures::new(Some(trust), false);
     let found: Vec<_> = blocks.iter().filter_map(|block| signatures.check(block)).collect();
-    let all = found.into_iter().chain(signatures.finish()).chain(findings(&[blocks]));
+    let ends = signatures.end_file().into_iter().chain(signatures.finish().map(|(_, finding)| finding));
+    let all = found.into_iter().chain(ends).chain(findings(&[blocks]));
     all.filter(Finding::is_forgery).collect()
 }
 

@@ -63,15 +63,15 @@ impl Policy {
     }
 
     /// Once `signatures` has had every line of the export `name`.
-    pub fn vouch(&self, name: &str, signatures: Signatures) -> Vouched {
-        let doubt = if signatures.has_unsigned {
+    pub fn vouch(&self, name: &str, signatures: &mut Signatures) -> Vouched {
+        let doubt = if std::mem::take(&mut signatures.has_unsigned) {
             Some(format!("{name} is not signed, so it may have been rewritten whole or cut short"))
         } else {
             let is_unchecked = self.trust.is_none() && !signatures.signed.is_empty();
             is_unchecked
                 .then(|| format!("anyone could have made the certificate that signed {name}: give --ca"))
         };
-        Vouched { signed: signatures.signed, doubt }
+        Vouched { signed: std::mem::take(&mut signatures.signed), doubt }
     }
 }
 
@@ -132,16 +132,16 @@ impl<'a> Export<'a> {
     pub fn check(
         &self,
         policy: &Policy,
+        signatures: &mut Signatures,
         mut check_chain: impl FnMut(&Block) -> Vec<Finding>,
         mut report: impl FnMut(Finding, &str) -> Result<()>,
     ) -> Result<Vouched> {
-        let mut signatures = policy.signatures();
         self.for_each(|block, place| {
             let findings = check_chain(&block).into_iter().chain(signatures.check(&block));
             findings.into_iter().try_for_each(|finding| report(finding, place))
         })?;
         let name = self.path.display().to_string();
-        signatures.finish().map(|finding| report(finding, &name)).transpose()?;
+        signatures.end_file().map(|finding| report(finding, &name)).transpose()?;
         Ok(policy.vouch(&name, signatures))
     }
 }

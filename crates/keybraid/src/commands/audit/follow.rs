@@ -127,6 +127,9 @@ impl Follow {
                 *cursor = Some(Cursor::after(*cursor, block));
             }
             if let Some(end) = cursor.filter(|_| !lines.is_empty()) {
+                // Another run begins an export of its own, so that its file can be checked alone.
+                let signed = page.blocks.last().filter(|block| block.attestation.is_some());
+                let end = Cursor { unsigned_from: signed.map_or(end.unsigned_from, Block::end), ..end };
                 let draft = Draft { lines, end };
                 self.cursor.iter().try_for_each(|path| draft.save(path))?;
                 draft.publish(self.cursor.as_deref(), out)?;

@@ -175,10 +175,10 @@ impl Query {
         let policy = self.signers.policy(operator)?;
         let mut exports = self.export.iter().map(|path| Export::open(path)).collect::<Result<Vec<_>>>()?;
         let (mut trails, mut is_whole) = (BTreeMap::<_, Verifier>::new(), policy.can_pass());
-        let mut signed = Vec::new();
+        let (mut signed, mut signatures) = (Vec::new(), policy.signatures());
         for export in &mut exports {
             let check_chain = |block: &Block| trails.entry(block.trail).or_default().check(block);
-            let vouched = export.check(&policy, check_chain, |finding, place| {
+            let vouched = export.check(&policy, &mut signatures, check_chain, |finding, place| {
                 let text = printable(&format!("{place}: {finding}"));
                 ensure!(!finding.is_forgery(), "{text}");
                 // The search itself reports the gaps that a trail records.
@@ -191,6 +191,9 @@ impl Query {
             vouched.doubt.inspect(|doubt| eprintln!("warning: {doubt}"));
             signed.extend(vouched.signed);
             export.rewind()?;
+        }
+        if let Some((machine, finding)) = signatures.finish().next() {
+            anyhow::bail!("{machine:?}: {finding}");
         }
         let partners: BTreeSet<_> =
             signed.iter().filter_map(|each| each.attestation.partner.as_deref()).collect();

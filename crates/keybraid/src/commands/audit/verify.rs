@@ -70,11 +70,12 @@ impl Verify {
         let policy = self.signers.policy(operator.as_ref())?;
         let period = self.period.since.unwrap_or(0)..self.period.until.unwrap_or(u64::MAX);
         let mut audit = Audit { out, machines: Vec::new(), current: 0, census: Census::new(period) };
+        let mut signatures = policy.signatures();
         for path in &self.exports {
-            let mut signatures = policy.signatures();
             Export::open(path)?.for_each(|block, place| audit.add(block, place, &mut signatures))?;
-            audit.end_export(&path.display().to_string(), signatures, &policy)?;
+            audit.end_export(&path.display().to_string(), &mut signatures, &policy)?;
         }
+        audit.finish(signatures)?;
         let mut all_answered = true;
         if let Some(operator) = &operator {
             for machine in operator.map.machines() {
@@ -111,7 +112,8 @@ impl Verify {
         let said = signatures.signed.last().map(|signed| &signed.attestation);
         let lacks =
             said.and_then(|it| check_folder(operator, machine, it.names.len(), it.partner.is_some()).err());
-        audit.end_export(&name, signatures, policy)?;
+        audit.end_export(&name, &mut signatures, policy)?;
+        audit.finish(signatures)?;
         Ok(lacks.or_else(|| (!is_whole).then(|| anyhow!("the trail of {name:?} has a hole"))))
     }
 }
@@ -157,8 +159,8 @@ impl<Out: Write> Audit<Out> {
         self.say(format!("{place}: {finding}"))
     }
 
-    fn end_export(&mut self, name: &str, mut signatures: Signatures, policy: &Policy) -> Result<()> {
-        signatures.finish().map(|finding| self.report(finding, name)).transpose()?;
+    fn end_export(&mut self, name: &str, signatures: &mut Signatures, policy: &Policy) -> Result<()> {
+        signatures.end_file().map(|finding| self.report(finding, name)).transpose()?;
         let Vouched { signed, doubt } = policy.vouch(name, signatures);
         for Signed { by, attestation } in signed.into_iter().filter(|it| !it.attestation.more) {
             let claim = if policy.has_ca() { "signed" } else { "claims to be signed" };
@@ -167,6 +169,15 @@ impl<Out: Write> Audit<Out> {
             trails.into_iter().for_each(|trails| trails.latest = Some(attestation.clone()));
         }
         doubt.inspect(|doubt| eprintln!("warning: {doubt}"));
+        Ok(())
+    }
+
+    fn finish(&mut self, signatures: Signatures) -> Result<()> {
+        for (machine, finding) in signatures.finish() {
+            let its = self.machines.iter().position(|trails| trails.name.as_ref() == Some(&machine));
+            self.current = its.unwrap_or(self.current);
+            self.report(finding, &format!("{machine:?}"))?;
+        }
         Ok(())
     }
 

@@ -4,7 +4,7 @@
 //! that has lost its last line is still known to have had one. Each page is signed, since the node may have dropped it by
 //! the time of the next. A hole in the trail is then a gap between two exports.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use keybraid_tls::{Credentials, Identity, Role, Signature, Trust};
 use serde::{Deserialize, Serialize};
@@ -90,16 +90,18 @@ struct Run {
     is_whole: bool,
 }
 
-/// Takes a file's lines in order. It leaves each block's own hash to a [`Verifier`](super::Verifier).
+/// Takes the lines of one file after another, since an export can go on in a later one.
+/// It leaves each block's own hash to a [`Verifier`](super::Verifier).
 #[derive(Default)]
 pub struct Signatures<'a> {
     /// Without it, any certificate of a node will do.
     trust: Option<&'a Trust>,
     allow_unsigned: bool,
     run: Option<Run>,
-    last_signed: Option<Run>,
+    /// By machine.
+    last_signed: HashMap<String, Run>,
     /// The machines whose latest signature says that more follows, each with its end and its time.
-    continued: HashMap<String, (u64, u64)>,
+    continued: BTreeMap<String, (u64, u64)>,
     is_reported: bool,
     pub signed: Vec<Signed>,
     /// Some lines were taken for those of release 0.1.0, which did not sign.
@@ -116,7 +118,7 @@ impl<'a> Signatures<'a> {
         let follows = (node.clone(), block.trail, block.first, block.previous.0);
         let end = (node.clone(), block.trail, block.end(), block.hash.0);
         let mut run = self.run.take().unwrap_or_else(|| {
-            let earlier = self.last_signed.take().filter(|earlier| earlier.passed.contains(&follows));
+            let earlier = self.last_signed.get(node).filter(|earlier| earlier.passed.contains(&follows));
             let (earlier_start, tip) = (earlier.map(|earlier| earlier.start), follows.clone());
             let passed = HashSet::from_iter(earlier_start.map(|_| follows.clone()));
             Run { start: block.first, earlier_start, tip, passed, is_whole: true }
@@ -142,16 +144,20 @@ impl<'a> Signatures<'a> {
                     run.passed.insert(run.tip.clone());
                 }
                 self.signed.push(Signed { by, attestation: attestation.clone() });
-                self.last_signed = Some(Run { start, ..run });
+                self.last_signed.insert(node.clone(), Run { start, ..run });
                 None
             }
         }
     }
 
-    /// At the end of the file.
-    pub fn finish(&mut self) -> Option<Finding> {
-        (self.run.take().is_some() | !std::mem::take(&mut self.continued).is_empty())
-            .then_some(Finding::CutShort)
+    pub fn end_file(&mut self) -> Option<Finding> {
+        self.is_reported = false;
+        self.run.take().map(|_| Finding::CutShort)
+    }
+
+    /// After the last file. Each finding comes with its machine.
+    pub fn finish(self) -> impl Iterator<Item = (String, Finding)> {
+        self.continued.into_keys().map(|machine| (machine, Finding::CutShort))
     }
 
     fn check_unsigned(&mut self, block: &Block) -> Option<Finding> {
