@@ -351,7 +351,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A991](A991.md): the answer to one void settles another, so a revoked master's keys live on abroad
 - [A1011](A1011.md): enrolling a name again leaves its voids on one disk
 - [A1014](A1014.md): a void that the peer refuses raises no warning
-- [A1112](A1112.md) (**open**): a peer gets an answer about another peer's revoked pair
+- [A1112](A1112.md): a peer gets an answer about another peer's revoked pair
+- [A1240](A1240.md): voids that the peer refuses keep later ones from being sent
+- [A1241](A1241.md): the warning ends while a void has yet to reach the far slave's node
+- [A1242](A1242.md): retiring a gateway drops the voids that it owes, and their warning
 
 ## Wrong answers
 
@@ -546,11 +549,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1041](W1041.md): `apply` makes a node `relay_only` while applications live there
 - [W1082](W1082.md): `finalise --force` enters a word that the operator never gave
 - [W1083](W1083.md) (**open**): `--stopped` is taken while a node that is no neighbour hears the machine
-- [W1111](W1111.md) (**open**): `status` warns of voids for a pair that both sides have revoked
+- [W1111](W1111.md): `status` warns of voids for a pair that both sides have revoked
 - [W1190](W1190.md) (**open**): in a race, a home and its recovery node both issue to one master
 - [W1210](W1210.md) (**open**): `report` counts keys for calls that a gateway refused
 - [W1212](W1212.md) (**open**): `report` counts a retry again after a restart or a move
-- [W1215](W1215.md) (**open**): an export that resumes in a new file is called a forgery
+- [W1215](W1215.md): an export that resumes in a new file is called a forgery
 
 ## Limits of the design
 
@@ -733,6 +736,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1113](S1113.md): an IPsec tunnel stops if a child leaves only one end's file
 - [S1211](S1211.md) (**open**): under approvals, `finalise --force` stops a master whose former home is down
 - [S1213](S1213.md) (**open**): `finalise` exits with 0 before moved masters have their tokens
+- [S1220](S1220.md) (**open**): a far pair's refused calls burn all the key of the last path
 
 ## Not served in 200 ms, or not refused at once
 
@@ -820,7 +824,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P667](P667.md): when one of a gateway's two machines stops, every pair misses a rekey
 - [P678](P678.md): on a 50 ms line to its gateway, a pair misses a rekey every minute
 - [P738](P738.md): over a line of 10 Mbit/s, `audit query` gets nothing from ten healthy nodes
-- [P752](P752.md) (**open**): `recovery`, `behind` and a tunnel's `peer` take two Unicode spellings for two names
+- [P752](P752.md): `recovery`, `behind` and a tunnel's `peer` take two Unicode spellings for two names
 - [P760](P760.md): a guarantee within one site is booked for less link key than it burns
 - [P761](P761.md) (**open**): guaranteed pairs that ask at the same moment are refused in a shortage
 - [P762](P762.md): another pair's keys that are sent again take a guarantee's link key
@@ -835,6 +839,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1004](P1004.md): a moved master's old tokens are never freed while its former home counts as recovered
 - [P1006](P1006.md) (**open**): after a lost disk, a moved caller's key waits behind the whole backlog
 - [P1031](P1031.md): a standby that wakes during a hand-over waits for the machine that is stopping
+- [P1221](P1221.md) (**open**): idle guarantees cause a shortage
+- [P1222](P1222.md) (**open**): a far pair is restocked with keys that it refuses
+- [P1223](P1223.md) (**open**): one short pause has batches refused for ten seconds
 
 ## Checks that judge wrongly
 
