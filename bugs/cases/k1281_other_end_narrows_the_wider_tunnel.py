@@ -63,8 +63,7 @@ def send_to_the_plant(
 
 @bug(
     "K1281",
-    "open",
-    "went by the office's session",
+    "fixed",
     seconds=15,
     root=True,
     programs=PROGRAMS,
@@ -80,8 +79,7 @@ def while_the_plant_has_no_key(control: bool) -> Faults:
 
 @bug(
     "K1281",
-    "open",
-    "went by the office's session",
+    "fixed",
     seconds=15,
     root=True,
     programs=PROGRAMS,

@@ -7,8 +7,7 @@ from bugs.rig import Faults, bug
 
 @bug(
     "K1282",
-    "open",
-    "went by the office's session",
+    "fixed",
     seconds=15,
     root=True,
     programs=PROGRAMS,

@@ -5,7 +5,7 @@ from bugs.rig import Faults, bug, diamond, must, up, wait_for, within
 from bugs.rig.tunnels import Site, public_key
 
 
-@bug("K1285", "open", "went to the office", seconds=20, root=True, programs=PROGRAMS)
+@bug("K1285", "fixed", seconds=20, root=True, programs=PROGRAMS)
 def while_a_peer_is_missing(control: bool) -> Faults:
     """The plant and the lab each have half of the office's /16. In the control the lab has a quarter."""
     subnets = {3: "10.2.0.0/17", 4: "10.2.128.0/18" if control else "10.2.128.0/17"}

@@ -1,11 +1,14 @@
 """If an agent restarts or messages are lost, the tunnel goes on (docs/tunnels.md#what-holds)."""
 
+from collections.abc import Callable
+from pathlib import Path
+
 from bugs.cases.s645_new_child_stops_the_tunnel import PROGRAMS
 from bugs.rig import Faults, bug, diamond, must, stage, up, wait_for, within
 from bugs.rig.net import Net
 from bugs.rig.tunnels import Site
 
-IKE_SA_INIT, CREATE_CHILD_SA = 34, 36
+IKE_SA_INIT, CREATE_CHILD_SA, INFORMATIONAL = 34, 36, 37
 
 
 def reaches_the_lab(west: Site) -> bool:
@@ -31,7 +34,7 @@ def start_with_two_children(net: Net) -> tuple[Site, Site]:
     return west, east
 
 
-def lose_from(east: Site, exchange: int) -> None:
+def lose_from(east: Site, exchange: int, then: Callable[[], None] = lambda: None) -> None:
     """Drops IKE's messages of this kind and the later ones, and returns at the first."""
     kinds = "udp dport 500 @th,208,8", "udp dport 4500 @th,64,32 0 @th,240,8"
     rules = "\n".join(
@@ -51,6 +54,7 @@ def lose_from(east: Site, exchange: int) -> None:
             f"table ip watch {{\ncounter lost {{\n}}\nchain in {{\ntype filter hook input priority 0\n{rules}\n}}\n}}",
         )
     )
+    then()
     wait_for("a rekey", lambda: east.count("lost"))
 
 
@@ -76,7 +80,7 @@ def stopped_children(west: Site) -> Faults:
 
 
 @bug(
-    "S1280", "open", "a child passes nothing", seconds=60, root=True, programs=PROGRAMS
+    "S1280", "fixed", seconds=60, root=True, programs=PROGRAMS
 )
 def the_master_ends_between_two_children(control: bool) -> Faults:
     """A rekey's first packet is lost, and the master's agent ends before it is repeated. In the control it ends after the rekey."""
@@ -96,7 +100,7 @@ def the_master_ends_between_two_children(control: bool) -> Faults:
 
 
 @bug(
-    "S1280", "open", "a child passes nothing", seconds=60, root=True, programs=PROGRAMS
+    "S1280", "fixed", seconds=60, root=True, programs=PROGRAMS
 )
 def the_line_fails_between_two_children(control: bool) -> Faults:
     """IKE is lost until the master has gone back to the old key, and no other key comes. In the control only one packet is lost."""
@@ -117,3 +121,18 @@ def the_line_fails_between_two_children(control: bool) -> Faults:
         must(east.run("nft", "delete table ip watch"))
         wait_for_the_slave(east)
         yield from stopped_children(west)
+
+
+@bug("S1280", "fixed", seconds=50, root=True, programs=PROGRAMS)
+def the_master_drops_a_child_and_its_word_is_lost() -> Faults:
+    with up(diamond()) as net:
+        west, east = start_with_two_children(net)
+        wait_for("its record", lambda: '"trial":null' in Path("/run/west-agent/office.json").read_text())
+        west.end("agent")
+        west.write_settings(west.ipsec())
+        before = east.metric("rekeys_total")
+        lose_from(east, INFORMATIONAL, then=west.start_agent)
+        must(east.run("nft", "delete table ip watch"))
+        if not within(90, lambda: east.metric("rekeys_total") > before and west.reaches_far_end()):
+            yield "the slave keeps no new key"
+        print(net.log("west-agent"), net.log("east-agent"))

@@ -37,7 +37,7 @@ def send_to_the_plant(west: Site) -> Faults:
     print(west.swanctl("--list-sas").stdout)
 
 
-@bug("S1283", "open", "passes nothing", seconds=20, root=True, programs=PROGRAMS)
+@bug("S1283", "fixed", seconds=20, root=True, programs=PROGRAMS)
 def with_a_part_listed_too(control: bool) -> Faults:
     """The plant lists 10.1.0.0/16, and a /24 inside it. In the control it lists only the /16."""
     with up(diamond()) as net:

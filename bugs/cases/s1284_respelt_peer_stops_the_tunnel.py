@@ -8,7 +8,7 @@ from bugs.rig import Faults, bug, ring, up, wait_for, within
 from bugs.rig.tunnels import Site
 
 
-@bug("S1284", "open", "passes nothing", seconds=20, root=True, programs=PROGRAMS)
+@bug("S1284", "fixed", seconds=20, root=True, programs=PROGRAMS)
 def while_no_key_comes(control: bool) -> Faults:
     """West's file is saved with its accents apart, while east's agent is down. The control only restarts west's."""
     name = normalize("NFC", "rené")

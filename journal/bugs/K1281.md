@@ -1,7 +1,5 @@
 # K1281: a wider IPsec tunnel's other end can draw a narrower tunnel's traffic
 
-**Known issue.** If one IPsec tunnel's `remote_ts` holds another's, and the wider one's other end lists the narrower subnet or a part of it, that end gets the narrower tunnel's packets.
-
 **Found by** a model testing the third fixes to the tunnels.
 
 **Promise.** A tunnel's traffic [takes no other tunnel](../../docs/tunnels.md#the-firewall), unless that names the destination as closely.
@@ -10,6 +8,8 @@
 
 **Cause.** IKE narrows the office's child to what the other end lists. `ways_out` in `Table::keyless` (`crates/tunnel/src/devices/table.rs`) ranks it by those live subnets, so the other end decides how closely it names a destination.
 
-**Fix to try.** Rank a live subnet as the subnet of this end's file that holds it. Drop what it would take from a closer tunnel, even if that is up.
+**Fix.** The firewall follows strongSwan's own choice among the live children (`crates/tunnel/src/devices/nested.rs`). It drops a packet unless this end's file gives the winner's tunnel its destination as closely. Until an agent has seen a new session, [K960](K960.md) applies.
+
+**Cost.** That traffic stops until the files are mended, although its tunnel has a key, and no log says why. Packets' speed was not timed.
 
 **Test.** `bugs/cases/k1281_other_end_narrows_the_wider_tunnel.py`.

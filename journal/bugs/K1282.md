@@ -1,7 +1,5 @@
 # K1282: a narrow `local_ts` takes a closer IPsec tunnel's traffic
 
-**Known issue.** If one IPsec tunnel's `remote_ts` holds another's, and its `local_ts` is narrower by more bits than that, it carries the other's packets from those senders while both are up.
-
 **Found by** a model testing the third fixes to the tunnels.
 
 **Promise.** A tunnel's traffic [takes no other tunnel](../../docs/tunnels.md#the-firewall), unless that names the destination as closely.
@@ -10,6 +8,6 @@
 
 **Cause.** strongSwan ranks policies by source and destination together. `Table::keyless` (`crates/tunnel/src/devices/table.rs`) takes it that the closest destination wins, and passes the packet as the plant's.
 
-**Fix to try.** Give each child a `priority` that follows its far subnets, or drop what strongSwan would give to the wider tunnel.
+**Fix.** That of [K1281](K1281.md), at the same cost: what strongSwan would give to the wider tunnel is dropped. A `priority` was not tried, since a child has only one for all its subnets.
 
 **Test.** `bugs/cases/k1282_narrow_source_outranks_the_destination.py`.

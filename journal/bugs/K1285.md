@@ -1,7 +1,5 @@
 # K1285: a WireGuard peer keeps all its subnets if the cut would leave it none
 
-**Known issue.** If other tunnels cover all of a WireGuard peer's `AllowedIPs`, the agent fails to take them out. That peer then gets a missing peer's packets.
-
 **Found by** a model testing the third fixes to the tunnels.
 
 **Promise.** A tunnel's traffic [takes no other tunnel](../../docs/tunnels.md#the-firewall), unless that names the destination as closely.
@@ -10,6 +8,6 @@
 
 **Cause.** `Interface::allow_ips` (`crates/tunnel/src/devices/wireguard.rs`) writes `AllowedIPs = ` with an empty list, which `wg` refuses.
 
-**Fix to try.** For an empty list, run `wg set` with an empty `allowed-ips`.
+**Fix.** An empty list goes by `wg set`, at no cost.
 
 **Test.** `bugs/cases/k1285_cut_that_leaves_nothing.py`.

@@ -8,7 +8,7 @@
 
 **Cause.** It is the remainder that [S1090](S1090.md) names. `start_children` and `is_up` (`crates/tunnel/src/devices/ipsec.rs`) demand each proven child that this end's file has, until the tunnel has no key.
 
-**Fix.** The master gives up a child that the other end refuses. Either end waits only for the children that an older session still carries, so the slave keeps the new key once the master has ended that session. If the word of that end is lost, the slave keeps it after 23 s. No test loses that word.
+**Fix.** The master gives up a child that the other end refuses. Either end waits only for the children that an older session still carries, so the slave keeps the new key once the master has ended that session. [S1280](S1280.md) covers the loss of that word.
 
 **What failed.** Giving a refused child a second session stopped the whole tunnel for a second: the slave had kept the key that the master then withdrew.
 

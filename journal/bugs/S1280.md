@@ -1,7 +1,5 @@
 # S1280: an IPsec slave keeps a session that lacks a child, and ends the whole one
 
-**Known issue.** If a rekey of an IPsec tunnel stops between two children, the slave ends the old session after 23 s. Some children, or all, then pass nothing until the master brings another key.
-
 **Found by** a model testing the third fixes to the tunnels.
 
 **Promise.** If an agent restarts or messages are lost, [the tunnel goes on](../../docs/tunnels.md#what-holds).
@@ -10,6 +8,8 @@
 
 **Cause.** After `MASTER_HAS_DECIDED`, `try_out` (`crates/tunnel/src/devices/ipsec.rs`) takes it that the master kept the key. It may as well have withdrawn it, or be down. The slave used to go back to the old key.
 
-**Fix to try.** Let only the old session's end count, never the time. If the word of that end may be lost, keep the key when the master says that it holds it.
+**Fix.** Time no longer counts. A slave that has withdrawn a key for want of a child does not wait for that child under the next key, in case the master gave it up and the word of the old session's end was lost.
+
+**Cost.** If that word is lost, the tunnel pauses once, until the next key, as it may for any lost packet of a rekey. Nothing was timed.
 
 **Test.** `bugs/cases/s1280_slave_keeps_half_a_session.py`.

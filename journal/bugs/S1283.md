@@ -1,7 +1,5 @@
 # S1283: the firewall drops an IPsec tunnel's traffic to a subnet that it lists inside another
 
-**Known issue.** If two IPsec tunnels share a far subnet, and one also lists a part of it, that part can pass nothing.
-
 **Found by** a model testing the third fixes to the tunnels.
 
 **Promise.** [The firewall](../../docs/tunnels.md#the-firewall) passes a tunnel's traffic while it has a key.
@@ -10,6 +8,6 @@
 
 **Cause.** The live child has only the /16, so the /24 goes to the chain `keyless_N_wider` (`Table::keyless`, `crates/tunnel/src/devices/table.rs`). There the two tunnels' /16s tie, and the office's `drop` comes first by its name.
 
-**Fix to try.** In that chain, put the tunnel's own children first among subnets of one size, as a tie passes in `keyless` itself.
+**Fix.** That of [K1281](K1281.md), which has the cost.
 
 **Test.** `bugs/cases/s1283_nested_subnet_is_dropped.py`.

@@ -1,7 +1,5 @@
 # S1284: a tunnel stops if its `peer` is saved in another Unicode spelling
 
-**Known issue.** If a tunnel's `peer` changes only its Unicode spelling, restarting the agent stops the tunnel until the next key.
-
 **Found by** a model testing the third fixes to the tunnels.
 
 **Promise.** Two Unicode spellings are one name, and [restarting the agent after a change](../../docs/tunnels.md#settings) interrupts no tunnel.
@@ -10,6 +8,6 @@
 
 **Cause.** It is a remainder of [P752](P752.md). `Records::read` (`crates/tunnel/src/records.rs`) compares the saved `peer` by bytes, and so forgets the key in use.
 
-**Fix to try.** Compare the two in their normal form.
+**Fix.** The two are compared in their composed form, at no cost.
 
 **Test.** `bugs/cases/s1284_respelt_peer_stops_the_tunnel.py`.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::protocol::{Key, Record};
@@ -45,7 +46,7 @@ impl Records {
     /// Without one that it can read, the tunnel stops until it has a new key.
     pub fn read(&self, tunnel: &str, peer: &str) -> Record {
         load(&self.path(tunnel))
-            .filter(|saved| saved.boot == self.boot && saved.peer == peer)
+            .filter(|saved| saved.boot == self.boot && saved.peer.nfc().eq(peer.nfc()))
             .map(|saved| saved.record)
             .unwrap_or_default()
     }

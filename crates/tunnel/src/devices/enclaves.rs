@@ -3,7 +3,7 @@
 
 use ipnet::IpNet;
 
-use super::rules::Rules;
+use super::rules::{Rules, without};
 
 pub(crate) struct Enclave {
     subnet: IpNet,
@@ -39,17 +39,6 @@ pub(super) fn around(
         holes.extend(others.filter(|it| allowed.contains(it)));
     }
     without(allowed, &holes)
-}
-
-fn without(subnet: IpNet, holes: &[IpNet]) -> Vec<IpNet> {
-    if holes.iter().any(|hole| hole.contains(&subnet)) {
-        return Vec::new();
-    }
-    let inside = Vec::from_iter(holes.iter().copied().filter(|hole| subnet.contains(hole)));
-    match subnet.subnets(subnet.prefix_len() + 1) {
-        Ok(halves) if !inside.is_empty() => halves.flat_map(|half| without(half, &inside)).collect(),
-        _ => vec![subnet],
-    }
 }
 
 #[cfg(test)]

@@ -143,7 +143,7 @@ impl Firewall {
 
     /// From now on the tunnel uses no other.
     pub async fn allow(&self, tunnel: &str, keys: Keys) -> Result<()> {
-        let Some(Rules { gate, is_inside_another, .. }) = self.tunnels.get(tunnel) else { return Ok(()) };
+        let Some(Rules { gate, .. }) = self.tunnels.get(tunnel) else { return Ok(()) };
         let has_changed = self.leases.lock().await.get_mut(gate).expect("each has one").set(tunnel, keys);
         // The lock is fair, so the tunnels that are waiting for it now share one renewal.
         let mut leases = self.leases.lock().await;
@@ -151,7 +151,7 @@ impl Firewall {
         // A longer lease can mostly wait for the next renewal.
         let can_wait =
             lease.until == lease.due(now) || (now + 2 * RENEW_EVERY..lease.due(now)).contains(&lease.until);
-        if can_wait && !(has_changed && *is_inside_another) {
+        if can_wait && !(has_changed && self.tunnels.values().any(|it| it.is_inside_another)) {
             return Ok(());
         }
         self.renew(&mut leases).await

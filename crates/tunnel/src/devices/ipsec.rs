@@ -23,7 +23,7 @@ use super::rules::{Flow, Gate, Rules, subnets};
 use super::selectors::Selectors;
 use super::vici::{Section, Value};
 use crate::clock;
-use crate::protocol::{Key, MASTER_HAS_DECIDED, Millis, Trial};
+use crate::protocol::{Key, Millis, Trial};
 
 /// For packets that are still on their way under the old session.
 const LINGER: Duration = Duration::from_millis(300);
@@ -348,12 +348,11 @@ impl Device for Ipsec {
         Ok(())
     }
 
-    /// It waits for what an older session carries, until the master ends that. The word of that end can be lost.
+    /// It waits for what an older session carries, until the master ends that.
     async fn try_out(&self, trial: &Trial) -> Result<bool> {
         let loaded = self.charon.look().await?;
         let up = loaded.children_up(&self.name, &self.settings, &trial.held.key);
-        let is_undecided = clock::now() < trial.began + MASTER_HAS_DECIDED;
-        let carried = loaded.working(|it| is_undecided && self.is_a_keys(it));
+        let carried = loaded.working(|it| self.is_a_keys(it));
         let is_whole = self.is_whole(&up, carried.map(|it| &it.flow));
         if is_whole {
             *self.children() = Children { in_use: up, ..Children::default() };
@@ -361,7 +360,7 @@ impl Device for Ipsec {
         Ok(is_whole)
     }
 
-    async fn settle(&self, keep: Option<&Key>, _withdrawn: Option<&Key>) -> Result<()> {
+    async fn settle(&self, keep: Option<&Key>, withdrawn: Option<&Key>) -> Result<()> {
         self.guard().await?;
         let loaded = self.charon.look().await?;
         self.end_rivals(&loaded).await;
@@ -380,6 +379,13 @@ impl Device for Ipsec {
         };
         let loaded = self.charon.look().await?;
         self.note_children(&loaded, keep);
+        // The master may have given those up, and its word that the old session has ended may be lost.
+        let up = withdrawn.map(|key| loaded.children_up(&self.name, &self.settings, key));
+        if let Some(up) = up.filter(|up| !up.is_empty()) {
+            let missing =
+                self.settings.children().filter(|(child, _)| up.iter().all(|it| it.child != *child));
+            self.children().refused = missing.map(|(child, _)| child.into()).collect();
+        }
         let stale: Vec<&Session> = loaded.sessions.iter().filter(|session| is_stale(session)).collect();
         let mut failure = Ok(());
         for session in stale {

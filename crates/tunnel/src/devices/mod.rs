@@ -5,6 +5,7 @@ mod connections;
 mod enclaves;
 pub(crate) mod firewall;
 pub mod ipsec;
+mod nested;
 pub(crate) mod rules;
 pub mod selectors;
 mod table;

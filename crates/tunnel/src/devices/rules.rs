@@ -56,6 +56,17 @@ pub(super) fn subnets<'a>(texts: impl Iterator<Item = &'a str>) -> Result<Vec<Ip
     texts.map(|text| subnet(text).with_context(|| format!("{text:?} is no plain subnet. {advice}"))).collect()
 }
 
+pub(super) fn without(subnet: IpNet, holes: &[IpNet]) -> Vec<IpNet> {
+    if holes.iter().any(|hole| hole.contains(&subnet)) {
+        return Vec::new();
+    }
+    let inside = Vec::from_iter(holes.iter().copied().filter(|hole| subnet.contains(hole)));
+    match subnet.subnets(subnet.prefix_len() + 1) {
+        Ok(halves) if !inside.is_empty() => halves.flat_map(|half| without(half, &inside)).collect(),
+        _ => vec![subnet],
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

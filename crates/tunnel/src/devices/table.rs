@@ -3,12 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::iter::{repeat, successors};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use ipnet::IpNet;
 
+use super::nested::{by_size, ways};
 use super::rules::{Flow, Gate, Rules};
 
 /// The group of the WireGuard interfaces that an agent has keyed.
@@ -77,7 +77,7 @@ pub(super) fn script(name: &str, tunnels: &[&Rules], moment: &Moment) -> String 
     }
     table.add("outward", format!("oifname \"lo\" accept\n{NEIGHBOURS} accept"));
     table.wireguard(tunnels);
-    table.keyless(tunnels, &moment.children_up);
+    table.nested(tunnels, &moment.children_up);
     BY_IPSEC.iter().for_each(|taken| table.add("outward", format!("{taken} accept")));
     table.ipsec(tunnels, moment);
     for gate in moment.leases.keys() {
@@ -146,39 +146,31 @@ impl Table {
         self.add("outward", "jump wireguard");
     }
 
-    /// strongSwan ranks a guard below every session, so a wider tunnel's would take what no child of its own carries.
-    fn keyless(&mut self, tunnels: &[&Rules], children_up: &[BTreeSet<Flow>]) {
-        let mut carriers = BTreeMap::<IpNet, Vec<(usize, &Flow)>>::new();
-        for (nth, live) in children_up.iter().enumerate().flat_map(|(nth, all)| repeat(nth).zip(all)) {
-            live.far.iter().for_each(|far| carriers.entry(*far).or_default().push((nth, live)));
-        }
-        let mut drops = Vec::new();
-        for (nth, rules) in tunnels.iter().enumerate().filter(|(_, rules)| rules.is_inside_another) {
+    /// See [`nested`](super::nested).
+    fn nested(&mut self, tunnels: &[&Rules], children_up: &[BTreeSet<Flow>]) {
+        let mut jumps = Vec::new();
+        for rules in tunnels.iter().filter(|rules| rules.is_inside_another) {
             for Flow { near, far, .. } in &rules.flows {
-                let chain = format!("keyless_{}", drops.len());
-                self.add(&chain, closest_first("daddr", &[(&rules.except, "return")]));
-                self.add(
-                    &chain,
-                    closest_first("daddr", &[(far, format!("goto {chain}_wider")), (near, "return".into())]),
-                );
-                let wider =
-                    BTreeSet::from_iter(far.iter().flat_map(|it| successors(it.supernet(), IpNet::supernet)));
-                let mut cases = Vec::new();
-                for (subnet, all) in wider.iter().filter_map(|it| carriers.get_key_value(it)) {
-                    for (whose, live) in all {
-                        let verdict = if *whose == nth { "return" } else { "drop" };
-                        cases.extend(between(&live.near, std::slice::from_ref(subnet), verdict));
+                for far in by_size(far.iter().copied()).into_values() {
+                    let chain = format!("nested_{}", jumps.len());
+                    let at_home = near.iter().filter(|it| it.prefix_len() > far[0].prefix_len());
+                    let spared = Vec::from_iter(at_home.chain(&rules.except).copied());
+                    self.add(&chain, closest_first("daddr", &[(&spared, "return")]));
+                    for way in ways(&far, tunnels, children_up) {
+                        self.add(
+                            &chain,
+                            between(&way.near, &way.far, if way.is_rightful { "return" } else { "drop" }),
+                        );
                     }
+                    self.add(&chain, "drop");
+                    jumps.push(between(near, &far, &format!("jump {chain}")));
                 }
-                self.add(&format!("{chain}_wider"), closest_first("daddr", &cases) + "drop");
-                drops.push(between(near, far, &format!("jump {chain}")));
             }
         }
-        if !drops.is_empty() {
-            let ways_out = children_up.iter().flatten().map(|live| between(&live.near, &live.far, "return"));
-            self.add("keyless", beneath_ipsec("oif", "saddr", "sport"));
-            self.add("keyless", closest_first("daddr", &Vec::from_iter(ways_out.chain(drops).flatten())));
-            self.add("outward", "jump keyless");
+        if !jumps.is_empty() {
+            self.add("nested", beneath_ipsec("oif", "saddr", "sport"));
+            self.add("nested", jumps.concat());
+            self.add("outward", "jump nested");
         }
     }
 
@@ -253,13 +245,15 @@ fn set(elements: &BTreeSet<impl ToString>) -> String {
     format!("{{ {} }}", Vec::from_iter(elements.iter().map(ToString::to_string)).join(", "))
 }
 
-/// Cases of destinations, for just the packets that come from `near`.
-fn between<'a>(near: &[IpNet], far: &'a [IpNet], verdict: &str) -> Vec<(&'a [IpNet], String)> {
-    let case = |far: &'a [IpNet]| {
-        let near = BTreeSet::from_iter(near.iter().filter(|it| family(it) == family(&far[0])));
-        (!near.is_empty()).then(|| (far, format!("{} saddr {} {verdict}", family(&far[0]), set(&near))))
+/// A rule for each family that both lists have.
+fn between(near: &[IpNet], far: &[IpNet], verdict: &str) -> String {
+    let rule = |ip: &str| {
+        let [near, far] =
+            [near, far].map(|all| BTreeSet::from_iter(all.iter().filter(|it| family(it) == ip)));
+        (!near.is_empty() && !far.is_empty())
+            .then(|| format!("{ip} daddr {} {ip} saddr {} {verdict}\n", set(&far), set(&near)))
     };
-    far.chunk_by(|one, next| family(one) == family(next)).filter_map(case).collect()
+    ["ip", "ip6"].into_iter().filter_map(rule).collect()
 }
 
 fn family(subnet: &IpNet) -> &'static str {

@@ -156,6 +156,10 @@ impl Interface {
     /// Takes them from whichever peer has them.
     async fn allow_ips(&self, peer: &str, ips: &str) -> Result<()> {
         let _turn = self.calls.acquire().await?;
+        // A file cannot say that there are none.
+        if ips.is_empty() {
+            return self.wg("set", &["peer", peer, "allowed-ips", ""], "").await.map(drop);
+        }
         self.wg("addconf", &["/dev/stdin"], &format!("[Peer]\nPublicKey = {peer}\nAllowedIPs = {ips}\n"))
             .await
             .map(drop)

@@ -38,10 +38,8 @@ pub const SECOND: Millis = 1000;
 const PATIENCE: Millis = 10 * SECOND;
 /// How long the master waits for a session. It covers two repeats of a lost handshake.
 const MASTER_TRIAL: Millis = 13 * SECOND;
-/// This far into a slave's trial, the master has kept the key or withdrawn it.
-pub(crate) const MASTER_HAS_DECIDED: Millis = PATIENCE + MASTER_TRIAL;
 /// The slave loads first, and must still hold the key when the master gives up.
-const SLAVE_TRIAL: Millis = MASTER_HAS_DECIDED + 7 * SECOND;
+const SLAVE_TRIAL: Millis = PATIENCE + MASTER_TRIAL + 7 * SECOND;
 
 #[derive(Clone, Debug)]
 pub struct Terms {
