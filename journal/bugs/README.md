@@ -84,6 +84,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1092](K1092.md): a subnet that is added to an IPsec tunnel takes a wider tunnel
 - [K1093](K1093.md) (**open**): a revoked pair's key goes to another pair, through another gateway
 - [K1114](K1114.md) (**open**): a gateway with an empty disk sends one key under two IDs
+- [K1281](K1281.md): a wider IPsec tunnel's other end can draw a narrower tunnel's traffic
+- [K1282](K1282.md): a narrow `local_ts` takes a closer IPsec tunnel's traffic
+- [K1285](K1285.md): a WireGuard peer keeps all its subnets if the cut would leave it none
 
 ## Saved data is lost
 
@@ -551,6 +554,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1083](W1083.md) (**open**): `--stopped` is taken while a node that is no neighbour hears the machine
 - [W1111](W1111.md): `status` warns of voids for a pair that both sides have revoked
 - [W1190](W1190.md) (**open**): in a race, a home and its recovery node both issue to one master
+- [W1201](W1201.md) (**open**): after a lost disk, new keys outlive their lifetime
 - [W1210](W1210.md) (**open**): `report` counts keys for calls that a gateway refused
 - [W1212](W1212.md) (**open**): `report` counts a retry again after a restart or a move
 - [W1215](W1215.md): an export that resumes in a new file is called a forgery
@@ -737,6 +741,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1211](S1211.md) (**open**): under approvals, `finalise --force` stops a master whose former home is down
 - [S1213](S1213.md) (**open**): `finalise` exits with 0 before moved masters have their tokens
 - [S1220](S1220.md) (**open**): a far pair's refused calls burn all the key of the last path
+- [S1280](S1280.md): an IPsec slave keeps a session that lacks a child, and ends the whole one
+- [S1283](S1283.md): the firewall drops an IPsec tunnel's traffic to a subnet that it lists inside another
+- [S1284](S1284.md): a tunnel stops if its `peer` is saved in another Unicode spelling
 
 ## Not served in 200 ms, or not refused at once
 
@@ -842,6 +849,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1221](P1221.md) (**open**): idle guarantees cause a shortage
 - [P1222](P1222.md) (**open**): a far pair is restocked with keys that it refuses
 - [P1223](P1223.md) (**open**): one short pause has batches refused for ten seconds
+- [P1224](P1224.md) (**open**): a far pair that rekeys every ten minutes is refused
+- [P1226](P1226.md) (**open**): a call over the quota waits, and is told `overloaded`
 
 ## Checks that judge wrongly
 
@@ -867,3 +876,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T780](T780.md) (**open**): some known issues have only tests that pass whether or not the bug shows
 - [T781](T781.md): the fault search excuses too much
 - [T782](T782.md): the judges skip retries after a move or two lost disks
+- [T1225](T1225.md) (**open**): a SKIP drill reports every key as a mismatch
