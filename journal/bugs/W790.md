@@ -17,5 +17,6 @@
 | 128 more bits of pad | Half as much link key again, which also counts against the peer's cap. It seems the only sound one. |
 
 **Not chosen.** Answering 503 to a repeat whose pad is finished, since its bytes cannot be compared. A peer would then get 503 for good for a key that both ends have, and four fault tests demand `relayed` there. Keeping a print would leave something of an erased key on disk.
+No design avoids that choice: whatever tells the first bytes from others is information about them. The other bytes reach nobody here, so the ends differ only if the peer gives them to its master under the used ID.
 
 **Tests.** `other_bytes_are_refused_by_either_machine_and_after_a_restart`, in `crates/keybraid/tests/processes/gateway/repeats.rs`. `bugs/cases/w790_*.py` show the two remainders.
