@@ -8,7 +8,7 @@ from bugs.rig import Faults, Shape, bug, deploy, links, stage, wait_for, within
 ONE_NEIGHBOUR = "west-north north-east south-east north-south"
 
 
-@bug("L1100", "open", "got 401", seconds=25)
+@bug("L1100", "fixed", seconds=25)
 def beside_a_standby(control: bool) -> Faults:
     apps = {"west": ["alice", "anna"], "east": [], "north": [], "south": []}
     with deploy(Shape(apps, links(ONE_NEIGHBOUR + " west-south" * control, 100), ["west"])) as net:

@@ -14,7 +14,7 @@ BATCHES, BATCH = 62, 128
 ROUND_TRIP_S = 0.02
 
 
-@bug("P1001", "open", "refused for", seconds=40)
+@bug("P1001", "fixed", seconds=40)
 def after_a_move(control: bool) -> Faults:
     """In the control, no keys are waiting."""
     with bundle(SHAPE) as net:

@@ -29,14 +29,14 @@ def after_a_lost_disk(node: str, slave: str, control: bool) -> Iterator[tuple[Ne
         yield net, alice, keys
 
 
-@bug("P1006", "open", "Anna still gets (peer_unreachable|catching_up)", seconds=30)
+@bug("P1006", "fixed", seconds=30)
 def a_slave_within_the_site(control: bool) -> Faults:
     with after_a_lost_disk("west", "anna", control) as (net, _, keys):
         if (outcome := net.caller("anna").collect("alice", keys, PATIENCE_S)) != "ok":
             yield f"Anna still gets {outcome} after {PATIENCE_S} s"
 
 
-@bug("P1006", "open", "the retry still gets catching_up", seconds=30)
+@bug("P1006", "fixed", seconds=30)
 def a_masters_retry(control: bool) -> Faults:
     with after_a_lost_disk("east", "bob", control) as (_, alice, keys):
         if (retry := alice.insist("bob", "enc_keys", seconds=PATIENCE_S)).keys != keys:

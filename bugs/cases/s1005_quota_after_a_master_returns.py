@@ -7,7 +7,7 @@ from bugs.rig import Faults, bug, deploy, sites, stage
 QUOTA = 32
 
 
-@bug("S1005", "open", "refused as quota", seconds=25)
+@bug("S1005", "fixed", seconds=25)
 def after_a_move_and_back(control: bool) -> Faults:
     """In the control she stays, and Bob collects only her last key."""
     with deploy(sites(200)) as net:

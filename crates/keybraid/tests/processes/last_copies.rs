@@ -42,8 +42,12 @@ async fn finish(carol: &App, key: &Key) {
 
 /// How many keys within `west` lack a wrap.
 async fn unwrapped(fleet: &Fleet) -> u64 {
+    unwrapped_at(fleet, "west").await
+}
+
+pub async fn unwrapped_at(fleet: &Fleet, machine: &str) -> u64 {
     let (operator, request) = (fleet.operator(), Request::get(HOLDINGS_PATH));
-    let held = operator.call_machine(operator.map.machine_named("west").unwrap(), &request).await;
+    let held = operator.call_machine(operator.map.machine_named(machine).unwrap(), &request).await;
     held.unwrap().json::<Holdings>().unwrap().stocks.iter().flatten().map(|it| it.unwrapped).sum()
 }
 

@@ -210,6 +210,12 @@ fn the_seeds_of_k420_s300_and_p420_pass() {
 }
 
 #[test]
+fn the_seed_of_k995_passes() {
+    let summary = search(12_094_627_950_306..12_094_627_950_307, NonZeroUsize::MIN, || {});
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn the_seed_of_l82_passes() {
     let summary = search(1_100_421_631_783..1_100_421_631_784, NonZeroUsize::MIN, || {});
     assert!(summary.failures.is_empty(), "{summary}");

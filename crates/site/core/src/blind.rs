@@ -4,7 +4,7 @@
 //! spreads over the links, and every node stores it. A stock serves while relays are down, so its destination also tells its
 //! source of its own callers. No key takes one path to a blind slave, or again from a blind master.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::journal::{self, Journal, Record};
 use crate::{AppName, IssueRequest};
@@ -24,6 +24,8 @@ pub(crate) struct Blind {
     own: Vec<Holder>,
     /// With the number of each one's record, and whether it is among `own`.
     known: BTreeMap<Holder, (u32, bool)>,
+    /// Those that have asked this run for a key from within this node, by an interface that shows the mark.
+    pub sighted: BTreeSet<Holder>,
 }
 
 impl Blind {
@@ -72,6 +74,12 @@ impl Blind {
         !request.refuse_single_path
             && !request.slave_accepts_single_path
             && self.has(&request.slave, request.revoked[1])
+    }
+
+    /// Whether the slave is known to be able to collect a key that has taken one path.
+    pub fn slave_takes_one_path(&self, request: &IssueRequest) -> bool {
+        request.slave_accepts_single_path
+            || self.sighted.contains(&(request.slave.clone(), request.revoked[1]))
     }
 
     /// Those after the first `told`, which then counts them too.

@@ -79,6 +79,9 @@ pub(crate) enum Record {
     MaskAge,
     /// How far a slave has moved on, by a digest of the pair's names.
     Reading(u64),
+    /// Likewise from the keys that it read at former homes, and each of those.
+    Straying(u64),
+    Stray(KeyId),
 }
 
 impl Record {

@@ -3,11 +3,11 @@
 
 use std::ops::Range;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use keybraid_check::{Exchange, Excuse, ViolationKind};
 use keybraid_core::{
     CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, MachineId, Micros, NodeId, Refusal, RequestId,
-    Revoked, SECOND, Served, Side,
+    RetryToken, Revoked, SECOND, Served, Side,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -48,6 +48,8 @@ pub(super) struct Clients {
     /// By call, the numbers under which the quota counts any other keys that it may have been given.
     echoes: HashMap<RequestId, Vec<usize>>,
     echoes_made: usize,
+    /// The tokens of the batches that their slaves have begun to collect.
+    sought: HashSet<RetryToken>,
     pub healed_at: Micros,
     /// Every slave has moved on from the keys that it collected before then.
     pub moved_on_from: Micros,
@@ -129,6 +131,7 @@ impl Clients {
             calls: HashMap::default(),
             echoes: HashMap::default(),
             echoes_made: 0,
+            sought: HashSet::default(),
             healed_at: trial.healed_at,
             moved_on_from: 0,
             expired_from: 0,
@@ -270,7 +273,8 @@ impl Clients {
         match (call.step, answer) {
             (Step::Issue, Some(Ok(served))) => self.acknowledged(call, &served, lab, coverage),
             // Only a batch that its slave has begun to collect can be gone in part.
-            (Step::Issue, Some(Err(Denied::NotFound))) if self.are_persistent && !order.ids.is_empty() => {}
+            (Step::Issue, Some(Err(Denied::NotFound)))
+                if self.are_persistent && order.token.is_some_and(|it| self.sought.contains(&it)) => {}
             (Step::Issue, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair))))
                 if self.are_persistent =>
             {
@@ -380,6 +384,7 @@ impl Clients {
         } else {
             let slave = if step == Step::Pry { "stranger".into() } else { request.slave.clone() };
             let retry = order.token.filter(|_| step == Step::Collect).map(|_| order.ids[0].0.into_bytes());
+            self.sought.extend(retry.and(order.token));
             let collect = CollectRequest {
                 master: request.master.clone(),
                 slave,

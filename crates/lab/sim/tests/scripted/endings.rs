@@ -1,7 +1,7 @@
 //! When a key leaves the disks: no sooner than it was promised, and no later.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::{Limits, MILLISECOND, SECOND, Served};
+use keybraid_core::{AuditEvent, Event, Input, Limits, MILLISECOND, SECOND, Served};
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Request};
 
 use crate::net::*;
@@ -63,6 +63,21 @@ fn a_node_that_is_killed_would_have_reported_them_too() {
     });
 }
 
+#[test]
+fn its_peer_does_not_record_them_as_expired() {
+    for outage in [5 * SECOND, 30 * SECOND] {
+        let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 10, ..Limits::default() });
+        net.world().trail(A.into());
+        net.rekey(&Pair::a_to_b());
+        let death = net.kill(B, DiskFate::Kept);
+        net.wait(outage);
+        net.end(death);
+        net.wait(30 * SECOND);
+        let events = Vec::from_iter(net.world().trail(A.into()).iter().map(|entry| entry.event));
+        assert!(events.contains(&AuditEvent::Issued) && !events.contains(&AuditEvent::Expired), "{events:?}");
+    }
+}
+
 fn read_under_token(net: &mut Net, pair: &Pair, keys: &Served) {
     let Request::Collect(mut request) = pair.collection(keys) else { panic!("it collects") };
     request.retry = Some([7; 16]);
@@ -107,14 +122,37 @@ fn a_retry_just_before_a_restart_still_starts_that_minute_again() {
 }
 
 #[test]
-fn the_runs_would_add_up_for_a_key_from_before_its_slave_moved() {
+fn the_runs_add_up_for_a_key_from_before_its_slave_moved_unless_he_asks_again() {
+    for asks_again in [false, true] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let keys = net.ask(&pair).unwrap();
+        read_under_token(&mut net, &pair, &keys);
+        crate::moves::relocate(&mut net, &mut Default::default(), "slave-0", B, R1);
+        net.wait(3 * SECOND);
+        let pair = pair.with(|it| it.slave_node = R1);
+        read_on(&mut net, &pair, &[50]);
+        if asks_again {
+            net.collect_within(SECOND, &pair.clone().with(|it| it.retry = Some([7; 16])), &keys);
+        }
+        read_on(&mut net, &pair, &[0, 50]);
+        assert_eq!(net.disk_holds(B, keys.keys[0].1.expose()), asks_again);
+    }
+}
+
+#[test]
+fn they_add_up_for_a_key_that_a_gateway_has_read() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     let keys = net.ask(&pair).unwrap();
     read_under_token(&mut net, &pair, &keys);
-    crate::moves::relocate(&mut net, &mut Default::default(), "slave-0", B, R1);
-    net.wait(3 * SECOND);
-    read_on(&mut net, &pair.with(|it| it.slave_node = R1), &[50, 50]);
-    open_bug("K795", "still stored", || {
-        assert!(!net.disk_holds(B, keys.keys[0].1.expose()), "the key is still stored");
-    });
+    for _ in 0..2 {
+        assert!(net.disk_holds(B, keys.keys[0].1.expose()));
+        for _ in 0..20 {
+            let pair = [pair.request.master.clone(), pair.request.slave.clone()];
+            net.world().command(B.into(), Event::Node(Input::MoveOn { pair }));
+            net.wait(2 * SECOND);
+        }
+        net.restart(&[B], DiskFate::Kept);
+        net.wait(3 * SECOND);
+    }
+    assert!(!net.disk_holds(B, keys.keys[0].1.expose()), "the key is still stored");
 }

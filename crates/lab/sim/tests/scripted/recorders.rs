@@ -286,18 +286,20 @@ fn a_site_has_a_recorder_only_while_its_standby_is_away_until_finalise_or_withou
 /// The second restore comes after the keys are back on both machines.
 #[test]
 fn a_wrapped_key_outlives_both_machines_disks_after_the_standby_has_returned() {
-    for restores in [1, 2] {
+    for (protocol, restores) in [(4, 1), (4, 2), (5, 1), (5, 2)] {
         let (mut net, _) = recorded();
-        set_protocol(&mut net, 4);
+        set_protocol(&mut net, protocol);
+        let is_covered =
+            |net: &mut Net| net.status(A).machine.covered && (protocol == 5 || net.recorder(A).is_none());
         net.world().add_standby(A);
-        net.within(5 * SECOND, |net| net.status(A).machine.covered && net.recorder(A).is_none());
+        net.within(5 * SECOND, is_covered);
         let (old, pair) = (net.back_up(), Pair::new(1, A, A));
         let down = net.begin(Fault::Kill(A, Crash::default()).at(Which::Standby));
         net.wait(SECOND);
         let [read, waiting] = [(); 2].map(|()| retry(&mut net, &pair));
         let recorder = net.recorder(A).unwrap();
         net.end(down);
-        net.within(5 * SECOND, |net| net.status(A).machine.covered && net.recorder(A).is_none());
+        net.within(5 * SECOND, is_covered);
         net.collect(&pair, &read).unwrap();
         for _ in 0..restores {
             net.wait(5 * SECOND);

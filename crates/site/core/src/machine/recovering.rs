@@ -7,6 +7,9 @@ use super::{Machine, State};
 use crate::Input;
 use crate::wire::{RecoveryMessage, TokenPage, TokenQuestion};
 
+/// A recorder looks through so many pages of facts for a master's tokens before it answers that it has yet to find any.
+const PAGES_PER_ANSWER: usize = 16;
+
 impl Machine {
     /// Call before each poll of the role, so that no node runs under a view whose recovery it has not heard of.
     pub(super) fn follow_recoveries(&mut self) {
@@ -71,7 +74,7 @@ impl Machine {
                 let page = match is_own {
                     true => node
                         .filter(|it| led_since >= Some(question.view) && it.has_every_deed())
-                        .and_then(|it| it.page_of_facts(&question.from)),
+                        .and_then(|it| it.page_of_facts(&question.from, None)),
                     false => Some(recordings.page(question.node, &question.from, Default::default())),
                 };
                 let Some((facts, rest)) = page else { return };
@@ -106,9 +109,13 @@ impl Machine {
                 let page = match recorded {
                     None => node.and_then(|it| it.page_of_tokens(&masters, &start)),
                     Some(home) => (masters.len() == asked).then(|| {
-                        let (facts, rest) = recordings.page(home, &start, Default::default());
-                        let mut page = TokenPage { rest, ..TokenPage::default() };
-                        page.extend(facts, &masters, |_, deed| deed);
+                        let mut page = TokenPage { rest: Some(start.clone()), ..TokenPage::default() };
+                        for _ in 0..PAGES_PER_ANSWER {
+                            let Some(from) = page.rest.take_if(|_| page.facts.is_empty()) else { break };
+                            let (facts, rest) = recordings.page(home, &from, Default::default());
+                            page.extend(facts, &masters, |_, deed| deed);
+                            page.rest = rest;
+                        }
                         page
                     }),
                 };

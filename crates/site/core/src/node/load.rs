@@ -39,6 +39,9 @@ impl Node {
             Record::MaskAge => self.stocks.common.ledger.renewal.load(value)?,
             Record::Reading(_) => self.stocks.common.ledger.read.load(value)?,
             Record::Blind(number) => env.blind.load(number, value)?,
+            Record::Straying(_) | Record::Stray(_) => {
+                self.stocks.common.ledger.strays.load(env.now, record, value)?
+            }
             Record::Debts => self.service.caps.load_arrivals(env.now, value)?,
             Record::Debt(_) => self.service.caps.load(env, value)?,
             // The ledger has these already.

@@ -1,6 +1,6 @@
 //! What a node and its machine tell each other of the view's second member.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_bytes::ByteBuf;
 
@@ -95,18 +95,26 @@ impl Node {
             Some((stock, inherited)) if stock.source != env.me() => common.estates.tell(env, inherited, most),
             _ => common
                 .ledger
-                .tell_deeds(env, from, most)
+                .tell_deeds(env, from, most, None)
                 .or_else(|| common.estates.tell(env, Default::default(), most)),
         }
     }
 
     /// Some of its facts, for a recovery node, and where to go on. Its own recorder is sent nothing for this.
     /// `None` while one that is of use to it is withheld.
-    pub(crate) fn page_of_facts(&mut self, from: &[u8]) -> Option<Page> {
+    pub(crate) fn page_of_facts(
+        &mut self,
+        from: &[u8],
+        tokens_of: Option<&BTreeSet<crate::AppName>>,
+    ) -> Option<Page> {
         let recorders = std::mem::take(self.facts());
         self.facts().set_recorded(true);
-        let rest =
-            self.stocks.common.ledger.tell_deeds(&mut self.env, postcard::from_bytes(from).ok(), PAGE.0);
+        let rest = self.stocks.common.ledger.tell_deeds(
+            &mut self.env,
+            postcard::from_bytes(from).ok(),
+            PAGE.0,
+            tokens_of,
+        );
         let told = std::mem::replace(self.facts(), recorders).take_changes(usize::MAX);
         let mut deeds = BTreeMap::from_iter(told.into_iter().filter_map(|(name, value)| {
             let Record::Deed(stock, id) = journal::decode(&name)? else { return None };

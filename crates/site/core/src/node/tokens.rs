@@ -57,7 +57,7 @@ impl Node {
             cursor = match cursor.take_if(|_| page.bytes() < PART.1) {
                 None => break,
                 Some(Cursor::Own(from)) => {
-                    let (facts, rest) = self.page_of_facts(&from)?;
+                    let (facts, rest) = self.page_of_facts(&from, Some(&left.iter().cloned().collect()))?;
                     page.extend(facts, &left, |place, deed| {
                         match self.stocks.common.ledger.is_withdrawn(place) {
                             true => deed.ended(),
@@ -147,6 +147,11 @@ impl TokenPage {
         };
         let master = deed.facts.issued.as_ref().filter(|it| it.retry.is_some())?.master.clone();
         masters.contains(&master).then_some(((stock, id), deed, master))
+    }
+
+    /// The master of each of its deeds.
+    pub(crate) fn masters(&self, asked: &[AppName]) -> impl Iterator<Item = AppName> {
+        self.facts.iter().filter_map(|(name, value)| Some(Self::read(name, value, asked)?.2))
     }
 
     fn bytes(&self) -> usize {

@@ -6,6 +6,7 @@ use super::estates::Estates;
 use super::fetches::Salvage;
 use super::forwarding::Seeker;
 use super::keepers::{Keepers, Taken};
+use super::later_homes::LaterHomes;
 use super::ledger::{Ending, Ledger};
 use super::order::Order;
 use super::regulars::Regulars;
@@ -34,6 +35,7 @@ pub(crate) struct Common {
     pub estates: Estates,
     pub stays: Stays,
     pub(super) salvage: Salvage,
+    pub(super) later_homes: LaterHomes,
     pub(super) keepers: Keepers,
     pub(super) regulars: Regulars,
     pub events: VecDeque<StockEvent>,

@@ -206,6 +206,7 @@ impl End {
         (self.shared.unsent, self.shared.known_moves) = Default::default();
         self.earlier_keys = cx.common.ledger.account(self.shared.id).complete_to;
         self.blind_told = 0;
+        cx.common.later_homes.on_session(cx.env.now, self.shared.id);
         if self.source.is_some() {
             self.depositor.open_session(&cx.common.ledger);
         }

@@ -225,8 +225,12 @@ impl Estates {
         from_call.take_while(move |(it, _)| *it == call).map(|(_, id)| *id)
     }
 
+    pub fn get(&self, untagged: KeyId) -> Option<&Deed> {
+        self.deeds.get(&untagged).map(|(_, deed)| deed)
+    }
+
     pub fn has_wrap(&self, untagged: KeyId) -> bool {
-        self.deeds.get(&untagged).is_some_and(|(_, deed)| deed.heir().is_some())
+        self.get(untagged).is_some_and(|deed| deed.heir().is_some())
     }
 
     /// `from` says that this key or pad is finished.

@@ -51,6 +51,7 @@ impl Common {
         let history =
             env.config.moves.of(&issued.master).filter(|history| history.home == asker.destination)?;
         history.former_homes().find(|home| *home == source && grade == asker.grade)?;
+        self.ledger.on_sought(env, untagged);
         Some((untagged, self.offer(env, untagged, |key| is_sealed(deed, untagged, key))))
     }
 

@@ -30,7 +30,7 @@ impl Stocks {
         if ledger.is_full(stock) {
             return Quota::Full;
         }
-        ledger.pairs.follow_slave(&order.request);
+        ledger.pairs.follow_moves(env, &order.request);
         if !ledger.pairs.exceeds_quota(env, &order.request) {
             return Quota::HasRoom;
         }

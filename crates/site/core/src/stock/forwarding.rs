@@ -413,7 +413,8 @@ impl Seeker {
             self.searches.get_mut(&claim.slave).into_iter().for_each(|searches| _ = searches.remove(claim));
             key.single_path |= visit.single_path;
             key.stage.catch_up(&Stage::of(false, false, visit.read_under));
-            self.visits.update(env, claim, |visit| visit.single_path = key.single_path);
+            let (single_path, read_under) = (key.single_path, key.stage.tokens().to_vec());
+            self.visits.merge(env, claim, &Visit { single_path, read_under, ..Visit::default() });
             ledger.restore(env, guests, id, key);
         }
     }
@@ -469,6 +470,7 @@ pub(super) fn sight(
     let history =
         residence(&moves, asker, claim).filter(|history| history.earlier.len() >= stays as usize)?;
     let untagged = claim.id.untagged();
+    ledger.on_sought(env, untagged);
     let Some(stock) = copy_for(env, ledger, history, claim.id) else {
         return absence(env, ledger, serials, history, claim.id);
     };

@@ -2,6 +2,7 @@
 //!
 //! Each is an ordinary bound key from the stock with one neighbour, its **keeper**, and a key has two.
 //! If only one neighbour can keep a pad, the key has only that, and is marked as having taken one path.
+//! Beside a standby it goes bare instead, unless its slave is known to take such keys.
 
 use std::collections::BTreeMap;
 
@@ -141,8 +142,7 @@ impl Keepers {
             it.is_over(env) || it.may_go_bare(env) && env.reached(it.order.arrived + AWAITED_BESIDE_STANDBY)
         };
         for (_, it) in Vec::from_iter(self.orders.extract_if(.., is_over)) {
-            let goes_bare =
-                it.may_go_bare(env) && (!it.is_over(env) || it.pads.len() < least_pads(&it.order.request));
+            let goes_bare = it.may_go_bare(env) && !(it.is_over(env) && it.is_better_than_bare(env));
             let Gathering { order, issued, mut pads, refusal, .. } = it;
             pads.sort_by_key(|it| it.single_path);
             let used = if goes_bare { 0 } else { pads.len().clamp(least_pads(&order.request), PADS) };
@@ -174,6 +174,12 @@ fn least_pads(request: &IssueRequest) -> usize {
 impl Gathering {
     fn may_go_bare(&self, env: &Env) -> bool {
         self.issued.is_empty() && !Ledger::needs_wraps(env)
+    }
+
+    fn is_better_than_bare(&self, env: &Env) -> bool {
+        let request = &self.order.request;
+        self.unmarked() >= PADS
+            || self.pads.len() >= least_pads(request) && env.blind.slave_takes_one_path(request)
     }
 
     fn can_succeed(&self) -> bool {

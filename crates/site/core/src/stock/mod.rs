@@ -20,6 +20,7 @@ mod for_slaves;
 mod forwarding;
 mod keepers;
 mod landing;
+mod later_homes;
 mod ledger;
 mod ledger_sync;
 mod lots;
@@ -75,8 +76,19 @@ impl Stocks {
         let serials = Serials::new(now);
         let (table, seeker, events, one_copy_since) = Default::default();
         let (estates, stays, salvage) = Default::default();
-        let (keepers, regulars) = Default::default();
-        let common = Common { ledger, serials, seeker, estates, stays, salvage, keepers, regulars, events };
+        let (keepers, regulars, later_homes) = Default::default();
+        let common = Common {
+            ledger,
+            serials,
+            seeker,
+            estates,
+            stays,
+            salvage,
+            later_homes,
+            keepers,
+            regulars,
+            events,
+        };
         Self { table, common, bad_paths: Default::default(), one_copy_since, passes: None }
     }
 
@@ -376,6 +388,12 @@ impl Stocks {
             let end = self.table.activate(env, stock);
             seeker.visits.tell(env, &mut end.shared);
         }
+        if !self.table.iter().any(|end| end.ledger_sync.restoring.owes_any()) {
+            self.common.later_homes.await_none();
+        }
+        for (home, since) in self.common.later_homes.questions(env) {
+            self.table.activate(env, home).is_current(env, since);
+        }
         self.table.each(|end| end.tick(env, &self.common.ledger));
         self.review_copies(env);
         self.bad_paths.tick(env);
@@ -401,6 +419,10 @@ impl Stocks {
             if stock.peer_of(env.me()).is_some() {
                 self.table.activate(env, stock);
             }
+        }
+        for (stock, untagged) in std::mem::take(&mut self.common.ledger.to_hurry) {
+            // No claim can be checked until the key is back, so none lets it take one path.
+            self.ask_for(env, stock, untagged, false);
         }
         let mut cx = Context { env, carrier, common: &mut self.common };
         let has_run = self.table.run_active(|end| end.advance(&mut cx));

@@ -15,7 +15,7 @@ use super::fetches::{ANSWER_LASTS, IDS_PER_MESSAGE, Salvaged, is_answering, is_s
 use super::ledger::{Replay, Stage, StoredKey, TagKey, open_wrap};
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, Issued, KeyClaim, StockId, WITH_FATES, Wrap};
+use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, KeyClaim, StockId, WITH_FATES, Wrap};
 use crate::{AuditEvent, IssueRequest, KeyId, NodeId, Secret, Served, WaitingFor};
 
 impl Stocks {
@@ -132,13 +132,9 @@ impl Stocks {
         }
     }
 
-    /// Its source's copy may yet be given out, and has not travelled. So a visit takes the mark there.
-    fn once_marked(&mut self, env: &mut Env, Deed { facts, .. }: &Deed, key: Box<StoredKey>) -> Salvaged {
-        let newly_marked = facts.issued.clone().filter(|_| key.single_path && !facts.single_path);
-        let Some(Issued { id, master, slave, .. }) = newly_marked else { return Salvaged::Here(key) };
-        let claim =
-            KeyClaim { id, master, slave, revoked: facts.revoked, retry: None, refuse_single_path: false };
-        if self.common.seeker.visits.mark(env, &claim) { Salvaged::Here(key) } else { Salvaged::Awaited }
+    fn once_marked(&mut self, env: &mut Env, deed: &Deed, key: Box<StoredKey>) -> Salvaged {
+        let is_ready = !key.single_path || self.common.seeker.visits.mark_fetched(env, deed);
+        if is_ready { Salvaged::Here(key) } else { Salvaged::Awaited }
     }
 
     /// Fetches a wrap's pads, and opens it. Its slave must live here.

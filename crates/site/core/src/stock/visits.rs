@@ -9,7 +9,7 @@ use super::estates::Estates;
 use super::shared::Shared;
 use crate::env::Env;
 use crate::journal::{self, Pending, Record};
-use crate::wire::{ForwardingMessage, KeyClaim, StockId, Visit};
+use crate::wire::{Deed, ForwardingMessage, Issued, KeyClaim, StockId, Visit};
 use crate::{History, KeyId, Micros, NodeId, Progress, SECOND};
 
 const PROBE_EVERY: Micros = SECOND / 2;
@@ -102,6 +102,17 @@ impl Visits {
         env.journal.is_done(&self.entries[&claim.id.untagged()].stored)
     }
 
+    /// The same for a key that was fetched for its deed. Its source's copy may yet be given out, and has not travelled.
+    pub fn mark_fetched(&mut self, env: &mut Env, Deed { facts, .. }: &Deed) -> bool {
+        let Some(Issued { id, master, slave, .. }) = facts.issued.clone().filter(|_| !facts.single_path)
+        else {
+            return true;
+        };
+        let claim =
+            KeyClaim { id, master, slave, revoked: facts.revoked, retry: None, refuse_single_path: false };
+        self.mark(env, &claim)
+    }
+
     /// Evidence can come when the guest has gone, with an earlier run or since its slave has moved on.
     pub fn on_late_reply(&mut self, env: &mut Env, untagged: KeyId, progress: Progress) {
         let Some(claim) = self.entries.get(&untagged).map(|entry| entry.claim.clone()) else { return };
@@ -140,6 +151,12 @@ impl Visits {
             let stays = env.config.moves.of(&entry.claim.slave).map_or(0, |it| it.earlier.len() as u32);
             shared.send(ForwardingMessage::Visited(entry.claim.clone(), stays, entry.visit.clone()));
         }
+    }
+
+    /// So that the answer to a recount follows every visit.
+    pub fn tell_all(&mut self, env: &mut Env, shared: &mut Shared) {
+        self.owed.entry(shared.id).and_modify(|owed| owed.unsent.clone_from(&owed.all));
+        self.tell(env, shared);
     }
 
     pub fn on_noted(&mut self, stock: StockId, untagged: KeyId, visit: &Visit) {

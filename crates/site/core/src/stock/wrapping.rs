@@ -20,7 +20,7 @@ const SEEN_PER_STEP: usize = 2048;
 const BATCH_BYTES: usize = 1024;
 /// So many bytes of keys are wrapped as normal traffic, and the rest as bulk.
 const NEWEST_BYTES: usize = 16 << 10;
-/// A key that is not marked waits this long for two pads that are not, before it takes what its pair allows.
+/// Once it has no second machine, a key that is not marked waits this long for two pads that are not, before it takes what its pair allows.
 const INSIST_FOR: Micros = 3 * SECOND;
 
 /// It lasts until one pass has found every key wrapped.
@@ -201,6 +201,9 @@ impl Stocks {
             passes.has_found_any |= passes.last_seen.is_some();
         }
         let Some(passes) = &mut self.passes else { return };
+        if !Ledger::needs_wraps(env) {
+            passes.since = env.now;
+        }
         if !env.reached(passes.next_step) || self.common.keepers.is_for_issued(|_| true) {
             return;
         }

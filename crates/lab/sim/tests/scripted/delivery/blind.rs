@@ -113,3 +113,31 @@ fn it_is_spared_while_no_relay_can_pass_the_news_on() {
         assert_eq!(refusal(&net.ask(&Pair::a_to_b())), Some(Refusal::Shortage));
     }
 }
+
+/// L1100.
+#[test]
+fn beside_a_standby_a_sole_keeper_takes_no_key_from_it() {
+    let (mut net, pair) = (one_path(), Pair::new(0, A, A));
+    net.world().add_standby(A);
+    net.wait(5 * SECOND);
+    let issued = [(); 3].map(|()| (net.ask(&pair).unwrap(), net.wait(5 * SECOND)).0);
+    for keys in issued {
+        assert_eq!(collect_blind_as(&mut net, &pair, &keys).unwrap().keys, keys.keys);
+    }
+}
+
+#[test]
+fn there_the_keys_of_a_slave_that_is_known_to_take_one_path_outlive_both_disks() {
+    for is_enrolled_so in [false, true] {
+        let mut net = one_path();
+        let pair = Pair::new(0, A, A).with(|it| it.slave_accepts_single_path = is_enrolled_so);
+        net.world().add_standby(A);
+        net.wait(5 * SECOND);
+        net.rekey(&Pair::new(is_enrolled_so.into(), A, A));
+        net.wait(SECOND);
+        let keys = net.ask(&pair).unwrap();
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(10 * SECOND);
+        assert!(net.collect_within(5 * SECOND, &pair, &keys).single_path);
+    }
+}

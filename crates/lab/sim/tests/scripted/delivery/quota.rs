@@ -224,7 +224,8 @@ fn an_order_that_waits_for_a_recount_is_charged_once_against_its_cap() {
 /// S54. The slow syncs are far enough apart for calls to take keys, until those are past the master's bound.
 #[test]
 fn keys_that_a_slow_disk_kept_from_their_master_fill_no_quota() {
-    for (attempts, restarts) in [(1, false), (1, true), (2, false), (2, true)] {
+    let disks = [None, Some(DiskFate::Kept), Some(DiskFate::Empty)];
+    for (attempts, restart) in [1, 2].into_iter().flat_map(|attempts| disks.map(|disk| (attempts, disk))) {
         let (mut net, pair) = (with_quota(16), to_slave(0, B, 16));
         let call = |number| pair.clone().with(|request| request.retry = Some([number; 16]));
         for number in (0..20).flat_map(|number| vec![number; attempts]) {
@@ -239,9 +240,13 @@ fn keys_that_a_slow_disk_kept_from_their_master_fill_no_quota() {
         // A retry takes no more keys, and so slows nothing.
         assert_eq!(refusal(&net.ask(&call(20))), (attempts == 1).then_some(Refusal::Overloaded));
         net.wait(SECOND);
-        if restarts {
-            net.restart(&[A], DiskFate::Kept);
+        if let Some(disk) = restart {
+            net.restart(&[A], disk);
             net.wait(3 * SECOND);
+            net.within(30 * SECOND, |net| {
+                net.status(B).alarms.iter().all(|it| it.kind != AlarmKind::OneCopy)
+            });
+            assert!(net.status(A).uncollected_keys > 256);
         }
         net.rekey(&call(20));
         net.rekey(&pair);
@@ -305,5 +310,18 @@ fn one_large_call_leaves_no_alarm_on_a_pair_that_keeps_up() {
             net.wait(SECOND);
         }
         assert!(!is_raised(&net) && net.status(A).full_quotas.is_empty());
+    }
+}
+
+/// S1005.
+#[test]
+fn a_pair_is_counted_afresh_once_either_application_has_been_away() {
+    for (name, home) in [("master", A), ("slave-0", B)] {
+        let (mut net, mut mover, pair) = (with_quota(16), Default::default(), to_slave(0, B, 16));
+        net.ask(&pair).unwrap();
+        crate::moves::relocate(&mut net, &mut mover, name, home, R1);
+        crate::moves::relocate(&mut net, &mut mover, name, R1, home);
+        net.within(2 * SECOND, |net| net.ask(&pair).is_ok());
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::Quota));
     }
 }

@@ -40,12 +40,9 @@ fn assert_finished(net: &mut Net, pair: &Pair, keys: &Served) {
     assert_eq!(net.collect(pair, keys).unwrap_err(), Denied::NotFound);
 }
 
-fn expired(net: &mut Net) -> usize {
-    net.world()
-        .trail(A.into())
-        .iter()
-        .filter(|entry| matches!(entry.event, AuditEvent::Expired | AuditEvent::Unknown))
-        .count()
+fn endings(net: &mut Net) -> Vec<AuditEvent> {
+    let events = net.world().trail(A.into()).iter().map(|entry| entry.event);
+    events.filter(|event| matches!(event, AuditEvent::Expired | AuditEvent::Unknown)).collect()
 }
 
 #[test]
@@ -79,7 +76,7 @@ fn holders_that_were_down_do_not_record_a_sent_key_as_expired() {
     down.into_iter().for_each(|down| net.end(down));
     net.world().trail(A.into());
     net.wait(100 * SECOND);
-    assert_eq!(expired(&mut net), 1, "only the other pair's key was never sent");
+    assert_eq!(endings(&mut net), [AuditEvent::Expired], "only the other pair's key was never sent");
 }
 
 #[test]
@@ -88,7 +85,7 @@ fn a_key_is_not_recorded_as_expired_if_the_new_home_crashes_as_it_sends_it() {
     net.restart(&[R1], DiskFate::Kept);
     net.world().trail(A.into());
     net.wait(20 * SECOND);
-    assert_eq!(expired(&mut net), 0);
+    assert_eq!(endings(&mut net), []);
 }
 
 #[test]
@@ -254,7 +251,7 @@ fn a_key_that_its_slave_sought_in_vain_is_recorded_as_ended() {
     net.world().trail(A.into());
     (0..10).for_each(|_| assert!(refusal(&net.collect(&pair, &keys)).is_some()));
     net.wait(40 * SECOND);
-    assert_eq!(expired(&mut net), 1);
+    assert_eq!(endings(&mut net), [AuditEvent::Unknown]);
 }
 
 #[test]

@@ -121,3 +121,17 @@ fn the_runs_of_a_node_that_keeps_restarting_add_up() {
     }
     assert!(first_mask(&mut net) > 0);
 }
+
+#[test]
+fn so_do_runs_that_are_each_a_tiny_part_of_an_epoch() {
+    let mut net = Net::warm();
+    let mut tuning = Tuning::USUAL;
+    tuning.set("mask_s", 400.0).unwrap();
+    net.world().reconfigure(A, |config| config.limits.tuning = Box::leak(Box::new(tuning)));
+    for _ in 0..100 {
+        net.wait(12 * SECOND);
+        net.restart(&[A], DiskFate::Kept);
+        net.sent.clear();
+    }
+    assert!(first_mask(&mut net) > 0);
+}

@@ -29,6 +29,24 @@ fn refuse_and_give_up(net: &mut Net, pair: &Pair) -> DiskFate {
 }
 
 #[test]
+fn a_refused_calls_token_and_keys_leave_every_disk_with_their_lifetime() {
+    for pair in [Pair::a_to_b(), within_a()].map(with_token) {
+        // Only a retry shows the keys, and it changes how they end. So it is made in a twin.
+        let [mut net, mut twin] = [(); 2].map(|()| {
+            let mut net = short_lived();
+            refuse(&mut net, &pair);
+            net.wait(SECOND);
+            net
+        });
+        let (keys, token) = (retry(&mut twin, &pair).keys, pair.request.retry.unwrap());
+        let traces = Vec::from_iter(keys.iter().map(|(_, key)| key.expose()).chain([&token[..]]));
+        assert!(traces.iter().all(|it| net.disk_holds(A, it)));
+        net.wait(20 * SECOND);
+        assert!(!traces.iter().any(|it| EVERY_NODE.iter().any(|node| net.disk_holds(*node, it))));
+    }
+}
+
+#[test]
 fn a_retry_gets_keys_that_its_slave_can_collect_and_the_same_as_an_earlier_retry() {
     for pair in [Pair::a_to_b(), within_a()].map(with_token) {
         for (has_retried, pause) in [(false, 0), (true, 0), (false, SECOND), (true, SECOND)] {

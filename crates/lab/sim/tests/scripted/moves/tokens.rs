@@ -1,6 +1,8 @@
 //! W786. A retry gets its first keys, or is refused, wherever its master has gone.
 
 use keybraid_bugs::open_bug;
+use keybraid_model::{Conditions, Place};
+use keybraid_sim::world::Crash;
 
 use super::*;
 use crate::recovery::estates::{is_retried, retry_within, set_lifetime, set_protocol};
@@ -196,20 +198,25 @@ fn a_token_outlives_its_first_home_and_the_disk_of_its_next() {
     }
 }
 
-/// K1002. The master's new home is on a spur.
-fn is_marked_after_its_destinations_disk_is_lost(does_source_hear: bool) -> bool {
+/// K1002. The master's new home is on a spur, and has `fault` as the destination loses its disk.
+fn is_marked_in_the_end(is_retried: bool, does_source_hear: bool, fault: Option<Fault>) -> bool {
     let mut net = Net::warm_with(&[&THREE_PATHS[..5], &[(R3, B), (R4, B)]].concat(), Default::default());
     let pair = with_token(7, Pair::a_to_b());
     let first = net.ask(&pair).unwrap();
     relocate(&mut net, &mut Mover::default(), "master-0", A, R4);
     net.wait(2 * SECOND);
     let outage = (!does_source_hear).then(|| net.kill(A, DiskFate::Kept));
-    retry_within(&mut net, 5 * SECOND, &at(R4, &pair), &first);
-    assert!(!first.single_path && net.ask(&at(R4, &pair)).unwrap().single_path);
+    if is_retried {
+        retry_within(&mut net, 5 * SECOND, &at(R4, &pair), &first);
+        assert!(!first.single_path && net.ask(&at(R4, &pair)).unwrap().single_path);
+    }
     net.wait(SECOND);
-    net.begin(Fault::Pause(R4));
+    let fault = fault.map(|fault| (matches!(fault, Fault::Kill(..)), net.begin(fault)));
     outage.into_iter().for_each(|outage| net.end(outage));
     net.restart(&[B], DiskFate::Empty);
+    if let Some((true, kill)) = fault {
+        net.end(kill);
+    }
     net.wait(10 * SECOND);
     net.world().take_over(B.into());
     net.wait(5 * SECOND);
@@ -217,12 +224,47 @@ fn is_marked_after_its_destinations_disk_is_lost(does_source_hear: bool) -> bool
 }
 
 #[test]
-fn a_key_that_a_retry_has_fetched_over_one_path_is_marked_at_its_source_too() {
-    assert!(is_marked_after_its_destinations_disk_is_lost(true));
+fn a_key_that_a_retry_has_fetched_over_one_path_is_marked_whether_or_not_its_source_has_heard() {
+    for does_source_hear in [true, false] {
+        for fault in [None, Some(Fault::Pause(R4)), Some(Fault::Kill(R4, Crash::default()))] {
+            assert!(is_marked_in_the_end(true, does_source_hear, fault));
+        }
+    }
 }
 
 #[test]
-fn it_would_be_marked_although_its_source_has_not_heard_from_the_new_home() {
-    let is_marked = is_marked_after_its_destinations_disk_is_lost(false);
+fn one_that_no_retry_has_fetched_is_not() {
+    assert!(!is_marked_in_the_end(false, false, None));
+}
+
+#[test]
+fn it_would_be_marked_although_both_disks_that_had_the_mark_are_lost() {
+    let loss = Fault::Kill(R4, Crash { disk: DiskFate::Empty, ..Crash::default() });
+    let is_marked = is_marked_in_the_end(true, false, Some(loss));
     open_bug("K1002", "no mark", || assert!(is_marked, "it has no mark"));
+}
+
+/// P1001.
+#[test]
+fn a_master_does_not_wait_for_the_tokens_of_another_that_moved_with_it() {
+    let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), with_token(255, Pair::a_to_b()));
+    let batches = Vec::from_iter((0..70).map(|number| {
+        let call = with_token(number, Pair::new(1, A, B)).with(|it| (it.count, it.key_bytes) = (128, 2));
+        net.wait(300 * MILLISECOND);
+        (net.ask(&call).unwrap(), at(R1, &call))
+    }));
+    let first = net.ask(&pair).unwrap();
+    net.begin(Fault::Line(
+        Conditions { round_trip_ms: 30.0, ..Conditions::default() }.at(Place::Between(vec![A], vec![R1])),
+    ));
+    net.wait(2 * SECOND);
+    let names = ["master-0", "master-1"];
+    names.iter().for_each(|name| mover.relocate(&(*name).into(), A, R1));
+    tell(&mut net, &mover, &EVERY_NODE);
+    names.iter().for_each(|name| mover.settle(net.world(), name, false, |_| true).unwrap());
+    tell(&mut net, &mover, &EVERY_NODE);
+    retry_within(&mut net, SECOND, &at(R1, &pair), &first);
+    for (first, call) in batches.iter().step_by(23) {
+        retry_within(&mut net, 10 * SECOND, call, first);
+    }
 }

@@ -44,6 +44,30 @@ fn a_recovery_node_does_not_rebuild_a_key_that_it_has_just_finished() {
     }
 }
 
+/// K995. A call with no token has the key rebuilt, and is then refused it.
+#[test]
+fn a_rebuilt_key_that_was_read_at_the_lost_site_ends_with_its_lifetime_or_once_its_slave_has_moved_on() {
+    for (lifetime_s, later_keys) in [(30, 0), (3600, 70)] {
+        let ((mut net, _), pair) = (guarded(false), super::estates::with_token(2));
+        super::estates::set_lifetime(&mut net, &EVERY_NODE, lifetime_s);
+        net.wait(SECOND);
+        let keys = net.rekey(&pair);
+        net.wait(2 * SECOND);
+        destroy(&mut net);
+        net.wait(5 * SECOND);
+        let pair = recovered(&pairs()[2]);
+        net.within(SECOND, |net| net.collect(&pair, &keys).unwrap_err() == Denied::NotFound);
+        net.wait(SECOND);
+        assert!(net.disk_holds(HEIR, keys.keys[0].1.expose()));
+        for _ in 0..later_keys {
+            net.rekey(&pair);
+            net.wait(SECOND);
+        }
+        net.wait(35 * SECOND);
+        assert!(!net.disk_holds(HEIR, keys.keys[0].1.expose()), "it is still stored, with {lifetime_s} s");
+    }
+}
+
 /// W606.
 #[test]
 fn a_key_that_was_read_is_not_given_out_again_although_its_source_has_not_heard() {

@@ -173,6 +173,20 @@ fn a_local_key_that_comes_back_with_both_machines_old_disks_is_marked() {
 }
 
 #[test]
+fn with_keepers_it_is_refused_and_one_that_waits_is_served() {
+    let ((mut net, _), pair) = (covered(), Pair::new(1, A, A));
+    let [read, waiting] = [(); 2].map(|()| net.ask(&pair).unwrap());
+    net.wait(SECOND);
+    let disks = net.back_up();
+    net.collect(&pair, &read).unwrap();
+    net.wait(10 * SECOND);
+    net.restart(&[A], disks);
+    net.wait(5 * SECOND);
+    assert_eq!(settled(&mut net, |net| net.collect(&pair, &read)).unwrap_err(), Denied::NotFound);
+    assert_kept(&mut net, &pair, &waiting);
+}
+
+#[test]
 fn a_token_that_the_standby_had_outlives_the_disk_once_the_standby_is_removed() {
     for slaves_node_is_down in [false, true] {
         let ((mut net, _), pair) = (covered(), with_token(Pair::a_to_b()));

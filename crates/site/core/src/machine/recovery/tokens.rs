@@ -2,8 +2,11 @@
 //!
 //! A former home answers only once it knows that the stay has ended. If an operator has vouched for one that is silent, the
 //! recorders that the operator reached stand in for it, and it is asked until it is back.
+//!
+//! A fetch covers its masters only with its last page. So one that has many tokens is **put off** until the next, which
+//! allows it more, and holds up none that has few.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde_bytes::ByteBuf;
@@ -18,7 +21,10 @@ use crate::{AppName, MILLISECOND, MachineId, Micros, Moves, Node, NodeId, SECOND
 const MASTERS_PER_QUESTION: usize = 256;
 /// A question is repeated after the first, and then ever less often, up to the second.
 const REPEAT: [Micros; 2] = [10 * MILLISECOND, SECOND];
+/// A master is put off after the first so many deeds, and each further time after the second times as many.
+const SHARE: (usize, usize) = (64, 8);
 
+#[derive(Default)]
 struct Fetch {
     number: u64,
     masters: Vec<AppName>,
@@ -29,6 +35,29 @@ struct Fetch {
     from: ByteBuf,
     /// When the question was first put, and when it is next due.
     asked: Option<(Micros, Micros)>,
+    /// How many deeds of each master have come.
+    counts: BTreeMap<AppName, usize>,
+    put_off: BTreeSet<AppName>,
+}
+
+impl Fetch {
+    /// What its pages will have covered.
+    fn covered(&self) -> impl Iterator<Item = &Reached> {
+        self.reached.iter().flatten().filter(|(master, ..)| !self.put_off.contains(master))
+    }
+
+    fn put_off_any(&mut self, page: &TokenPage, shares: &mut BTreeMap<AppName, usize>) {
+        page.masters(&self.masters).for_each(|master| *self.counts.entry(master).or_default() += 1);
+        let share = |master: &AppName| shares.get(master).copied().unwrap_or(SHARE.0);
+        let (over, within): (Vec<_>, Vec<_>) = self
+            .covered()
+            .map(|(master, ..)| (master.clone(), share(master)))
+            .partition(|(master, share)| self.counts.get(master) > Some(share));
+        for (master, share) in over.into_iter().filter(|_| !within.is_empty()) {
+            shares.insert(master.clone(), share.saturating_mul(SHARE.1));
+            self.put_off.insert(master);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -39,6 +68,8 @@ pub(in crate::machine) struct Tokens {
     /// That of the node which has had the pages so far.
     run: Option<RunId>,
     begun: u64,
+    /// Those of the masters that have been put off.
+    shares: BTreeMap<AppName, usize>,
 }
 
 impl Tokens {
@@ -56,7 +87,7 @@ impl Tokens {
                 (Giver::Home(home), _) => (*home, None),
                 (Giver::Recorders(home, _), Some(recorder)) => (recorder.node, Some(*home)),
                 (Giver::Recorders(..), None) => {
-                    fetch.reached.iter().flatten().for_each(|it| node.on_tokens_given(it));
+                    fetch.covered().for_each(|it| node.on_tokens_given(it));
                     (self.planned, port.wake) = (None, now);
                     continue;
                 }
@@ -64,7 +95,8 @@ impl Tokens {
             if fetch.asked.is_some_and(|(_, due_at)| !port.reached(due_at)) {
                 continue;
             }
-            let (masters, from) = (fetch.masters.clone(), fetch.from.clone());
+            let masters = fetch.masters.iter().filter(|it| !fetch.put_off.contains(*it)).cloned().collect();
+            let from = fetch.from.clone();
             let question = RecoveryMessage::AskTokens(TokenQuestion {
                 name: (run, fetch.number),
                 recorded,
@@ -108,10 +140,13 @@ impl Tokens {
             let is_same = |it: &Fetch| it.masters == masters && (reached.is_none() || it.reached == reached);
             let fetch = begun.remove(&giver).filter(is_same).unwrap_or_else(|| {
                 self.begun += 1;
-                Fetch { number: self.begun, masters, reached, recorders, from: ByteBuf::new(), asked: None }
+                Fetch { number: self.begun, masters, reached, recorders, ..Fetch::default() }
             });
             // The giver may just have heard the same news.
             self.fetches.insert(giver, Fetch { asked: None, ..fetch });
+        }
+        if self.fetches.is_empty() {
+            self.shares.clear();
         }
     }
 
@@ -139,15 +174,17 @@ impl Tokens {
             let news = Vec::from_iter(page.reached.iter().filter(is_news).cloned());
             fetch.reached = (!news.is_empty()).then_some(news);
         }
-        if fetch.reached.is_none() {
+        if fetch.reached.is_none() && fetch.put_off.is_empty() {
             return fetch.from.clear();
         }
         node.inherit_tokens(port.now, &fetch.masters, &page);
-        let rest = page.rest.filter(|rest| *rest != from);
+        let rest = page.rest.clone().filter(|rest| *rest != from && fetch.covered().next().is_some());
         let is_last = rest.is_none();
         (fetch.from, fetch.asked) = (rest.unwrap_or_default(), None);
-        if is_last && fetch.recorders.pop().is_none() {
-            fetch.reached.iter().flatten().for_each(|it| node.on_tokens_given(it));
+        if !is_last {
+            fetch.put_off_any(&page, &mut self.shares);
+        } else if fetch.recorders.pop().is_none() {
+            fetch.covered().for_each(|it| node.on_tokens_given(it));
             let giver = giver.clone();
             self.fetches.remove(&giver);
             self.planned = None;

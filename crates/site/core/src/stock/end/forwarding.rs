@@ -5,6 +5,7 @@ use crate::env::Env;
 use crate::stock::context::Context;
 use crate::stock::fetches::Salvaged;
 use crate::stock::forwarding;
+use crate::stock::later_homes::Doubt;
 use crate::stock::restoring;
 use crate::wire::{ForwardingMessage, Heirloom, Sighting};
 
@@ -19,7 +20,13 @@ impl End {
             (Seek(claim, stays, allows_one_path), Some(_)) => {
                 common.take_early_visits(env, claim.id.untagged());
                 let at = forwarding::destination_of(env, &common.ledger, claim.id.untagged());
-                let has_one_path = |env: &Env| restoring::has_one_path(env, cx.carrier, shared);
+                let untagged = claim.id.untagged();
+                let doubt = common.ledger.locate_own(env.me(), untagged).and_then(|stock| {
+                    Some(common.later_homes.doubt(env, stock, &common.ledger.get(stock, untagged)?.stored))
+                });
+                let has_one_path = |env: &Env| {
+                    doubt == Some(Doubt::Lasting) || restoring::has_one_path(env, cx.carrier, shared)
+                };
                 // The node that made a wrap gets it back by itself.
                 let is_source = claim.id.origin().is_some_and(|(source, _)| source == shared.id.destination);
                 let heirloom = common.estates.heirloom(env, &claim).filter(|_| !is_source);
@@ -34,7 +41,6 @@ impl End {
                 ) {
                     Some(sighting) if sighting.is_coming() => {
                         self.ledger_sync.restoring.forward(claim.id.untagged(), allows_one_path);
-                        let untagged = claim.id.untagged();
                         shared.send(Sighted(claim, sighting, at));
                         forwarding::tell_time_left(env, &common.ledger, shared, untagged);
                     }

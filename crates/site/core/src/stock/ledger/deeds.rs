@@ -16,7 +16,10 @@ use crate::env::Env;
 use crate::journal::Record;
 use crate::masks::{Epoch, epoch_of};
 use crate::wire::{Deed, Deposit, Facts, Issued, Place, Rider, StockId, Wrap};
-use crate::{IssueRequest, KeyId, encoding};
+use crate::{AppName, IssueRequest, KeyId, encoding};
+
+/// To pass over so many keys takes no longer than to make one deed.
+const PASSED_PER_DEED: usize = 32;
 
 fn facts_of(stored: &StoredKey, memo: Option<&Facts>) -> Facts {
     Facts {
@@ -170,8 +173,15 @@ impl Ledger {
         }
     }
 
-    /// For a new recorder. Looks at up to `most` keys from that place on, and returns where to go on.
-    pub fn tell_deeds(&self, env: &mut Env, from: Option<Place>, most: usize) -> Option<Place> {
+    /// For a new recorder. Tells of up to `most` keys from that place on, and returns where to go on.
+    /// Given masters, it may pass over any key that has no token of theirs.
+    pub fn tell_deeds(
+        &self,
+        env: &mut Env,
+        from: Option<Place>,
+        most: usize,
+        tokens_of: Option<&BTreeSet<AppName>>,
+    ) -> Option<Place> {
         if from.is_none() {
             self.tell_upgrade(env);
             self.renewal.tell_heirs(env);
@@ -181,12 +191,20 @@ impl Ledger {
             self.accounts.iter().filter(|(it, _)| it.source == me && from.is_none_or(|from| **it >= from.0));
         let mut held = led.flat_map(|(&stock, account)| {
             let first = from.filter(|from| from.0 == stock).map_or(KeyId::default(), |from| from.1);
-            account.entries.range(first..).map(move |(id, held)| ((stock, *id), held.stored.call()))
+            account.entries.range(first..).map(move |(id, held)| ((stock, *id), &held.stored))
         });
-        let mut calls = BTreeSet::new();
-        for ((stock, id), call) in held.by_ref().take(most) {
-            self.tell_deed(env, stock, id);
-            calls.extend(call);
+        let (mut calls, mut work) = (BTreeSet::new(), 0);
+        while work < most.saturating_mul(PASSED_PER_DEED)
+            && let Some(((stock, id), stored)) = held.next()
+        {
+            let master = stored.issued.as_ref().filter(|it| it.retry.is_some()).map(|it| &it.master);
+            if tokens_of.is_none_or(|masters| master.is_some_and(|it| masters.contains(it))) {
+                self.tell_deed(env, stock, id);
+                calls.extend(stored.call());
+                work += PASSED_PER_DEED;
+            } else {
+                work += 1;
+            }
         }
         calls.into_iter().for_each(|call| self.retries.tell_finished(env, call));
         let next = held.next().map(|(place, _)| place);

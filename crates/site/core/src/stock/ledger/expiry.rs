@@ -93,7 +93,7 @@ impl Ledger {
         self.begin_sweeps(env);
         self.forget_upgrades(env);
         self.read.forget_idle_pairs();
-        self.strays.expire(env.now);
+        self.strays.expire(env);
         self.pairs.expire(env);
     }
 

@@ -137,14 +137,8 @@ impl Ledger {
             false => self.finish(env, stock, untagged, Ending::Collected),
         }
         newly_read.iter().for_each(|key| self.strays.on_read(env, key));
-        for (untagged, ending) in
-            newly_read.map_or_else(Vec::new, |key| self.read.on_read(env, &key, has_token))
-        {
-            env.counters.unconfirmed_keys_dropped += u64::from(ending == Ending::Crowded);
-            if let Some(stock) = self.locate(env.me(), untagged) {
-                self.finish(env, stock, untagged, ending);
-            }
-        }
+        let finished = newly_read.map_or_else(Vec::new, |key| self.read.on_read(env, &key, has_token));
+        self.finish_read(env, finished);
     }
 
     /// The key has been read under this token, which its other holders are to hear.

@@ -73,6 +73,7 @@ impl Ledger {
         self.settle_terms(env);
         self.pairs.on_loaded(env.now);
         self.read.resume(env.now);
+        self.strays.resume(env.now);
         for (stock, untagged) in std::mem::take(&mut self.unsettled) {
             let Some(held) = self.accounts.get(&stock).and_then(|account| account.entries.get(&untagged))
             else {

@@ -53,7 +53,7 @@ pub(crate) use tag::TagKey;
 pub(crate) use wraps::open_wrap;
 
 use crate::env::Env;
-use crate::journal::Pending;
+use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
 use crate::wire::{Deposit, Issued, Place, StockId, WITH_FATES};
 use crate::{AuditEvent, IssueRequest, KeyId, NodeId, RetryToken, Revocations, Secret, Served};
@@ -93,8 +93,10 @@ pub(crate) struct Ledger {
     pub may_lack_wraps: bool,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
     pub to_compare: BTreeSet<StockId>,
+    /// The keys that are yet to come back, and that a call at a moved application's home waits for.
+    pub to_hurry: BTreeSet<Place>,
     pub read: ReadKeys,
-    strays: strays::Strays,
+    pub strays: strays::Strays,
     /// The guests that have been read, each under its token or for good. Their holders have yet to be told.
     pub guests_read: Vec<(KeyId, Option<RetryToken>)>,
     /// Changed since the last tick. Most are read so soon that they need no record of that.
@@ -195,10 +197,12 @@ impl Ledger {
             stored.stage.catch_up(&lost.stored.stage);
             (stored.issued, stored.revoked) = (lost.stored.issued, lost.stored.revoked);
             stored.promise = lost.stored.promise;
+            stored.single_path |= lost.stored.single_path;
         }
         self.restore_terms(env, stock);
         let is_pad = self.pads.contains_key(&(stock, untagged));
-        let held = HeldKey { is_pad, ..HeldKey::new(env.now, stored, State::InDoubt, true) };
+        let mut held = HeldKey { is_pad, ..HeldKey::new(env.now, stored, State::InDoubt, true) };
+        held.may_be_issued_later &= !stock.is_for_guests();
         self.account(stock).insert(untagged, held, stock.source == env.me());
         self.store_alone(env, stock, untagged);
         self.review_deeds_of(env, (stock, untagged));
@@ -234,7 +238,7 @@ impl Ledger {
         let id = entry.stored.tag_key.id_for(untagged, master, slave, *revoked);
         let issued = Issued { id, master: master.clone(), slave: slave.clone(), retry: *retry };
         issued.audit(env, AuditEvent::Issued, request.certificate, key.len(), &entry.stored);
-        self.pairs.add(env.now, &issued, request.slave_node);
+        self.pairs.add(env, &issued, request.slave_node);
         account.issued += 1;
         (entry.stored.issued, entry.stored.revoked) = (Some(issued), *revoked);
         entry.stored.refuses_single_path = request.refuse_single_path;
@@ -352,7 +356,8 @@ impl Ledger {
 
     /// Puts the owners of the keys that have just been issued or handed over in the commit that their replies wait for.
     pub fn store_owners(&mut self, env: &mut Env) {
-        self.read.store(env);
+        self.read.store(env, Record::Reading);
+        self.strays.store(env);
         if std::mem::take(&mut self.has_new_owners) {
             self.store_pages(env);
         }

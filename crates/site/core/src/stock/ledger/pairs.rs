@@ -3,7 +3,7 @@
 //! A reply that its master never read looks just like one that it did, so such keys live out their lifetime.
 //! They leave the quota once the slave has **passed** them, by collecting a later one. So do those in a reply
 //! that may never have been written, or a pair could fill its quota with no later key to collect. So do those that
-//! a restart of either node has left in doubt.
+//! a restart of either node, or a move of either application, has left in doubt.
 //!
 //! A key that its slave was sent, and was not seen to read, is **unread**. Nothing erases it before its time, so
 //! it counts towards the master's bound.
@@ -40,6 +40,8 @@ struct Pair {
     grades: BTreeSet<Grade>,
     /// Where the last of the awaited keys went.
     slave_node: Option<NodeId>,
+    /// How often its applications had moved by then.
+    moves: usize,
     /// The slave's node, and the number of keys that were refused, until there is room for them.
     refused: Option<(NodeId, u32)>,
 }
@@ -67,6 +69,10 @@ impl Pair {
         self.awaited.len() as u32 + count <= quota
             && (holds_few || masters_keys < quota.saturating_mul(QUOTAS_PER_MASTER))
     }
+}
+
+fn moves_of(env: &Env, pair: [&AppName; 2]) -> usize {
+    pair.into_iter().filter_map(|name| env.config.moves.of(name)).map(|history| history.earlier.len()).sum()
 }
 
 #[derive(Default)]
@@ -123,10 +129,11 @@ impl Pairs {
         }
     }
 
-    /// If the slave has moved, its former home may never say which keys it had handed over.
-    pub fn follow_slave(&mut self, request: &IssueRequest) {
-        let pair = self.0.get_mut(&request.master).and_then(|master| master.by_slave.get_mut(&request.slave));
-        if let Some(pair) = pair.filter(|pair| pair.slave_node != Some(request.slave_node)) {
+    /// A slave's former home may never say which keys it had handed over, nor a master's which later ones were collected.
+    pub fn follow_moves(&mut self, env: &Env, IssueRequest { master, slave, slave_node, .. }: &IssueRequest) {
+        let pair = self.0.get_mut(master).and_then(|master| master.by_slave.get_mut(slave));
+        let now = (Some(*slave_node), moves_of(env, [master, slave]));
+        if let Some(pair) = pair.filter(|pair| (pair.slave_node, pair.moves) != now) {
             pair.passed.append(&mut pair.awaited);
         }
     }
@@ -137,8 +144,9 @@ impl Pairs {
         pair.into_iter().flat_map(|pair| &pair.grades).copied().chain([request.grade]).collect()
     }
 
-    pub(super) fn add(&mut self, now: Micros, issued: &Issued, slave_node: NodeId) {
-        let pair = self.count(now, issued);
+    pub(super) fn add(&mut self, env: &Env, issued: &Issued, slave_node: NodeId) {
+        let pair = self.count(env.now, issued);
+        pair.moves = moves_of(env, [&issued.master, &issued.slave]);
         pair.awaited.insert(issued.id);
         pair.grades.extend(issued.id.origin().map(|(_, grade)| grade));
         pair.slave_node = Some(slave_node);

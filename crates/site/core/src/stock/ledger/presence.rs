@@ -1,9 +1,10 @@
 //! Whether this node has a key that another asks after. To lack a key is not to know that it is finished.
 
 use super::Ledger;
+use crate::KeyId;
 use crate::env::Env;
 use crate::serials::Serials;
-use crate::wire::Place;
+use crate::wire::{Place, StockId};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Presence {
@@ -17,6 +18,16 @@ pub(crate) enum Presence {
 }
 
 impl Ledger {
+    /// A moved application waits for this key. If this node has lost it, it is to come back ahead of the backlog.
+    pub fn on_sought(&mut self, env: &Env, untagged: KeyId) {
+        let stock = self.locate_own(env.me(), untagged).or(StockId::holding(untagged, env.me()));
+        let is_lost = |&place @ (stock, _): &Place| {
+            self.get(stock, untagged).map_or(self.awaits_pads(place), |held| held.stored.key.is_none())
+        };
+        let lost = stock.map(|stock| (stock, untagged)).filter(is_lost);
+        self.to_hurry.extend(lost);
+    }
+
     /// If the answer rests on another node, that is asked.
     pub fn presence(
         &mut self,

@@ -29,8 +29,6 @@ struct Waiting {
     untagged: KeyId,
     /// The pair's `reading_for` when the slave first read a later key.
     followed_at: Option<Micros>,
-    /// When a gateway first said that it has moved on.
-    left_at: Option<Micros>,
 }
 
 /// Each key takes the next turn when it is read, and when it is asked for.
@@ -56,7 +54,9 @@ pub(crate) struct ReadKeys {
 
 impl ReadKeys {
     pub fn add(&mut self, key: &Issued) {
-        self.pairs.entry(key.pair()).or_default().add(key.id.untagged());
+        let pair = self.pairs.entry(key.pair()).or_default();
+        pair.add(key.id.untagged());
+        self.unstored.extend(pair.has_mark_for(key.id.untagged()).then(|| key.pair()));
     }
 
     pub fn add_if_new(&mut self, key: &Issued) {
@@ -67,10 +67,8 @@ impl ReadKeys {
     }
 
     pub fn renew(&mut self, key: &Issued) {
-        let pair = self.pairs.get_mut(&key.pair()).filter(|pair| pair.turns.contains_key(&key.id.untagged()));
-        if let Some(pair) = pair {
-            pair.add(key.id.untagged());
-            self.unstored.extend(pair.has_mark_for(key.id.untagged()).then(|| key.pair()));
+        if self.pairs.get(&key.pair()).is_some_and(|pair| pair.turns.contains_key(&key.id.untagged())) {
+            self.add(key);
         }
     }
 
@@ -82,37 +80,20 @@ impl ReadKeys {
 
     /// The slave has read this key for the first time, with a token or without. Returns the keys that this finishes.
     pub fn on_read(&mut self, env: &Env, key: &Issued, has_token: bool) -> Vec<(KeyId, Ending)> {
-        let (mut finished, untagged) = (Vec::new(), key.id.untagged());
+        let untagged = key.id.untagged();
         let pair = match has_token {
             true => self.pairs.entry(key.pair()).or_default(),
             false if let Some(pair) = self.pairs.get_mut(&key.pair()) => pair,
-            false => return finished,
+            false => return Vec::new(),
         };
-        pair.reading_for += (env.now - std::mem::replace(&mut pair.last_read_at, env.now)).min(LONGEST_GAP);
-        let is_earlier = |key: &Waiting| key.untagged < untagged;
-        for (turn, key) in
-            pair.by_turn.range_mut(pair.first_unfollowed..).take_while(|(_, key)| is_earlier(key))
-        {
-            (key.followed_at, pair.first_unfollowed) = (Some(pair.reading_for), turn + 1);
-        }
+        pair.go_past(env.now, |id| id < untagged);
         if has_token {
             pair.add(untagged);
         }
-        if pair.has_mark_for(untagged) || pair.reading_for >= pair.stored.0 + STORED_EVERY {
+        if pair.has_mark_for(untagged) || pair.are_marks_due() {
             self.unstored.insert(key.pair());
         }
-        let wait = if planted::has(Bug::MoveOnAtOnce) { 0 } else { MOVED_ON_AFTER };
-        while let Some(oldest) = pair.by_turn.first_entry() {
-            let has_moved_on = is_earlier(oldest.get())
-                && oldest.get().followed_at.is_some_and(|at| pair.reading_for >= at + wait);
-            if !has_moved_on && pair.turns.len() <= env.config.limits.quota_keys as usize {
-                break;
-            }
-            let untagged = oldest.remove().untagged;
-            pair.turns.remove(&untagged);
-            finished.push((untagged, if has_moved_on { Ending::Collected } else { Ending::Crowded }));
-        }
-        finished
+        pair.take_finished(env, |id| id < untagged)
     }
 
     /// Keys are loaded stock by stock, and only their IDs still say which are the oldest.
@@ -142,11 +123,11 @@ impl ReadKeys {
     }
 
     /// Call before each commit that a reply waits for, so that no mark covers a key which that gives out again.
-    pub fn store(&mut self, env: &mut Env) {
+    pub fn store(&mut self, env: &mut Env, record: fn(u64) -> Record) {
         for names in std::mem::take(&mut self.unstored) {
             let Some(pair) = self.pairs.get_mut(&names) else { continue };
             let marks = if env.config.topology.allows(WITH_FATES) { pair.marks() } else { Marks::new() };
-            let record = Record::Reading(journal::name_digest(&format!("{}\n{}", names.0, names.1)));
+            let record = record(journal::name_digest(&format!("{}\n{}", names.0, names.1)));
             match (marks.last(), pair.stored.1) {
                 (Some(_), _) => env.journal.put(record, &(&names, &marks)),
                 (None, Some(_)) => env.journal.delete(record),
@@ -178,20 +159,54 @@ impl ReadKeys {
 
 impl Ledger {
     /// For a pair whose slave a gateway stands in for.
-    pub fn finish_left_keys(&mut self, env: &mut Env, pair: &(AppName, AppName)) {
-        let waiting = self.read.pairs.get_mut(pair).into_iter().flat_map(|pair| pair.by_turn.values_mut());
-        let if_due = |key: &mut Waiting| {
-            (env.now >= *key.left_at.get_or_insert(env.now) + MOVED_ON_AFTER).then_some(key.untagged)
-        };
-        for untagged in Vec::from_iter(waiting.filter_map(if_due)) {
+    pub fn finish_left_keys(&mut self, env: &mut Env, names: &Names) {
+        let Some(pair) = self.read.pairs.get_mut(names) else { return };
+        pair.go_past(env.now, |_| true);
+        self.read.unstored.extend(pair.are_marks_due().then(|| names.clone()));
+        let finished = pair.take_finished(env, |_| true);
+        self.finish_read(env, finished);
+        self.read.store(env, Record::Reading);
+    }
+
+    pub(super) fn finish_read(&mut self, env: &mut Env, keys: Vec<(KeyId, Ending)>) {
+        for (untagged, ending) in keys {
+            env.counters.unconfirmed_keys_dropped += u64::from(ending == Ending::Crowded);
             if let Some(stock) = self.locate(env.me(), untagged) {
-                self.finish(env, stock, untagged, Ending::Collected);
+                self.finish(env, stock, untagged, ending);
             }
         }
     }
 }
 
 impl Pair {
+    fn go_past(&mut self, now: Micros, is_earlier: impl Fn(KeyId) -> bool) {
+        self.reading_for += (now - std::mem::replace(&mut self.last_read_at, now)).min(LONGEST_GAP);
+        let unfollowed = self.by_turn.range_mut(self.first_unfollowed..);
+        for (turn, key) in unfollowed.take_while(|(_, key)| is_earlier(key.untagged)) {
+            (key.followed_at, self.first_unfollowed) = (Some(self.reading_for), turn + 1);
+        }
+    }
+
+    fn take_finished(&mut self, env: &Env, is_earlier: impl Fn(KeyId) -> bool) -> Vec<(KeyId, Ending)> {
+        let wait = if planted::has(Bug::MoveOnAtOnce) { 0 } else { MOVED_ON_AFTER };
+        let mut finished = Vec::new();
+        while let Some(oldest) = self.by_turn.first_entry() {
+            let has_moved_on = is_earlier(oldest.get().untagged)
+                && oldest.get().followed_at.is_some_and(|at| self.reading_for >= at + wait);
+            if !has_moved_on && self.turns.len() <= env.config.limits.quota_keys as usize {
+                break;
+            }
+            let untagged = oldest.remove().untagged;
+            self.turns.remove(&untagged);
+            finished.push((untagged, if has_moved_on { Ending::Collected } else { Ending::Crowded }));
+        }
+        finished
+    }
+
+    fn are_marks_due(&self) -> bool {
+        self.reading_for >= self.stored.0 + STORED_EVERY
+    }
+
     fn has_mark_for(&self, untagged: KeyId) -> bool {
         Some(untagged) <= self.stored.1
     }
@@ -210,7 +225,7 @@ impl Pair {
 
     fn add(&mut self, untagged: KeyId) {
         self.turns.insert(untagged, self.next_turn).map(|turn| self.by_turn.remove(&turn));
-        self.by_turn.insert(self.next_turn, Waiting { untagged, followed_at: None, left_at: None });
+        self.by_turn.insert(self.next_turn, Waiting { untagged, followed_at: None });
         self.next_turn += 1;
     }
 }

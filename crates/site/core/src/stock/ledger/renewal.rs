@@ -17,6 +17,8 @@ use crate::{AlarmKind, AlarmSubject, Micros, NodeId, SECOND};
 
 /// How often, within the least length of an epoch, the keys are looked through.
 const REVIEWS: u64 = 32;
+/// A run's reviews begin this soon and then grow further apart, so that a short run adds to a mask's age too.
+const FIRST_REVIEW_AFTER: Micros = 10 * SECOND;
 /// An epoch is overdue once it has outlasted a key by so many times its least length.
 const OVERDUE_AFTER: u64 = 4;
 
@@ -111,15 +113,17 @@ impl Ledger {
         let Renewal { epoch, age, reviewed_at, .. } = self.renewal;
         let reviewed_at = reviewed_at.max(env.started_at);
         let least = env.config.limits.tuning.mask_s as Micros * SECOND;
-        if env.now < reviewed_at + least / REVIEWS {
+        let spacing = (reviewed_at - env.started_at).max(FIRST_REVIEW_AFTER).min(least / REVIEWS);
+        if env.now < reviewed_at + spacing {
             return;
         }
         self.renewal.reviewed_at = env.now;
         let masks = env.config.own_mask.as_ref();
         let present = masks.map(|masks| masks.at(epoch).0);
         let is_own = |name| masks.is_some_and(|masks| masks.named(name).is_some());
+        let is_sure = self.has_every_wrapped_key();
         let is_needed = env.config.own_mask.is_none()
-            || !self.has_every_wrapped_key()
+            || self.parked.wrapped().next().is_some()
             || self.has_wraps()
                 && self
                     .own_keys(env, None)
@@ -130,13 +134,13 @@ impl Ledger {
         let age = Age {
             of: epoch,
             whole: age.whole + step,
-            unneeded: if is_needed { 0 } else { age.unneeded + step },
+            unneeded: if is_needed { 0 } else { age.unneeded + step * Micros::from(is_sure) },
         };
         self.renewal.age = age;
         if env.config.topology.allows(WITH_FATES) {
             env.journal.put(Record::MaskAge, &age);
         }
-        if is_needed {
+        if is_needed || !is_sure {
             self.renewal.wanted = epoch;
         } else if age.unneeded >= least && self.do_heirs_have(env, next) {
             self.renewal.wanted = next;

@@ -1,26 +1,34 @@
 //! A key that was read under a token is a **stray** once its slave has moved, since its holders see no later reading.
 //!
 //! Its source keeps naming it to the slave's home. That applies the rule for [moving on](super::read), and finishes it
-//! by a [visit](crate::stock::visits).
+//! by a [visit](crate::stock::visits). It stores each stray and its slave's progress, so that its runs add up.
 
 use std::collections::BTreeMap;
 
 use super::read::ReadKeys;
 use super::{Ending, Issued, Ledger};
 use crate::env::Env;
-use crate::wire::{KeyClaim, StockId};
+use crate::journal::{self, Record};
+use crate::wire::{KeyClaim, StockId, WITH_FATES};
 use crate::{KeyId, Micros, SECOND};
 
 const NAMED_EVERY: Micros = 5 * SECOND;
 /// By then the key has ended, or its source is down and will name it afresh.
 const NAMING_LASTS: Micros = 6 * NAMED_EVERY;
 
+struct Stray {
+    claim: KeyClaim,
+    /// How many earlier stays its slave had when it was first named.
+    stays: usize,
+    named_at: Micros,
+}
+
 #[derive(Default)]
-pub(super) struct Strays {
+pub(crate) struct Strays {
     /// When the source next looks for any. `None` if it holds no key of a slave that has moved.
     next_look: Option<Micros>,
-    /// At the slave's home, by untagged ID, each with when it was last named.
-    named: BTreeMap<KeyId, (KeyClaim, Micros)>,
+    /// At the slave's home, by untagged ID.
+    named: BTreeMap<KeyId, Stray>,
     read: ReadKeys,
     /// Those that the slave has moved on from.
     finished: Vec<KeyClaim>,
@@ -30,30 +38,70 @@ fn as_issued(KeyClaim { id, master, slave, .. }: &KeyClaim) -> Issued {
     Issued { id: *id, master: master.clone(), slave: slave.clone(), retry: None }
 }
 
+/// `None` unless its slave has moved here.
+fn earlier_stays(env: &Env, claim: &KeyClaim) -> Option<usize> {
+    env.config.moves.of(&claim.slave).filter(|history| history.home == env.me()).map(|it| it.earlier.len())
+}
+
 impl Strays {
-    /// The node has started, or an application has moved. Its slave may have asked for any stray somewhere else.
-    pub fn follow_moves(&mut self, env: &Env) {
-        *self = Self { next_look: (env.config.moves.count() > 0).then_some(env.now), ..Self::default() };
+    /// Returns `None` if the record is damaged.
+    pub fn load(&mut self, now: Micros, record: Record, value: &[u8]) -> Option<()> {
+        match record {
+            Record::Stray(_) => {
+                journal::decode(value).map(|(claim, stays)| self.add(Stray { claim, stays, named_at: now }))
+            }
+            _ => self.read.load(value),
+        }
+    }
+
+    /// Every record has been loaded.
+    pub(super) fn resume(&mut self, now: Micros) {
+        self.read.sort_by_id();
+        self.read.resume(now);
+    }
+
+    pub(super) fn store(&mut self, env: &mut Env) {
+        self.read.store(env, Record::Straying);
     }
 
     /// Its slave has read this key for the first time.
-    pub fn on_read(&mut self, env: &Env, key: &Issued) {
+    pub(super) fn on_read(&mut self, env: &mut Env, key: &Issued) {
         for (untagged, _) in self.read.on_read(env, key, false) {
-            self.finished.extend(self.named.remove(&untagged).map(|(claim, _)| claim));
+            let claim = self.remove(env, untagged);
+            self.finished.extend(claim);
         }
     }
 
-    pub fn expire(&mut self, now: Micros) {
-        for (_, (claim, _)) in self.named.extract_if(.., |_, (_, at)| now >= *at + NAMING_LASTS) {
-            self.read.remove(&as_issued(&claim));
-        }
+    pub(super) fn expire(&mut self, env: &mut Env) {
+        self.forget(env, |env, stray| env.now >= stray.named_at + NAMING_LASTS);
         self.read.forget_idle_pairs();
+    }
+
+    fn add(&mut self, stray: Stray) {
+        self.read.add(&as_issued(&stray.claim));
+        self.named.insert(stray.claim.id.untagged(), stray);
+    }
+
+    fn remove(&mut self, env: &mut Env, untagged: KeyId) -> Option<KeyClaim> {
+        let Stray { claim, .. } = self.named.remove(&untagged)?;
+        self.read.remove(&as_issued(&claim));
+        if env.config.topology.allows(WITH_FATES) {
+            env.journal.delete(Record::Stray(untagged));
+        }
+        Some(claim)
+    }
+
+    fn forget(&mut self, env: &mut Env, is_over: impl Fn(&Env, &Stray) -> bool) {
+        let over = self.named.iter().filter(|(_, stray)| is_over(env, stray));
+        Vec::from_iter(over.map(|(id, _)| *id)).into_iter().for_each(|id| _ = self.remove(env, id));
     }
 }
 
 impl Ledger {
-    pub fn follow_strays(&mut self, env: &Env) {
-        self.strays.follow_moves(env);
+    /// The node has started, or an application has moved. Such a slave may have asked for any stray somewhere else.
+    pub fn follow_strays(&mut self, env: &mut Env) {
+        self.strays.next_look = (env.config.moves.count() > 0).then_some(env.now);
+        self.strays.forget(env, |env, stray| earlier_stays(env, &stray.claim) != Some(stray.stays));
     }
 
     /// If it is time to name them, this source's strays, by its stocks with their slaves' homes.
@@ -82,20 +130,23 @@ impl Ledger {
     }
 
     /// At the stock's destination.
-    pub fn on_strays(&mut self, env: &Env, stock: StockId, claims: Vec<KeyClaim>) {
+    pub fn on_strays(&mut self, env: &mut Env, stock: StockId, claims: Vec<KeyClaim>) {
         let is_its_own = |claim: &KeyClaim| claim.id.origin() == Some((stock.source, stock.grade));
         claims.into_iter().filter(is_its_own).for_each(|claim| self.on_stray(env, claim));
     }
 
-    pub fn on_stray(&mut self, env: &Env, claim: KeyClaim) {
-        if env.config.moves.of(&claim.slave).is_some_and(|history| history.home == env.me()) {
-            let Strays { named, read, .. } = &mut self.strays;
-            let new = || {
-                read.add(&as_issued(&claim));
-                (claim.clone(), env.now)
-            };
-            named.entry(claim.id.untagged()).or_insert_with(new).1 = env.now;
+    pub fn on_stray(&mut self, env: &mut Env, claim: KeyClaim) {
+        let Some(stays) = earlier_stays(env, &claim) else { return };
+        if let Some(stray) = self.strays.named.get_mut(&claim.id.untagged()) {
+            stray.named_at = env.now;
+            return;
         }
+        if env.config.topology.allows(WITH_FATES) {
+            env.journal.put(Record::Stray(claim.id.untagged()), &(&claim, stays));
+        }
+        self.strays.add(Stray { claim, stays, named_at: env.now });
+        // No stored mark may cover it.
+        self.strays.store(env);
     }
 
     /// Its slave still wants this key, if it is a stray.
