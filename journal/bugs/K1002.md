@@ -1,6 +1,6 @@
 # K1002: a key crosses one path for a moved master's retry, and is then served with no mark
 
-**Known issue.** If a moved master's retry fetches its key over one path, its former home has it unmarked until it hears from the new one. If the slave's node loses its disk before then, the slave can get it with no mark. A pair that refuses single paths is safe.
+**Known issue.** If a moved master's retry fetches its key over one path while its former home is down, only the new home and the slave's node have the mark. If both then lose their disks, the slave can get the key with no mark. A pair that refuses single paths is safe.
 
 **Found by** a model testing the core.
 
@@ -16,4 +16,12 @@ For a moved slave, `stock/forwarding.rs` has two nodes store the mark first. A r
 
 **Fix.** The new home stores a visit with the mark before it replies, and repeats that to the source until it is stored there. A holder takes a mark from any home of the key's master. It costs one commit for such a retry.
 
-**What remains.** A source that was down can send its copy back before the new home reaches it. The last two tests in `crates/lab/sim/tests/scripted/moves/tokens.rs` show the fix and that.
+A source that was down could still send its copy back first. So it now sends no such key until each later home of its master has told its visits (`stock/later_homes.rs`). If one is silent for 2 s, the key goes only to a slave that waits and takes one path, and is marked.
+The visit is stored as the key arrives, even if no call waits any more. A destination that has dropped a key keeps its mark when the key is sent again.
+
+**Cost.** One question to each later home for each session. While one is silent, those keys have one copy, and a slave that takes no single path gets 503. It was not timed.
+
+**What remains.** The mark has two copies until the source is back, and both can be lost. Nor does a source ask a home that it has yet to hear of, or ask before it answers a master that has moved back.
+To wait for the source before the key crosses would refuse every retry after the loss of a site on a ring, which has only one path left.
+
+**Tests.** The three that call `is_marked_in_the_end` in `crates/lab/sim/tests/scripted/moves/tokens.rs`. The last shows the two lost disks.

@@ -1,6 +1,6 @@
 # K726: if the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired
 
-**Known issue.** If a slave's node is killed or cut off, the keys that he read in its last 1.4 s stay on the master's disk until it is back, and may then be recorded as expired.
+**Known issue.** If a slave's node is killed, the keys that he read in its last 1.4 s stay on the master's disk until it is back, or they expire. So do those that he reads while it is cut off.
 
 **Found by** a model testing storage.
 
@@ -25,5 +25,8 @@ The threat model excuses a false `expired` if the master's node cannot hear the 
 **Fix.** A node that has been asked to stop reports at once, and in each turn until it ends. A source now also allows for the round trip and for its own lateness before it records `expired`; that part has no test.
 
 A node that is killed or cut off can still take up to 1.4 s of readings with it. No delay would make that nothing, and the master's node cannot tell such a key from one that waits ([W38](W38.md)). The same holds for a reading that comes after the engine has ended.
+A node that is cut off must go on serving its slaves, so no message could end those keys. Their source records them as `unknown`, and not as `expired`.
 
-**Test.** `a_node_that_is_stopped_first_reports_the_keys_that_it_has_finished` in `crates/lab/sim/tests/scripted/endings.rs`. `a_node_that_is_killed_would_have_reported_them_too` shows what remains.
+**Cost.** A stopping node sends its reports unbatched. It was not timed.
+
+**Test.** `a_node_that_is_stopped_first_reports_the_keys_that_it_has_finished` in `crates/lab/sim/tests/scripted/endings.rs`. `a_node_that_is_killed_would_have_reported_them_too` shows what remains, and the next one checks the trail.

@@ -1,7 +1,5 @@
 # K795: a restart puts off the end of keys that were read under a token
 
-**Known issue.** A key that its slave has read under an `Idempotency-Key` is finished after a minute of newer keys. If he has moved since, or is behind a gateway, a restart or takeover of his node starts that minute again.
-
 **Found by** a model reading the journal against the code, in `search --seed 8796190036082`.
 
 **Cause.** In that seed a lossy line made the site hand over 20 s after the last fault, so the search's minute was too short. The key was not kept for ever. How long a slave has gone on reading was only in memory (`stock/ledger/read.rs`), since no clock is trusted across a restart.
@@ -9,8 +7,8 @@ A node that restarts more than once a minute kept such keys until they expired, 
 
 **Fix.** From `finalise` on, each pair stores how long its slave has read on since each range of IDs, after every 10 s of reading. A retry rewrites that record in the commit that its reply waits for, so no key is finished under a slave that still wants it.
 
-**Cost.** One small write in 10 s for each pair whose slave uses tokens.
+A moved slave's home stores the same for the keys that he read elsewhere, and each of their IDs (`stock/ledger/strays.rs`). Only his own next move starts that minute again, where any application's did. A gateway's minute is now counted and stored as a slave's is.
 
-**What remains.** A moved slave's earlier keys are named to each run afresh (`stock/ledger/strays.rs`), and a gateway's minute is not stored.
+**Cost.** One small write in 10 s for each pair whose slave uses tokens, and one for each key that a slave had read when he moved. A restart loses up to 10 s of the minute, and a gateway's pause counts for only 10 s. It was not timed.
 
-**Tests.** In `crates/lab/sim/tests/scripted/endings.rs`. `the_runs_would_add_up_for_a_key_from_before_its_slave_moved` shows what remains.
+**Tests.** The last four in `crates/lab/sim/tests/scripted/endings.rs`.

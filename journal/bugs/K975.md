@@ -9,3 +9,5 @@
 **Fix.** `Seeker::admit` takes that news first, however the key has come.
 
 **Test.** `a_recovery_node_does_not_rebuild_a_key_that_it_has_just_finished` in `crates/lab/sim/tests/scripted/recovery/finished.rs`. The lost-site search's test no longer excuses such a key.
+
+**Cost.** None in service or format. The news is taken sooner, and that was not timed.

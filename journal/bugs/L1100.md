@@ -1,6 +1,6 @@
 # L1100: a later wrap takes an unmarked key from its SKIP slave
 
-**Known issue.** A site with a standby and only one keeper marks a waiting key within it as single-path, although its master got it with no mark. A SKIP slave that had never called is then refused it. Enrol such a slave to accept or refuse one path.
+**Known issue.** If a site with only one keeper loses its standby, it marks each bare key within it as single-path, to give that a second copy. A SKIP slave that has never called is then refused the key. Enrol it to accept or refuse one path.
 
 **Found by** a model testing the fix of [L782](L782.md).
 
@@ -12,6 +12,10 @@ Alice's later keys are marked at once, and refused to Anna too. So L21 now also 
 
 **Cause.** Passes now run beside a standby. After `INSIST_FOR`, `Passes::request_for` (`crates/site/core/src/stock/wrapping.rs`) takes one pad unless the slave is known to use SKIP, and `Ledger::wrap` marks the key.
 
-**A fix to try.** Unless `Ledger::needs_wraps`, have `request_for` always refuse one path for an unmarked key, or do so unless its slave has `accept_single_path`. Such a key then stays bare, and raises `one-copy` for as long as it waits, as those of a known SKIP slave or a shielded pair there now do.
+**Fix.** Beside a standby, no unmarked key takes one path later. A new key does so only if its slave is enrolled to accept that, or has asked this run for a key by ETSI 014. Any other stays bare.
 
-**Test.** `bugs/cases/l1100_*.py`.
+**Cost.** With one keeper, such a key is lost with both of the site's disks ([L782](L782.md)), and raises `one-copy` while it waits. It was not timed.
+
+**What remains.** Once the standby is gone, a bare key takes one pad after 3 s, as in release 0.3.0. Otherwise one disk would lose it, and `remove-standby` would wait for its lifetime. No node can tell how its slave will call ([L21](L21.md)).
+
+**Tests.** `bugs/cases/l1100_*.py`, and the last three in `crates/lab/sim/tests/scripted/delivery/blind.rs`, of which the last shows what remains.

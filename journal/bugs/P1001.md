@@ -1,7 +1,5 @@
 # P1001: a moved master waits while its former home goes through every waiting key
 
-**Known issue.** After a `move`, the master's calls with an `Idempotency-Key` get `catching_up` for seconds if its former home has a large backlog, even one of other masters' keys with no tokens.
-
 **Found by** a model testing the core.
 
 **Promise broken.** With enough supply, a call is served within 200 ms. The manual says that such calls wait for the master's own tokens, but here she has none.
@@ -11,6 +9,9 @@ On overloaded cores it took 14 s for 80,000 keys. If those had tokens and the wh
 
 **Cause.** `page_of_tokens` (`crates/site/core/src/node/tokens.rs`) makes the deed of every key in the ledger, and only then drops those of other masters. An answer ends after 16 pages of facts even if it is empty, or at 8 KiB, and one is asked for at a time. No master is served before the last page of all who moved with it.
 
-**Fix to try.** Walk `Retries::replies`, which has only keys with tokens, and index it by master. Or first send a digest of each token, so that a new one need not wait for any deed.
+**Fix.** A former home makes deeds only for the tokens that are asked for, and passes over up to 131,072 other keys in each answer. Its recorder, after `--stopped`, looks through up to 1 MiB of facts.
+A master of whom over 64 deeds have come is put off until the next fetch, if others are waiting. That allows it eight times as many.
 
-**Test.** `bugs/cases/p1001_moved_master_waits_for_a_backlog.py`.
+**Cost.** The wait still grows by a round trip for each such step. A master that is put off has its first deeds sent again. An index by master would cost memory and time in every call, and was not built. None of this was timed alone.
+
+**Tests.** `bugs/cases/p1001_moved_master_waits_for_a_backlog.py`, and the last in `crates/lab/sim/tests/scripted/moves/tokens.rs`. The recorder's longer step has none of its own.

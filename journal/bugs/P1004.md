@@ -11,3 +11,5 @@
 **Test.** `bugs/cases/p1004_token_of_a_recovered_former_home.py`.
 
 **Fix.** `may_grow` holds only at a node that fetches the estate. The fault search found the same bug, in seed 12094627917412.
+
+**Cost.** None in service or format. It was not timed.

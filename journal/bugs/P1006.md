@@ -1,7 +1,5 @@
 # P1006: after a lost disk, a moved caller's key waits behind the whole backlog
 
-**Known issue.** After a lost disk, a moved master's retry, or a moved slave's call for a key within its former site, is refused until that key's turn comes in the whole backlog. A caller that has not moved goes first. None is lost.
-
 **Found by** a model testing the core.
 
 **Promise broken.** With enough supply, a call is served within 200 ms. `peer_unreachable` means that the other node does not answer (`docs/api.md#errors`), but here it is ready.
@@ -12,6 +10,8 @@ With 51,000 keys of 128 bits, on overloaded cores, it lasted over 80 s.
 
 **Cause.** A local call has `Stocks::ask_for` send `Wanted` for its key or pads. `sight` (`crates/site/core/src/stock/forwarding.rs`) and `offer` (`stock/fetching.rs`) only keep silent while a key's presence is unknown. The backlog comes newest first, at 40 kB a second at most.
 
-**Fix to try.** Have a holder call `ask_for` when `Seek` or `Salvage` names a key that it has yet to get back.
+**Fix.** A holder calls `ask_for` when `Seek` or `Salvage` names a key that it has yet to get back. It can check no claim until then, so such a call does not let a two-path key come back over one.
+
+**Cost.** One message for each such key or pad. It was not timed.
 
 **Test.** `bugs/cases/p1006_moved_caller_waits_behind_a_restore.py`.

@@ -9,3 +9,5 @@
 **Fix.** A stopping machine that would be let go first says that it is unfit instead.
 
 **Test.** `a_copy_of_the_standby_does_not_spoil_a_handover` in `crates/lab/sim/tests/scripted/copies.rs`, unchanged.
+
+**Cost.** None in service or format. It was not timed alone.

@@ -14,3 +14,5 @@ West sends masks only to its present applications' recovery nodes (`machine/reco
 **Test.** `bugs/cases/s1003_retry_awaits_a_lost_mask.py`.
 
 **Fix.** A node that lacks the mask asks the holder.
+
+**Cost.** The key crosses the links to the new home, where a rebuilt one's pads would have. It was not timed.

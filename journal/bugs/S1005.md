@@ -1,7 +1,5 @@
 # S1005: a master that returns to a home is refused for keys that its slave has long passed
 
-**Known issue.** If a master leaves a node with its quota full, and returns while those keys wait, it gets `quota` there although its slave has collected later keys. That lasts until they expire or either node restarts.
-
 **Found by** a model testing the core.
 
 **Promise broken.** `quota` counts uncollected keys "from the last one collected" (`docs/api.md#errors`).
@@ -10,6 +8,8 @@
 
 **Cause.** West passes a pair's earlier keys only when one of its own is collected. `follow_slave` (`crates/site/core/src/stock/ledger/pairs.rs`) starts the count again if the slave has moved, but nothing does if the master has been away. `evacuate --back` should do the same (read, not run).
 
-**Fix to try.** Start a pair's count again when its master begins a new stay.
+**Fix.** A pair's count starts again whenever either application has begun a new stay. That covers a slave that left and came back between two calls too.
 
-**Test.** `bugs/cases/s1005_quota_after_a_master_returns.py`.
+**Cost.** Each move lets a pair hold one more quota, within its master's bound. Each call looks up two more names, which was not timed.
+
+**Tests.** `bugs/cases/s1005_quota_after_a_master_returns.py`, and the last in `crates/lab/sim/tests/scripted/delivery/quota.rs`.

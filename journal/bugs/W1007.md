@@ -14,3 +14,5 @@ She was then given north as her recovery node. South stopped 4 s later, with its
 **Test.** `bugs/cases/w1007_new_recovery_node_lacks_a_retired_homes_tokens.py`.
 
 **Fix.** A recovery node asks the master's present home for the tokens of retired homes too. That home's own second copy is now at its recorder ([W1021](W1021.md)).
+
+**Cost.** A recovery node fetches and stores those deeds too. It was not timed.

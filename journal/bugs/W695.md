@@ -14,6 +14,8 @@
 
 **Runs.** `journal/unfinished/w695_upgrade_forgets_a_restored_token.py`: 2 of 2, and once in a random run. The control, with no lost disk, held.
 
-**Fix.** The conversion makes each of a source's memos a deed, for shares and for restored keys alike. A disk that release 0.3.0 has converted already has lost them.
+**Fix.** The conversion makes each of a source's memos a deed, for shares and for restored keys alike. A disk that release 0.3.0 has converted has lost them already, so no later release can mend it. That release broke the promise, and it ended with those keys' lifetime.
+
+**Cost.** One more record for each such token, once. It was not timed.
 
 **Test.** `a_token_that_only_memos_have_is_converted` in `crates/lab/sim/tests/scripted/delivery/released.rs`. Its records are written by hand, in format 5. The case has not been run again on release 0.2.0's own program.

@@ -141,3 +141,15 @@ fn there_the_keys_of_a_slave_that_is_known_to_take_one_path_outlive_both_disks()
         assert!(net.collect_within(5 * SECOND, &pair, &keys).single_path);
     }
 }
+
+#[test]
+fn a_sole_keeper_would_take_no_key_from_it_once_the_standby_is_gone() {
+    let (mut net, pair) = (one_path(), Pair::new(0, A, A));
+    net.world().add_standby(A);
+    net.wait(5 * SECOND);
+    let keys = net.ask(&pair).unwrap();
+    net.world().remove_standby(A);
+    net.wait(10 * SECOND);
+    let denial = collect_blind_as(&mut net, &pair, &keys).err();
+    keybraid_bugs::open_bug("L1100", "Some(SinglePath)", || assert_eq!(denial, None));
+}
