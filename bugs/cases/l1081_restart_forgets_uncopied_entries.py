@@ -27,7 +27,7 @@ def outlives_its_disk(net: Net, node: str, event: str, key: Key) -> bool:
     return within(3, is_entered)
 
 
-@bug("L1081", "open", "no trail says that alice got her key", seconds=40)
+@bug("L1081", "fixed", seconds=40)
 def after_a_blackout(control: bool) -> Faults:
     """Every node is killed right after a reply. The control waits first."""
     with deploy(sites(200)) as net:
@@ -41,7 +41,7 @@ def after_a_blackout(control: bool) -> Faults:
                 return
 
 
-@bug("L1081", "open", "no trail says that bob got his key", seconds=30)
+@bug("L1081", "fixed", seconds=30)
 def after_a_cut(control: bool) -> Faults:
     """East delivers a key while it is cut off, and is restarted in order. The control does not restart it."""
     with bundle(sites(200)) as net:

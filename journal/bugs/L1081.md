@@ -1,7 +1,5 @@
 # L1081: a restart forgets which audit entries have no copy
 
-**Known issue.** If a node restarts before a recorder has stored its latest `issued` or `delivered` entries, they are never copied. One lost disk, at any later time, then erases who got those keys. That covers the last 400 ms before a blackout, and all that a node served while it was cut off.
-
 **Found by** a model testing the fixes to the audit trail.
 
 **Promise broken.** The record of who got a key "outlives one lost disk, at any node that has a standby or a witness" (`docs/storage.md#the-audit-trail`).
@@ -13,4 +11,11 @@
 
 **Cause.** `TrailCopies` (`crates/site/core/src/trail_copies.rs`), the fix of [L721](L721.md), keeps its backlog and its unstored entries only in memory. A new run starts with none, although its own trail has them.
 
-**Fix to try.** Store how far the trail is known to be copied, and fill the backlog from there at the start. A disk that is lost in the blackout itself also needs the reply to wait for the recorder's sync.
+**Fix.** The commit that enters a key also stores the entries that no recorder is known to have, as one record (`Record::Uncopied`). That is erased once a recorder has stored them all. A new run sends what it finds, and takes a recorder for that even if it gets no call.
+
+**Not taken.** A mark of how far the trail is copied would cost fewer writes. But the core cannot read the trail, and a site's two machines number their entries differently.
+
+**Tests.** `entries_that_a_blackout_left_uncopied_are_copied_by_the_next_run_and_no_later_one`, `what_a_node_served_while_cut_off_is_copied_after_it_restarts`, and both scripts.
+
+**Cost.** At a node that relies on a recorder, each commit with a key has one more record, and a later one erases it. No call waits for another sync. That was not timed alone.
+After a restart, the last second's entries can be copied twice. [L1260](L1260.md) has the two cases that are left.

@@ -22,3 +22,5 @@ That covers the limit of 1,000 changes too, and changes before the first start. 
 **Tests.** `an_edition_describes_every_change_that_the_trails_may_lack`, and the script.
 
 **Cost.** An edition grows with each offline change, until the first change after the nodes have it.
+
+**A narrower case** is open as [L1261](L1261.md).

@@ -7,3 +7,5 @@
 **Fix.** The recorder keeps a copy of each, as [L721](L721.md) describes.
 
 **Test.** `bugs/cases/l785_trail_of_keys_within_one_node.py`.
+
+**Cost.** That of [L721](L721.md): each such key adds two entries to the recorder's trail. It was not timed alone.

@@ -14,3 +14,5 @@
 If there were others, it enters the whole difference, by "whoever changed its files since this release last ran", since 0.3.0 enters no edit that was made while it was stopped.
 
 **Test.** `bugs/cases/w1022_going_back_invents_an_edit.py`.
+
+**Cost.** A start with changed files makes one query of the trail first. That was not timed.

@@ -13,3 +13,5 @@
 **Fix.** Each machine has its own mark that more follows. Only a signature of that machine which is later, or reaches as far, clears it.
 
 **Test.** `bugs/cases/w1023_cut_export_passes_before_another.py`.
+
+**Cost.** `verify` keeps one mark for each machine in the file. That was not timed.

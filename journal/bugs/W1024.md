@@ -15,3 +15,5 @@
 **Fix.** The history takes an application's site from the machine's own `Moves::home`, which knows of recoveries, and describes its pairs again when that changes. The `sites` table and `plan --peak` read the same rows.
 
 **Test.** `bugs/cases/w1024_report_overlooks_a_recovery.py`.
+
+**Cost.** After a recovery, each pair that it moves has a second row in that hour's sheet. That was not timed.

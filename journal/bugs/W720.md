@@ -21,4 +21,6 @@ A machine that returns as the standby just takes a copy (`core/src/machine/follo
 
 **Test.** `a_trail_that_has_lost_its_tip_says_so_unless_its_machine_was_replaced`, and the script.
 
-**Limit.** As at a lone machine, a disk that goes back by under 4 s can pass. An old disk raises `trail-gap`, which the script checks. An empty one shows as `keybraid_new_disk`, as after a replacement. It does not raise `rolled-back`, since its keys and reserves come from its partner.
+**Alarms.** An old disk raises `trail-gap`, which the script checks. An empty one raises none, and shows as `keybraid_new_disk`, as after a replacement. That breaks no promise: the manual gives that alarm for an old copy only, and `verify` exits with 1 for both.
+
+**Cost.** A message between partners every 2 s, which was not timed. Entries that the partner has not yet noted can go unseen, which is open as [W1263](W1263.md).

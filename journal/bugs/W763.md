@@ -1,4 +1,6 @@
-# W763: a guarantee ends when its slave is recovered, and `status` says that it holds
+# W763: a guarantee ends when its slave is recovered
+
+**Known issue.** A guarantee is not in force while either of its applications is at its recovery node, so a shortage can refuse the pair until `evacuate --back`. An alarm, `status` and `plan --dir` say so.
 
 **Found by** a model doing a bank's daily work.
 
@@ -12,6 +14,11 @@
 
 **The same elsewhere.** For a recovered *master* the lapse is documented, but the reports are as wrong. While its site was down, `status` called the guarantee merely "at risk", and `plan --dir` said that it "survives the loss of any link". By reading, `status` says that too once the site is back.
 
-**Fix.** `guarantee-at-risk` is raised while either application is at its recovery node, and `status` lists the guarantee as not in force. The guarantee itself still lapses, since no room is booked there. `plan --dir` does not look at recoveries.
+**Partly fixed.** `guarantee-at-risk` is raised while either application is at its recovery node. `status` and `plan --dir` list the guarantee as not in force. From an auditor's folder, which lists no applications, only the alarm shows it.
 
-**Tests.** `an_alarm_lasts_while_either_application_is_at_its_recovery_node` in `crates/lab/sim/tests/scripted/guarantees.rs`, and `bugs/cases/w763_guarantee_lapses_after_a_recovery.py`.
+**Still open.** No room is booked to a recovery node. A fix must book it in advance, for each of a pair's up to four placements, which changes the map's format and refuses rates that fit today. That was not tried.
+Letting the pair outrank the classes with no booking would take key that other guarantees count on.
+
+**Tests.** `an_alarm_lasts_while_either_application_is_at_its_recovery_node` in `crates/lab/sim/tests/scripted/guarantees.rs`. `bugs/cases/w763_guarantee_lapses_after_a_recovery.py` expects the lapse, and fails if `status` or `plan` hides it.
+
+**Cost.** The alarm and the reports take no further message or write.

@@ -92,14 +92,14 @@ struct Running {
 #[tokio::main(flavor = "current_thread")]
 async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Option<Running>, bool)> {
     let operator = Operator::open(dir)?;
-    let Measured { scenario, notes, is_whole, failing } = measure(&operator, period).await?;
+    let Measured { scenario, notes, is_whole, failing, recovered } = measure(&operator, period).await?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     let nodes = &operator.map.nodes;
     let failing =
         failing.iter().map(|ends| [ends.leader, ends.follower].map(|end| &*nodes[end.index()].name));
     let running = Running {
         exposure: operator.exposure().await.0,
-        guarantees: guarantee_report(&operator.map, &Vec::from_iter(failing))?,
+        guarantees: guarantee_report(&operator.map, &Vec::from_iter(failing))?.without(&recovered),
         retired: nodes.iter().filter(|node| node.retired).count(),
     };
     Ok((scenario, Some(running), is_whole))

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use keybraid_config::admin_api::StatusReport;
-use keybraid_config::{Application, MapNode, NetworkMap, parse_directory};
+use keybraid_config::{MapNode, NetworkMap, parse_directory};
 use keybraid_core::{AlarmKind, AlarmSubject, LinkEnds, LinkSpec, LinkStatus, NodeId, Role};
 use keybraid_model::{Link, Network, Node, RecoverySites, Scenario, Traffic};
 
@@ -25,6 +25,8 @@ pub struct Measured {
     pub is_whole: bool,
     /// The links that are left out, or do not give what is booked on them.
     pub failing: BTreeSet<LinkEnds>,
+    /// The applications that a recovery has moved.
+    pub recovered: BTreeSet<String>,
 }
 
 /// The answer of each node whose active machine gave one. No other machine knows its links or its demand.
@@ -73,7 +75,8 @@ pub async fn measure(operator: &Operator, period: Duration) -> Result<Measured> 
         Network { name: map.name.clone(), nodes, links, ..Network::default() },
         period.as_secs_f64(),
     );
-    scenario.recovery = recovery_sites(operator)?;
+    let recovered;
+    (scenario.recovery, recovered) = recovery_sites(operator, &last)?;
     for ((from, to, priority, shielded), bytes_per_s) in demand {
         // Nodes count bytes, not pairs, so this is the number of pairs that would rekey once a second.
         let keys_per_s = bytes_per_s / 32.0;
@@ -97,21 +100,30 @@ pub async fn measure(operator: &Operator, period: Duration) -> Result<Measured> 
             _ => None,
         },
     ));
-    Ok(Measured { scenario, notes, is_whole: missed.is_empty(), failing })
+    Ok(Measured { scenario, notes, is_whole: missed.is_empty(), failing, recovered })
 }
 
-/// None, from an auditor's folder, which has no applications.
-fn recovery_sites(operator: &Operator) -> Result<Vec<RecoverySites>> {
+/// Also returns the applications that are at theirs. An auditor's folder has no applications, and so gives neither.
+fn recovery_sites(operator: &Operator, sample: &Sample) -> Result<(Vec<RecoverySites>, BTreeSet<String>)> {
+    let recoveries = sample.values().flat_map(|report| &report.status.recoveries);
+    let stamps = BTreeSet::from_iter(recoveries.map(|it| (it.node, it.up_to)));
+    let (latest, mut recovered) = (BTreeMap::from_iter(stamps), BTreeSet::new());
     let (path, ids) = (operator.layout.applications(), operator.map.ids()?);
     let text = if path.exists() { std::fs::read_to_string(path)? } else { String::new() };
     let mut sites = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
     for line in parse_directory(&text) {
-        let (_, Application { node, recovery, .. }) = line?;
-        if let Some((node, at)) = ids.get(&*node).zip(recovery.and_then(|name| ids.get(&*name))) {
+        let (_, app) = line?;
+        if let Some((node, at)) =
+            ids.get(&*app.node).zip(app.recovery.as_deref().and_then(|name| ids.get(name)))
+        {
             sites.entry(*node).or_default().insert(*at);
+            if latest.get(node).is_some_and(|up_to| app.is_recovered_by(*up_to)) {
+                recovered.insert(app.name);
+            }
         }
     }
-    Ok(sites.into_iter().map(|(node, at)| RecoverySites { node, at: at.into_iter().collect() }).collect())
+    let sites = sites.into_iter().map(|(node, at)| RecoverySites { node, at: at.into_iter().collect() });
+    Ok((sites.collect(), recovered))
 }
 
 fn links(map: &NetworkMap, first: &Sample, last: &Sample, notes: &mut Vec<String>) -> Result<Vec<Link>> {

@@ -27,8 +27,8 @@ pub(crate) fn count<'a>(
     let mut names = BTreeSet::new();
     let counts = Vec::from_iter(latest.into_iter().map(|(home, up_to)| {
         let moved =
-            applications.iter().filter(|app| app.node == nodes[home].name && app.recovery_since <= up_to);
-        names.extend(moved.clone().filter(|app| app.recovery.is_some()).map(|app| app.name.clone()));
+            applications.iter().filter(|app| app.node == nodes[home].name && app.is_recovered_by(up_to));
+        names.extend(moved.clone().map(|app| app.name.clone()));
         (home, moved.filter(|app| app.recovery.as_ref().is_some_and(can_serve)).count())
     }));
     counts.into_iter().for_each(|(home, count)| nodes[home].recovered = Some(count));

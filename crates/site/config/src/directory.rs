@@ -110,6 +110,11 @@ impl<'de> Deserialize<'de> for Application {
 }
 
 impl Application {
+    /// Whether a recovery of its home that covers the stays `up_to` this stamp has moved it.
+    pub fn is_recovered_by(&self, up_to: u64) -> bool {
+        self.recovery.is_some() && self.recovery_since <= up_to
+    }
+
     pub fn times_revoked(&self) -> u32 {
         self.revoked_before.max(self.only_certs.is_some().into()).saturating_add(self.revoked.into())
     }

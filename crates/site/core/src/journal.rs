@@ -82,6 +82,8 @@ pub(crate) enum Record {
     /// Likewise from the keys that it read at former homes, and each of those.
     Straying(u64),
     Stray(KeyId),
+    /// A [sheaf](crate::trail_copies) of audit entries that no recorder is known to have stored.
+    Uncopied(u64),
 }
 
 impl Record {
@@ -264,12 +266,15 @@ impl Journal {
         }
     }
 
-    pub fn into_batch(self) -> Batch {
+    pub fn into_batch(mut self) -> Batch {
+        self.copies.erase_spent(&mut self.open);
+        self.copies.save(&mut self.open);
         self.open
     }
 
     /// The next batch, if one is due.
     pub fn take_batch(&mut self, now: Micros) -> Option<Batch> {
+        self.copies.erase_spent(&mut self.open);
         if !self.open.writes.is_empty() || !self.open.audit.is_empty() {
             self.open_since.get_or_insert(now);
         }
@@ -277,6 +282,7 @@ impl Journal {
         if !(overdue || self.wanted > self.committed) {
             return None;
         }
+        self.copies.save(&mut self.open);
         self.committed += 1;
         self.outstanding.push_back(now);
         self.open_since = None;

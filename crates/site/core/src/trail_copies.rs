@@ -1,21 +1,36 @@
 //! The entries that say who got a key, on their way to the recorder's trail. A standby gets its own in the node's commits.
+//!
+//! Until a recorder has stored them they are in the node's records too, a **sheaf** for each commit, so that the next run goes on.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use crate::AuditEntry;
+use crate::encoding::encode_secret;
+use crate::journal::{self, Record};
+use crate::{AuditEntry, Batch};
 
 /// While there is no recorder, the latest wait for the next.
 const MOST_WAITING: usize = 100_000;
 /// So many of a backlog go in a session's first message, and so many in a later one on a line that is clear.
 const BACKLOG_PER_PART: [usize; 2] = [64, 8];
 
+/// Orders the entries that wait. A sheaf is named by its first one's.
+type Serial = u64;
+
 #[derive(Default)]
 pub(crate) struct TrailCopies {
-    /// Made since the last were taken, each with its commit.
-    fresh: VecDeque<(u64, AuditEntry)>,
-    backlog: VecDeque<AuditEntry>,
+    /// All that no recorder is known to have stored, each with its commit in this run.
+    waiting: BTreeMap<Serial, (u64, AuditEntry)>,
+    next: Serial,
+    /// Those from here on were made since the last were taken.
+    fresh_from: Serial,
+    backlog: BTreeSet<Serial>,
     /// Each with the number of the session's message that took it.
-    unstored: VecDeque<(u64, AuditEntry)>,
+    unstored: VecDeque<(u64, Serial)>,
+    /// Where each stored sheaf begins and ends.
+    sheaves: BTreeMap<Serial, Serial>,
+    unsaved_from: Serial,
+    /// The stored sheaves of which nothing waits any more.
+    spent: Vec<Serial>,
     /// The last commit that every member has stored.
     durable: u64,
     is_wanted: bool,
@@ -23,16 +38,57 @@ pub(crate) struct TrailCopies {
 
 /// For the journal.
 impl TrailCopies {
+    /// Returns `None` if the record is damaged.
+    pub fn load(&mut self, first: Serial, stored: &[u8]) -> Option<()> {
+        let entries: Vec<AuditEntry> = journal::decode(stored)?;
+        let end = first.checked_add(entries.len() as u64)?;
+        self.waiting.extend((first..end).zip(entries.into_iter().map(|entry| (0, entry))));
+        self.backlog.extend(first..end);
+        self.sheaves.insert(first, end);
+        self.next = self.next.max(end);
+        (self.fresh_from, self.unsaved_from) = (self.next, self.next);
+        Some(())
+    }
+
     pub fn add(&mut self, entry: &AuditEntry, commit: u64) {
         let Some(event) = entry.event.copy() else { return };
-        if self.fresh.len() >= MOST_WAITING {
-            self.fresh.pop_front();
+        if let Some(&oldest) = self.waiting.keys().next().filter(|_| self.waiting.len() >= MOST_WAITING) {
+            self.forget(oldest);
         }
-        self.fresh.push_back((commit, AuditEntry { event, ..entry.clone() }));
+        self.waiting.insert(self.next, (commit, AuditEntry { event, ..entry.clone() }));
+        self.next += 1;
+    }
+
+    pub fn erase_spent(&mut self, batch: &mut Batch) {
+        batch.writes.extend(self.spent.drain(..).map(|first| (Record::Uncopied(first).key(), None)));
+    }
+
+    /// Call as `batch` closes.
+    pub fn save(&mut self, batch: &mut Batch) {
+        if !self.is_wanted {
+            return;
+        }
+        let first = std::mem::replace(&mut self.unsaved_from, self.next);
+        let entries = Vec::from_iter(self.waiting.range(first..).map(|(_, (_, entry))| entry));
+        if !entries.is_empty() {
+            batch.writes.push((Record::Uncopied(first).key(), Some(encode_secret(&entries))));
+            self.sheaves.insert(first, self.next);
+        }
     }
 
     pub fn on_durable(&mut self, commit: u64) {
         self.durable = commit;
+    }
+
+    fn forget(&mut self, serial: Serial) {
+        self.waiting.remove(&serial);
+        self.backlog.remove(&serial);
+        if let Some((&first, &end)) = self.sheaves.range(..=serial).next_back()
+            && self.waiting.range(first..end).next().is_none()
+        {
+            self.sheaves.remove(&first);
+            self.spent.push(first);
+        }
     }
 }
 
@@ -41,24 +97,35 @@ impl TrailCopies {
     /// While they are not, it keeps only those that a standby may yet fail to store.
     pub fn set_wanted(&mut self, is_wanted: bool) {
         self.is_wanted = is_wanted;
-        if !is_wanted {
-            while self.fresh.pop_front_if(|(commit, _)| *commit <= self.durable).is_some() {}
-            self.backlog.clear();
+        while !is_wanted
+            && let Some((&serial, (commit, _))) = self.waiting.first_key_value()
+            && *commit <= self.durable
+        {
+            self.forget(serial);
         }
     }
 
     /// What the last recorder may not have stored goes to the next.
     pub fn on_new_session(&mut self) {
-        self.backlog.extend(self.unstored.drain(..).chain(self.fresh.drain(..)).map(|(_, entry)| entry));
-        self.backlog.drain(..self.backlog.len().saturating_sub(MOST_WAITING));
+        self.unstored.clear();
+        (self.backlog, self.fresh_from) = (self.waiting.keys().copied().collect(), self.next);
+    }
+
+    /// Whether the disk has any that wait.
+    pub fn has_sheaves(&self) -> bool {
+        !self.sheaves.is_empty()
     }
 
     pub fn has_fresh(&self) -> bool {
-        self.is_wanted && !self.fresh.is_empty()
+        self.is_wanted && self.waiting.range(self.fresh_from..).next().is_some()
     }
 
     pub fn has_backlog(&self) -> bool {
         self.is_wanted && !self.backlog.is_empty()
+    }
+
+    pub fn has_unstored(&self) -> bool {
+        !self.unstored.is_empty()
     }
 
     /// For the session's message of this number. Replies may be waiting for the latest of a backlog, so those go first.
@@ -66,16 +133,21 @@ impl TrailCopies {
         if !self.is_wanted {
             return Vec::new();
         }
-        let fresh = self.fresh.drain(..self.fresh.len().min(most_fresh)).map(|(_, entry)| entry);
         let most_older = if is_clear { BACKLOG_PER_PART[usize::from(number > 1)] } else { 0 };
-        let older = self.backlog.drain(self.backlog.len().saturating_sub(most_older)..);
-        let taken = Vec::from_iter(older.chain(fresh));
-        self.unstored.extend(taken.iter().map(|entry| (number, entry.clone())));
+        let mut taken = Vec::from_iter(std::iter::from_fn(|| self.backlog.pop_last()).take(most_older));
+        taken.reverse();
+        for (&serial, _) in self.waiting.range(self.fresh_from..).take(most_fresh) {
+            taken.push(serial);
+            self.fresh_from = serial + 1;
+        }
+        self.unstored.extend(taken.iter().map(|serial| (number, *serial)));
         self.unstored.drain(..self.unstored.len().saturating_sub(MOST_WAITING));
-        taken
+        taken.iter().map(|serial| self.waiting[serial].1.clone()).collect()
     }
 
     pub fn on_stored(&mut self, number: u64) {
-        while self.unstored.pop_front_if(|(sent, _)| *sent <= number).is_some() {}
+        while let Some((_, serial)) = self.unstored.pop_front_if(|(sent, _)| *sent <= number) {
+            self.forget(serial);
+        }
     }
 }

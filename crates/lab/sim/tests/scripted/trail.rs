@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keybraid_core::{AuditEvent, KeyId, Limits, MILLISECOND, MachineId, NodeId, Refusal, SECOND};
-use keybraid_sim::world::{Crash, Cut, DiskFate, Fault, Which};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Which};
 
 use crate::net::*;
 
@@ -155,6 +155,49 @@ fn the_history_counts_each_key_once_whenever_a_hand_over_comes() {
     assert_eq!(net.world().given, [served, 0]);
 }
 
+/// W725.
+#[test]
+fn an_orderly_hand_over_enters_no_key_that_nobody_gets() {
+    for (node, event) in ENDS {
+        for fault in [Fault::HandOver(node), Fault::Terminate(node).at(Which::Active)] {
+            let ((mut net, pair), mut served) = (recording(&[node]), Vec::new());
+            net.world().given = [0, 0];
+            for step in 0..40 {
+                let keys = (node == B).then(|| net.ask(&pair).unwrap());
+                let mut order = None;
+                if step % 2 == 0 {
+                    order = Some(net.begin(fault.clone()));
+                    net.wait(step * MILLISECOND / 20);
+                }
+                let call = match &keys {
+                    Some(keys) => net.world().call(B, pair.collection(keys), Delivery::Whole),
+                    None => net.begin_asking(&pair),
+                };
+                let order = order.unwrap_or_else(|| {
+                    net.wait(step * MILLISECOND / 40);
+                    net.begin(fault.clone())
+                });
+                let answer = match &keys {
+                    Some(keys) => net.finish_collecting(&pair, keys, call),
+                    None => net.finish_asking(&pair, call),
+                };
+                served.push(answer.unwrap().unwrap().keys[0].0);
+                net.wait(SECOND);
+                net.end(order);
+                net.wait(3 * SECOND);
+            }
+            let first = MachineId::first(node);
+            let entries = [first, first.partner()].into_iter().flat_map(|machine| {
+                let entries = net.world().trail(machine).iter().filter(|entry| entry.event == event);
+                Vec::from_iter(entries.map(|entry| (entry.unix_ms, entry.id)))
+            });
+            let entered = Vec::from_iter(BTreeSet::from_iter(entries).into_iter().map(|(_, id)| id));
+            assert!(entered == served, "{} entries for {} keys: {fault:?}", entered.len(), served.len());
+            assert_eq!(net.world().given[usize::from(node == B)], served.len() as u64);
+        }
+    }
+}
+
 /// Those in any trail but that of `node`.
 fn copied(net: &mut Net, node: NodeId, event: AuditEvent) -> BTreeSet<KeyId> {
     let others = (0..6).map(NodeId).filter(|other| *other != node);
@@ -182,4 +225,66 @@ fn entries_that_a_recorder_lost_or_missed_are_copied_again() {
     given.extend(rekey(&mut net, &pair));
     net.wait(2 * SECOND);
     assert!(copied(&mut net, A, AuditEvent::Issued).is_superset(&given));
+}
+
+/// L1081.
+#[test]
+fn entries_that_a_blackout_left_uncopied_are_copied_by_the_next_run_and_no_later_one() {
+    for (node, event) in ENDS {
+        let (mut net, pair) = recording(&[]);
+        copied(&mut net, R1, event);
+        copied(&mut net, node, event);
+        let given = rekey(&mut net, &pair);
+        net.restart(&EVERY_NODE, DiskFate::Kept);
+        assert!(!copied(&mut net, node, event).is_superset(&given), "the blackout came too late");
+        net.wait(10 * SECOND);
+        assert!(copied(&mut net, node, event).is_superset(&given));
+
+        let count = |net: &mut Net| {
+            let is_copy = |entry: &&keybraid_core::AuditEntry| entry.event.original().is_some();
+            EVERY_NODE.map(|node| net.world().trail(node.into()).iter().filter(is_copy).count())
+        };
+        let before = count(&mut net);
+        net.restart(&[node], DiskFate::Kept);
+        net.wait(10 * SECOND);
+        assert_eq!(count(&mut net), before);
+    }
+}
+
+/// L1081.
+#[test]
+fn what_a_node_served_while_cut_off_is_copied_after_it_restarts() {
+    for stop in [Fault::Terminate(B), Fault::Kill(B, Crash::default())] {
+        let (mut net, pair) = recording(&[]);
+        copied(&mut net, B, AuditEvent::Delivered);
+        let waiting = Vec::from_iter((0..100).map(|_| {
+            net.wait(100 * MILLISECOND);
+            net.ask(&pair).unwrap()
+        }));
+        net.wait(3 * SECOND);
+        let cut = net.begin(Fault::Cut(B, Cut::Everyone));
+        for half in waiting.chunks(50) {
+            half.iter().for_each(|keys| drop(net.collect_within(5 * SECOND, &pair, keys)));
+            let stop = net.begin(stop.clone());
+            net.wait(5 * SECOND);
+            net.end(stop);
+            net.wait(5 * SECOND);
+        }
+        net.end(cut);
+        net.wait(20 * SECOND);
+        let given = BTreeSet::from_iter(waiting.iter().map(|keys| keys.keys[0].0.untagged()));
+        assert!(copied(&mut net, B, AuditEvent::Delivered).is_superset(&given), "{stop:?}");
+    }
+}
+
+#[test]
+fn a_recorder_has_who_got_a_key_although_it_crashes_as_the_disk_is_lost() {
+    let (mut net, pair) = recording(&[]);
+    copied(&mut net, B, AuditEvent::Issued);
+    let (given, recorder) = (rekey(&mut net, &pair), net.recorder(A).unwrap());
+    let kills = [net.kill(recorder, DiskFate::Kept), net.kill(A, DiskFate::Empty)];
+    kills.into_iter().for_each(|kill| net.end(kill));
+    net.wait(10 * SECOND);
+    let has_all = copied(&mut net, A, AuditEvent::Issued).is_superset(&given);
+    keybraid_bugs::open_bug("L1260", "no trail says", || assert!(has_all, "no trail says who got a key"));
 }

@@ -41,6 +41,8 @@ const STAND_ALONE_FOR: Micros = 60 * SECOND;
 /// What the witnesses have shown of their disks counts for this long.
 const PROBE_LASTS: Micros = SECOND;
 const ADMITTED_WITHIN: Micros = 50 * MILLISECOND;
+/// An orderly hand-over waits no longer for the replies that are under way.
+const DRAIN_FOR: Micros = 30 * MILLISECOND;
 const KEYS_PER_ORDER: usize = 4096;
 const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 
@@ -103,6 +105,10 @@ pub(super) struct Active {
     unheard: Option<(u64, Micros)>,
     stands_alone_until: Micros,
     hands_over_until: Micros,
+    /// It is about to hand over, and leaves new calls to its successor.
+    drains_since: Option<Micros>,
+    /// The partner's among those.
+    left_to_partner: Vec<Call>,
     fence: Fence,
     /// When it began to find out whether the witnesses could store a successor's view.
     probed_at: Option<Micros>,
@@ -144,6 +150,8 @@ impl Active {
             unheard: None,
             stands_alone_until: 0,
             hands_over_until: 0,
+            drains_since: None,
+            left_to_partner: Vec::new(),
             node: None,
             standby: None,
             recorder: Recorder::default(),
@@ -242,7 +250,9 @@ impl Active {
         match call {
             Call::Issue(id, _) | Call::Collect(id, _)
                 if self.node.is_some()
-                    && (!self.is_backed(parts, within) || self.withheld_from.is_some()) =>
+                    && (!self.is_backed(parts, within)
+                        || self.withheld_from.is_some()
+                        || self.drains_since.is_some()) =>
             {
                 self.withheld_from.get_or_insert(id);
             }
@@ -289,7 +299,12 @@ impl Active {
             if let Call::Expect { node, grade, .. } = call {
                 self.asked.push((node, grade));
             }
-            self.fence.on_passed(call);
+            match call {
+                Call::Issue(..) | Call::Collect(..) if self.drains_since.is_some() => {
+                    self.left_to_partner.push(call)
+                }
+                _ => self.fence.on_passed(call),
+            }
         }
     }
 
@@ -309,6 +324,7 @@ impl Active {
         }
         self.commits.iter_mut().for_each(|commit| (commit.mark, commit.stored_there) = (FIRST_MARK, None));
         self.held.iter_mut().for_each(|held| held.mark = None);
+        self.left_to_partner.clear();
         self.fence.on_session_ended();
     }
 
@@ -382,7 +398,7 @@ impl Active {
         if !self.is_sure(parts) {
             let wants_word = self.withheld_from.is_some() && silent_since.is_none();
             self.standby.iter_mut().filter(|_| wants_word).for_each(|standby| _ = standby.mark());
-        } else if let Some(first) = self.withheld_from.take() {
+        } else if let Some(first) = self.withheld_from.take_if(|_| self.drains_since.is_none()) {
             let is_withheld =
                 |call: &Call| matches!(call, Call::Issue(id, _) | Call::Collect(id, _) if *id >= first);
             parts
@@ -392,6 +408,9 @@ impl Active {
                 .for_each(|call| self.give(parts, call.into_input()));
         }
         self.run_node(parts);
+        if self.drains_since.is_some() && !self.has_replies() {
+            parts.port.reached(parts.port.time() + 1);
+        }
         match self.plan(parts) {
             Some(plan) => parts.election.seek(&mut parts.port, plan),
             None => parts.election.rest(),
@@ -541,14 +560,28 @@ impl Active {
             parts.election.lapsed(now).for_each(|voter| parts.reach.suspect(&mut parts.port, voter));
         }
         let is_asked = now < self.hands_over_until && could;
-        if is_asked && self.could_be_succeeded(parts) {
-            return true;
+        let is_orderly = is_asked && self.could_be_succeeded(parts)
+            || could && (self.drains_since.is_some() || parts.port.is_expiring || parts.port.is_stopping);
+        if !is_orderly {
+            self.drains_since = None;
+            self.left_to_partner.drain(..).for_each(|call| self.fence.on_passed(call));
         }
-        could
-            && (self.has_stalled(parts)
-                || parts.port.is_expiring
-                || parts.port.is_stopping
-                || parts.reach.is_outdone(&mut parts.port, &parts.peer_table))
+        is_orderly && self.has_drained(&mut parts.port)
+            || could
+                && (self.has_stalled(parts) || parts.reach.is_outdone(&mut parts.port, &parts.peer_table))
+    }
+
+    /// The successor would give other keys to a call whose reply is under way, and the trail would say that it had both.
+    fn has_drained(&mut self, port: &mut Port) -> bool {
+        let since = *self.drains_since.get_or_insert(port.time());
+        // A process that is stopping ends soon, however late it runs.
+        !self.has_replies()
+            || port.is_stopping && port.reached(since + DRAIN_FOR)
+            || port.has_waited_until(since + port.patience(DRAIN_FOR))
+    }
+
+    fn has_replies(&self) -> bool {
+        self.fence.has_replies() || self.node.as_ref().is_some_and(Node::has_replies)
     }
 
     /// Whether this disk is too far behind the partner's. One that is only slowish still serves some calls, which is

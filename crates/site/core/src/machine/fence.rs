@@ -64,6 +64,10 @@ impl Fence {
         packets.chain(replies).for_each(|mark| *mark = FIRST_MARK.min(*mark));
     }
 
+    pub fn has_replies(&self) -> bool {
+        !self.replies.is_empty()
+    }
+
     pub fn hold_reply(
         &mut self,
         standby: Option<&mut Standby>,

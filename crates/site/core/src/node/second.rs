@@ -25,6 +25,7 @@ impl Node {
     pub(crate) fn needs_second_member(&self, has_one: bool) -> bool {
         self.env.tenure.needs_second()
             || self.stocks.common.estates.has_deeds()
+            || self.env.journal.copies.has_sheaves()
             || has_one && self.stocks.has_any()
     }
 
@@ -50,6 +51,10 @@ impl Node {
     pub(crate) fn on_stopping(&mut self) {
         self.env.is_stopping = true;
         self.stocks.hurry_reports();
+    }
+
+    pub(crate) fn has_replies(&self) -> bool {
+        self.service.has_replies()
     }
 
     pub(crate) fn set_guarded(&mut self, is_guarded: bool) {

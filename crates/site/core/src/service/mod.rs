@@ -96,6 +96,11 @@ impl Service {
         self.caps.store(env);
     }
 
+    /// Whether any call has keys, which the trail has too, and no answer yet.
+    pub fn has_replies(&self) -> bool {
+        self.table.calls().any(|call| matches!(call.stage, Stage::Reply(_)))
+    }
+
     /// The run is ending, and its successor gets the calls afresh.
     pub fn stop(self, env: &mut Env, stocks: &mut Stocks) {
         for call in self.table.into_calls() {

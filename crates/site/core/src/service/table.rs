@@ -64,6 +64,10 @@ impl<Call> Table<Call> {
         Some(calls.remove(calls.iter().position(is_it)?))
     }
 
+    pub fn calls(&self) -> impl Iterator<Item = &Call> {
+        self.0.values().flat_map(|queue| &queue.calls)
+    }
+
     pub fn into_calls(self) -> impl Iterator<Item = Call> {
         self.0.into_values().flat_map(|queue| queue.calls)
     }

@@ -143,6 +143,8 @@ impl Session {
         let copies = node.trail_copies();
         copies.on_stored(self.stored);
         let (has_entries, has_backlog) = (copies.has_fresh(), copies.has_backlog());
+        // It says what it has stored only when it is asked.
+        let has_unstored = copies.has_unstored();
         let facts = node.facts();
         let has_changes = facts.has_changes() || has_entries;
         let ticket = facts.released_ticket();
@@ -161,7 +163,7 @@ impl Session {
                 Some(port.patience(BEAT))
             }
             false if has_backlog && self.unconfirmed.is_empty() => Some(BEAT),
-            false => has_changes.then_some(LAZY_DELAY),
+            false => (has_changes || has_unstored).then_some(LAZY_DELAY),
         };
         if has_part || ends_copy || has_room && pause.is_some_and(|pause| port.reached(self.sent_at + pause))
         {
