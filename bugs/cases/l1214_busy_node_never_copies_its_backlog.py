@@ -12,7 +12,7 @@ from bugs.rig.lines import Lines
 WELL_FOR_S = 30
 
 
-@bug("L1214", "open", "no trail says", seconds=60)
+@bug("L1214", "fixed", seconds=60)
 def after_a_cut(control: bool) -> Faults:
     with bundle(sites(2000, east=["bob", "bea"])) as net:
         lines = Lines(net)

@@ -15,7 +15,7 @@ def counted(net: Net) -> int:
     return sum(pair["keys"] for pair in json.loads(net.run("report", "--json").stdout)["pairs"])
 
 
-@bug("W1210", "open", "the report counts", seconds=25)
+@bug("W1210", "fixed", seconds=25)
 def while_the_peer_is_down(control: bool) -> Faults:
     with joined() as (ours, theirs):
         alice, before = ours.client("alice"), counted(ours)

@@ -23,7 +23,7 @@ def retried_after(change: Callable[[Net], object], control: bool) -> Faults:
             yield f"there was one key, and the report has {pair['keys']} issued and {pair['collected']} collected"
 
 
-@bug("W1212", "open", "1 issued and 2 collected", seconds=20)
+@bug("W1212", "fixed", seconds=20)
 def after_a_restart(control: bool) -> Faults:
     def restart(net: Net) -> None:
         net.stop("east")
@@ -33,6 +33,6 @@ def after_a_restart(control: bool) -> Faults:
     yield from retried_after(restart, control)
 
 
-@bug("W1212", "open", "2 issued", seconds=20)
+@bug("W1212", "fixed", seconds=20)
 def after_a_move(control: bool) -> Faults:
     yield from retried_after(lambda net: net.must("move", "alice", "--node", "north"), control)

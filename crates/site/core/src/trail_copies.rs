@@ -10,7 +10,7 @@ use crate::{AuditEntry, Batch};
 
 /// While there is no recorder, the latest wait for the next.
 const MOST_WAITING: usize = 100_000;
-/// So many of a backlog go in a session's first message, and so many in a later one on a line that is clear.
+/// So many of a backlog go in a session's first message, and so many in each later round trip.
 const BACKLOG_PER_PART: [usize; 2] = [64, 8];
 
 /// Orders the entries that wait. A sheaf is named by its first one's.
@@ -129,11 +129,11 @@ impl TrailCopies {
     }
 
     /// For the session's message of this number. Replies may be waiting for the latest of a backlog, so those go first.
-    pub fn take(&mut self, number: u64, most_fresh: usize, is_clear: bool) -> Vec<AuditEntry> {
+    pub fn take(&mut self, number: u64, most_fresh: usize, takes_backlog: bool) -> Vec<AuditEntry> {
         if !self.is_wanted {
             return Vec::new();
         }
-        let most_older = if is_clear { BACKLOG_PER_PART[usize::from(number > 1)] } else { 0 };
+        let most_older = if takes_backlog { BACKLOG_PER_PART[usize::from(number > 1)] } else { 0 };
         let mut taken = Vec::from_iter(std::iter::from_fn(|| self.backlog.pop_last()).take(most_older));
         taken.reverse();
         for (&serial, _) in self.waiting.range(self.fresh_from..).take(most_fresh) {

@@ -263,8 +263,8 @@ fn what_a_node_served_while_cut_off_is_copied_after_it_restarts() {
         }));
         net.wait(3 * SECOND);
         let cut = net.begin(Fault::Cut(B, Cut::Everyone));
-        for half in waiting.chunks(50) {
-            half.iter().for_each(|keys| drop(net.collect_within(5 * SECOND, &pair, keys)));
+        waiting.iter().for_each(|keys| drop(net.collect_within(5 * SECOND, &pair, keys)));
+        for _ in 0..2 {
             let stop = net.begin(stop.clone());
             net.wait(5 * SECOND);
             net.end(stop);
@@ -287,4 +287,22 @@ fn a_recorder_has_who_got_a_key_although_it_crashes_as_the_disk_is_lost() {
     net.wait(10 * SECOND);
     let has_all = copied(&mut net, A, AuditEvent::Issued).is_superset(&given);
     keybraid_bugs::open_bug("L1260", "no trail says", || assert!(has_all, "no trail says who got a key"));
+}
+
+/// W1212.
+#[test]
+fn the_history_counts_no_retry_after_a_restart() {
+    for (node, disk) in [(B, DiskFate::Kept), (A, DiskFate::Kept), (A, DiskFate::Empty)] {
+        let (mut net, pair) = recording(&[]);
+        let pair = pair.with(|request| request.retry = Some([1; 16]));
+        net.world().given = [0, 0];
+        let keys = net.ask(&pair).unwrap();
+        assert!(net.collect_with(&pair, &keys, Delivery::Unconfirmed).unwrap().is_ok());
+        net.wait(2 * SECOND);
+        net.restart(&[node], disk);
+        net.wait(5 * SECOND);
+        assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
+        net.collect_within(5 * SECOND, &pair, &keys);
+        assert_eq!(net.world().given, [1, 1], "{node:?} {disk:?}");
+    }
 }

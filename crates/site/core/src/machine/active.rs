@@ -580,6 +580,11 @@ impl Active {
             || port.has_waited_until(since + port.patience(DRAIN_FOR))
     }
 
+    /// Whether a machine that is stopping leaves its hand-over to a later poll.
+    pub fn must_drain(&self) -> bool {
+        self.has_replies() && self.partner_could_win()
+    }
+
     fn has_replies(&self) -> bool {
         self.fence.has_replies() || self.node.as_ref().is_some_and(Node::has_replies)
     }

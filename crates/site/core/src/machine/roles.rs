@@ -116,7 +116,8 @@ impl Machine {
     }
 
     pub(super) fn hand_over(&mut self) {
-        if matches!(&self.state, State::Active(active) if active.is_in_step(&self.parts)) {
+        if matches!(&self.state, State::Active(active) if active.is_in_step(&self.parts) && !active.must_drain())
+        {
             self.step_down();
         }
     }

@@ -1,9 +1,11 @@
 //! All that the reply path does for the history: it adds a note to a list, which another thread counts.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use keybraid_config::Loaded;
-use keybraid_core::{AppName, AuditEntry, AuditEvent, Given, Moves, Refusal};
+use keybraid_core::{AppName, AuditEntry, AuditEvent, Given, KeyId, Moves, Refusal, Served};
 use keybraid_history::{Millis, Pair, Tally};
 
 /// Several seconds of the most that a machine can answer. The list is emptied once a second.
@@ -14,6 +16,28 @@ pub struct Notes {
     waiting: Arc<Mutex<Waiting>>,
     /// With recoveries, of which the directory knows nothing.
     moves: Arc<Mutex<Arc<Moves>>>,
+    exported: Arc<Mutex<Exported>>,
+}
+
+/// The first key of each call that has lately crossed a gateway under a token, and when it was last sent.
+#[derive(Default)]
+struct Exported {
+    sent: HashMap<KeyId, Instant>,
+    /// What is out of date is forgotten whenever there are more than this.
+    room: usize,
+}
+
+impl Exported {
+    /// A retry gets the same keys for a minute after the last try.
+    const KEPT_FOR: Duration = Duration::from_secs(180);
+
+    fn is_new(&mut self, first: KeyId) -> bool {
+        if self.sent.len() > self.room {
+            self.sent.retain(|_, at| at.elapsed() < Self::KEPT_FOR);
+            self.room = 2 * self.sent.len();
+        }
+        self.sent.insert(first, Instant::now()).is_none()
+    }
 }
 
 #[derive(Default)]
@@ -40,6 +64,10 @@ enum Outcome {
     Served {
         bits: u32,
     },
+    /// A master has been sent a key that a peer has taken for its slave.
+    Exported {
+        bits: u32,
+    },
     PartnerServed,
     /// With the bits that a master asked for.
     Refused((Refusal, u64)),
@@ -49,6 +77,19 @@ impl Notes {
     /// By the machine that runs the node, so that a call that is sent to both counts once.
     pub fn note_given(&self, Given { names, is_slave, key_bits: bits, .. }: Given) {
         self.waiting().add(Note { at: unix_ms(), names, is_slave, outcome: Outcome::Served { bits } });
+    }
+
+    /// By the machine that answers the call. With a token, these may be keys that it has sent before.
+    pub fn note_exported(&self, names: &[AppName; 2], served: &Served, has_token: bool) {
+        let mut exported = self.exported.lock().expect("no holder panics");
+        if has_token && served.keys.first().is_some_and(|(id, _)| !exported.is_new(*id)) {
+            return;
+        }
+        let (mut waiting, at) = (self.waiting(), unix_ms());
+        for (_, key) in &served.keys {
+            let outcome = Outcome::Exported { bits: 8 * key.len() as u32 };
+            waiting.add(Note { at, names: names.clone(), is_slave: false, outcome });
+        }
     }
 
     pub fn note_partners_trail(&self, trail: &[AuditEntry]) {
@@ -89,6 +130,12 @@ impl Notes {
         for Note { at, names, is_slave, outcome } in notes {
             let describe = || describe(config, &moves, &names);
             match outcome {
+                // A gateway may yet refuse the call.
+                Outcome::Served { .. }
+                    if config.directory.find(&names[1]).is_some_and(|it| it.is_foreign) => {}
+                Outcome::Exported { bits } => [false, true]
+                    .into_iter()
+                    .for_each(|is_slave| tally.served(at, &names, is_slave, bits, describe)),
                 Outcome::Served { bits } => tally.served(at, &names, is_slave, bits, describe),
                 Outcome::PartnerServed => tally.partner_served(&names, is_slave),
                 // A caller can make up any number of peers, so only enrolled ones count.

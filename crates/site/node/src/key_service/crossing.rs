@@ -103,6 +103,7 @@ impl KeyService {
             };
             let keys = gateway.export(&route, order).await.map_err(reject)?;
             served.keys = keys.into_iter().map(|(id, key)| (KeyId(id), key)).collect();
+            self.engine.history.note_exported(&asker.pair, &served, retry.is_some());
         }
         self.refused.note_service(&asker);
         // Both gateways have seen all of it.

@@ -54,6 +54,8 @@ pub(in crate::machine) struct Session {
     /// Word of a gap that it saw up to this entry is out of date.
     resent_to: u64,
     stored: u64,
+    /// The last entry that could take some of the trail's backlog. The next part waits until that has come.
+    backlog_part: u64,
     copy: Copy,
     /// Since when it has owed a confirmation, and given none.
     pub silent_since: Option<Micros>,
@@ -80,6 +82,7 @@ impl Session {
             last_ticket: Ticket::default(),
             resent_to: 0,
             stored: 0,
+            backlog_part: 0,
             copy: Copy::From(None, 0),
             silent_since: None,
             confirmed: None,
@@ -173,7 +176,11 @@ impl Session {
                 self.send(port, view, Entry { position, changes, ..Entry::default() });
             }
             let copies = node.trail_copies();
-            let mut trail = copies.take(self.sent + 1, KEYS_PER_PART, self.unconfirmed.is_empty());
+            let takes_backlog = oldest > self.backlog_part;
+            if takes_backlog {
+                self.backlog_part = self.sent + 1;
+            }
+            let mut trail = copies.take(self.sent + 1, KEYS_PER_PART, takes_backlog);
             while copies.has_fresh() {
                 self.send(port, view, Entry { position, trail, ..Entry::default() });
                 trail = copies.take(self.sent + 1, KEYS_PER_PART, false);

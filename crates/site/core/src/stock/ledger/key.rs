@@ -153,7 +153,13 @@ impl Issued {
         {
             env.counters.spread_keys += 1;
         }
-        if matches!(event, AuditEvent::Issued | AuditEvent::Delivered) {
+        // A new run or a new home enters a key again for a retry.
+        let is_uncounted = match event {
+            AuditEvent::Issued => stored.issued.is_none() || stored.promise == Promise::Unseen,
+            AuditEvent::Delivered => !stored.stage.is_handed_over(),
+            _ => false,
+        };
+        if is_uncounted {
             self.await_answer(env, event == AuditEvent::Delivered, key_bytes);
         }
         env.journal.audit(AuditEntry {
