@@ -1,7 +1,5 @@
 # L1214: a busy node never copies its backlog of trail entries
 
-**Known issue.** Entries that a node made while it had no recorder are not copied for as long as its calls come more often than its round trip to the new one. One lost disk in that time erases who got those keys.
-
 **Found by** a model testing the fixes to the trail.
 
 **Promise broken.** The record of who got a key "outlives one lost disk, at any node that has a standby or a witness, unless it restarted before the copy was made" (`docs/storage.md#the-audit-trail`).
@@ -10,4 +8,8 @@
 
 **Cause.** `TrailCopies::take` (`crates/site/core/src/trail_copies.rs`) sends some of the backlog only if no message to the recorder is unconfirmed. Under steady load, one always is. By reading, what a replaced recorder had not stored waits in the same backlog.
 
-**Fix to try.** Send a few of the backlog with every message, or a part for each round trip.
+**Fix.** A part of the backlog goes out whenever the last part has been confirmed, whatever else is on its way. That is 8 entries for each round trip.
+
+**Test.** `bugs/cases/l1214_busy_node_never_copies_its_backlog.py`.
+
+**Cost.** A busy line to the recorder carries those 8 entries too, until the backlog has gone. That was not timed alone.

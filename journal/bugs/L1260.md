@@ -9,3 +9,6 @@
 **Cause.** A reply with no `Idempotency-Key` waits for the recorder's confirmation, and not for its sync (`core/src/machine/recorder/session.rs`). The limit is `MOST_WAITING` in `core/src/trail_copies.rs`, which bounds memory.
 
 **Test.** `a_recorder_has_who_got_a_key_although_it_crashes_as_the_disk_is_lost` expects the failure. The limit has no test.
+
+**Tried.** [A patch](../unfinished/L1260-wait-for-the-sync.patch) holds each confirmation until the recorder has stored the entries before it. The test then holds.
+But every call then waits for the recorder's disk, as only those with a token do now. It was not run against the scenarios or the timed tests, so it is not in.

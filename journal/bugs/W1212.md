@@ -1,7 +1,5 @@
 # W1212: `report` counts a retry again after a restart or a move
 
-**Known issue.** `report` counts a key again if its slave retries after its node has restarted, or if either application retries after a move.
-
 **Found by** a model testing the fixes to the trail.
 
 **Promise broken.** "A retry under the same `Idempotency-Key` adds none" (`docs/history.md`).
@@ -10,4 +8,8 @@
 
 **Cause.** `Issued::audit` (`crates/site/core/src/stock/ledger/key.rs`) marks a key as uncounted with each `issued` or `delivered` entry. By reading, a new run or a new home writes such an entry for a retry.
 
-**Fix to try.** Keep the entry, but count nothing if the key's record or deed shows that this token has been answered.
+**Fix.** The entry stays. But a key counts as issued only at its first issue, or if its record says that no call has seen it. It counts as collected only if no node has written a reply with it.
+
+**Tests.** `the_history_counts_no_retry_after_a_restart`, and both scripts.
+
+**Cost.** No further write or message. A retry no longer makes up for a count that went with a kill or a lost disk.

@@ -18,7 +18,7 @@ with any that were queued behind a sync, is committed afterwards. Both machines 
 **Fix.** The node itself says which keys to count, as it answers with them (`core/src/uncounted.rs`). So nothing depends on who runs the node when a commit reaches the disk, and a refused call counts nothing ([W799](W799.md)).
 
 That left the first script failing, with 8,151 keys in the report and 8,170 in the trail. The report was right, and the trail had keys that nobody got: a hand-over dropped the replies that were under way, and the successor gave those calls other keys.
-So an orderly hand-over now **drains**. The machine leaves new calls to its successor, and gives way once the calls that have keys are answered, or after 30 ms (`has_drained` in `core/src/machine/active.rs`). That covers `hand-over`, SIGTERM and an expiring certificate.
+So an orderly hand-over now **drains**. The machine leaves new calls to its successor, and gives way once the calls that have keys are answered, or after 30 ms (`has_drained` in `core/src/machine/active.rs`). That covers `hand-over`, SIGTERM and an expiring certificate. The first script then holds.
 
 **Tests.** `the_history_counts_each_key_once_whenever_a_hand_over_comes` and `an_orderly_hand_over_enters_no_key_that_nobody_gets`, which are exact.
 The script demands the clients' count, plus at most the calls that failed, and one key for each caller whenever a stall parts two machines. Release 0.3.0 fails it, with 6,654 keys for the clients' 6,636.

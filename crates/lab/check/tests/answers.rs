@@ -62,7 +62,10 @@ fn one_lost_disk_excuses_no_key_between_two_applications_of_its_node() {
 fn one_lost_disk_excuses_no_new_keys_for_a_retry_while_the_first_wait() {
     let retry = |crashes: &[Crash]| after(crashes, |safety| safety.retry_got_new_keys(20.0, &AT_10_S));
     assert_eq!(retry(&[crash(MASTER, 11.0, 0.0)]), [Kind::KeyMismatch]);
-    assert_eq!(retry(&[crash(MASTER, 11.0, 0.0), crash(SLAVE, 12.0, 0.0)]), []);
+    keybraid_bugs::open_bug("T782", "no recorder has lost its disk", || {
+        let found = retry(&[crash(MASTER, 11.0, 0.0), crash(SLAVE, 12.0, 0.0)]);
+        assert_eq!(found, [Kind::KeyMismatch], "no recorder has lost its disk");
+    });
 }
 
 #[test]
@@ -142,11 +145,11 @@ fn a_fall_of_the_lifetime_excuses_only_later_keys_of_that_node() {
 }
 
 #[test]
-fn only_a_crash_excuses_new_keys_for_a_retry_or_the_same_key_twice() {
+fn a_crash_excuses_the_same_key_twice_but_no_new_keys_for_a_retry() {
     let kept = |node| [crash(node, 10.5, f64::INFINITY)];
     let collected = Exchange { collected_s: Some(10.2), ..AT_10_S };
     let retry = |crashes: &[Crash]| after(crashes, |safety| safety.retry_got_new_keys(11.0, &collected));
-    assert_eq!([retry(&kept(MASTER)), retry(&kept(SLAVE))], [vec![], vec![Kind::KeyMismatch]]);
+    assert_eq!([retry(&kept(MASTER)), retry(&kept(SLAVE))], [[Kind::KeyMismatch]; 2]);
     let again =
         |node, marked| after(&kept(node), |safety| safety.handed_over_again(11.0, &collected, marked));
     assert_eq!(again(SLAVE, true), []);

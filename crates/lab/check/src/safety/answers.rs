@@ -7,8 +7,7 @@ use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Served};
 use super::{Excuse, Issued, Safety};
 use crate::{Digest, ViolationKind as Kind};
 
-/// Retries under one `Idempotency-Key` are exact for at least this long after collection, unless
-/// the master's node restarts.
+/// Retries under one `Idempotency-Key` are exact for at least this long after collection.
 const RETRY_WINDOW_S: f64 = 2.0;
 /// Within this long of a call, its node has answered and heard that the reply was read.
 const ANSWER_S: f64 = 0.21;
@@ -99,21 +98,15 @@ impl Safety {
     pub fn retry_got_new_keys(&mut self, at_s: f64, exchange: &Exchange) {
         let &Exchange { pair, id, ends, asked_s, acknowledged_s, collected_s, is_revoked, .. } = exchange;
         let may_be_finished = collected_s.is_some() || is_revoked || at_s >= self.may_expire_s(exchange);
-        // A copy starts from a disk, as a restarted machine does.
-        let has_restarted = self.outages.crashed(ends.0, asked_s..f64::INFINITY)
-            || self.outages.has_copy(ends.0, asked_s..at_s);
         let lost_both_machines = !self.is_within_budget
             && self.outages.standbys.contains(&ends.0)
             && self.outages.lost_write(ends.0, asked_s, acknowledged_s);
         let lost_recorder_too = !self.is_within_budget
             && (self.recorder(id))
                 .is_some_and(|it| self.outages.lost_both_copies((ends.0, it), asked_s, acknowledged_s));
-        let is_gone = may_be_finished && has_restarted
-            || lost_both_machines
-            || lost_recorder_too
-            || self.lost_both_copies(exchange);
+        let is_gone = lost_both_machines || lost_recorder_too || self.lost_both_copies(exchange);
         let may_forget = may_be_finished && at_s - asked_s >= RETRY_WINDOW_S
-            || self.excuse_if(is_gone, Excuse::RetryAfterRestart)
+            || self.excuse_if(is_gone, Excuse::RetryAfterLostDisks)
             || self.excuse_by_copy(ends.0, asked_s..at_s);
         if !may_forget {
             self.log.add(at_s, Kind::KeyMismatch, format!("pair {pair}'s retry did not get {id} again"));

@@ -17,8 +17,8 @@ pub enum Excuse {
     NodeSilent,
     /// A call is unanswered while its client tries one machine after the other. Each still has its own deadline.
     MachinesParted,
-    /// A retry got new keys, since the master's node has restarted and the first are finished, or two disks were lost.
-    RetryAfterRestart,
+    /// A retry got new keys, since the master's node lost its disk, and so did another that knew of the first.
+    RetryAfterLostDisks,
     /// A key was served again, as a marked repeat, since its node lost the record of its collection.
     CollectionUndone,
     /// A collected key is left with both of its nodes, since neither has that record.

@@ -35,7 +35,6 @@ enum Step {
 #[derive(Default)]
 struct Order {
     pair: usize,
-    began: Micros,
     token: Option<RetryToken>,
     /// Those of a reply that its master failed to read.
     promised: Vec<KeyId>,
@@ -52,8 +51,6 @@ pub(super) struct Applications {
     calls: HashMap<RequestId, (usize, NodeId)>,
     steps: Agenda<Step>,
     healed_at: Micros,
-    /// No token is promised its keys across an operator's move.
-    pub moved_at: Option<Micros>,
     pub keys: u64,
     pub coverage: Coverage,
     rng: ChaCha8Rng,
@@ -67,10 +64,10 @@ impl Applications {
         coverage: Coverage,
         rng: ChaCha8Rng,
     ) -> Self {
-        let (mut steps, (orders, calls, moved_at, keys)) = (Agenda::new(), Default::default());
+        let (mut steps, (orders, calls, keys)) = (Agenda::new(), Default::default());
         pairs.iter().enumerate().for_each(|(pair, habits)| steps.add(habits.starts_at, Step::Begin { pair }));
         let pairs = pairs.into_iter().zip(loss.recovery.clone()).collect();
-        Self { pairs, site: loss.site, orders, calls, steps, healed_at, moved_at, keys, coverage, rng }
+        Self { pairs, site: loss.site, orders, calls, steps, healed_at, keys, coverage, rng }
     }
 
     pub fn next_at(&self) -> Micros {
@@ -98,7 +95,7 @@ impl Applications {
         match self.steps.take_due(lab.world.now()) {
             Some((now, Step::Begin { pair })) if !self.has_had_keys(pair, self.healed_at) => {
                 let token = self.pairs[pair].0.sends_idempotency_key.then(|| self.rng.random());
-                self.orders.push(Order { pair, began: now, token, ..Order::default() });
+                self.orders.push(Order { pair, token, ..Order::default() });
                 self.call(self.orders.len() - 1, lab);
             }
             Some((_, Step::Call { order })) => self.call(order, lab),
@@ -177,7 +174,7 @@ impl Applications {
             });
         }
         let promised = std::mem::take(&mut order.promised);
-        if !promised.is_empty() && promised != order.ids && self.moved_at.is_none_or(|at| at < order.began) {
+        if !promised.is_empty() && promised != order.ids {
             lab.fail(
                 ViolationKind::KeyMismatch,
                 format!("pair {pair}'s retry got {} for {}", order.ids[0], promised[0]),

@@ -149,7 +149,6 @@ pub(super) fn run(trial: Trial, mut lab: Lab) -> Verdict {
         if loss.back_at.take_if(|at| now >= *at).is_some() {
             names.iter().for_each(|name| mover.bring_back(name));
             mover.tell_all(&mut lab.world);
-            applications.moved_at = Some(now);
         } else if names.iter().any(|name| !mover.open_stays(name).is_empty()) {
             names.iter().for_each(|name| _ = mover.settle(&lab.world, name, false, |_| true));
             mover.tell_all(&mut lab.world);
