@@ -12,4 +12,4 @@
 
 **Tests.** `the_history_counts_no_retry_after_a_restart`, and both scripts.
 
-**Cost.** No further write or message. A retry no longer makes up for a count that went with a kill or a lost disk.
+**Cost.** No further write or message. A retry no longer makes up for a count that went with a kill or a lost disk. [W1264](W1264.md) has what is left.

@@ -93,7 +93,7 @@ impl Applications {
 
     pub fn act(&mut self, lab: &mut Lab) {
         match self.steps.take_due(lab.world.now()) {
-            Some((now, Step::Begin { pair })) if !self.has_had_keys(pair, self.healed_at) => {
+            Some((_, Step::Begin { pair })) if !self.has_had_keys(pair, self.healed_at) => {
                 let token = self.pairs[pair].0.sends_idempotency_key.then(|| self.rng.random());
                 self.orders.push(Order { pair, token, ..Order::default() });
                 self.call(self.orders.len() - 1, lab);

@@ -155,7 +155,8 @@ impl Issued {
         }
         // A new run or a new home enters a key again for a retry.
         let is_uncounted = match event {
-            AuditEvent::Issued => stored.issued.is_none() || stored.promise == Promise::Unseen,
+            AuditEvent::Issued if stored.issued.is_some() => stored.promise == Promise::Unseen,
+            AuditEvent::Issued => self.id.origin().is_none_or(|(source, _)| source == env.me()),
             AuditEvent::Delivered => !stored.stage.is_handed_over(),
             _ => false,
         };
