@@ -266,15 +266,24 @@ impl Journal {
         }
     }
 
+    fn erase_spent_sheaves(&mut self) {
+        self.copies.take_spent().into_iter().for_each(|first| self.delete(Record::Uncopied(first)));
+    }
+
+    fn store_sheaf(&mut self) {
+        let sheaf = self.copies.take_sheaf();
+        self.open.writes.extend(sheaf.map(|(first, entries)| (Record::Uncopied(first).key(), Some(entries))));
+    }
+
     pub fn into_batch(mut self) -> Batch {
-        self.copies.erase_spent(&mut self.open);
-        self.copies.save(&mut self.open);
+        self.erase_spent_sheaves();
+        self.store_sheaf();
         self.open
     }
 
     /// The next batch, if one is due.
     pub fn take_batch(&mut self, now: Micros) -> Option<Batch> {
-        self.copies.erase_spent(&mut self.open);
+        self.erase_spent_sheaves();
         if !self.open.writes.is_empty() || !self.open.audit.is_empty() {
             self.open_since.get_or_insert(now);
         }
@@ -282,7 +291,7 @@ impl Journal {
         if !(overdue || self.wanted > self.committed) {
             return None;
         }
-        self.copies.save(&mut self.open);
+        self.store_sheaf();
         self.committed += 1;
         self.outstanding.push_back(now);
         self.open_since = None;

@@ -4,9 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use crate::encoding::encode_secret;
-use crate::journal::{self, Record};
-use crate::{AuditEntry, Batch};
+use crate::{AuditEntry, Secret, encoding};
 
 /// While there is no recorder, the latest wait for the next.
 const MOST_WAITING: usize = 100_000;
@@ -40,7 +38,7 @@ pub(crate) struct TrailCopies {
 impl TrailCopies {
     /// Returns `None` if the record is damaged.
     pub fn load(&mut self, first: Serial, stored: &[u8]) -> Option<()> {
-        let entries: Vec<AuditEntry> = journal::decode(stored)?;
+        let entries: Vec<AuditEntry> = encoding::decode(stored).ok()?;
         let end = first.checked_add(entries.len() as u64)?;
         self.waiting.extend((first..end).zip(entries.into_iter().map(|entry| (0, entry))));
         self.backlog.extend(first..end);
@@ -59,21 +57,22 @@ impl TrailCopies {
         self.next += 1;
     }
 
-    pub fn erase_spent(&mut self, batch: &mut Batch) {
-        batch.writes.extend(self.spent.drain(..).map(|first| (Record::Uncopied(first).key(), None)));
+    /// The sheaves to erase.
+    pub fn take_spent(&mut self) -> Vec<Serial> {
+        std::mem::take(&mut self.spent)
     }
 
-    /// Call as `batch` closes.
-    pub fn save(&mut self, batch: &mut Batch) {
+    /// The one to store with the batch that is closing.
+    pub fn take_sheaf(&mut self) -> Option<(Serial, Secret)> {
         if !self.is_wanted {
-            return;
+            return None;
         }
         let first = std::mem::replace(&mut self.unsaved_from, self.next);
         let entries = Vec::from_iter(self.waiting.range(first..).map(|(_, (_, entry))| entry));
-        if !entries.is_empty() {
-            batch.writes.push((Record::Uncopied(first).key(), Some(encode_secret(&entries))));
+        (!entries.is_empty()).then(|| {
             self.sheaves.insert(first, self.next);
-        }
+            (first, encoding::encode_secret(&entries))
+        })
     }
 
     pub fn on_durable(&mut self, commit: u64) {
