@@ -1,0 +1,13 @@
+# P1265: a restarted node's first turn can make a refusal late
+
+**Known issue.** A restarted node with thousands of stored deeds can spend over 20 ms in its first turn. A call whose deadline falls then is refused after more than 200 ms. Only the simulator has shown that.
+
+**Found by** the fault search, once the fix of [L1081](L1081.md) had moved the timing of seed 9895689651336. Two calls were refused after 208 and 203 ms.
+
+**Promise broken.** Every call is answered within 200 ms.
+
+**Cause.** The node starts 197 ms after its machines, while calls wait. Its first commit writes 1 MB of deeds again, in one turn of 23 ms, and its standby then takes that in one turn. A machine's own deadline leaves 8 ms.
+
+**Fix to try.** Write only the deeds that have changed, or spread them over several turns.
+
+**Test.** `the_seeds_of_open_bugs_fail_for_those_alone` expects the failure.
