@@ -10,7 +10,7 @@
 | 9895689651336 | The same, at a site with a standby, where it is reported as an answer after 220 ms. |
 | 10995189278042 | One machine refuses after 70 ms. The client has also asked the other, 50 ms in, which refuses after 192 ms. So the client waits for 242 ms, which the search excuses only while it takes the site for unsettled. |
 
-Other changes have since moved the timing of all three. The first shows it again and is expected to, the second shows [P1265](P1265.md), and the third must pass.
+Other changes have since moved the timing of all three. The second now shows [P1265](P1265.md), and the others must pass.
 
 **Fix to try.** Set `queued` where `lend`, in `crates/lab/sim/src/world/host.rs`, puts a call in the backlog. With that the first two seeds pass. It moves the timing of every seed with long turns, so it was not done during the last check.
 

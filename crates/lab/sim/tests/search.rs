@@ -57,7 +57,6 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
         770_036_320,
         940_000_104,
         2_199_993_257_707,
-        8_796_154_032_450,
         9_895_689_651_336,
     ] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
@@ -71,7 +70,6 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
     keybraid_bugs::timing_bug("P8", "missed a rekey", || assert_eq!(drill, []));
     keybraid_bugs::timing_bug("S76", "gets no keys", || assert_eq!(thin, []));
     open_bug_seed("S60", "gets no keys", 770_010_878, &mut failures);
-    open_bug_seed("T560", "left a call unanswered", 8_796_154_032_450, &mut failures);
     open_bug_seed("P1265", "µs to answer", 9_895_689_651_336, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }
@@ -117,12 +115,12 @@ fn the_seeds_of_l230_to_l234_and_t230_pass() {
     }
 }
 
-/// The first once showed T560.
+/// The first two once showed T560.
 #[test]
 fn the_seeds_of_k975_p1004_w786_and_w1030_pass() {
     let lost_sites =
         [12_094_627_905_681, 12_094_627_917_412, 12_094_627_920_174, 12_094_627_920_634, 12_094_627_923_045];
-    for seed in [10_995_189_278_042].into_iter().chain(lost_sites) {
+    for seed in [8_796_154_032_450, 10_995_189_278_042].into_iter().chain(lost_sites) {
         let summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
         assert!(summary.failures.is_empty(), "{summary}");
     }
