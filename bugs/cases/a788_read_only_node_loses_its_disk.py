@@ -15,9 +15,15 @@ def while_its_neighbour_is_down(control: bool) -> Faults:
     yield from start_on("data" if control else "empty")
 
 
-@bug("A788", "open", "the revoked carol is served", seconds=20, root=True)
+@bug("A788", "fixed", seconds=20, root=True)
 def from_a_restored_copy(control: bool) -> Faults:
     yield from start_on("data" if control else "copy")
+
+
+@bug("A788", "open", "the revoked carol is served", seconds=20, root=True)
+def from_a_snapshot_of_its_disk(control: bool) -> Faults:
+    """A hard link keeps a file's identity, as a snapshot does."""
+    yield from start_on("data" if control else "snapshot")
 
 
 def start_on(data: str) -> Faults:
@@ -32,13 +38,15 @@ def start_on(data: str) -> Faults:
         wait_for("it to know carol", lambda: carol.call("alice", "status").status == 200)
         net.stop("b")
         shutil.copytree(disk / "data", disk / "copy")
+        shutil.copytree(disk / "data", disk / "snapshot", ignore=shutil.ignore_patterns("caught-up"))
+        (disk / "snapshot/caught-up").hardlink_to(disk / "data/caught-up")
         net.start("b")
         wait_for("it to serve again", lambda: carol.call("alice", "status").status == 200)
         net.must("revoke", "carol")
         net.kill("a", "b")
         net["b"].command = [*command, "--data", str(disk / data)]
         net.start("b")
-        if within(30 if data == "copy" else 6, lambda: carol.call("alice", "status").status == 200):
+        if within(30 if data == "snapshot" else 6, lambda: carol.call("alice", "status").status == 200):
             yield "the revoked carol is served"
         net.start("a")
         if not within(20, lambda: bob.call("alice", "status").status == 200):

@@ -27,6 +27,7 @@ def then_a_machine_is_replaced(control: bool) -> Faults:
         net.install("east")
         net.settle()
         synced = net.admin("sync").returncode
+        time.sleep(3)
         if (outcome := carol.insist("bob", "enc_keys").outcome) == "ok":
             yield f"the revoked carol gets keys again, and sync exits with {synced}"
         else:

@@ -4,11 +4,21 @@ As in L936, only west's disk has the keys. East is then given a standby, and han
 """
 
 from bugs.cases.l781_retiring_a_stopped_site import SHAPE
-from bugs.rig import Faults, bug, deploy, wait_for
+from bugs.rig import Faults, bug, deploy, stage, wait_for
 
 
 @bug("L1080", "fixed", seconds=30)
 def from_retire_node(control: bool) -> Faults:
+    yield from retire_west(control, replaces=False)
+
+
+@bug("L1080", "fixed", seconds=30)
+def once_that_machine_is_replaced() -> Faults:
+    """No trail that is left has the loss."""
+    yield from retire_west(False, replaces=True)
+
+
+def retire_west(control: bool, replaces: bool) -> Faults:
     with deploy(SHAPE) as net:
         keys = net.caller("alice").issue("bob", number=4)
         net.stop("west")
@@ -22,6 +32,10 @@ def from_retire_node(control: bool) -> Faults:
         net.install("east.standby")
         net.settle("east", "east.standby")
         net.must("hand-over", "east", "--to", "east" if control else "east.standby")
+        if replaces:
+            stage(net.admin("replace", "east").returncode != 2, "east is replaced")
+            net.install("east")
+            net.settle("east", "east.standby")
         if net.admin("retire-node", "west").returncode == 2:
             net.start("west")
             net.settle()

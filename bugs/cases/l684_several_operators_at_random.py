@@ -28,6 +28,8 @@ SHAPE = Shape(
 )
 TEAMS = ("olga", "piet"), ("rui", "sam")
 ROUNDS = 2
+TWO_SPARES = re.compile('"spare" cannot leave yet: it may have the only copy of keys that it shared with "spare')
+"""Only the operator knows that neither was ever started."""
 
 
 class Run:
@@ -36,10 +38,7 @@ class Run:
         net.install_all()
         self.operators = Operators(net, *TEAMS[0], *TEAMS[1])
         self.operators.begin(has_rule=seed % 2 == 1)
-        self.has_spare = False
-        """It is never started. Of two, either might have had the other's keys, so only `--force` could retire them."""
         self.faults: list[str] = []
-        self.issuers: dict[str, str] = {}
         self.revoked: set[str] = set()
         self.issued: dict[tuple[str, str], list[Key]] = {pair: [] for pair in PAIRS}
 
@@ -53,6 +52,8 @@ class Run:
             return None, ""
         if done.returncode == 2 and signed(folder) != before:
             self.faults.append(f"{words[0]} exited with 2, and changed the directory: {done.stderr.strip()}")
+        if TWO_SPARES.search(done.stderr) and "--force" not in words:
+            return self.admin(name, *words, "--force")
         return done.returncode, done.stdout + done.stderr
 
     def change(self, team: tuple[str, str], *words: object, limit_s: float = 120) -> tuple[int | None, str]:
@@ -91,23 +92,16 @@ class Run:
                 self.change(team, "evacuate", "west", "--back", limit_s=limit_s)
             case "retire" if {"west", "s"} <= set(side):
                 self.change(team, "retire-node", "s")
-            case "add" if is_losing and not self.has_spare:
-                self.has_spare = True
+            case "add" if is_losing:
                 self.change(team, "add-node", "spare", "--host", self.net.new_host(), "--link", f"{home}=200")
                 self.admin(team[0], "pull")
                 self.change(team, "apply", self.with_recovery(team[0], "spare"))
-
-    def may_be_w1190(self, *issuers: str) -> bool:
-        """Whether one node stands in for the other while they are on two sides of a race. That bug has its own script."""
-        editions = {(self.net[node].folder / "edition.json").read_text() for node in issuers}
-        return len(editions) > 1 and any("recovered" in self.net[node].alarms() for node in issuers)
 
     def take_keys(self) -> None:
         for (master, slave), known in self.issued.items():
             for node in HOMES:
                 for key in self.operators.caller(master, node).insist(slave, "enc_keys", seconds=0.5).keys:
-                    last, self.issuers[master] = self.issuers.get(master, node), node
-                    if known and key["key_ID"] <= known[-1]["key_ID"] and not self.may_be_w1190(last, node):
+                    if known and key["key_ID"] <= known[-1]["key_ID"]:
                         self.faults.append(f"{master}'s ID fell from {known[-1]['key_ID']} to {key['key_ID']} at {node}")
                     known.append(key)
 

@@ -4,14 +4,31 @@ Alice, at west, gets keys for Bob, at east. West is stopped, and east then loses
 East restarts once more, which ends its alarm. In the control west is started again before it is retired.
 """
 
+import os
+
 from bugs.cases.l781_retiring_a_stopped_site import SHAPE
-from bugs.rig import Faults, bug, deploy, wait_for
+from bugs.rig import Faults, Net, bug, deploy, wait_for
 
 
 @bug("L936", "fixed", seconds=30)
 def after_its_peer_lost_a_disk(control: bool) -> Faults:
+    yield from retire_west(control, falls=False)
+
+
+@bug("L936", "open", "the acknowledged keys then got 400", seconds=30, programs=["cc"])
+def after_the_lifetime_has_fallen(control: bool) -> Faults:
+    """The keys last a day, and later ones an hour. The command's clock is two hours on, and it alone dates the loss."""
+    yield from retire_west(control, falls=True)
+
+
+def retire_west(control: bool, falls: bool) -> Faults:
     with deploy(SHAPE) as net:
+        if falls:
+            net.set_limits(*net.nodes, key_lifetime_s=86_400)
         keys = net.caller("alice").issue("bob", number=4)
+        if falls:
+            net.set_limits(*net.nodes, key_lifetime_s=3600)
+        clock = os.environ | (Net(shim=True).env | {"AHEAD_S": "7200"} if falls else {})
         net.stop("west")
         net.kill("east")
         net["east"].wipe()
@@ -22,8 +39,9 @@ def after_its_peer_lost_a_disk(control: bool) -> Faults:
         net.start("east")
         net.settle("east", "south")
         net.must("evacuate", "west", "--to", "south", "--stopped")
-        if control or net.admin("retire-node", "west").returncode == 2:
+        if control or net.admin("retire-node", "west", env=clock).returncode == 2:
             net.start("west")
             net.settle()
+            net.admin("retire-node", "west")
         if (outcome := net.caller("bob").collect("alice", keys, 10)) != "ok":
             yield f"retire-node exited with 0, and the acknowledged keys then got {outcome}"

@@ -42,17 +42,33 @@ def then_the_site_is_stopped(control: bool) -> Faults:
             yield f"`evacuate` exited with 0, and a new token gets {outcome}"
 
 
-@bug("W1026", "fixed", seconds=30)
+@bug("W1026", "fixed", seconds=50)
 def then_the_site_is_retired(control: bool) -> Faults:
+    """She has no key, since one that waits would hold west back by itself."""
+    yield from across_a_cut(control, has_key=False)
+
+
+@bug("W1026", "fixed", seconds=30)
+def then_a_call_is_retried(control: bool) -> Faults:
+    yield from across_a_cut(control, has_key=True)
+
+
+def across_a_cut(control: bool, has_key: bool) -> Faults:
     """The line between the two sites is cut, except in the control, so east cannot learn what tokens she has."""
     with bundle(SHAPE) as net:
         line = Lines(net).lines[frozenset(("west", "east"))]
         net.install_all()
+        alice = net.caller("alice")
+        alice.token = "the call"
+        first = has_key and alice.issue("bob")
         line.is_cut = not control
-        if (moved := net.admin("evacuate", "west", "--to", "east")).returncode != (0 if control else 1):
-            yield f"evacuate exited with {moved.returncode}"
-        if (retired := net.admin("retire-node", "west")).returncode != (0 if control else 2):
-            yield f"retire-node exited with {retired.returncode}"
+        for command, code in [("evacuate west --to east", 1)] + [("retire-node west", 2)] * (not has_key):
+            done = net.admin(*command.split())
+            is_held_up = "has yet to fetch its masters' tokens" in done.stderr
+            if (done.returncode, is_held_up) != ((0, False) if control else (code, True)):
+                yield f"{command} exited with {done.returncode}: {done.stderr}"
         line.is_cut = False
         if not within(30, lambda: net.admin("sync").returncode == 0):
             yield "no sync finishes the move"
+        elif first and alice.issue("bob") != first:
+            yield "the retry got a second key"

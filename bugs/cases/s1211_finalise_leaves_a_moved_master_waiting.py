@@ -27,13 +27,29 @@ def moved_before_finalise() -> Iterator[tuple[Net, Lines]]:
         yield net, lines
 
 
-@bug("S1211", "open", "a new token gets catching_up", seconds=30)
+@bug("S1211", "fixed", seconds=30)
 def forced_under_approvals(control: bool) -> Faults:
     """The control leaves the rule off."""
+    yield from force(has_rule=not control, was_proposed=False)
+
+
+@bug("S1211", "fixed", seconds=30)
+def lost_since_the_proposal() -> Faults:
+    yield from force(has_rule=True, was_proposed=True)
+
+
+def force(has_rule: bool, was_proposed: bool) -> Faults:
     with moved_before_finalise() as (net, _):
         operators = Operators(net, "olga", "piet", "rui")
-        operators.begin(has_rule=not control)
+        operators.begin(has_rule=has_rule)
+        early = was_proposed and re.findall(r"admin approve (\S+)", operators.admin("olga", "finalise").stdout)[0]
         net.kill("west")
+        if early:
+            operators.admin("piet", "pull")
+            done = operators.admin("piet", "approve", early, "--yes", "--force")
+            if done.returncode != 2 or "would await its tokens" not in done.stderr:
+                yield f"a proposal that names no recorders for west was not refused: {done.stderr}"
+                return
         alice = operators.caller("alice", "east")
         alice.token = "before"
         alice.issue("bob")

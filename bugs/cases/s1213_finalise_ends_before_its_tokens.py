@@ -1,6 +1,6 @@
 """A command that exits with 0 is finished, so a moved master needs its former home no more (docs/operations.md).
 
-The line between the two homes is cut, so that nothing depends on timing. The control leaves it, and waits for the tokens.
+The line between the two homes is cut, so that nothing depends on timing. The control leaves it.
 """
 
 from bugs.cases.s1211_finalise_leaves_a_moved_master_waiting import (
@@ -9,18 +9,18 @@ from bugs.cases.s1211_finalise_leaves_a_moved_master_waiting import (
 from bugs.rig import Faults, bug
 
 
-@bug("S1213", "open", "a new token gets catching_up", seconds=30)
+@bug("S1213", "fixed", seconds=40)
 def then_the_former_home_is_stopped(control: bool) -> Faults:
     with moved_before_finalise() as (net, lines):
         lines.lines[frozenset(("west", "east"))].is_cut = not control
         alice = net.caller("alice")
         alice.token = "before"
         alice.issue("bob")
-        if net.admin("finalise").returncode:
-            return
-        if control:
-            alice.token = "meanwhile"
-            alice.issue("bob")
+        if (done := net.admin("finalise")).returncode:
+            if control or done.returncode != 1 or "has yet to fetch its masters' tokens" not in done.stderr:
+                yield f"`finalise` exited with {done.returncode}: {done.stderr}"
+            lines.lines[frozenset(("west", "east"))].is_cut = False
+            net.must("finalise")
         net.stop("west")
         alice.token = "after"
         if (outcome := alice.insist("bob", "enc_keys", seconds=10).outcome) != "ok":

@@ -20,8 +20,9 @@ def retry_after(lose_east: Callable[[Net], None], control: bool) -> Faults:
         first = alice.issue("bob")
         net.must("move", "alice", "--node", "east")
         stage(alice.issue("bob") == first, "the token follows her")
-        if not control and net.admin("retire-node", "west").returncode != 0:
-            return
+        if not control:
+            stage(net.admin("retire-node", "west").returncode == 2, "west is needed for the key that waits")
+            net.must("retire-node", "west", "--force")
         lose_east(net)
         if alice.issue("bob") != first:
             yield "the retry got a second key"

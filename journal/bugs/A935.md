@@ -13,3 +13,5 @@
 **Not chosen.** The edition that one operator signs under approvals takes another's place without following it. Without approvals, nodes believe the earlier one's head, and would await it for ever.
 
 **Test.** `bugs/cases/a935_many_revocations_during_a_race.py`.
+
+**Cost.** Each such edition lists all of its signer's revocations in that race, so it grows with them. It was not timed alone.

@@ -13,3 +13,7 @@
 **Not chosen.** If nodes believed it, any expired key could revoke every application. So a machine that was down until the signer expired learns of it only from `pull`, as with any edition.
 
 **Tests.** Both functions of `bugs/cases/a937_revocation_in_a_race_outlives_its_signer.py`.
+
+**What is left breaks no promise.** `revoke` exits with 1 and names the machine that was down, and no later `sync` exits with 0 before `pull` has settled it. Until then that machine is one that has not heard, as in [A788](A788.md).
+
+**Cost.** Such a revocation holds up every other change until an operator runs `pull --revoked-operator`. It was not timed alone.

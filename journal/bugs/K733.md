@@ -1,5 +1,7 @@
 # K733: two nodes get the same `mask.key`
 
+**Known issue.** Nodes that release 0.3.0 added keep their masks. So two can still share a `mask.key`, after a race or in two networks under one CA. Compare the files in their bundles, and put a new node in the place of one.
+
 **Found by** a model testing storage.
 
 **What happens.** Two operators each add a node, and one loses the race. `pull` tells her to make the change again, and she does. Her node now has the next number, but its bundle keeps the `mask.key` of the old number, which is the winner's node's.

@@ -17,3 +17,5 @@ Nothing copies them again, and `stock/one_copy.rs` leaves retired peers out. A h
 **What it does not cover.** A site that is lost has taken the second copies with it, so its retirement takes nothing more. [W1021](W1021.md) is about the tokens that a new home has inherited.
 
 **Cost.** A master's former home stays until its keys are collected or expire. Tests that retired one sooner now see the refusal, and then force it.
+
+**The refusal is no wider than that.** It counts only unfinished keys that have the node at one end, and only for a retirement. [L680](L680.md)'s first script retired a master's node with one such key waiting, which is this very case, so it now forces that step.

@@ -11,3 +11,5 @@
 **Fix.** It reads the trails of both machines, and refuses if one is silent. If a machine of the node has ever been replaced or removed, it also refuses while every trail there is younger than a key's lifetime.
 
 **Test.** `bugs/cases/l1080_hand_over_hides_a_lost_disk.py`.
+
+**Cost.** Retiring a dead node needs both machines of every other home to answer. After one of those is replaced, it can also wait for a key's lifetime. It was not timed alone.

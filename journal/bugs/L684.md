@@ -17,3 +17,5 @@
 **Runs.** `bugs/cases/l684_pull_forgets_a_recovery.py`: 4 of 4, and once more by hand. The control held twice.
 
 **Cost.** Such an application waits for a ceiling from that node, as after a move.
+
+**Two nodes that were never started.** If a race retires a silent node that was a recovery node, and an earlier race has retired another, `pull` is refused until `--force`. That is right: each might hold the only copy of the other's keys, and only the operator knows that neither ran. The seeded script forces just that refusal.

@@ -1,5 +1,7 @@
 # L936: a stopped node is retired with the only copy of a key for another node
 
+**Known issue.** `retire-node` of a stopped node looks back only over the present `key_lifetime_s`, at least an hour, for a peer's lost disk. So it can take the last copy of a key from before that setting fell, or if the peer's trail is shorter than that.
+
 **Found by** a model testing the fixes to the operator's commands.
 
 **Promise broken.** `retire-node` of a node that does not answer is refused if keys need its disk (`docs/operations.md#how-a-machine-leaves`). Only `--force` goes ahead whatever is lost.

@@ -10,6 +10,8 @@
 
 **The same mistake elsewhere.** After an ordinary `evacuate`, west is switched off, and east loses its disk. The manual says that tokens then wait, but `move --stopped` cannot end that wait either.
 
-**Fix.** `--stopped` also fills in the recorders of an application's earlier stays at silent nodes, and `finalise --force` does so for the nodes that it leaves out. Under approvals, repeat `finalise --force` once it is approved, which proposes that.
+**Fix.** `--stopped` also fills in the recorders of an application's earlier stays at silent nodes, and `finalise --force` does so for the nodes that it leaves out. [S1211](S1211.md) is the same under approvals.
 
 **Tests.** Both functions of `bugs/cases/s1020_finalise_stops_an_evacuated_master.py`.
+
+**Cost.** Those commands ask the silent home's witnesses once more, and may sign one more edition. It was not timed alone.

@@ -1,7 +1,5 @@
 # S1213: `finalise` exits with 0 before moved masters have their tokens
 
-**Known issue.** After `finalise`, a master that has ever moved gets `catching_up` for each new `Idempotency-Key` until its node has heard from every former home. The command does not wait for that. Keep those running until `sync` exits with 0.
-
 **Found by** a model testing upgrades.
 
 **Promise broken.** Exit code 0 means that a change is finished (`docs/operations.md`). Neither the runbook nor the changelog says that a former home is needed again.
@@ -10,4 +8,8 @@
 
 **Cause.** Protocol 5 makes every earlier stay one whose tokens are lacking (`Stays::lacking`). `finalise` does not set `is_about_moves`, the fix of [S1025](S1025.md). By reading, `approve` misses it too, since it looks before the change.
 
-**Fix to try.** Wait for the tokens whenever an edition raises the protocol.
+**Fix.** `finalise`, and the `approve` that puts it in force, wait for the tokens as a move does. They exit with 1 and name the former home if those do not come.
+
+**Cost.** One more round of status calls, and up to 20 s while a former home is cut off. Until its tokens have come, a moved master still gets `catching_up` for a new one.
+
+**Test.** `bugs/cases/s1213_finalise_ends_before_its_tokens.py`.

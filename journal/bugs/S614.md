@@ -19,3 +19,5 @@
 **What failed.** A list in the map came first. Release 0.3.0's commands would refuse it, so a removal before `admin finalise` left none.
 
 **Tests.** `a_restart_waits_for_no_standby_that_the_map_says_was_removed` in `crates/lab/sim/tests/scripted/recorders.rs`, `nodes_know_of_a_standby_that_was_removed_before_an_upgrade_was_finalised` in `processes/standbys.rs`, and `bugs/cases/s614_recorder_was_a_removed_standby.py`.
+
+**Cost.** A node parses the edition's records at each whole edition. That was not timed.

@@ -15,3 +15,5 @@
 **The same mistake elsewhere** (read, not run). The last line of `merged`, for a name that the loser enrolled again, takes `recovery` unchanged too. S691 is the case in which the name exists but is retired. More widely, any merge that fails `check` blocks revocations, since it is committed before it is checked.
 
 **Runs.** `bugs/cases/s690_race_with_a_new_recovery_node.py`: 2 of 2, and once by hand. The control held.
+
+**Why that order breaks no promise.** The winning side is already in force on most nodes, so saving it only brings the directory up to date. Exit code 1 says that `pull` is unfinished, the losing side is kept for the next try, and no revocation waits.

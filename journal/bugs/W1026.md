@@ -11,3 +11,5 @@
 **Fix.** A node is not retired while a later home of its applications awaits its tokens, or is silent. It is the same wait as [S1025](S1025.md)'s.
 
 **Test.** `then_the_site_is_retired` in `s1025_evacuation_ends_before_its_tokens.py`. It cuts the line between the two sites, so it does not depend on timing.
+
+**Cost.** `retire-node` waits up to 20 s for the tokens, and needs every later home to answer. A dead home needs `--stopped` first. It was not timed alone.

@@ -8,7 +8,7 @@
 
 **Fix.** All five ask the partner and the neighbours by one function (`crates/operator/cluster/src/silence.rs`), and so does the approver of a `take-over`. They exit with 2 if any hears the machine. `--stopped` covers only the machines that are silent, of each node where the application may have been served, its recovery node too.
 
-**What no command can tell.** A machine that is cut off from the operator and from all who answer looks dead. The threat model states that.
+**What no command can tell.** A machine that is cut off from the operator and from all who answer looks dead. The threat model states that, and makes the command the operator's word, so no promise is broken. Sealing the witnesses would add nothing: one that hears the machine now stops the command ([W1083](W1083.md)), and one that does not cannot tell it of a seal.
 
 **Cost.** Up to 4 s, while the others notice a machine that has just died.
 

@@ -9,3 +9,5 @@
 **Fix.** `apply` checks where each application lives once the file has been applied.
 
 **Test.** `a_node_to_which_an_application_has_moved_cannot_become_a_relay` in `processes/apply.rs`.
+
+**Cost.** Such a file is refused until the applications have been moved away. The check is one pass over the directory, and was not timed alone.

@@ -11,3 +11,5 @@
 **Fix.** For a stay whose IDs were settled earlier, the entry says that the node's recorders stand in for it.
 
 **Test.** `bugs/cases/w1082_finalise_vouches_for_the_operator.py`.
+
+**Cost.** None: only the entry's words differ.

@@ -24,12 +24,18 @@ pub struct Stopped {
 }
 
 impl Stopped {
+    pub fn left_out(deployment: &Deployment, survey: &Survey) -> Result<Self> {
+        let operator = Operator::shared(deployment.layout())?;
+        let machines = operator.map.machines().filter(|it| !survey.has_heard(*it)).collect();
+        Ok(Self { machines, are_left_out: true, ..Self::default() })
+    }
+
     fn covers(&self, stay: &OpenStay) -> bool {
         self.node == Some(stay.node) || self.applications.contains(&stay.application)
     }
 
     /// The stays that were settled earlier, and for whose nodes the recorders must now stand in.
-    fn lost_homes(&self, deployment: &Deployment) -> Result<Vec<OpenStay>> {
+    pub fn lost_homes(&self, deployment: &Deployment) -> Result<Vec<OpenStay>> {
         if self.machines.is_empty() {
             return Ok(Vec::new());
         }
@@ -38,6 +44,22 @@ impl Stopped {
         let is_off = |node| operator.machines_of(node).all(|it| self.machines.contains(&it));
         stays.retain(|stay| (self.are_left_out || self.covers(stay)) && is_off(stay.node));
         Ok(stays)
+    }
+
+    /// Adds them to an edit, so that they are part of what is approved. [`settle`] reports any that cannot be found.
+    pub async fn name_recorders(&self, deployment: &mut Deployment) -> Result<()> {
+        let lost = self.lost_homes(deployment)?;
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let findings =
+            Operator::shared(deployment.layout())?.inquire(&lost, |_| true, &self.machines, true).await?;
+        for (stay, finding) in lost.iter().zip(&findings) {
+            if let Ok(ceiling) = finding.ceiling {
+                deployment.close_stay(stay, ceiling, finding)?;
+            }
+        }
+        Ok(())
     }
 
     /// Finds the machines once the moves have been made, and fails if another machine hears one.
@@ -123,7 +145,7 @@ pub fn conclude<'a>(
         .or_default()
         .push(stay);
         let remark = match finding.sole_copies {
-            _ if stay.is_shut_out => continue,
+            _ if stay.is_shut_out || stay.node == stay.next_home => continue,
             Some(0) => continue,
             Some(_) => format!(
                 "{old:?} may have the only copy of some keys: keep it running until they are collected."

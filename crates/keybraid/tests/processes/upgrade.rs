@@ -167,7 +167,7 @@ async fn assert_collects(slave: &App, key: &Value) {
     assert_eq!(BASE64_STANDARD.encode(collected.keys[0].bytes.expose()), key["key"]);
 }
 
-fn unpack(name: &str) -> Scratch {
+pub fn unpack(name: &str) -> Scratch {
     let (scratch, archive) = (Scratch::new(), format!("{FOLDER}/{name}.tar.gz"));
     assert!(
         Command::new("tar").args(["-xzf", &archive]).current_dir(scratch.path()).status().unwrap().success()

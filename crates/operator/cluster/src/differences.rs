@@ -151,7 +151,7 @@ pub(crate) fn of_applications(old: &[Application], new: &[Application]) -> Vec<D
                     found.push(Difference::new(format!("move {subject} from {:?} to {node:?}", was.node)));
                 } else if was.evacuated_from != evacuated_from {
                     found.push(Difference::new(format!("make {node:?} the home of {subject}")));
-                } else if was.moved_from != moved_from {
+                } else if was.moved_from != moved_from && was.recovery == app.recovery {
                     found.push(Difference::new(format!(
                         "record how high the IDs of {subject} got before it moved"
                     )));

@@ -108,7 +108,13 @@ impl Operator {
         let retired = self.map.nodes.iter().zip(0..).filter(|(node, _)| node.retired);
         let retired = BTreeSet::from_iter(retired.map(|(_, id)| NodeId(id)));
         let judge = |(index, stay): (usize, &OpenStay)| {
-            let heard = Vec::from_iter(answers.iter().map(|(node, said)| (*node, said[index].clone())));
+            let mut heard = Vec::from_iter(answers.iter().map(|(node, said)| (*node, said[index].clone())));
+            // The two sides of a race can have the same stays, and yet different recovery nodes.
+            for (_, said) in
+                heard.iter_mut().filter(|(_, it)| it.refuge.zip(stay.refuge).is_some_and(|(a, b)| a != b))
+            {
+                said.next_homes.clear();
+            }
             let own = heard.iter().find(|(node, said)| *node == stay.node && said.ceiling.is_some());
             let told = heard
                 .iter()

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::{join_all, try_join_all};
-use keybraid_config::admin_api::StatusReport;
-use keybraid_core::{MachineId, Role};
+use futures_util::future::{join_all, ready, try_join_all};
+use futures_util::{StreamExt, stream};
+use keybraid_config::admin_api::{HEARS_PATH, StatusReport};
+use keybraid_core::{MachineId, NodeId, Role};
+use keybraid_etsi::Request;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Operator;
 use crate::departures::ever_linked_to;
 use crate::operator::CALL_LIMIT;
+use crate::{NODES_AT_ONCE, Operator};
 
 /// The others have missed a machine that has just died by then.
 const NOTICED_WITHIN: Duration = Duration::from_secs(4);
@@ -55,11 +57,29 @@ impl Operator {
     }
 
     /// With who hears it. `None` if no machine that can tell answers.
-    async fn is_heard(
-        &self,
-        MachineId { node, .. }: MachineId,
-        partner: Option<MachineId>,
-    ) -> Option<(bool, String)> {
+    async fn is_heard(&self, machine: MachineId, partner: Option<MachineId>) -> Option<(bool, String)> {
+        let (nearby, hearer) =
+            tokio::join!(self.is_heard_nearby(machine.node, partner), self.any_that_hears(machine));
+        match (nearby, hearer) {
+            (None | Some((false, _)), Some(it)) => {
+                Some((true, format!("{:?} hears it", self.map.machine_name(it))))
+            }
+            (nearby, _) => nearby,
+        }
+    }
+
+    async fn any_that_hears(&self, machine: MachineId) -> Option<MachineId> {
+        // The two sides of a race can give one number to different nodes.
+        let request = Request::post(HEARS_PATH, serde_json::to_vec(&self.map.machine_name(machine)).ok()?);
+        let ask = async |other| {
+            self.call_machine(other, &request).await.ok()?.json::<bool>().ok()?.then_some(other)
+        };
+        let others = stream::iter(self.map.machines().filter(|it| *it != machine));
+        others.map(ask).buffer_unordered(NODES_AT_ONCE).filter_map(ready).next().await
+    }
+
+    /// By the status of its partner or its neighbours, which every release gives.
+    async fn is_heard_nearby(&self, node: NodeId, partner: Option<MachineId>) -> Option<(bool, String)> {
         if let Some(partner) = partner
             && let Ok(StatusReport { name, status, .. }) = self.machine_status(partner).await
             && let role @ (Role::Active | Role::Standby | Role::CatchingUp) = status.machine.role

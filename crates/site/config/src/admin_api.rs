@@ -59,6 +59,8 @@ pub const STAND_ALONE_PATH: &str = "/admin/v1/stand-alone";
 pub const LEAVE_PATH: &str = "/admin/v1/leave";
 /// A command that was cut short stops a site for no longer.
 pub const LEAVING_LASTS: Duration = Duration::from_secs(10);
+/// `POST` a machine's name: whether this one has just heard from it, or can reach it.
+pub const HEARS_PATH: &str = "/admin/v1/hears";
 /// `GET`: [`Holdings`].
 pub const HOLDINGS_PATH: &str = "/admin/v1/holdings";
 /// `GET`, like the next two, also on `monitor_listen`: Prometheus text.

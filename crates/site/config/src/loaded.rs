@@ -18,7 +18,7 @@ use super::folder::{Folder, Replacement};
 use super::index::AppIndex;
 use super::map::{MapLink, MapNode, NetworkMap, STANDBY_SUFFIX, check_numbers_are_kept};
 use super::mask::{MASK_FILE, own_mask, parse_mask};
-use super::past::Past;
+use super::past::{Past, witness_lists};
 use super::piece::{Piece, PieceText};
 use super::revocations::Revocations;
 use super::settings::{DeviceSettings, NodeSettings};
@@ -126,10 +126,13 @@ impl Loaded {
             directory.find(name).is_none_or(|it| it.node == id)
                 || moves.refuges.of(name).is_some_and(|it| it.node == id)
         };
-        let read_past = |text: &str| Ok(Past::parse(text, may_be_denied));
+        // Release 0.3.0's commands refuse a map that lists witnesses.
+        let lists = |text: &str| (is_signed && map.formats.are_of_0_3_0()).then(|| witness_lists(text, &ids));
+        let read_past = |text: &str| Ok((Past::parse(text, may_be_denied), lists(text)));
         // The node can start without.
         let past = is_signed.then(|| files.parse(records, update.records.as_deref(), read_past).ok());
-        let past = past.flatten().unwrap_or_default();
+        let (past, signed_lists) = past.flatten().unwrap_or_else(|| (Past::default(), lists("")));
+        topology.witness_lists.extend(signed_lists.into_iter().flatten());
         topology.removed_standbys.extend(past.removed_standbys(&map));
         let (trust, trust_digest) = files.trust(&settings.ca, update.ca.as_deref())?;
         let trust = map.narrow(&trust)?;

@@ -1,5 +1,4 @@
-//! What a node learns of the past from the operator's inventory, which is among an edition's records. The map and the
-//! directory have only the present.
+//! What a node learns of the past from an edition's records. The map and the directory have only the present.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -8,6 +7,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use super::map::NetworkMap;
+use super::settings::NodeSettings;
 
 /// Applications, each of which takes some hundreds of bytes.
 const MOST_KEPT_WHOLE: usize = 10_000;
@@ -68,4 +68,18 @@ impl Past {
             .flatten()
             .any(|(key, then)| key_id.starts_with(key) && *then < times)
     }
+}
+
+/// Each node's present and former witnesses, by its signed settings. A node has no list if those cannot be read.
+pub(super) fn witness_lists(
+    records: &str,
+    ids: &HashMap<String, NodeId>,
+) -> BTreeMap<NodeId, Vec<Vec<NodeId>>> {
+    let files: HashMap<String, String> = serde_json::from_str(records).unwrap_or_default();
+    let lists_of = |name: &String| {
+        let settings = NodeSettings::parse(files.get(&format!("nodes/{name}/node.toml"))?).ok()?;
+        let lists = settings.former_witnesses.iter().chain([&settings.witnesses]);
+        Some(lists.map(|list| list.iter().filter_map(|it| ids.get(it).copied()).collect()).collect())
+    };
+    ids.iter().map(|(name, id)| (*id, lists_of(name).unwrap_or_default())).collect()
 }

@@ -12,6 +12,8 @@ use crate::{Debt, MachineId, Moves, NodeId, quorum, serials};
 pub struct Testimony {
     /// Where the application went after each of the stays that it knows to have ended.
     pub next_homes: Vec<NodeId>,
+    /// The recovery node that it knows the application to have.
+    pub refuge: Option<NodeId>,
     /// Above every serial number of that node's which it has a record of. `None` unless it is the active machine.
     pub ceiling: Option<u64>,
     /// Its own ceiling covers its earlier runs, since its witnesses have given it a lease.
@@ -39,7 +41,8 @@ impl Testimony {
         let homes = moves.of(application).into_iter();
         let homes =
             homes.flat_map(|history| history.earlier.iter().map(|stay| stay.node).chain([history.home]));
-        Self { next_homes: homes.skip(1).collect(), ..Self::default() }
+        let refuge = moves.refuges.of(application).map(|it| it.node);
+        Self { next_homes: homes.skip(1).collect(), refuge, ..Self::default() }
     }
 
     /// Two operators may each move an application to another node. Only the one that its old node names may begin.

@@ -3,12 +3,13 @@
 use std::io::{IsTerminal, Write, stdin, stdout};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use keybraid_cluster::{Deployment, Operator, Proposal, stage_approved};
 use keybraid_dashboard::printable;
 
 use super::publish::{Publication, report};
 use super::{Manner, finalise};
+use crate::commands::moves::Stopped;
 use crate::commands::pull;
 
 #[derive(clap::Args)]
@@ -32,10 +33,10 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
         println!("Signed by {}, key {}", printable(&signer.to_string()), signer.key_id);
     }
     effects.iter().for_each(|line| println!("  {}", printable(line)));
-    match &proposal {
-        Proposal::Order(order) => Operator::open(dir)?.check_order(order).await?,
+    let finalises = match &proposal {
+        Proposal::Order(order) => Operator::open(dir)?.check_order(order).await.map(|()| false)?,
         Proposal::Change { files, .. } => finalise::check_all_know_formats(dir, files, manner.force).await?,
-    }
+    };
     if args.dry_run {
         return Ok(pull::has_been_told(&survey));
     }
@@ -58,8 +59,17 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
         Proposal::Change { edition, files } => {
             let mut publication = Publication::begin(&deployment, manner);
             publication.is_about_removals = true;
-            publication.is_about_moves = survey.awaits_tokens;
+            publication.is_about_moves = finalises || survey.awaits_tokens;
             let (staged, pulled) = stage_approved(&mut deployment, edition, &files)?;
+            if finalises
+                && let Some(stay) = Stopped::left_out(&deployment, &survey)?.lost_homes(&deployment)?.first()
+            {
+                bail!(
+                    "nothing was changed, since {:?} would await its tokens from a former home that does not answer. \
+                     Start that, or propose `finalise --force` again",
+                    stay.application
+                );
+            }
             let announce = |_: &Deployment| {
                 pull::mention_files_set_aside(&pulled);
                 Ok(())

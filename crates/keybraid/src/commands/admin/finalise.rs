@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Manner;
 use super::publish::Publication;
+use crate::commands::moves::Stopped;
 use crate::commands::pull;
 
 const MACHINES_AT_ONCE: usize = 128;
@@ -38,17 +39,18 @@ pub async fn run(dir: &Path, manner: Manner) -> Result<bool> {
 }
 
 /// For a proposal with these `files`. A machine may have gone back to an earlier release since it was made.
+/// Returns whether it raises the formats.
 pub async fn check_all_know_formats(
     dir: &Path,
     files: &BTreeMap<SharedFile, String>,
     force: bool,
-) -> Result<()> {
+) -> Result<bool> {
     let (operator, wanted) = (Operator::open(dir)?, NetworkMap::parse(&files[&SharedFile::Map])?.formats);
     if wanted != operator.map.formats {
         let (known, _) = check_all_are_upgraded(&operator, force).await?;
         ensure!(known.max(wanted) == known, "nothing was changed, since the machines do not know {wanted}");
     }
-    Ok(())
+    Ok(wanted != operator.map.formats)
 }
 
 /// Returns the formats that they know, and those of them that wait.
@@ -120,12 +122,10 @@ async fn put_in_force(dir: &Path, manner: Manner, formats: Formats) -> Result<bo
         let survey = pull::check_is_current(&deployment, false).await?;
         deployment.take_renewals(&survey).await?.iter().for_each(|note| println!("{note}"));
         let mut publication = Publication::begin(&deployment, manner);
+        // Tokens follow the masters that moved under an earlier protocol only now.
+        publication.is_about_moves = true;
         if manner.force {
-            publication.stopped.are_left_out = true;
-            publication
-                .stopped
-                .machines
-                .extend(Operator::open(dir)?.map.machines().filter(|it| !survey.has_heard(*it)));
+            publication.stopped = Stopped::left_out(&deployment, &survey)?;
         }
         deployment.raise_formats(formats);
         is_done = publication.publish(&mut deployment, &survey, |_| Ok(())).await?;

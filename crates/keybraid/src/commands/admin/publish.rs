@@ -88,6 +88,9 @@ impl Publication {
         if deployment.saves_deltas() {
             return self.publish_delta(deployment, survey, announce).await;
         }
+        if !self.manner.offline && deployment.needs_approval()? {
+            self.stopped.name_recorders(deployment).await?;
+        }
         let (witnesses, staged) = self.prepare(deployment, survey).await?;
         let announce = |deployment: &Deployment| {
             witnesses.iter().for_each(|line| println!("{line}"));

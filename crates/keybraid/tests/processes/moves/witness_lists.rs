@@ -3,6 +3,7 @@
 use keybraid_config::Loaded;
 
 use crate::harness::*;
+use crate::upgrade::unpack;
 
 #[tokio::test]
 async fn the_map_lists_a_guarded_sites_witnesses_and_another_editions_retirement_keeps_them() {
@@ -18,4 +19,12 @@ async fn the_map_lists_a_guarded_sites_witnesses_and_another_editions_retirement
     let after = before.with_editions_of(&read("n3")).unwrap().core.topology;
     assert_eq!(after.links().len(), known.links().len() - 1);
     assert_eq!((&after.witness_lists, after.protocol), (&known.witness_lists, known.protocol));
+}
+
+#[test]
+fn under_an_edition_of_0_3_0_a_machine_has_them_from_the_signed_settings() {
+    let scratch = unpack("format-6-recovered");
+    let read = |node| Loaded::read(&scratch.path().join(format!("machines/{node}/node.toml"))).unwrap().core;
+    let (west, east) = (read("west"), read("east"));
+    assert_eq!(east.topology.witness_lists.get(&west.id), Some(&vec![west.witnesses]));
 }

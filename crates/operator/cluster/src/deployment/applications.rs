@@ -66,7 +66,8 @@ impl Deployment {
                     |path: &PathBuf| self.authority.is_some() && self.edition().is_some() && path.exists();
                 let strays = Vec::from_iter([cert, key].into_iter().filter(is_in_the_way));
                 self.unsaved.strays.extend(strays);
-                self.applications.push(entry);
+                // No node has served it, so it has no stay to end.
+                self.applications.push(Application { moved_from: Vec::new(), ..entry });
             }
             Some(old) => {
                 ensure!(old.revoked, "{:?} is already enrolled, at {:?}", old.name, old.node);

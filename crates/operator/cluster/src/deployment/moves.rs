@@ -26,6 +26,8 @@ pub struct OpenStay {
     pub is_shut_out: bool,
     /// Where the application is now.
     pub home: String,
+    /// Its recovery node there.
+    pub refuge: Option<NodeId>,
 }
 
 /// By node, how many applications go there.
@@ -195,6 +197,7 @@ impl Deployment {
                     witnesses: witnesses.entry(node).or_insert_with(|| self.witnesses_of(node)).clone(),
                     is_shut_out: stay.revoked || self.map.nodes[node.index()].retired,
                     home: application.node.clone(),
+                    refuge: refuge_of(application).and_then(|it| self.node_ids.get(it).copied()),
                 });
             }
         }
@@ -251,7 +254,12 @@ pub(super) fn set_recovery(application: &mut Application, recovery: Option<Strin
 /// The last one ends by way of its recovery site, which may have served it without this directory's knowledge.
 pub(super) fn begin_stay(application: &mut Application, node: String, recovery: Option<String>, stamp: u64) {
     let by_way_of = std::mem::replace(&mut application.recovery, recovery);
+    let stays = application.moved_from.len();
     pass_through(application, by_way_of.into_iter().chain([node]));
+    // A home that has not heard of the recovery node would serve on beside it. So it must testify, as after a move.
+    if application.moved_from.len() == stays && refuge_of(application).is_some() {
+        end_stay(application);
+    }
     if application.recovery.is_some() {
         application.recovery_since = stamp;
     }
@@ -260,14 +268,19 @@ pub(super) fn begin_stay(application: &mut Application, node: String, recovery: 
 pub(super) fn pass_through(application: &mut Application, nodes: impl IntoIterator<Item = String>) {
     for next in nodes {
         if application.node != next {
-            let left = std::mem::replace(&mut application.node, next);
-            application.moved_from.push(FormerHome {
-                node: left,
-                ceiling: None,
-                revoked: false,
-                debt: None,
-                recorders: None,
-            });
+            end_stay(application);
+            application.node = next;
         }
     }
+}
+
+pub(super) fn end_stay(application: &mut Application) {
+    let node = application.node.clone();
+    application.moved_from.push(FormerHome {
+        node,
+        ceiling: None,
+        revoked: false,
+        debt: None,
+        recorders: None,
+    });
 }

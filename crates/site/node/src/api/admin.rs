@@ -6,13 +6,14 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use keybraid_config::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, AWAITED_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH,
-    CertificatesReport, DELTAS_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HOLDINGS_PATH, LEAVE_PATH,
-    METRICS_PATH, ORDER_PATH, PIECE_PATH, READY_PATH, RELEASE_PATH, Release, SERVING_PATH, STAND_ALONE_PATH,
-    STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload,
+    CertificatesReport, DELTAS_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HEARS_PATH, HOLDINGS_PATH,
+    LEAVE_PATH, METRICS_PATH, ORDER_PATH, PIECE_PATH, READY_PATH, RELEASE_PATH, Release, SERVING_PATH,
+    STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH,
+    Update, Upload,
 };
 use keybraid_config::{Act, Order, Refused, SharedFile, Vouched};
 use keybraid_core::MachineId;
-use keybraid_core::{Event, Input, Side};
+use keybraid_core::{Event, Input, NodeId, Side};
 use keybraid_history::HISTORY_PATH;
 use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
 use keybraid_store::audit::{self, Caller};
@@ -23,6 +24,7 @@ use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
 
 use super::Api;
+use crate::peers::{Found, probe};
 use crate::upload::upload;
 
 impl Api {
@@ -155,6 +157,17 @@ impl Api {
             (&Method::POST, LEAVE_PATH) => {
                 let leaves = json_body(&request)?;
                 self.obey(caller, if leaves { "leave" } else { "stay" }, || self.engine.leave(leaves)).await
+            }
+            (&Method::POST, HEARS_PATH) => {
+                let name: String = json_body(&request)?;
+                let nodes = (0..).map(NodeId).take(config.names().len()).map(MachineId::first);
+                let hears =
+                    match nodes.flat_map(|it| [it, it.partner()]).find(|it| config.machine_name(*it) == name)
+                    {
+                        Some(it) => self.engine.hears(it).await || probe(config, it).await == Found::Upgraded,
+                        None => false,
+                    };
+                Ok(response::json(StatusCode::OK, &hears))
             }
             (&Method::GET, HOLDINGS_PATH) => {
                 let held = self.engine.holdings().await.ok_or_else(|| failed("the node is stopping"))?;

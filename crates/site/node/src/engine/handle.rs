@@ -61,6 +61,7 @@ pub(super) enum Event {
     Status(oneshot::Sender<StatusReport>),
     Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
     Leave(bool),
+    Hears(MachineId, oneshot::Sender<bool>),
     Holdings(oneshot::Sender<Holdings>),
     Glance([AppName; 2], Vec<KeyId>, oneshot::Sender<Option<Glance>>),
     Reconfigure(Arc<Loaded>, oneshot::Sender<()>),
@@ -162,6 +163,10 @@ impl EngineHandle {
 
     pub fn leave(&self, leaves: bool) {
         self.send(Event::Leave(leaves));
+    }
+
+    pub async fn hears(&self, machine: MachineId) -> bool {
+        self.ask(|caller| Event::Hears(machine, caller)).await == Some(true)
     }
 
     pub async fn holdings(&self) -> Option<Holdings> {

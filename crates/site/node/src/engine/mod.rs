@@ -273,6 +273,7 @@ impl Engine {
                 let lasts = if leaves { LEAVING_LASTS.as_micros() as Micros } else { 0 };
                 self.leaves_until = now.micros + lasts;
             }
+            Event::Hears(machine, caller) => _ = caller.send(self.peers.hears(machine)),
             Event::Holdings(caller) => {
                 let node = self.machine.node().filter(|_| self.machine.role() == Role::Active);
                 let (is_leaving, has_calls) = (now.micros < self.leaves_until, !self.calls.is_idle());

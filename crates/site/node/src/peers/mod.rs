@@ -30,6 +30,8 @@ use crate::logging::Throttle;
 const CROSSED_WITHIN: Duration = Duration::from_secs(1);
 /// Older ones were left by a peer that vanished without closing them.
 const MAX_CONNECTIONS_PER_PEER: usize = 3;
+/// A machine counts as heard for this long after a message.
+const HEARD_FOR: Duration = Duration::from_secs(2);
 
 pub enum PeerEvent {
     /// A connection to this machine should be open, though there is nothing to send.
@@ -63,6 +65,7 @@ struct Peer {
     /// Holds messages for the connection being dialled.
     dialling: Option<Outbox>,
     dial_not_before: Option<Instant>,
+    heard_at: Option<Instant>,
 }
 
 pub struct Peers {
@@ -87,6 +90,11 @@ impl Peers {
 
     pub fn connection_count(&self) -> usize {
         self.peers.values().map(|peer| peer.connections.len()).sum()
+    }
+
+    pub fn hears(&self, machine: MachineId) -> bool {
+        let connected = self.peers.get(&machine).filter(|peer| !peer.connections.is_empty());
+        connected.and_then(|peer| peer.heard_at).is_some_and(|at| at.elapsed() < HEARD_FOR)
     }
 
     /// The machines that this one connects to ahead of need, and has no connection to.
@@ -141,7 +149,10 @@ impl Peers {
                 }
                 Some(Event::Expiring(now + HAND_OVER_AHEAD_S > expiry::own(&config)))
             }
-            PeerEvent::Message { from, bytes, .. } => Some(Event::Message { from, bytes }),
+            PeerEvent::Message { from, bytes, .. } => {
+                self.peers.entry(from.machine).and_modify(|peer| peer.heard_at = Some(Instant::now()));
+                Some(Event::Message { from, bytes })
+            }
             PeerEvent::Opened(connection) => self.opened(*connection),
             PeerEvent::Closed { line, cause } => {
                 let connections = &mut self.peers.get_mut(&line.machine)?.connections;

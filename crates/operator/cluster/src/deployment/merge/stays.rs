@@ -2,7 +2,7 @@
 
 use keybraid_config::Application;
 
-use crate::deployment::moves::{begin_stay, pass_through, refuge_of};
+use crate::deployment::moves::{begin_stay, end_stay, pass_through, refuge_of};
 
 /// Every member is listed, so that a new one cannot be overlooked.
 pub(super) fn nodes_named_by(app: &mut Application) -> impl Iterator<Item = &mut String> {
@@ -56,16 +56,21 @@ pub(super) fn merged(
     let news = their_way.iter().zip(0_usize..).skip(common(&our_homes, &their_way));
     let news = news.map(|(node, place)| {
         let left = place.checked_sub(1).and_then(|before| theirs.moved_from.get(before));
-        (node.clone(), is_outdated || left.is_some_and(|stay| stay.revoked))
+        let is_in_place = left.is_some_and(|stay| stay.node == *node);
+        (node.clone(), is_outdated || left.is_some_and(|stay| stay.revoked), is_in_place)
     });
-    for (node, leaves_revoked_stay) in news.chain([(home, is_outdated)]) {
+    for (node, leaves_revoked_stay, is_in_place) in news.chain([(home, is_outdated, false)]) {
         let visited = ours.moved_from.len();
         if visited >= our_homes.len() {
             pass_through(&mut ours, [node]);
             ours.moved_from[visited..].iter_mut().for_each(|stay| stay.revoked = leaves_revoked_stay);
-        } else if node != ours.node {
+        } else if node != ours.node || is_in_place {
             let recovery = ours.recovery.clone();
             begin_stay(&mut ours, node, recovery, stamp);
+        }
+        // Nodes know a stay by its place in the history.
+        if is_in_place && ours.moved_from.len() == visited {
+            end_stay(&mut ours);
         }
     }
     if was_in_force {
