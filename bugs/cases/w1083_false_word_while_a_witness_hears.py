@@ -3,6 +3,8 @@
 West runs, and is cut off from the operator and its two neighbours, but not from east. In the control they hear it too.
 """
 
+from subprocess import CompletedProcess
+
 from bugs.cases.w1040_false_word_that_a_machine_has_stopped import running
 from bugs.rig import Faults, bug, sites, wait_for
 
@@ -18,7 +20,7 @@ def that_is_no_neighbour(control: bool) -> Faults:
             tries.append(net.admin("move", "alice", "--node", "south", "--stopped"))
             return control or tries[-1].returncode != 2 or '"east" hears it' in tries[-1].stderr
 
-        tries = []
+        tries: list[CompletedProcess[str]] = []
         wait_for("only east to hear it", is_past_the_neighbours)
         if tries[-1].returncode != 2:
             yield "move --stopped went ahead, although east heard west"
