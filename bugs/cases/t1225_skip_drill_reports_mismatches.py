@@ -10,7 +10,7 @@ traffic = [{ from = "west", to = "east", pairs = 3 }]
 """
 
 
-@bug("T1225", "open", "not those that were relayed", seconds=10)
+@bug("T1225", "fixed", seconds=10)
 def with_the_proxy(control: bool) -> Faults:
     """In the control, the pairs call by ETSI 014."""
     folder = scratch()

@@ -11,7 +11,7 @@ LIFETIME_S = 3
 COLLECTED_AFTER_S = 20
 
 
-@bug("W1201", "open", "is still served", seconds=45)
+@bug("W1201", "fixed", seconds=45)
 def after_a_lost_disk(control: bool) -> Faults:
     with deploy(diamond(20)) as net:
         for _ in range(20):

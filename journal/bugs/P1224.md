@@ -1,7 +1,5 @@
 # P1224: a far pair that rekeys every ten minutes is refused
 
-**Known issue.** A far stock replaces its ready keys only after they have gone stale, at ten minutes. Beyond a 60 ms round trip, a call in the next second or so gets `warming_up`, even with `peers`. A pair that waits ten minutes between rekeys can meet that each time.
-
 **Found by** a model testing long timers.
 
 **Promise.** Calls are served whenever supply exceeds demand (B7). Only a first call gets [`warming_up`](../../docs/api.md#errors), and enrolling with `peers` avoids that.
@@ -10,6 +8,8 @@
 
 **Cause.** A ready key is stale after `UNISSUED_LIFETIME`, counted from the restocking that follows the pair's last call. `bind_up_to` (`crates/site/core/src/stock/source/ahead.rs`) counts it until it is discarded, and only then orders another.
 
-**Fix to try.** Leave keys in their last few seconds out of that count, so that others are ready first.
+**Fix.** A far stock binds others for the ready keys that are in their last five seconds.
 
-**Test.** `bugs/cases/p1224_far_keys_go_stale_together.py`. It is idle for ten minutes, so a test in virtual time should replace it.
+**Cost.** An idle far pair burns under 1% more link key, by that arithmetic. It was not timed alone.
+
+**Test.** `a_slow_pair_has_a_key_ready_while_its_last_one_goes_stale`, in virtual time. It replaces the finder's script, which was idle for ten minutes.

@@ -1,7 +1,5 @@
 # P1226: a call over the quota waits, and is told `overloaded`
 
-**Known issue.** While a pair within one site has other calls in progress, one that is over its quota can wait for 190 ms, and then get `overloaded` in place of `quota`.
-
 **Found by** a model testing the fixes to stops and refusals.
 
 **Promise.** A call over the quota gets [`quota`](../../docs/api.md#errors) (SVC13), at once (B8).
@@ -10,6 +8,8 @@
 
 **Cause.** The fix of [S1060](S1060.md). `Queues::is_held_up` (`crates/site/core/src/service/queues.rs`) is true while any reply of the pair is queued, not only one that filled the quota. Every reply within a node is queued.
 
-**Fix to try.** Wait only for a reply that filled the quota, and that was queued before this call came.
+**Fix.** The refusal waits only for a reply that filled the quota.
 
-**Test.** `bugs/cases/p1226_call_over_quota_is_called_overloaded.py` showed it in 3 of 4 runs.
+**Cost.** None is expected. It was not timed alone.
+
+**Test.** `a_batch_over_the_quota_waits_for_no_reply_that_left_room`, in virtual time. It replaces the finder's script, which showed the bug in 3 of 4 runs.

@@ -1,7 +1,5 @@
 # T1225: a SKIP drill reports every key as a mismatch
 
-**Known issue.** `drill --skip` reports every key as a mismatch if it has the recording proxy, as it does with any fault. Add `--no-proxy`.
-
 **Found by** a model testing link key's single use.
 
 **Promise.** The checker says `FAIL` for a miss or a broken promise (CFG19).
@@ -10,6 +8,6 @@
 
 **Cause.** `Interface::fetch` (`crates/lab/drill/src/load/interface.rs`) takes its digest of the key's hex text. The proxy's is of its bytes.
 
-**Fix to try.** Decode the key first.
+**Fix.** The drill decodes the key first. No node changes, so it costs nothing.
 
 **Test.** `bugs/cases/t1225_skip_drill_reports_mismatches.py`.

@@ -48,9 +48,10 @@ impl Interface {
         }
         let SkipKey { id, key } = caller.call(request).await?.json()?;
         let id = id.parse().map_err(|_| ClientError::Malformed("its keyId is no ID".into()))?;
+        let key = hex::decode(key).map_err(|_| ClientError::Malformed("its key is not in hex".into()))?;
         Ok(Fetched {
             ids: vec![KeyId(id)],
-            digest: Digest::of(key.as_bytes()),
+            digest: Digest::of(&key),
             single_path: false,
             possible_repeat: false,
         })

@@ -88,6 +88,19 @@ fn a_slow_pair_has_one_request_ready_and_nothing_is_hoarded() {
     }
 }
 
+/// P1224.
+#[test]
+fn a_slow_pair_has_a_key_ready_while_its_last_one_goes_stale() {
+    for late_ms in (0..1500).step_by(250) {
+        let (mut net, pair) = cities(100);
+        net.world().ask_status(WEST, &pair.request);
+        net.wait(2 * SECOND);
+        rekey_at_once(&mut net, &pair);
+        net.wait(600 * SECOND + late_ms * MILLISECOND);
+        rekey_at_once(&mut net, &pair);
+    }
+}
+
 #[test]
 fn a_pair_that_has_stopped_asking_soon_costs_nothing() {
     let (mut net, _) = warm(150);

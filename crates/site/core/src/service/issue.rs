@@ -103,7 +103,7 @@ fn admit(
         Quota::Recounting => return Err(Passing(WaitingFor::Answer)),
         Quota::Unanswered => return Err(Lasting(Refusal::PeerUnreachable)),
         // It may be the same call, made at both machines, whose client would take this refusal for the answer.
-        Quota::Full if queues.is_held_up(request) => return Err(Passing(WaitingFor::Answer)),
+        Quota::Full if queues.is_filling_quota(request) => return Err(Passing(WaitingFor::Answer)),
         Quota::Full => return Err(Lasting(Refusal::Quota)),
     }
     if is_within_node && !stocks.common.serials.has(request.count) {

@@ -122,10 +122,8 @@ impl Service {
                     }
                     self.queues.join(
                         &order,
-                        order.awaits_bind
-                            || env.tenure.lacks_second()
-                            || request.slave_node == env.me()
-                            || stocks.common.ledger.pairs.exceeds_quota(env, request),
+                        order.awaits_bind || env.tenure.lacks_second() || request.slave_node == env.me(),
+                        stocks.common.ledger.pairs.exceeds_quota(env, request),
                     );
                     let unbound = std::mem::take(&mut order.awaits_bind).then(|| order.clone().into());
                     let reply = Reply { ids, served, to: Caller::Master(Backing::of(env, order)), unbound };

@@ -1,7 +1,7 @@
 //! Keeps a pair's calls in order while one waits for a confirmation, a destination or a keeper. Others all wait for the
 //! same things.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::batches::Batches;
 use crate::env::Env;
@@ -13,6 +13,8 @@ use crate::{AppName, IssueRequest, Micros, RequestId};
 pub(super) struct Queues {
     by_pair: BTreeMap<[AppName; 2], VecDeque<RequestId>>,
     pairs: BTreeMap<RequestId, [AppName; 2]>,
+    /// The calls that left no room in the quota for their like.
+    filling: BTreeSet<RequestId>,
     /// When each pair's last call came that had to wait for a confirmation.
     unconfirmed: BTreeMap<[AppName; 2], Micros>,
     pub batches: Batches,
@@ -44,18 +46,20 @@ impl Queues {
         is_over || *arrived < since
     }
 
-    /// The order has just been filled. It `holds_up` its pair if it awaits a peer, or has left no room in the quota.
-    pub fn join(&mut self, Order { id, request, .. }: &Order, holds_up: bool) {
+    /// The order has just been filled. It `holds_up` its pair if it awaits a peer.
+    pub fn join(&mut self, Order { id, request, .. }: &Order, holds_up: bool, fills_quota: bool) {
         self.leave(*id);
+        self.filling.extend(fills_quota.then_some(*id));
         let pair = || [request.master.clone(), request.slave.clone()];
-        if holds_up || !self.pairs.is_empty() && self.by_pair.contains_key(&pair()) {
+        if holds_up || fills_quota || !self.pairs.is_empty() && self.by_pair.contains_key(&pair()) {
             self.by_pair.entry(pair()).or_default().push_back(*id);
             self.pairs.insert(*id, pair());
         }
     }
 
-    pub fn is_held_up(&self, request: &IssueRequest) -> bool {
-        self.by_pair.contains_key(&[request.master.clone(), request.slave.clone()])
+    pub fn is_filling_quota(&self, request: &IssueRequest) -> bool {
+        let queue = self.by_pair.get(&[request.master.clone(), request.slave.clone()]);
+        queue.into_iter().flatten().any(|id| self.filling.contains(id))
     }
 
     pub fn is_behind(&self, id: RequestId) -> bool {
@@ -65,6 +69,7 @@ impl Queues {
     /// The call no longer holds keys.
     pub fn leave(&mut self, id: RequestId) {
         let Some(pair) = self.pairs.remove(&id) else { return };
+        self.filling.remove(&id);
         let queue = self.by_pair.get_mut(&pair).expect("it has joined one");
         queue.retain(|other| *other != id);
         if queue.is_empty() {

@@ -31,6 +31,26 @@ fn a_dead_slave_holds_up_only_its_own_pair_and_an_alarm_names_it() {
     net.within(4 * SECOND, |net| !is_raised(net));
 }
 
+/// P1226.
+#[test]
+fn a_batch_over_the_quota_waits_for_no_reply_that_left_room() {
+    let (small, large) = (to_slave(0, A, 1), to_slave(0, A, 11));
+    let at_km = |node: usize| [if node == A.index() { 2000.0 } else { 0.0 }, 0.0];
+    let mut net = Net::cold_at(THREE_PATHS, Limits { quota_keys: 10, ..Limits::default() }, at_km);
+    net.wait(20 * SECOND);
+    net.within(10 * SECOND, |net| net.try_rekey(&small).is_ok());
+    for after in (0..20).map(|ms| ms * MILLISECOND) {
+        let first = net.begin_asking(&small);
+        net.wait(after);
+        let began = net.now();
+        assert_eq!(refusal(&net.ask(&large)), Some(Refusal::Quota));
+        assert!(net.now() - began < MILLISECOND, "it took {} µs, after {after}", net.now() - began);
+        let keys = net.finish_asking(&small, first).unwrap().unwrap();
+        net.collect(&small, &keys).unwrap();
+        net.wait(SECOND);
+    }
+}
+
 #[test]
 fn a_key_stops_counting_the_moment_that_its_slave_has_it() {
     for (node, delivery) in [(B, Delivery::Whole), (B, Delivery::Unconfirmed), (A, Delivery::Unconfirmed)] {

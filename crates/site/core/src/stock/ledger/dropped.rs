@@ -15,7 +15,7 @@ impl Ledger {
         let Some(mut held) = self.remove(env, stock, untagged) else { return };
         let account = self.account(stock);
         let key_bytes = held.stored.key.take().map_or(0, |key| key.len() as u32);
-        held.stored.dropped = Some(Dropped { after_s: account.terms.longest_since(held.since), key_bytes });
+        held.stored.dropped = Some(Dropped { after_s: account.terms.lifetime_of(&held), key_bytes });
         let has_own_record = held.has_own_record;
         account.insert(untagged, HeldKey { since: env.now, ..held }, false);
         account.untold_drops.push(untagged);
@@ -43,7 +43,7 @@ impl Ledger {
         let lasts = |held: &HeldKey| match held.stored.promise {
             _ if held.is_pad => true,
             Promise::AsIssued | Promise::Unseen => {
-                held.may_be_issued() && self.accounts[&stock].terms.longest_since(held.since) > after_s
+                held.may_be_issued() && self.accounts[&stock].terms.lifetime_of(held) > after_s
             }
             Promise::Renewed => true,
             Promise::Withdrawn => false,

@@ -245,6 +245,8 @@ pub(crate) struct HeldKey {
     pub(super) since: Micros,
     /// Its lifetime may begin after `since`, without this run's knowing.
     pub(super) may_be_issued_later: bool,
+    /// This run bound it, and so knows what it was promised.
+    pub(super) is_own: bool,
     /// Otherwise it is stored in a [page](super::pages).
     pub(super) has_own_record: bool,
     /// At its source: some key is [wrapped](super::wraps) under it.
@@ -260,6 +262,7 @@ impl HeldKey {
         let may_be_issued_later = stored.issued.is_none();
         Self {
             may_be_issued_later,
+            is_own: state == State::Fresh,
             stored,
             state,
             since: now,

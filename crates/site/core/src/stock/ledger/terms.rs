@@ -64,6 +64,8 @@ pub(super) struct Terms {
     peers_longest_s: u64,
     /// Longer lifetimes than today's, each with when it was last in force.
     earlier: Vec<(Micros, u64)>,
+    /// The like for lost keys that have come back. They hold for no key that this run has bound.
+    restored: Vec<(Micros, u64)>,
     /// When this run found its disk to be old. Only the other node knows what the keys until then were promised.
     rolled_back_at: Option<Micros>,
     upgrade: Option<Upgrade>,
@@ -82,7 +84,7 @@ impl Terms {
             return since + DROPPED_KEPT;
         }
         let unissued = if held.may_be_issued_later { UNISSUED_LIFETIME } else { 0 };
-        (since + unissued).saturating_add(self.longest_since(since).saturating_mul(SECOND))
+        (since + unissued).saturating_add(self.longest(since, held.is_own).saturating_mul(SECOND))
     }
 
     pub fn precedes_upgrade(&self, untagged: KeyId) -> bool {
@@ -107,6 +109,7 @@ impl Terms {
     /// No key that may have been issued is older than this.
     pub fn forget_before(&mut self, oldest: Micros) {
         self.earlier.retain(|(until, _)| *until >= oldest);
+        self.restored.retain(|(until, _)| *until >= oldest);
         self.rolled_back_at.take_if(|at| *at < oldest);
     }
 
@@ -138,8 +141,18 @@ impl Terms {
     }
 
     pub fn longest_since(&self, since: Micros) -> u64 {
+        self.longest(since, false)
+    }
+
+    pub fn lifetime_of(&self, held: &HeldKey) -> u64 {
+        self.longest(held.since, held.is_own)
+    }
+
+    fn longest(&self, since: Micros, is_own: bool) -> u64 {
+        let restored = self.restored.iter().filter(|_| !is_own);
         let recalled = self.rolled_back_at.map(|at| (at, self.peers_longest_s));
-        let earlier = self.earlier.iter().copied().chain(recalled).filter(|(until, _)| *until >= since);
+        let earlier =
+            self.earlier.iter().chain(restored).copied().chain(recalled).filter(|(until, _)| *until >= since);
         earlier.map(|(_, lifetime_s)| lifetime_s).fold(self.lifetime_s, u64::max)
     }
 }
@@ -263,8 +276,8 @@ impl Ledger {
             self.account(stock).terms.peers_longest_s
         };
         let account = self.account(stock);
-        account.terms.earlier.retain(|(_, lifetime_s)| *lifetime_s > longest_s);
-        account.terms.earlier.push((env.now, longest_s));
+        account.terms.restored.retain(|(_, lifetime_s)| *lifetime_s > longest_s);
+        account.terms.restored.push((env.now, longest_s));
         account.open_terms(env, stock);
     }
 

@@ -25,6 +25,8 @@ const LOT_S: u64 = 40;
 /// A stock that gets no key tries again after half the time since its last call, within these limits.
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
 const RETRY_WITHIN: Micros = 4 * SECOND;
+/// Others are bound this long before ready keys go stale.
+const REPLACED_AHEAD: Micros = 5 * SECOND;
 /// Keys are idle if they would last this many seconds.
 const IDLE_S: u64 = 8;
 
@@ -47,6 +49,9 @@ impl Source {
         for (key_bytes, share) in demand.sizes.usual() {
             let more = (share * lead_s * rate) as u32 / key_bytes;
             targets.entry(key_bytes).and_modify(|keys| *keys = keys.saturating_add(more));
+        }
+        for (key_bytes, keys) in &mut targets {
+            *keys = keys.saturating_add(self.ready.count_stale_by(*key_bytes, now + REPLACED_AHEAD));
         }
         // Overseas, an only key is renumbered once there is another.
         let needs_another = |size| !can_wait_for_renumbering(shared) && self.ready.has_carried(size);

@@ -327,6 +327,11 @@ impl ReadyKeys {
         count
     }
 
+    pub fn count_stale_by(&self, key_bytes: u32, time: Micros) -> u32 {
+        let oldest_first = self.by_size.get(&key_bytes).into_iter().flat_map(|ready| ready.keys.values());
+        oldest_first.take_while(|key| key.is_stale(time)).count() as u32
+    }
+
     pub fn expire(&mut self, env: &mut Env, ledger: &mut Ledger) {
         for ready in self.by_size.values_mut() {
             while let Some(oldest) = ready.keys.first_entry().filter(|oldest| oldest.get().is_stale(env.now))
