@@ -54,7 +54,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K664](K664.md) (**open**): one ID, with its bytes, goes to two pairs through one gateway
 - [K677](K677.md) (**open**): a key that the peer sends again is delivered twice, with no mark
 - [K726](K726.md) (**open**): if the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired
-- [K733](K733.md): two nodes get the same `mask.key`
+- [K733](K733.md) (**open**): two nodes get the same `mask.key`
 - [K734](K734.md): a key that crossed a gateway stays on both of our disks, if its master sent an `Idempotency-Key`
 - [K740](K740.md): an IPsec session from before the agent carried the tunnel's traffic, with no PPK
 - [K741](K741.md): a saved ruleset brought back an old firewall table
@@ -62,7 +62,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K789](K789.md) (**open**): a keeper or a former home can choose the key for a token that it guesses
 - [K793](K793.md): a node that restarts within every 6 hours never renews its mask, with no alarm
 - [K794](K794.md): a tunnel is no longer guarded once its file is bad, or has dropped it
-- [K795](K795.md) (**open**): a restart puts off the end of keys that were read under a token
+- [K795](K795.md): a restart puts off the end of keys that were read under a token
 - [K820](K820.md): a false `rolled-back`, and perhaps a key issued twice
 - [K912](K912.md): a gateway's ready key outlives `replace --force` of a relay that saw it
 - [K940](K940.md): an IPsec gateway's connection from before the guard goes on in clear
@@ -244,16 +244,18 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L915](L915.md): a signal during a blocking Python collection loses its keys
 - [L921](L921.md): an open `batch` pipe spreads an unchecked removal
 - [L922](L922.md): a recorder is replaced with a lost site's only wraps
-- [L936](L936.md): a stopped node is retired with the only copy of a key for another node
+- [L936](L936.md) (**open**): a stopped node is retired with the only copy of a key for another node
 - [L971](L971.md): a void that fails still ends a slave's retry
 - [L992](L992.md): a void ends a slave's retry at a book that has not heard of the claim
 - [L1000](L1000.md): retiring a master's former home leaves its waiting keys, and their tokens, on one disk each
 - [L1070](L1070.md): a book that has dropped a damaged row gives no warning for a second
 - [L1080](L1080.md): a hand-over hides a lost disk from `retire-node`
-- [L1081](L1081.md) (**open**): a restart forgets which audit entries have no copy
+- [L1081](L1081.md): a restart forgets which audit entries have no copy
 - [L1100](L1100.md) (**open**): a later wrap takes an unmarked key from its SKIP slave
 - [L1200](L1200.md) (**open**): a slave that pipelines under a token loses its key after a minute
-- [L1214](L1214.md) (**open**): a busy node never copies its backlog of trail entries
+- [L1214](L1214.md): a busy node never copies its backlog of trail entries
+- [L1260](L1260.md) (**open**): a disk that is lost in a blackout takes its last audit entries with it
+- [L1261](L1261.md) (**open**): one change names only its first 10,000 enrolments
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -517,7 +519,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W730](W730.md): two refusals at a standby that is cut off become one long episode, although the pair was served between them
 - [W732](W732.md): `audit query` finds nothing for a key that is in the trail, and exits with 0
 - [W751](W751.md): `admin batch` exits with 0 and does nothing, for a file whose lines end in CR
-- [W763](W763.md): a guarantee ends when its slave is recovered, and `status` says that it holds
+- [W763](W763.md) (**open**): a guarantee ends when its slave is recovered
 - [W764](W764.md): `plan` takes keys within a site for free, and reports ample supply in a shortage
 - [W765](W765.md): after a cut, `plan --dir` says that a guarantee "survives the loss of any link"
 - [W767](W767.md): while one site is down, no alert tells of a dead machine at any other
@@ -551,13 +553,16 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1040](W1040.md): a false word that a machine has stopped is taken while others hear it
 - [W1041](W1041.md): `apply` makes a node `relay_only` while applications live there
 - [W1082](W1082.md): `finalise --force` enters a word that the operator never gave
-- [W1083](W1083.md) (**open**): `--stopped` is taken while a node that is no neighbour hears the machine
+- [W1083](W1083.md): `--stopped` is taken while a node that is no neighbour hears the machine
 - [W1111](W1111.md): `status` warns of voids for a pair that both sides have revoked
-- [W1190](W1190.md) (**open**): in a race, a home and its recovery node both issue to one master
-- [W1201](W1201.md) (**open**): after a lost disk, new keys outlive their lifetime
-- [W1210](W1210.md) (**open**): `report` counts keys for calls that a gateway refused
-- [W1212](W1212.md) (**open**): `report` counts a retry again after a restart or a move
+- [W1190](W1190.md): in a race, a home and its recovery node both issue to one master
+- [W1201](W1201.md): after a lost disk, new keys outlive their lifetime
+- [W1210](W1210.md): `report` counts keys for calls that a gateway refused
+- [W1212](W1212.md): `report` counts a retry again after a restart or a move
 - [W1215](W1215.md): an export that resumes in a new file is called a forgery
+- [W1262](W1262.md) (**open**): a clock that is put right after a machine's first start counts as time down
+- [W1263](W1263.md) (**open**): an old disk goes unnoticed if its partner never saw the entries that it lacks
+- [W1264](W1264.md) (**open**): `report` can still miscount a retry across a gateway or a move
 
 ## Limits of the design
 
@@ -729,7 +734,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S968](S968.md): an IPsec gateway's answers stop when their server stops listening
 - [S994](S994.md): `take-over` exits with 0, and the node goes back to waiting for its recorder
 - [S1003](S1003.md): a retry waits for a mask that will never come, although the former home has the key
-- [S1005](S1005.md) (**open**): a master that returns to a home is refused for keys that its slave has long passed
+- [S1005](S1005.md): a master that returns to a home is refused for keys that its slave has long passed
 - [S1010](S1010.md): one pair decides the form of every pair's IDs
 - [S1013](S1013.md): a void of many long keys never ends
 - [S1020](S1020.md): `finalise` stops a master that was evacuated with `--stopped`
@@ -738,8 +743,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1090](S1090.md): an IPsec tunnel gets no more keys once a child leaves its file
 - [S1110](S1110.md): a WireGuard tunnel's widened subnet goes to no peer
 - [S1113](S1113.md): an IPsec tunnel stops if a child leaves only one end's file
-- [S1211](S1211.md) (**open**): under approvals, `finalise --force` stops a master whose former home is down
-- [S1213](S1213.md) (**open**): `finalise` exits with 0 before moved masters have their tokens
+- [S1211](S1211.md): under approvals, `finalise --force` stops a master whose former home is down
+- [S1213](S1213.md): `finalise` exits with 0 before moved masters have their tokens
 - [S1220](S1220.md) (**open**): a far pair's refused calls burn all the key of the last path
 - [S1280](S1280.md): an IPsec slave keeps a session that lacks a child, and ends the whole one
 - [S1283](S1283.md): the firewall drops an IPsec tunnel's traffic to a subnet that it lists inside another
@@ -842,15 +847,16 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P930](P930.md) (**open**): with two witnesses, a recovery node lets one other node stop the site
 - [P933](P933.md): a site that has lost its disk waits for its recovery node
 - [P973](P973.md): a repeat gets 503 while the slave's node runs release 0.3.0
-- [P1001](P1001.md) (**open**): a moved master waits while its former home goes through every waiting key
+- [P1001](P1001.md): a moved master waits while its former home goes through every waiting key
 - [P1004](P1004.md): a moved master's old tokens are never freed while its former home counts as recovered
-- [P1006](P1006.md) (**open**): after a lost disk, a moved caller's key waits behind the whole backlog
+- [P1006](P1006.md): after a lost disk, a moved caller's key waits behind the whole backlog
 - [P1031](P1031.md): a standby that wakes during a hand-over waits for the machine that is stopping
 - [P1221](P1221.md) (**open**): idle guarantees cause a shortage
 - [P1222](P1222.md) (**open**): a far pair is restocked with keys that it refuses
 - [P1223](P1223.md) (**open**): one short pause has batches refused for ten seconds
-- [P1224](P1224.md) (**open**): a far pair that rekeys every ten minutes is refused
-- [P1226](P1226.md) (**open**): a call over the quota waits, and is told `overloaded`
+- [P1224](P1224.md): a far pair that rekeys every ten minutes is refused
+- [P1226](P1226.md): a call over the quota waits, and is told `overloaded`
+- [P1265](P1265.md) (**open**): a restarted node's first turn can make a refusal late
 
 ## Checks that judge wrongly
 
@@ -875,5 +881,5 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T560](T560.md) (**open**): the search takes two kinds of timely refusal for a hang
 - [T780](T780.md) (**open**): some known issues have only tests that pass whether or not the bug shows
 - [T781](T781.md): the fault search excuses too much
-- [T782](T782.md): the judges skip retries after a move or two lost disks
-- [T1225](T1225.md) (**open**): a SKIP drill reports every key as a mismatch
+- [T782](T782.md) (**open**): the judges skip retries after a move or two lost disks
+- [T1225](T1225.md): a SKIP drill reports every key as a mismatch
