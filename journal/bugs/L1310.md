@@ -1,0 +1,23 @@
+# L1310: a master's former home stops her later keys from being sent to a node that lost them
+
+**Known issue.** If a master has moved away and back, and the node that she left is off or has no link key, her keys under a token are not sent again to a slave's node that loses its disk. A SKIP slave that has never called cannot collect them, and a later lost disk at her node loses them. Retire the node that she left.
+
+**Found by** a model testing the fix of [K1002](K1002.md).
+
+**Promise broken.** An acknowledged key survives one bad machine at a time (`docs/threat-model.md#the-fault-budget`). The threat model excuses only a key whose master's new home is silent.
+
+**Trigger.** Alice moves from west to a leaf and back, as `evacuate` and `--back` would move her. The leaf is stopped, or runs on with its links retired. Only then does she get a key for Bob, under an `Idempotency-Key`. East loses its disk.
+West never sends the key back by itself, and `one-copy` stays raised, with ample link key on two paths. Then:
+
+- If west loses its disk later, Bob gets 400.
+- Bob's first SKIP call is refused for as long as he asks.
+- By ETSI 014 he gets the key, but marked as single-path.
+
+The first two showed in 3 runs of 3. Neither shows if she has never moved, or before the fix of K1002. Release 0.3.0 keeps the key too.
+
+**Cause.** `LaterHomes::doubt` (`crates/site/core/src/stock/later_homes.rs`) asks every home since the master's first stay at this node. That includes homes that she left before the key was issued, which cannot have fetched it.
+It asks in a stock's session, which a node with no link key cannot open. So a node that runs and answers counts as silent.
+
+**Fix to try.** Ask only the homes after the stay in which the key was issued. The stays' ceilings tell which that was. Put the question in a message that needs no link key.
+
+**Test.** `bugs/cases/l1310_former_home_holds_up_lost_keys.py`.
