@@ -7,7 +7,8 @@ from bugs.rig import Faults, bug
 
 @bug(
     "K1282",
-    "fixed",
+    "open",
+    "went by the office's session",
     seconds=15,
     root=True,
     programs=PROGRAMS,

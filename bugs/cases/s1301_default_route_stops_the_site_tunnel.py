@@ -7,7 +7,7 @@ from bugs.rig import Faults, bug, diamond, must, up, wait_for, within
 from bugs.rig.tunnels import Site
 
 
-@bug("S1301", "open", "gets no answer", seconds=20, root=True, programs=PROGRAMS)
+@bug("S1301", "fixed", seconds=20, root=True, programs=PROGRAMS)
 def for_one_subnet_of_a_branch(control: bool) -> Faults:
     """Beside the office's tunnel, one /24 of west has its default route through east. In the control all of west has."""
     with up(diamond()) as net:

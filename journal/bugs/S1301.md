@@ -1,7 +1,5 @@
 # S1301: a default route for one subnet stops that subnet's site tunnel
 
-**Known issue.** If one subnet of a branch has its default route through a second IPsec tunnel, the hub drops the site tunnel's traffic to that subnet.
-
 **Found by** a model testing the fix of [K1282](K1282.md).
 
 **Promise.** [The firewall](../../docs/tunnels.md#the-firewall) passes a tunnel's traffic while it has a key.
@@ -10,6 +8,8 @@
 
 **Cause.** It is the cost of that fix, in a common layout. At east, the default route's tunnel has the closer `remote_ts`, but strongSwan prefers the site's child, so `ways` (`crates/tunnel/src/devices/nested.rs`) drops the answers. Yet both tunnels lead to the same peer, and the requests rightly came by the site's. The manual advises a `local_ts` that is no wider, which a default route cannot have. The agent takes the file, and `keyed` stays at 1.
 
-**Fix to try.** Pass the packets if both tunnels have the same peer and terms. Where they differ, have `--check` and the agent name the two tunnels and the traffic that will be dropped.
+**Fix.** While both tunnels are up, the firewall passes what this end's own file gives to the other one.
+
+**Cost.** [K1282](K1282.md) is open again.
 
 **Test.** `bugs/cases/s1301_default_route_stops_the_site_tunnel.py`.

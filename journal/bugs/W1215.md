@@ -10,6 +10,6 @@
 
 **Fix.** `verify` and `query` carry each machine's open export from one file to the next, so a collector's output may also be rotated between parts. A new run begins a new export, so its file can be checked alone.
 
-**Cost.** None that could be timed. A run that follows a crash within a part repeats that part, so its file still needs the one before.
+**Cost.** None that could be timed. A crash within a part is still [W1300](W1300.md).
 
 **Test.** `bugs/cases/w1215_resumed_export_is_called_a_forgery.py`.

@@ -149,21 +149,26 @@ impl Table {
     /// See [`nested`](super::nested).
     fn nested(&mut self, tunnels: &[&Rules], children_up: &[BTreeSet<Flow>]) {
         let mut jumps = Vec::new();
-        for rules in tunnels.iter().filter(|rules| rules.is_inside_another) {
+        for (rules, up) in tunnels.iter().zip(children_up).filter(|(rules, _)| rules.is_inside_another) {
             for Flow { near, far, .. } in &rules.flows {
-                for far in by_size(far.iter().copied()).into_values() {
+                let [nears, fars] = [near, far].map(|all| by_size(all.iter().copied()));
+                for ((near_bits, senders), (far_bits, far)) in
+                    nears.iter().flat_map(|it| std::iter::repeat(it).zip(&fars))
+                {
                     let chain = format!("nested_{}", jumps.len());
                     let at_home = near.iter().filter(|it| it.prefix_len() > far[0].prefix_len());
                     let spared = Vec::from_iter(at_home.chain(&rules.except).copied());
                     self.add(&chain, closest_first("daddr", &[(&spared, "return")]));
-                    for way in ways(&far, tunnels, children_up) {
+                    for way in
+                        ways(far, (!up.is_empty()).then_some(near_bits + far_bits), tunnels, children_up)
+                    {
                         self.add(
                             &chain,
                             between(&way.near, &way.far, if way.is_rightful { "return" } else { "drop" }),
                         );
                     }
                     self.add(&chain, "drop");
-                    jumps.push(between(near, &far, &format!("jump {chain}")));
+                    jumps.push(between(senders, far, &format!("jump {chain}")));
                 }
             }
         }
