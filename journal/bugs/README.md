@@ -85,8 +85,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1093](K1093.md) (**open**): a revoked pair's key goes to another pair, through another gateway
 - [K1114](K1114.md) (**open**): a gateway with an empty disk sends one key under two IDs
 - [K1281](K1281.md): a wider IPsec tunnel's other end can draw a narrower tunnel's traffic
-- [K1282](K1282.md): a narrow `local_ts` takes a closer IPsec tunnel's traffic
+- [K1282](K1282.md) (**open**): a narrow `local_ts` takes a closer IPsec tunnel's traffic
 - [K1285](K1285.md): a WireGuard peer keeps all its subnets if the cut would leave it none
+- [K1311](K1311.md) (**open**): a moved master's retry has no mark, although the key has since reached her node over one path
 
 ## Saved data is lost
 
@@ -256,6 +257,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1214](L1214.md): a busy node never copies its backlog of trail entries
 - [L1260](L1260.md) (**open**): a disk that is lost in a blackout takes its last audit entries with it
 - [L1261](L1261.md) (**open**): one change names only its first 10,000 enrolments
+- [L1310](L1310.md) (**open**): a master's former home stops her later keys from being sent to a node that lost them
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -563,6 +565,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1262](W1262.md) (**open**): a clock that is put right after a machine's first start counts as time down
 - [W1263](W1263.md) (**open**): an old disk goes unnoticed if its partner never saw the entries that it lacks
 - [W1264](W1264.md) (**open**): `report` can still miscount a retry across a gateway or a move
+- [W1300](W1300.md) (**open**): after a collector is killed, its files are refused unless they are joined
 
 ## Limits of the design
 
@@ -749,6 +752,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1280](S1280.md): an IPsec slave keeps a session that lacks a child, and ends the whole one
 - [S1283](S1283.md): the firewall drops an IPsec tunnel's traffic to a subnet that it lists inside another
 - [S1284](S1284.md): a tunnel stops if its `peer` is saved in another Unicode spelling
+- [S1301](S1301.md): a default route for one subnet stops that subnet's site tunnel
+- [S1302](S1302.md) (**open**): an IPsec slave keeps the second session in a row that lacks a child
 
 ## Not served in 200 ms, or not refused at once
 
