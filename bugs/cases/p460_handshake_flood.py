@@ -12,8 +12,8 @@ from contextlib import suppress
 from bugs.rig import Faults, bug, diamond, keybraid, scratch, stage, up
 from bugs.rig.tools import allow_many_files
 
-WAITING, TURN_S, MOST_TURNS = 3000, 0.05, 400
-BURST_S, HANG_S = 3, 1
+WAITING, TURN_S, MOST_TURNS = 3000, 0.05, 60
+HANG_S = 1
 
 SCENARIO = """network = "network.toml"
 head_start_s = 2
@@ -39,8 +39,8 @@ def client_hello(tls: ssl.SSLContext, host: str) -> bytes:
     return outgoing.read()
 
 
-@bug("P460", "open", "neither answered nor closed", seconds=30)
-def a_flood_that_keeps_ahead(control: bool) -> Faults:
+@bug("P460", "open", "neither answered nor closed", seconds=15)
+def the_start_of_a_flood(control: bool) -> Faults:
     """The node runs in turns, and callers are added while it is paused. So it always has more than it has time for."""
     allow_many_files()
     with up(diamond()) as net, selectors.DefaultSelector() as waiting:
@@ -48,13 +48,14 @@ def a_flood_that_keeps_ahead(control: bool) -> Faults:
         west.pin(min(os.sched_getaffinity(0)))
         address = west.address()
         hello = client_hello(net.identity("apps/alice"), address[0])
+        resumed: list[float] = []
         for turn in range(MOST_TURNS):
             west.signal(signal.SIGSTOP)
             for answered, _ in waiting.select(0):
                 waiting.unregister(answered.fileobj).data[1].close()
             oldest = min((it.data[0] for it in waiting.get_map().values()), default=turn)
-            if turn * TURN_S > BURST_S and (turn - oldest) * TURN_S > HANG_S:
-                yield f"a caller was neither answered nor closed while the node ran for {(turn - oldest) * TURN_S:.1f} s"
+            if oldest < turn and time.monotonic() - resumed[oldest] > HANG_S:
+                yield f"a caller was neither answered nor closed for {HANG_S} s"
                 return
             for _ in range((1 if control else WAITING) - len(waiting.get_map())):
                 caller = socket.socket()
@@ -62,4 +63,5 @@ def a_flood_that_keeps_ahead(control: bool) -> Faults:
                 caller.sendall(hello)
                 waiting.register(caller, selectors.EVENT_READ, (turn, caller))
             west.signal(signal.SIGCONT)
+            resumed.append(time.monotonic())
             time.sleep(TURN_S)

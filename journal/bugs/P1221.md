@@ -10,6 +10,6 @@
 
 **Cause.** The fix of [P761](P761.md), which gives this as a cost only in a shortage. `ForGuarantees::review` (`crates/site/core/src/policy/held.rs`) saves the whole booked rate, on backups too, until it has a key of 8,192 bits for each pair. That is 37 times what a pair with the usual key can take at once.
 
-**Fix to try.** Save for the largest key that guarantees have lately taken over the link, or let a guarantee state its key size. Save nothing for a backup that is not in use.
+**Not mended.** A guarantee lets each pair take a key of any size at any moment, also just after a cut. So saving only for the sizes lately taken, or nothing for backups, would bring [P761](P761.md) back, and a guarantee outranks these calls. The sound fix is for a guarantee to state its key size, which needs a new field in the map.
 
 **Test.** `bugs/cases/p1221_idle_guarantees_refuse_others.py`.

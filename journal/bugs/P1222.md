@@ -1,7 +1,5 @@
 # P1222: a far pair is restocked with keys that it refuses
 
-**Known issue.** If a pair that refuses single-path keys is restocked while one path is down, and its nodes are over 60 ms apart, its next call gets `warming_up`, even long after both paths are back.
-
 **Found by** a model testing the fixes to stops and refusals.
 
 **Promise.** Calls are served whenever supply exceeds demand (B7). Only a far pair's first call gets [`warming_up`](../../docs/api.md#errors).
@@ -10,6 +8,8 @@
 
 **Cause.** The fix of [S88](S88.md), as in [S1220](S1220.md). `bind_up_to` (`crates/site/core/src/stock/source/ahead.rs`) fills the pair's target with single-path keys, and counts them as ready for it. So the stock is not behind, and orders nothing when the second path returns.
 
-**Fix to try.** Note which regulars refuse such keys, and count only keys on two paths toward their targets.
+**Fix.** That of [S1220](S1220.md). Single-path keys beyond what other pairs want count toward no target. The tester's script then held.
 
-**Test.** `bugs/cases/p1222_far_pair_restocked_with_keys_it_refuses.py`.
+**Cost.** As for S1220. What a pair refuses is not stored, so a new run learns it from the pair's first call, as in release 0.3.0.
+
+**Test.** `a_pair_that_refuses_single_paths_is_restocked_…` in `crates/lab/sim/tests/scripted/distance.rs`.

@@ -1,7 +1,5 @@
 # P1223: one short pause has batches refused for ten seconds
 
-**Known issue.** If a site's recorder is far, a stall of a fifth of a second limits its batches to about 128 keys for each round trip, for the next 10 s. Pairs that ask for batches at the same moment then get `overloaded`, although the line is clear.
-
 **Found by** a model testing the fixes to stops and refusals.
 
 **Promise.** Calls are served whenever supply exceeds demand (B7).
@@ -10,6 +8,8 @@
 
 **Cause.** The fix of [S420](S420.md). `Tenure::on_confirmed` (`crates/site/core/src/tenure.rs`) takes any one late confirmation for a full line, even if this node's own stall made it late. Timely ones do not end that.
 
-**Fix to try.** Leave out a confirmation that was awaited through a stall of this node. Raise the limit with each one that comes in time.
+**Fix.** It takes a second late confirmation, asked for within 2 s after the first had come. No one stall can hold up both, whether of the node, its recorder or the line.
 
-**Test.** `bugs/cases/p1223_one_pause_refuses_batches.py`.
+**Cost.** A line that really is full is found one late confirmation later. Two stalls within 2 s still pass for one.
+
+**Test.** `one_pause_is_not_taken_for_a_full_line` in `crates/lab/sim/tests/scripted/bad_lines.rs`.

@@ -1,6 +1,6 @@
 # P140: a backlog of shielded keys is sent again one by one
 
-**Known issue.** Over a dry link, lost shielded keys go back at half again their size, so other pairs on that link go without for longer than they need to.
+**Known issue.** Over a very thin, dry link, lost shielded keys go back in small shipments, so other pairs wait longer than they need to. They cost 12% more than their size at 12 kbit/s, 30% at 0.5 and 53% at 0.25.
 
 **Found by** the fault search, in seed 8796093022272, once far stocks changed its timing. It shows with some timings only.
 
@@ -10,4 +10,6 @@
 
 **Fix to try.** Wait for room for 256 bytes, unless a slave is asking.
 
-**Test.** `a_hundred_seeds_with_poor_lines_…` in `scenarios/lines.rs`.
+That seed now passes, and must. Its shipments have about 340 bytes, since keys that go again take larger parts ([S60](S60.md)).
+
+**Test.** `shielded_keys_would_go_again_in_large_shipments_…` in `crates/lab/sim/tests/scripted/restoring.rs` is expected to fail.

@@ -1,6 +1,6 @@
 # P460: past a machine's rate of handshakes, new callers hang
 
-**Known issue.** When new connections come faster than a machine can shake hands, their callers wait, for up to 10 s, and get no refusal. Keep connections open, as our clients do.
+**Known issue.** When new connections come faster than a machine can shake hands, callers wait with no refusal for the first 2.5 s, or until a single burst has been served. Keep connections open, as our clients do.
 
 **Found by** `bench handshakes` on a [slow host](../decisions/gathering.md#where-else-the-time-goes).
 
@@ -8,8 +8,10 @@
 
 **Cause.** A 503 can be sent only after the handshake, which is the cost. In a rush the door takes the newest caller first, so the oldest wait.
 
-**Not mended.** The only quick refusal is to close the connection. That was the rule once, after 0.5 s, and it turned away callers that a busy host would have served ([P1](P1.md)). At 0.3 s [as many calls hung](../decisions/handshake-storms.md#what-was-tried-and-dropped).
+The only quick refusal is to close the connection. That was the rule once, after 0.5 s, and it turned away callers that a busy host would have served ([P1](P1.md)). At 0.3 s [as many calls hung](../decisions/handshake-storms.md#what-was-tried-and-dropped).
 
-**Fix to try.** Close waiting connections only once the door's queue has gone on growing for some seconds, which tells a flood from one burst.
+**Fixed in part.** It is a flood once a caller has waited 2 s, and newcomers still number three quarters of the handshakes done. Each newcomer then closes the connections from its address that have waited 0.5 s. The flood is over once none has been closed for 5 s. The script that kept 3,000 callers waiting, and allowed them 1 s after the first 3 s, then held.
 
-**Test.** `bugs/cases/p460_handshake_flood.py`. One script shows it by timing. The other adds callers while the node is paused, and must show it.
+**Cost.** A burst within 5 s of a flood is treated as part of it. Not timed alone.
+
+**Tests.** `a_lasting_flood_is_turned_away_promptly_…` in `crates/site/https/src/door.rs`. Both scripts of `bugs/cases/p460_handshake_flood.py` show the first seconds: one by timing, and one that must.

@@ -10,4 +10,4 @@
 
 With [P51](P51.md)'s repeated pings it showed in none of 1,080 spells, against one before. That is too few to call it fixed.
 
-**Test.** `a_lossy_standby_never_takes_the_node` in `crates/lab/sim/tests/scripted/bad_lines.rs`.
+**Test.** `no_spell_of_loss_at_a_standby_would_cost_a_rekey` in `crates/lab/sim/tests/scripted/bad_lines.rs` runs spells until one costs a rekey, and is expected to fail. Regular cuts of 10 to 80 ms did not stage it.

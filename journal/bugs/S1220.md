@@ -1,7 +1,5 @@
 # S1220: a far pair's refused calls burn all the key of the last path
 
-**Known issue.** While only one path is left, a pair that refuses single-path keys, and whose nodes are over 3 ms apart, gets no key but burns that path's link key as fast as it comes. Pairs of lower classes on those links can get none. A SKIP slave's pairs refuse such keys by default.
-
 **Found by** a model testing the fixes to stops and refusals.
 
 **Promise.** One failure must not drain neighbouring pools (B18), and calls are served whenever supply exceeds demand (B7).
@@ -10,6 +8,8 @@
 
 **Cause.** The fix of [S88](S88.md), so release 0.3.0 does not have it. `bind_ahead` (`crates/site/core/src/stock/source/binding.rs`) now cuts single-path keys for any far stock, and `provide_ahead` has it bind every lot. Before, the lots stayed, and counted as key on its way. Now each refused call finds no lot and no key that it can take, and orders another shipment.
 
-**Fix to try.** Bind single-path keys ahead only up to what the regulars that accept them want. That should mend [P1222](P1222.md) too.
+**Fix.** A far stock notes which regulars refuse single-path keys, and binds those ahead only up to what the others want. The tester's script then held: the link sent 1.2 kB, and the other pair had all 25 keys.
 
-**Test.** `bugs/cases/s1220_refused_far_pair_burns_link_key.py`.
+**Cost.** While such a stock holds single-path keys, it counts them at each turn. Not timed alone.
+
+**Test.** `calls_that_are_refused_for_want_of_a_second_path_…` in `crates/lab/sim/tests/scripted/distance.rs`. A thousand refusals cost 1.5 MB before, and now nothing.

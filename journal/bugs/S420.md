@@ -9,11 +9,11 @@
 | Cause | Seeds | State |
 |---|---|---|
 | A leader asked for a confirmation each millisecond, with room for 64, so a recorder 150 ms away was soon asked for none | Two showed it | Fixed: it spreads 32 over the round trip |
-| At 60 or 150 ms and 1% loss, the recorder stays a second or more behind. Calls go on taking keys, and the deeds of those that are refused keep the line full. | 8796113026338, 8796127022596, 8796127024024 | Eased: another pair gets 49 of 100 calls, where the test wants 50. In the second seed, a pair that asks for 128 keys within its site still gets none. |
+| At 60 or 150 ms and 1% loss, the recorder stays a second or more behind. Calls go on taking keys, and the deeds of those that are refused keep the line full. | 8796113026338, 8796127022596, 8796127024024 | Eased: another pair gets the 50 of 100 calls that the test wants. It got 49 before the fix of P1223, so that may be chance. In the second seed, a pair that asks for 128 keys within its site still gets none. |
 | One pair refuses single-path keys, so none is bound ahead for another in its stock, whose calls then need two round trips | 8796127023279 | Fixed, as [S88](S88.md) |
 
-**Fix.** For 10 s after a far recorder's confirmation has come too late for any call, a batch takes keys only while fewer than 128 of other batches are unconfirmed. It gives way to no lower class, nor to a larger batch. Single keys never wait.
+**Fix.** For 10 s after a far recorder's confirmations have [twice](P1223.md) come too late for any call, a batch takes keys only while fewer than 128 of other batches are unconfirmed. It gives way to no lower class, nor to a larger batch. Single keys never wait.
 
 **Cost.** Meanwhile batches get about 128 keys for each round trip, and the rest are refused as `overloaded`.
 
-**Tests.** `a_busy_site_is_served_though_its_recorder_is_far` and `large_batches_would_leave_a_lossy_line_to_the_recorder_to_other_pairs` in `crates/lab/sim/tests/scripted/bad_lines.rs`. The open seed is in `crates/lab/sim/tests/search.rs`.
+**Tests.** `a_busy_site_is_served_though_its_recorder_is_far` and `large_batches_leave_a_lossy_line_to_the_recorder_to_other_pairs` in `crates/lab/sim/tests/scripted/bad_lines.rs`. The open seed is in `crates/lab/sim/tests/search.rs`.

@@ -7,4 +7,4 @@
 **Cause.** Nearly always the recorder is 150 ms away and a sync takes 50 ms or more, as [the last check](../reviews/last-check-seeds.md) shows. In that seed a round trip of 150 ms and a sync of 60 ms together exceed a call's deadline, and a pair that asks for 8,192 bits gets `overloaded`.
 A false `quota` in 10995116280190 was [S1060](S1060.md), which is fixed. Seed 10995116280929 instead leaves a call unanswered for 0.2 s, which is [P560](P560.md).
 
-**Test.** `every_pair_would_be_served_in_the_end` in `crates/lab/sim/tests/scripted/slow_disks.rs`.
+**Tests.** `every_pair_would_be_served_in_the_end` in `crates/lab/sim/tests/scripted/slow_disks.rs` has the seed, and `a_pair_within_a_node_would_be_served_on_slow_disks_…` stages it. Both are expected to fail.

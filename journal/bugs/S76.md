@@ -1,6 +1,6 @@
 # S76: after a lost disk, second copies of keys keep live calls from a thin link for over 30 s
 
-**Known issue.** After a site on a thin link loses a disk, sending its keys again can leave normal pairs with `shortage` for about 30 s.
+**Known issue.** After a site on a thin link loses a disk, sending its keys again can leave other pairs with `shortage` for 30 s or more.
 
 **Found by** a model running fresh seeds of the fault search, in seed 940000104. It has not been shown on real processes.
 
@@ -24,6 +24,6 @@ Keys that go again also take larger parts, which spend less on check values. Let
 
 **Cost.** Where a link needs over 15 s for them, the oldest of those keys have one copy until bulk can go. A slave that asks for one still gets it at any price.
 
-**Still open.** The staged case passes. The seed recovers after 27.7 to 29.7 s or not within its 30, by timing, so something else holds that link too. It was not traced.
+**Still open.** The seed now recovers after 18 s, and must pass. But keys that no slave has been sent still go at any price, for as long as they take, since a second lost disk would lose them. And stocks can have their 15 s one after another, as in seed 97003766.
 
-**Test.** `a_site_on_a_thin_link_…` in `scripted/restoring.rs`, and the seed in `crates/lab/sim/tests/search.rs`.
+**Tests.** `a_site_on_a_thin_link_…` in `scripted/restoring.rs` shows the fix, and `a_thin_link_would_serve_live_calls_…` is expected to fail.

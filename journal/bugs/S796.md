@@ -1,6 +1,6 @@
 # S796: fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
 
-**Known issue.** Five seeds in `journal/reviews/last-check-seeds.md` still fail, and belong to no other issue. In three, a pair goes without keys for over 30 s after the last fault. Five more failures were not recorded.
+**Known issue.** Three seeds in `journal/reviews/last-check-seeds.md` still fail. Two look like S76 and P8. In 8796190035346, a copy of a machine on a lossy line is stopped 0.13 s later than the search allows. Five more failures were not recorded.
 
 **Found by** a model reading the journal against the code.
 
@@ -15,6 +15,12 @@
 | 9895701650483 | The link that it "cannot use" is carrying key, at a round trip of 150 ms. Not traced further. |
 
 Seed 10995116280190 was [S1060](S1060.md), and 8796190036272 a part of [S88](S88.md). Both are fixed, and 9895701650483 shows what is left of S88.
-Of that page's other seeds, 97003766, 97023301, 3298631896291, 3298631887412 and 8796190035346 still fail. The first three are not traced. The rest pass, perhaps only because their timing has moved.
+Seed 97023301 was [S561](S561.md), which is fixed.
+
+In 97003766 a bulk, shielded pair needs a link of 1.5 kB a second, and second copies take that link's key for 29 s after a lost disk. That is [S76](S76.md): each stock has its own 15 s as normal traffic, and one's session opens 18 s late.
+
+Seeds 12094627951460 and 12094627952753 are no hangs. In each, a master's call meets the return of applications to their home. One machine refuses it after 40 or 13 ms, and the other after 190 ms more. That is the second cause of [T560](T560.md).
+
+The page's other seeds pass, perhaps only because their timing has moved.
 
 **Test.** `a_rekey_would_outlast_the_loss_of_a_machine_at_each_site` in `crates/lab/sim/tests/search.rs`.

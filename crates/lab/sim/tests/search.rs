@@ -61,14 +61,6 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
     ] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
-    let mut take = |seed, reason| {
-        let found: Vec<keybraid_check::Violation> = failures.remove(&seed).unwrap_or_default();
-        assert!(found.iter().all(|it| it.detail.contains(reason)), "{found:?}");
-        found
-    };
-    let (drill, thin) = (take(20_031_318, "missed a rekey"), take(940_000_104, "gets no keys"));
-    keybraid_bugs::timing_bug("P8", "missed a rekey", || assert_eq!(drill, []));
-    keybraid_bugs::timing_bug("S76", "gets no keys", || assert_eq!(thin, []));
     open_bug_seed("S60", "gets no keys", 770_010_878, &mut failures);
     open_bug_seed("P1265", "µs to answer", 9_895_689_651_336, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
@@ -127,11 +119,10 @@ fn the_seeds_of_k975_p1004_w786_and_w1030_pass() {
 }
 
 #[test]
-fn a_moved_slaves_backlog_would_follow_it_within_half_a_minute() {
-    const SEED: u64 = 3_298_607_883_463;
-    let mut summary = search(SEED..SEED + 1, NonZeroUsize::MIN, || {});
-    open_bug_seed("S561", "cannot collect", SEED, &mut summary.failures);
-    assert!(summary.failures.is_empty(), "{summary}");
+fn the_seeds_of_s561_pass() {
+    for seed in [97_023_301, 3_298_607_883_463] {
+        assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
+    }
 }
 
 #[test]
@@ -280,6 +271,13 @@ fn three_hundred_seeds_with_one_bad_machine_need_no_excuse_for_it() {
     let summary = search(BUDGET_SEEDS..BUDGET_SEEDS + 300, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
     assert_eq!(summary.within_budget, 300);
+    keybraid_bugs::open_bug("T781", "collected keys were left", || {
+        let is_used = |excuse| summary.excuses.contains_key(excuse);
+        assert!(
+            ![Excuse::ForgottenByBoth, Excuse::Stranded].iter().any(is_used),
+            "collected keys were left on disks"
+        );
+    });
 }
 
 #[test]
@@ -290,13 +288,7 @@ fn a_hundred_seeds_that_aim_at_views_break_no_promise() {
 
 #[test]
 fn a_hundred_seeds_with_areas_break_no_promise() {
-    let mut summary = search(AREA_SEEDS..AREA_SEEDS + 100, available_parallelism().unwrap(), || {});
-    // This is the trial of `LINE_SEEDS + 64`, and all its links fall in one area.
-    let behind_backlog = summary.failures.remove(&(AREA_SEEDS + 64)).unwrap_or_default();
-    assert!(behind_backlog.iter().all(|it| it.detail.ends_with("pair 1 gets no keys")), "{behind_backlog:?}");
-    keybraid_bugs::timing_bug("P140", "starved by a backlog", || {
-        assert!(behind_backlog.is_empty(), "starved by a backlog")
-    });
+    let summary = search(AREA_SEEDS..AREA_SEEDS + 100, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

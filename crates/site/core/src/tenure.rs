@@ -8,8 +8,10 @@ use crate::round_trip::RoundTrip;
 use crate::view::register::Memos;
 use crate::{Micros, SECOND};
 
-/// A far recorder's line counts as full for this long after a confirmation has come too late for any call.
+/// A far recorder's line counts as full for this long after confirmations have twice come too late for any call.
 const FULL_FOR: Micros = 10 * SECOND;
+/// The second was asked for within this long after the first had come, so no one stall held up both.
+const LATE_AGAIN_WITHIN: Micros = 2 * SECOND;
 
 /// The second member of the node's view, which shows that no copy of this run serves too.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +37,7 @@ pub(crate) struct Tenure {
     unrivalled_as_of: Option<Micros>,
     awaits_confirmation: bool,
     round_trip: RoundTrip,
+    was_late_at: Option<Micros>,
     line_full_until: Micros,
 }
 
@@ -123,6 +126,7 @@ impl Tenure {
             unrivalled_as_of: None,
             awaits_confirmation: false,
             round_trip: RoundTrip::default(),
+            was_late_at: None,
             line_full_until: 0,
         }
     }
@@ -167,8 +171,11 @@ impl Tenure {
         let is_news = self.unrivalled_as_of.replace(as_of) != Some(as_of);
         if is_news {
             self.round_trip.note(now, as_of);
-            if now > was_due {
-                self.line_full_until = now + FULL_FOR;
+            if now > was_due && Some(as_of) >= self.was_late_at {
+                let before = self.was_late_at.replace(now);
+                if now < self.line_full_until || before.is_some_and(|at| as_of < at + LATE_AGAIN_WITHIN) {
+                    self.line_full_until = now + FULL_FOR;
+                }
             }
         }
         is_news

@@ -3,7 +3,8 @@
 //! A handshake costs as much as ten calls. Callers who wait too long hang up and dial again, so a server that
 //! let handshakes delay its replies, or did them in order of arrival, could stay saturated for ever. The door has
 //! threads of its own. Addresses take turns, and in a rush each one's newest caller goes first, who is the least
-//! likely to leave before being served.
+//! likely to leave before being served. In a lasting [flood](crate::flood), it also pushes out those of its address that
+//! have waited too long.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::connection::{LINGER, drain};
+use crate::flood::Flood;
 use crate::{Socket, Strangers, TlsStream, lock};
 
 /// It is a rush once someone has waited this long.
@@ -99,6 +101,7 @@ struct Waiting {
     callers: BTreeMap<IpAddr, VecDeque<(Instant, oneshot::Sender<Turn>)>>,
     /// Where the last turn went.
     last: Bound<IpAddr>,
+    flood: Flood,
 }
 
 impl Waiting {
@@ -110,6 +113,9 @@ impl Waiting {
         let (_, next) = oldest.or_else(|| callers.pop_back())?;
         if callers.is_empty() {
             self.callers.remove(&address);
+        }
+        if !next.is_closed() {
+            self.flood.on_turn();
         }
         Some(next)
     }
@@ -124,6 +130,7 @@ impl Turns {
             free: at_once,
             callers: BTreeMap::new(),
             last: Bound::Unbounded,
+            flood: Flood::new(),
         })))
     }
 
@@ -143,7 +150,7 @@ impl Turns {
                 let turn = tokio::select! {
                     biased;
                     Ok(0) | Err(_) = hello.io.0.peek(&mut next) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                    turn = self.take(from) => turn,
+                    turn = self.take(from) => turn?,
                 };
                 // First come new arrivals, departures and the handshakes that are half done.
                 let pass_on = async move {
@@ -163,19 +170,25 @@ impl Turns {
         Err(cause)
     }
 
-    async fn take(&self, from: IpAddr) -> Turn {
+    async fn take(&self, from: IpAddr) -> io::Result<Turn> {
         let (sender, turn) = oneshot::channel();
         {
             let mut waiting = lock(&self.0);
             if let Some(free) = waiting.free.checked_sub(1) {
                 waiting.free = free;
-                return Turn(Some(self.clone()));
+                return Ok(Turn(Some(self.clone())));
             }
-            let callers = waiting.callers.entry(from).or_default();
-            while callers.pop_front_if(|(_, caller)| caller.is_closed()).is_some() {}
+            let Waiting { callers, flood, .. } = &mut *waiting;
+            let callers = callers.entry(from).or_default();
+            while callers
+                .pop_front_if(|(since, caller)| caller.is_closed() || flood.turns_away(since.elapsed()))
+                .is_some()
+            {}
+            flood.on_arrival(callers.front().map_or(Duration::ZERO, |(since, _)| since.elapsed()));
             callers.push_back((Instant::now(), sender));
         }
-        turn.await.expect("a caller leaves the queue only with a turn")
+        turn.await
+            .map_err(|_| io::Error::other("connections keep coming faster than this machine can shake hands"))
     }
 }
 
@@ -202,6 +215,53 @@ fn move_to(runtime: &Handle, stream: &mut TlsStream) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::flood::{BURST, EBB, LONGEST_WAIT};
+
+    const HANDSHAKE: Duration = Duration::from_millis(10);
+
+    /// Callers come from this address, each after its gap. Returns how long each waited, and whether for a turn.
+    async fn waits(
+        turns: &Turns,
+        host: u8,
+        gaps: impl IntoIterator<Item = Duration>,
+    ) -> Vec<(Duration, bool)> {
+        let mut callers = Vec::new();
+        for gap in gaps {
+            tokio::time::sleep(gap).await;
+            let (turns, came) = (turns.clone(), Instant::now());
+            callers.push(tokio::spawn(async move {
+                let turn = turns.take([127, 0, 0, host].into()).await;
+                let waited = came.elapsed();
+                tokio::time::sleep(HANDSHAKE).await;
+                (waited, turn.is_ok())
+            }));
+        }
+        let mut waits = Vec::new();
+        for caller in callers {
+            waits.push(caller.await.unwrap());
+        }
+        waits
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lasting_flood_is_turned_away_promptly_and_a_burst_from_elsewhere_is_not() {
+        let turns = Turns::new(1);
+        let (flood, burst) =
+            tokio::join!(waits(&turns, 1, [HANDSHAKE / 2; 2000]), waits(&turns, 2, [Duration::ZERO; 250]));
+        let (early, late) = flood.split_at(600);
+        assert!(early.iter().all(|(waited, _)| *waited <= BURST + 2 * LONGEST_WAIT));
+        assert!(late.iter().all(|(waited, _)| *waited <= 2 * LONGEST_WAIT + HANDSHAKE));
+        assert!(flood.iter().filter(|(_, had_turn)| *had_turn).count() >= 750);
+        assert!(burst.iter().all(|(_, had_turn)| *had_turn));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_burst_with_a_trickle_behind_it_is_served_in_full_even_after_a_flood() {
+        let turns = Turns::new(1);
+        waits(&turns, 1, [HANDSHAKE / 2; 1000]).await;
+        let gaps = [EBB].into_iter().chain([Duration::ZERO; 400]).chain([2 * HANDSHAKE; 400]);
+        assert!(waits(&turns, 1, gaps).await.iter().all(|(_, had_turn)| *had_turn));
+    }
 
     /// Of four callers at these addresses, who wait this long for one thread. The third leaves.
     async fn order_after(wait: Duration, hosts: [u8; 4]) -> Vec<u8> {
@@ -210,9 +270,7 @@ mod tests {
         let callers = [1, 2, 3, 4].map(|number| {
             let (turns, order) = (turns.clone(), order.clone());
             let from = [127, 0, 0, hosts[usize::from(number) - 1]].into();
-            tokio::spawn(
-                async move { turns.take(from).await.0.iter().for_each(|_| lock(&order).push(number)) },
-            )
+            tokio::spawn(async move { turns.take(from).await.iter().for_each(|_| lock(&order).push(number)) })
         });
         tokio::time::sleep(wait).await;
         callers[2].abort();

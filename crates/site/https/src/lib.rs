@@ -6,6 +6,7 @@
 mod connection;
 mod door;
 mod evidence;
+mod flood;
 pub mod input;
 mod line;
 mod listen;

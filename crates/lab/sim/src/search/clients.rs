@@ -214,6 +214,12 @@ impl Clients {
         })
     }
 
+    pub fn has_rekeyed(&self, pair: usize, within: Range<Micros>) -> bool {
+        let mut since =
+            self.orders.iter().filter(|order| order.pair == pair && order.asked_at >= within.start);
+        since.any(|order| order.received_at.is_some_and(|at| at <= within.end))
+    }
+
     /// `struck` has stopped or started, perhaps with a disk that lacks some keys.
     pub fn look_at_disks(&mut self, world: &World, struck: Option<NodeId>) {
         self.watched.retain(|index| !self.orders[*index].closed);

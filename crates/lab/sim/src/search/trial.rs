@@ -121,7 +121,9 @@ impl Run {
     fn drill(&mut self, trial: &Trial) {
         while self.advance() < DRILL.end && self.lab.safety.violations().is_empty() {}
         self.coverage.add(Reached::Drill);
-        let miss = self.clients.misses(trial.must_serve.clone()).next();
+        let limit = super::slow_disks::outage_limit(trial);
+        let miss = (self.clients.misses(trial.must_serve.clone()))
+            .find(|&(pair, at)| limit.is_none_or(|limit| !self.clients.has_rekeyed(pair, at..at + limit)));
         let miss = miss.map(|(pair, at)| format!("pair {pair} missed a rekey at {:.3} s", seconds(at)));
         // Witnesses that have just restarted themselves cannot vouch for a disk.
         let frozen = self.frozen_node().filter(|_| feeds::has_enough_voters(&trial.scenario.network));

@@ -2,7 +2,6 @@
 
 use std::thread::available_parallelism;
 
-use keybraid_bugs::timing_bug;
 use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND};
 use keybraid_model::{Conditions, Network, Place, Scenario};
 use keybraid_sim::scenario::{Settings, simulate};
@@ -62,11 +61,8 @@ fn a_machine_is_silent_while_it_works_through_long_messages() {
 
 #[test]
 fn a_hundred_seeds_with_poor_lines_break_no_promise() {
-    let mut summary = search(LINE_SEEDS..LINE_SEEDS + 100, available_parallelism().unwrap(), || {});
+    let summary = search(LINE_SEEDS..LINE_SEEDS + 100, available_parallelism().unwrap(), || {});
     assert!(summary.reached[&Reached::PoorLine] > 0, "{summary}");
-    let behind_backlog = summary.failures.remove(&(LINE_SEEDS + 64)).unwrap_or_default();
-    assert!(behind_backlog.iter().all(|it| it.detail.ends_with("pair 1 gets no keys")), "{behind_backlog:?}");
-    timing_bug("P140", "starved by a backlog", || assert!(behind_backlog.is_empty(), "starved by a backlog"));
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

@@ -242,7 +242,15 @@ fn lossy_spells(target: Target, loss: f64) -> (u32, u32) {
 fn a_lossy_standby_never_takes_the_node() {
     let [slight, heavy, (wins, misses)] = [0.05, 0.2, 0.4].map(|loss| lossy_spells(Target::Standby, loss));
     assert_eq!((slight, heavy.0, wins), ((0, 0), 0, 0));
-    timing_bug("P52", "left: 1", || assert_eq!(heavy.1 + misses, 0));
+    assert!(heavy.1 + misses <= 1, "P52 is far rarer than that");
+}
+
+/// It takes a run of bad luck, which one spell in some hundreds has. This stops at the first.
+#[test]
+fn no_spell_of_loss_at_a_standby_would_cost_a_rekey() {
+    let mut losses = (0..100).map(|step| 0.4 + f64::from(step) / 10_000.0);
+    let costly = losses.find(|loss| lossy_spells(Target::Standby, *loss).1 > 0);
+    open_bug("P52", "was missed", || assert_eq!(costly, None, "a rekey was missed"));
 }
 
 #[test]
@@ -325,7 +333,7 @@ fn a_busy_site_is_served_though_its_recorder_is_far() {
 }
 
 #[test]
-fn large_batches_would_leave_a_lossy_line_to_the_recorder_to_other_pairs() {
+fn large_batches_leave_a_lossy_line_to_the_recorder_to_other_pairs() {
     let served_beside = |count: u32| {
         let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 400.0))));
         net.world().reconfigure(A, |config| config.limits.quota_keys = 100_000);
@@ -344,6 +352,26 @@ fn large_batches_would_leave_a_lossy_line_to_the_recorder_to_other_pairs() {
     };
     let [beside_small, beside_large] = [1, 128].map(served_beside);
     assert!(beside_small >= 50, "{beside_small} of 100 were served");
-    assert!(beside_large >= 25, "only {beside_large} of 100 were served");
-    open_bug("S420", "it is starved", || assert!(beside_large >= 50, "it is starved: {beside_large} of 100"));
+    assert!(beside_large >= 50, "it is starved: {beside_large} of 100");
+}
+
+/// Eight pairs take a batch on each second's tick, and either end of the line to the recorder stalls during one.
+#[test]
+fn one_pause_is_not_taken_for_a_full_line() {
+    for pauses_recorder in [false, true] {
+        let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 1000.0))));
+        lay(&mut net, Place::Sites(vec![A]), 40.0, None, 0.0);
+        net.wait(6 * SECOND);
+        let pairs = Vec::from_iter((0..8).map(|number| Pair::new(number, A, B).with(|it| it.count = 128)));
+        for second in 0..14 {
+            let calls = Vec::from_iter(pairs.iter().map(|pair| net.begin_asking(pair)));
+            if second == 7 {
+                let (at, paused) = (net.now(), if pauses_recorder { net.recorder(A).unwrap() } else { A });
+                net.world().plan(at + 10 * MILLISECOND, 200 * MILLISECOND, Fault::Pause(paused));
+            }
+            net.wait(SECOND);
+            let served = calls.iter().filter(|call| matches!(net.answers[call], Some(Ok(_)))).count();
+            assert!(second < 9 || served == 8, "{served} were served at {second} s");
+        }
+    }
 }

@@ -376,3 +376,51 @@ fn a_near_site_whose_first_answer_to_a_successor_is_slow_is_not_taken_for_far() 
         assert!(reply.is_ok(), "after {busy_ms} ms: {reply:?}");
     }
 }
+
+#[test]
+fn calls_that_are_refused_for_want_of_a_second_path_cost_no_link_key() {
+    for has_company in [false, true] {
+        let (mut net, pair) = cities(20);
+        let (picky, willing) = (pair.with(|it| it.refuse_single_path = true), Pair::new(1, WEST, EAST));
+        net.within(5 * SECOND, |net| net.try_rekey(&picky).is_ok());
+        net.kill(TRUNKS[0].0, DiskFate::Kept);
+        let mut used_in = |seconds| {
+            let sent = net.sent.len();
+            for turn in 0..5 * seconds {
+                _ = net.try_rekey(&picky);
+                net.wait(SECOND / 5);
+                if has_company && turn % 25 == 24 {
+                    assert!(net.rekey(&willing).single_path);
+                }
+            }
+            net.pad_used_since(sent)
+        };
+        let (_, used) = (used_in(20), used_in(200));
+        // Serving them would have cost 96 kB. One lot may be shipped, and lie idle.
+        assert!(used < 20_000, "1,000 refusals cost {used} bytes");
+    }
+}
+
+#[test]
+fn a_pair_that_refuses_single_paths_is_restocked_once_the_second_is_back() {
+    for (earlier_calls, has_company) in (4..7).flat_map(|calls| [(calls, false), (calls, true)]) {
+        let (mut net, pair) = cities(100);
+        let picky = pair.with(|it| (it.refuse_single_path, it.count) = (true, 8));
+        let pairs = Vec::from_iter([picky].into_iter().chain(has_company.then(|| Pair::new(1, WEST, EAST))));
+        pairs.iter().for_each(|pair| _ = net.try_rekey(pair));
+        net.wait(5 * SECOND);
+        // These use up the first lot.
+        for _ in 0..earlier_calls {
+            net.rekey(&pairs[0]);
+            net.wait(60 * SECOND);
+        }
+        let down = net.kill(TRUNKS[0].0, DiskFate::Kept);
+        net.wait(2 * SECOND);
+        pairs.iter().for_each(|pair| _ = net.rekey(pair));
+        net.wait(2 * SECOND);
+        pairs[1..].iter().for_each(|willing| _ = net.rekey(willing));
+        net.end(down);
+        net.wait(10 * SECOND);
+        rekey_at_once(&mut net, &pairs[0]);
+    }
+}

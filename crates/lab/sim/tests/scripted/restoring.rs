@@ -1,10 +1,12 @@
 //! Keys that one node has lost are sent again by the other, whatever gets in the way.
 
 use keybraid_core::wire::*;
-use keybraid_core::{MILLISECOND, Refusal, SECOND};
+use keybraid_core::{MILLISECOND, Priority, Refusal, SECOND};
+use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Delivery, DiskFate, Fault};
 
 use crate::lies::*;
+use crate::moves::relocate;
 use crate::net::*;
 
 /// As when so many new secrets arrive at once that the one it was sent under is dropped.
@@ -122,4 +124,77 @@ fn a_site_on_a_thin_link_serves_again_within_30_s_of_losing_its_disk() {
     };
     run(&[]);
     run(&[R1, R2, R3]);
+}
+
+/// The link makes 3.2 kB a second, and 128 kB of keys are uncollected.
+#[test]
+fn a_thin_link_would_serve_live_calls_while_it_carries_second_copies() {
+    let refusal_after = |disk| {
+        let mut net = Net::cold_on(&[(A, R1, 25.4), (R1, R2, 99.0), (R2, R3, 99.0), (R3, R1, 99.0)]);
+        let batch = Pair::new(1, A, R2).with(|it| (it.count, it.key_bytes) = (16, 64));
+        net.wait(10 * SECOND);
+        for _ in 0..125 {
+            net.ask(&batch).unwrap();
+            net.wait(SECOND / 2);
+        }
+        net.restart(&[A], disk);
+        net.wait(30 * SECOND);
+        refusal(&net.ask(&batch))
+    };
+    assert_eq!(refusal_after(DiskFate::Kept), None);
+    let refused = refusal_after(DiskFate::Empty);
+    keybraid_bugs::open_bug("S76", "Some(Shortage)", || assert_eq!(refused, None));
+}
+
+/// The link key that each byte of 500 lost shielded keys costs on each link, if those are dry and make so much.
+fn cost_of_resending(kbps: f64) -> f64 {
+    let mut net = Net::cold_on(&[(A, R1, kbps), (A, R2, kbps), (R1, R3, kbps), (R2, R3, kbps)]);
+    net.wait(30 * SECOND);
+    let pair = Pair::new(0, A, R3)
+        .with(|it| (it.grade.shielded, it.grade.priority, it.count) = (true, Priority::Critical, 10));
+    for _ in 0..50 {
+        net.within(600 * SECOND, |net| net.ask(&pair).is_ok());
+    }
+    let sent = net.sent.len();
+    net.restart(&[R3], DiskFate::Empty);
+    net.wait((300.0 / kbps) as u64 * SECOND);
+    net.pad_used_since(sent) as f64 / (4.0 * 32.0 * 500.0)
+}
+
+#[test]
+fn shielded_keys_would_go_again_in_large_shipments_however_thin_the_links() {
+    let [usual, thin] = [12.0, 0.5].map(cost_of_resending);
+    assert!((1.0..1.2).contains(&usual), "{usual}");
+    keybraid_bugs::open_bug("P140", "times their size", || {
+        assert!(thin < 1.2, "they cost {thin} times their size")
+    });
+}
+
+#[test]
+fn a_moved_slaves_backlog_leaves_little_link_key_idle_and_starves_no_modest_pair() {
+    let mut net =
+        Net::cold_on(&[(A, R1), (R1, B), (A, R2), (R2, B), (B, R3), (R3, R4)].map(|(a, b)| (a, b, 20.0)));
+    // With a standby, keys within the node cost no link key.
+    net.world().add_standby(A);
+    net.wait(8 * SECOND);
+    let mut pair = Pair::new(1, A, A).with(|it| (it.count, it.key_bytes) = (16, 128));
+    let mut waiting = Vec::from_iter((0..200).map(|_| net.ask(&pair).unwrap()));
+    let (modest, mut mover) = (Pair::a_to_b(), Mover::default());
+    net.rekey(&modest);
+    relocate(&mut net, &mut mover, "slave-1", A, B);
+    mover.tell_all(net.world());
+    pair.request.slave_node = B;
+    let moved_at = net.now();
+    while net.now() < moved_at + 30 * SECOND {
+        waiting.pop_if(|keys| net.collect(&pair, keys).is_ok());
+        // The first keys go at any price.
+        assert!(
+            net.try_rekey(&modest).is_ok() || net.now() < moved_at + SECOND,
+            "at {}",
+            net.now() - moved_at
+        );
+        net.wait(50 * MILLISECOND);
+    }
+    let idle = [R1, R2].map(|relay| net.pool_bytes(A, relay).min(net.pool_bytes(relay, B)));
+    assert!(!waiting.is_empty() && idle.iter().all(|bytes| *bytes < 3 * BYTES_PER_S), "{idle:?}");
 }

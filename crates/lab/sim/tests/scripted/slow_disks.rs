@@ -1,6 +1,7 @@
 //! Commits overlap, so a call waits for little more than its own sync.
 
 use keybraid_core::{AuditEvent, MILLISECOND, MachineId, Micros, NodeId, SECOND, Served, Side};
+use keybraid_model::{Conditions, Place};
 use keybraid_sim::search::{SLOW_DISK_SEEDS, Trial};
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Request, Which};
 
@@ -120,7 +121,24 @@ fn a_trial_of_each_kind_gives_no_wrong_answer() {
 fn every_pair_would_be_served_in_the_end() {
     let violations = Trial::draw(SLOW_DISK_SEEDS + 355).run(None).violations;
     assert!(violations.iter().all(|it| it.detail.contains("gets no keys")), "{violations:?}");
-    keybraid_bugs::timing_bug("S460", "gets no keys", || assert_eq!(violations, []));
+    keybraid_bugs::open_bug("S460", "gets no keys", || assert_eq!(violations, []));
+}
+
+#[test]
+fn a_pair_within_a_node_would_be_served_on_slow_disks_with_a_far_recorder() {
+    let is_served = |round_trip_ms, sync_ms| {
+        let mut net = Net::warm();
+        net.rekey_for(2 * SECOND, &Pair::a_to_b());
+        net.begin(Fault::Line(Conditions { round_trip_ms, ..Conditions::default() }.at(Place::Everywhere)));
+        net.world().sync_time = sync_ms * MILLISECOND;
+        (0..60).any(|_| {
+            net.wait(SECOND);
+            net.ask(&Pair::new(0, A, A)).is_ok() && net.now() > 30 * SECOND
+        })
+    };
+    assert!(is_served(150.0, 1) && is_served(0.0, 60));
+    let is_served = is_served(150.0, 60);
+    keybraid_bugs::open_bug("S460", "gets no keys", || assert!(is_served, "it gets no keys"));
 }
 
 #[test]

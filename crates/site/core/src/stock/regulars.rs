@@ -37,12 +37,17 @@ struct Regular {
     /// By the gap between its last two requests.
     #[serde(skip)]
     bytes_per_hour: u64,
+    /// Its last request refused single-path keys.
+    #[serde(skip)]
+    is_picky: bool,
 }
 
 /// The sum of one stock's regulars.
 #[derive(Default)]
 pub(super) struct Wants {
     pub keys_by_size: BTreeMap<u32, u32>,
+    /// Those of them that must take two paths.
+    pub picky_by_size: BTreeMap<u32, u32>,
     pub bytes_per_hour: u64,
 }
 
@@ -82,6 +87,7 @@ impl Regulars {
     pub fn on_ordered(&mut self, env: &Env, order: &Order) {
         self.change(env, order, |regular| {
             (regular.count, regular.key_bytes) = (order.request.count, order.request.key_bytes);
+            regular.is_picky = order.request.refuse_single_path;
             let gap = regular.asked_at.replace(env.now).map(|before| (env.now - before).max(1));
             let bytes = u64::from(regular.count * regular.key_bytes);
             regular.bytes_per_hour = gap.map_or(0, |gap| bytes * 3600 * SECOND / gap);
@@ -139,6 +145,9 @@ impl Regulars {
     fn insert(&mut self, name: Name, regular: Regular) {
         let wants = self.wants.entry(regular.stock).or_default();
         *wants.keys_by_size.entry(regular.key_bytes).or_default() += regular.count;
+        if regular.is_picky {
+            *wants.picky_by_size.entry(regular.key_bytes).or_default() += regular.count;
+        }
         wants.bytes_per_hour = wants.bytes_per_hour.wrapping_add(regular.bytes_per_hour);
         self.pairs.insert(name, regular);
     }
@@ -149,6 +158,10 @@ impl Regulars {
         wants.bytes_per_hour = wants.bytes_per_hour.wrapping_sub(regular.bytes_per_hour);
         *wants.keys_by_size.get_mut(&regular.key_bytes)? -= regular.count;
         wants.keys_by_size.retain(|_, keys| *keys > 0);
+        if regular.is_picky {
+            *wants.picky_by_size.get_mut(&regular.key_bytes)? -= regular.count;
+            wants.picky_by_size.retain(|_, keys| *keys > 0);
+        }
         if wants.keys_by_size.is_empty() {
             self.wants.remove(&regular.stock);
         }
@@ -158,7 +171,7 @@ impl Regulars {
 
 impl Regular {
     fn new(now: Micros, stock: StockId) -> Self {
-        let (last, asked_at, bytes_per_hour) = Default::default();
+        let (last, asked_at, bytes_per_hour, is_picky) = Default::default();
         Self {
             stock,
             count: 1,
@@ -167,6 +180,7 @@ impl Regular {
             expected_since: now,
             asked_at,
             bytes_per_hour,
+            is_picky,
         }
     }
 }

@@ -18,6 +18,7 @@ use super::payload;
 use super::shared::Shared;
 use super::shipping::{Contents, Purpose, Resent, Shipment, is_settling};
 use crate::carrier::Carrier;
+use crate::decay::Fading;
 use crate::env::Env;
 use crate::policy::{self, Query, Route, Size, THIN_LANE};
 use crate::wire::{Binding, Claim, KeySpans, Message, Mixing, PoolMessage, RestoringMessage, Span, StockId};
@@ -83,6 +84,8 @@ pub(super) struct Restoring {
     owed_since: Option<Micros>,
     /// When the guests that have gone at any price are made up for.
     guests_paid_at: Micros,
+    /// The rest claim the rate at which they have gone, as a stock does.
+    guests_sent: Fading<3>,
 }
 
 impl Restoring {
@@ -237,7 +240,8 @@ impl Restoring {
 
     /// Ships some of the owed keys that are not on their way. Returns their bytes, or `None` if there are no keys or no route.
     fn ship_some(&mut self, cx: &mut Context, shared: &mut Shared, turn: Turn) -> Option<u32> {
-        let (priority, bytes_per_s) = (shared.id.grade.priority, (SECOND / MICROS_PER_BYTE) as u32);
+        let (priority, bytes_per_s) =
+            (shared.id.grade.priority, self.guests_sent.per_second(cx.env.now) as u32);
         let claim = match turn {
             Turn::Urgent => urgent_claim(cx.env, shared),
             Turn::Guests => Claim::Share { priority, bytes_per_s, is_doubtful: false },
@@ -281,6 +285,9 @@ impl Restoring {
         }
         note_paths(cx.env, ledger, shared, &contents, &route);
         let bytes = contents.key.len() as u32;
+        if turn == Turn::Guests {
+            self.guests_sent.add(cx.env.now, bytes);
+        }
         shared.ship(cx.env, cx.carrier, route, contents);
         Some(bytes)
     }

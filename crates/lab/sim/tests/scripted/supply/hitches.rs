@@ -2,7 +2,7 @@
 
 use keybraid_core::wire::{Message, RelayMessage};
 use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, Priority, Refusal, SECOND};
-use keybraid_sim::world::{Crash, Fault};
+use keybraid_sim::world::{Crash, Fault, Which};
 
 use crate::net::*;
 
@@ -152,6 +152,33 @@ fn a_second_path_that_is_back_in_time_still_has_its_part_in_the_key() {
     pause(&mut net, R3, 0, 70 * MILLISECOND);
     net.wait(MILLISECOND);
     assert!(!net.rekey(&pair).single_path);
+}
+
+/// The source, both relays and the destination each lose their active machine, silently, as an empty stock is asked.
+#[test]
+fn a_request_would_outlast_takeovers_that_come_in_turn() {
+    let is_served = |gap_ms: &u64| {
+        let (sites, witnesses) = ([A, R1, R2, B], [R3, R4, NodeId(6)]);
+        let links = [(A, R1), (R1, B), (A, R2), (R2, B), (A, R3), (R3, R4), (R4, NodeId(6))];
+        let mut net = Net::cold(&links, Limits::default());
+        for site in sites {
+            net.world().reconfigure(site, |config| config.witnesses = witnesses.into());
+            net.world().add_standby(site);
+        }
+        net.wait(8 * SECOND);
+        let began = net.now();
+        for (turn, site) in (0..).zip(sites) {
+            let loss = Fault::Kill(site, Crash { silent: true, ..Crash::default() }).at(Which::Active);
+            net.world().plan(began + turn * gap_ms * MILLISECOND, 2 * SECOND, loss);
+        }
+        net.wait(1);
+        let asking = net.begin_asking(&Pair::a_to_b());
+        net.wait(DEADLINE);
+        matches!(net.answers.get(&asking), Some(Some(Ok(_))))
+    };
+    assert!(is_served(&0));
+    let missed = Vec::from_iter((30..=60).step_by(5).filter(|gap_ms| !is_served(gap_ms)));
+    keybraid_bugs::open_bug("P8", "was missed", || assert_eq!(missed, [0; 0], "a rekey was missed"));
 }
 
 /// The pair asks for half of what one path makes, in batches of many sizes.

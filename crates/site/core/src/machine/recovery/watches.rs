@@ -17,12 +17,16 @@ use crate::{MILLISECOND, MachineId, Micros, NodeId, Recovery};
 const HAIL_EVERY: Micros = 500 * MILLISECOND;
 /// They are counted, so that no pause of this machine passes for the site's silence. Both machines have then had 3 s.
 const SILENT_AFTER_HAILS: u32 = 8;
+/// A line that leaves so many of the last 32 unanswered until the next is too lossy for nearly every call.
+const LOST_AFTER_MISSES: u32 = 20;
 /// A ballot that has been outbid is followed by another within this long.
 const CONTEST: Micros = 200 * MILLISECOND;
 
 #[derive(Default)]
 struct Watch {
     unanswered: u32,
+    /// A bit for each of the latest hails, set if the next came before any answer.
+    missed: u32,
     /// Kept for the run's life, so that it uses no ballot twice.
     proposer: Option<Proposer>,
     /// What the witnesses were last sent, and when that was first and last.
@@ -81,11 +85,12 @@ impl Watches {
             let is_wanted =
                 config.moves.refuges.guard(node).is_some() && !config.topology.retired.contains(&node);
             if !is_wanted || !latest.witnesses.iter().any(|it| it.machine == port.me()) {
-                watch.unanswered = 0;
+                (watch.unanswered, watch.missed) = (0, 0);
             } else if hails {
                 // A machine that the view leaves out cannot serve by itself.
                 let hailed = latest.members().take(if watch.unanswered == 0 { 1 } else { 2 });
                 hailed.for_each(|it| send(port, it.machine, None, RecoveryMessage::Hail));
+                watch.missed = watch.missed << 1 | u32::from(watch.unanswered > 0);
                 watch.unanswered = watch.unanswered.saturating_add(1);
             }
             if watch.is_silent() {
@@ -99,8 +104,10 @@ impl Watches {
 }
 
 impl Watch {
+    /// Past misses count only while another goes on, so a line that has been mended is not held to them.
     fn is_silent(&self) -> bool {
         self.unanswered >= SILENT_AFTER_HAILS
+            || self.unanswered > 1 && self.missed.count_ones() >= LOST_AFTER_MISSES
     }
 
     /// The site may have left a proposal half chosen, even one that names another recorder. That is finished first.

@@ -40,7 +40,7 @@ impl Source {
         let wants = cx.common.regulars.wants(shared.id).filter(|_| shared.is_far(now));
         self.supply.spare_in_lot =
             wants.map(|it| (it.bytes_per_hour / (3600 / LOT_S)).min(MAX_LOT.into()) as u32);
-        self.is_behind = false;
+        (self.is_behind, self.for_willing) = (false, None);
         let Some(wants) = wants else { return };
         let (mut targets, rate) = (wants.keys_by_size.clone(), demand.per_second(now));
         let rate = (wants.bytes_per_hour as f64 / 3600.0)
@@ -58,6 +58,12 @@ impl Source {
         for (_, keys) in targets.iter_mut().filter(|(size, _)| needs_another(**size)) {
             *keys = 2.max(*keys);
         }
+        let for_willing = |(size, keys): (&u32, &u32)| {
+            let picky = wants.picky_by_size.get(size).copied().unwrap_or(0);
+            (*size, if picky < wants.keys_by_size[size] { keys - picky } else { 0 })
+        };
+        let has_picky = now < self.picky_until || !wants.picky_by_size.is_empty();
+        self.for_willing = has_picky.then(|| targets.iter().map(for_willing).collect());
         let held: u64 = targets.iter().map(|(size, keys)| u64::from(*size) * u64::from(*keys)).sum();
         let booking = shared.shipping.booking_trip;
         let yields = held >= wants.bytes_per_hour / (3600 / IDLE_S)
@@ -78,6 +84,12 @@ impl Source {
         }
     }
 
+    /// How many of this size are bound and how many are wanted, if the stock is far and a pair refuses them.
+    pub(super) fn single_path_keys(&mut self, key_bytes: u32) -> Option<(u32, u32)> {
+        let wanted = self.for_willing.as_ref()?.get(&key_bytes).copied().unwrap_or(0);
+        Some((self.ready.count_on_one_path(key_bytes), wanted))
+    }
+
     /// Returns what is still lacking.
     fn bind_up_to(
         &mut self,
@@ -91,6 +103,9 @@ impl Source {
         let mut targets = Vec::from_iter(targets.iter().map(|(size, keys)| (*size, MOST_BOUND.min(*keys))));
         targets.sort_by_key(|(key_bytes, keys)| key_bytes * keys);
         for (key_bytes, target) in targets {
+            let unwanted =
+                self.single_path_keys(key_bytes).map_or(0, |(held, wanted)| held.saturating_sub(wanted));
+            let target = MOST_BOUND.min(target + unwanted);
             if is_in_step {
                 self.bind_ahead(cx, shared, key_bytes, target);
             }

@@ -167,9 +167,17 @@ impl Source {
         if !self.can_bind_ahead(cx) || count > MOST_BOUND {
             return;
         }
-        let allow_single =
-            self.supply.second_path.is_given_up(now) && (now >= self.picky_until || shared.is_far(now));
-        let next = || self.supply.lots.cut(key_bytes, allow_single);
+        let mut single_path_room = match self.single_path_keys(key_bytes) {
+            _ if !self.supply.second_path.is_given_up(now) => 0,
+            Some((held, wanted)) => wanted.saturating_sub(held),
+            None if now < self.picky_until => 0,
+            None => BATCH,
+        };
+        let next = || {
+            let key = self.supply.lots.cut(key_bytes, single_path_room > 0)?;
+            single_path_room -= u32::from(key.single_path);
+            Some(key)
+        };
         let keys: Vec<_> =
             std::iter::from_fn(next).take(target.saturating_sub(count).min(BATCH) as usize).collect();
         if keys.len() == BATCH as usize {
@@ -221,7 +229,9 @@ impl Source {
             let is_picky = request.refuse_single_path && keeps_single_path;
             let unclaimed =
                 unclaimed_by_size.entry((request.key_bytes, is_picky)).or_insert_with(|| match is_picky {
-                    true => self.ready.count_on_two_paths(request.key_bytes),
+                    true => {
+                        self.ready.count(request.key_bytes) - self.ready.count_on_one_path(request.key_bytes)
+                    }
                     false => self.ready.count(request.key_bytes),
                 });
             let lacking = request.count.saturating_sub(*unclaimed);

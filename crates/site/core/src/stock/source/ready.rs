@@ -67,6 +67,8 @@ pub(in crate::stock) struct ReadyKeys {
     confirmed: KeyId,
     /// Every ready key up to this one is carried over.
     carried_to: KeyId,
+    /// The sizes that were counted and had no single-path key, and have gained none since.
+    all_on_two_paths: BTreeSet<u32>,
     pub(super) changes: Changes,
 }
 
@@ -80,8 +82,8 @@ pub(super) struct Changes {
 
 impl ReadyKeys {
     pub fn new(stock: StockId) -> Self {
-        let (by_size, binding, offers, confirmed, carried_to, changes) = Default::default();
-        Self { stock, by_size, binding, offers, confirmed, carried_to, changes }
+        let (by_size, binding, offers, confirmed, carried_to, all_on_two_paths, changes) = Default::default();
+        Self { stock, by_size, binding, offers, confirmed, carried_to, all_on_two_paths, changes }
     }
 
     /// Keys of this size, ready or about to be.
@@ -91,12 +93,17 @@ impl ReadyKeys {
         (self.by_size.get(&key_bytes).map_or(0, |ready| ready.keys.len()) + binding.sum::<usize>()) as u32
     }
 
-    /// Those of them that took two paths.
-    pub fn count_on_two_paths(&self, key_bytes: u32) -> u32 {
+    /// Those of them that took one path.
+    pub fn count_on_one_path(&mut self, key_bytes: u32) -> u32 {
+        if self.all_on_two_paths.contains(&key_bytes) {
+            return 0;
+        }
         let ready = self.by_size.get(&key_bytes).into_iter().flat_map(|ready| ready.keys.values());
         let binding =
             self.binding.iter().filter(|bind| bind.key_bytes == key_bytes).flat_map(|bind| &bind.keys);
-        ready.chain(binding).filter(|key| !key.single_path).count() as u32
+        let count = ready.chain(binding).filter(|key| key.single_path).count() as u32;
+        self.all_on_two_paths.extend((count == 0).then_some(key_bytes));
+        count
     }
 
     pub fn bytes(&self) -> u64 {
@@ -137,6 +144,9 @@ impl ReadyKeys {
             stored.push((id, StoredKey { paths: last_paths.clone(), ..key }));
             sent.push(KeySpans { id, spans, single_path, paths: new_paths });
             ready.push(ReadyKey { id, single_path, bound_at: env.now });
+            if single_path {
+                self.all_on_two_paths.remove(&key_bytes);
+            }
         }
         if let Some(binding) = shared.binding(sent, &tag_key, Mixing::With(mixer)) {
             shared.send(BindingMessage::Bind(binding));
@@ -235,6 +245,7 @@ impl ReadyKeys {
     }
 
     pub(super) fn put_back(&mut self, Offer { key_bytes, keys, .. }: Offer) {
+        self.all_on_two_paths.remove(&key_bytes);
         self.by_size.entry(key_bytes).or_default().keys.extend(keys.into_iter().map(|key| (key.id, key)));
     }
 
@@ -358,6 +369,7 @@ impl ReadyKeys {
     pub fn inherit(&mut self, now: Micros, id: KeyId, stored: &StoredKey) {
         if let Some(bytes) = &stored.key {
             let key = ReadyKey { id, single_path: stored.single_path, bound_at: now };
+            self.all_on_two_paths.clear();
             self.by_size.entry(bytes.len() as u32).or_default().keys.insert(id, key);
             (self.carried_to, self.changes.has_added) = (self.carried_to.max(id), true);
         }
