@@ -3,12 +3,13 @@
 from bugs.rig import Faults, Shape, bug, diamond, links, rekey, stage, within
 from bugs.rig.foreign import ZOE, addresses, foreign, name_the_peer, write_bundles
 from bugs.rig.net import Net
+from bugs.rig.shapes import App
 
 
 @bug("S1290", "open", "no key crossed", seconds=35)
 def although_the_next_url_serves_the_pair(control: bool) -> Faults:
     """The peer evacuates its gateway `east` to its gateway `north`. In the control, it then stops `east`."""
-    far = {"west": ["zoe"], "east": [foreign("alice", "zoe")], "north": []}
+    far: dict[str, list[App]] = {"west": ["zoe"], "east": [foreign("alice", "zoe")], "north": []}
     with Net() as ours, Net() as theirs:
         theirs.hosts = ours.hosts
         write_bundles(ours, diamond(200, ["alice"], [ZOE]))
