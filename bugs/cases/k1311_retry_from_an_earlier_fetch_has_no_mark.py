@@ -7,7 +7,7 @@ from bugs.rig import Faults, bug, deploy, ids, sites, stage
 MARK = "keybraid_single_path"
 
 
-@bug("K1311", "open", "has no mark", seconds=20)
+@bug("K1311", "fixed", seconds=20)
 def after_both_have_moved(control: bool) -> Faults:
     """Alice retries at her new home both before and after Anna collects. In the control, only after."""
     with deploy(sites(200, west=["alice", "anna"])) as net:

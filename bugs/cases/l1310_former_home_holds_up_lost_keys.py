@@ -36,7 +36,7 @@ def after_easts_disk_is_lost(control: bool) -> Iterator[tuple[Net, list[Key]]]:
         yield net, keys
 
 
-@bug("L1310", "open", "the key got 400", seconds=35)
+@bug("L1310", "fixed", seconds=35)
 def when_the_other_disk_is_lost_later(control: bool) -> Faults:
     with after_easts_disk_is_lost(control) as (net, keys):
         within(15, lambda: "one-copy" in net["west"].alarms())
@@ -45,7 +45,7 @@ def when_the_other_disk_is_lost_later(control: bool) -> Faults:
             yield f"the key got {outcome}"
 
 
-@bug("L1310", "open", "is still refused", seconds=35)
+@bug("L1310", "fixed", seconds=35)
 def when_the_slave_first_calls_by_skip(control: bool) -> Faults:
     with after_easts_disk_is_lost(control) as (net, keys):
         bob, path = net.caller("bob"), f"/key/{keys[0]['key_ID'].replace('-', '')}?remoteSystemID=alice"

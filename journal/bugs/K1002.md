@@ -1,6 +1,6 @@
 # K1002: a key crosses one path for a moved master's retry, and is then served with no mark
 
-**Known issue.** If a moved master's retry fetches its key over one path while its former home is down, only the new home and the slave's node have the mark. If both then lose their disks, the slave can get the key with no mark. A pair that refuses single paths is safe.
+**Known issue.** If a moved master's retry fetches its key over one path while its former home is down, only the new home and the slave's node have the mark. If both then lose their disks, the slave can get the key with no mark. Nor do the master's later retries there show a crossing to another node since the first. A pair that refuses single paths is safe.
 
 **Found by** a model testing the core.
 

@@ -1,7 +1,5 @@
 # K1311: a moved master's retry has no mark, although the key has since reached her node over one path
 
-**Known issue.** If a moved master has retried once at her new home, her later retries there can lack the single-path mark, although the key has since crossed one path for her slave. The slave's reply is marked. A pair that refuses single paths is safe.
-
 **Found by** a model testing the core, in a run of random moves and lost disks.
 
 **Promise broken.** A reply in which a key took only one path has `keybraid_single_path` (`docs/api.md#extensions`).
@@ -11,6 +9,8 @@ Alice's later retries at east have none, for at least 16 s. It showed in 3 runs 
 
 **Cause.** `replay_inherited` (`crates/site/core/src/stock/salvage.rs`) takes the mark only from the copy that the first retry fetched, which is kept for up to an hour. It does not look at the node's own visit, which has the mark. By reading, a holder's `Fates` renew that copy without telling of a later mark either.
 
-**Fix to try.** Mark the reply if `visits.is_marked` says so. For a slave that lives elsewhere, let `Fates` name the keys that are marked.
+**Fix.** The reply is marked if the node's own visit is. A later crossing to another node is left to [K1002](K1002.md), with no test.
+
+**Cost.** One lookup for each such key. It was not timed alone.
 
 **Test.** `bugs/cases/k1311_retry_from_an_earlier_fetch_has_no_mark.py`.

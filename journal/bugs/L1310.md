@@ -1,7 +1,5 @@
 # L1310: a master's former home stops her later keys from being sent to a node that lost them
 
-**Known issue.** If a master has moved away and back, and the node that she left is off or has no link key, her keys under a token are not sent again to a slave's node that loses its disk. A SKIP slave that has never called cannot collect them, and a later lost disk at her node loses them. Retire the node that she left.
-
 **Found by** a model testing the fix of [K1002](K1002.md).
 
 **Promise broken.** An acknowledged key survives one bad machine at a time (`docs/threat-model.md#the-fault-budget`). The threat model excuses only a key whose master's new home is silent.
@@ -18,6 +16,8 @@ The first two showed in 3 runs of 3. Neither shows if she has never moved, or be
 **Cause.** `LaterHomes::doubt` (`crates/site/core/src/stock/later_homes.rs`) asks every home since the master's first stay at this node. That includes homes that she left before the key was issued, which cannot have fetched it.
 It asks in a stock's session, which a node with no link key cannot open. So a node that runs and answers counts as silent.
 
-**Fix to try.** Ask only the homes after the stay in which the key was issued. The stays' ceilings tell which that was. Put the question in a message that needs no link key.
+**Fix.** The source asks only the homes after the stay in which the key was issued, which the stays' ceilings tell.
+
+**Cost.** None: it asks fewer. A later home that is silent, or has no link key, still holds up the keys from before it. That is the cost of [K1002](K1002.md)'s fix.
 
 **Test.** `bugs/cases/l1310_former_home_holds_up_lost_keys.py`.

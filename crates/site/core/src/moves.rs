@@ -48,6 +48,13 @@ impl History {
         self.earlier.iter().filter(|stay| !stay.is_revoked).map(|stay| stay.node)
     }
 
+    /// From the stay in which `node` issued it this serial number.
+    pub(crate) fn homes_since(&self, node: NodeId, serial: u64) -> impl Iterator<Item = NodeId> {
+        let is_before = move |stay: &&Stay| stay.node != node || stay.ceiling.is_some_and(|it| it <= serial);
+        let stays = self.earlier.iter().filter(|stay| !stay.is_revoked).skip_while(is_before);
+        stays.map(|stay| stay.node).chain([self.home])
+    }
+
     /// Whether no former home can still give out its keys. One that has yet to hear of the move would not mark them.
     pub(crate) fn is_settled(&self) -> bool {
         self.earlier.iter().all(|stay| stay.is_revoked || stay.ceiling.is_some())

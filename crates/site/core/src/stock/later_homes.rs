@@ -49,8 +49,11 @@ impl LaterHomes {
         let may_be_fetched = stock.peer_of(env.me()) == Some(stock.destination) && key.call().is_some();
         let may_narrow = !key.single_path && !key.refuses_single_path && !stock.grade.shielded;
         let issued = key.issued.as_ref().filter(|_| may_be_fetched && may_narrow);
-        let Some(history) = issued.and_then(|it| env.config.moves.of(&it.master)) else { return Doubt::None };
-        let homes = history.former_homes().chain([history.home]).skip_while(|home| *home != env.me());
+        let Some((issued, history)) = issued.and_then(|it| Some((it, env.config.moves.of(&it.master)?)))
+        else {
+            return Doubt::None;
+        };
+        let homes = history.homes_since(env.me(), issued.id.serial());
         let since = self.opened_at.get(&stock).copied().unwrap_or(0);
         homes
             .filter(|home| ![env.me(), stock.destination].contains(home) && !env.is_retired(*home))

@@ -75,7 +75,8 @@ impl Stocks {
             if self.common.salvage.trailed.insert(issued.id, env.now + ANSWER_LASTS).is_none() {
                 issued.audit(env, AuditEvent::Issued, request.certificate, key.len(), &stored);
             }
-            served.single_path |= stored.single_path;
+            served.single_path |=
+                stored.single_path || self.common.seeker.visits.is_marked(issued.id.untagged());
             served.keys.push((issued.id, key));
         }
         // The call's own commit follows those entries.
