@@ -196,11 +196,14 @@ async fn a_key_that_a_retired_node_delivered_is_not_listed_as_lost() {
     }
     let (dir, id) = (net.dir().to_str().unwrap(), key.id.to_string());
     let listed = || keybraid(&["audit", "query", "--dir", dir, "--id", &id]).stdout;
-    assert_eq!(listed(), "");
+    // Either retired node may have chosen a recorder that is still there.
+    let copies = listed();
+    assert!(copies.lines().all(|line| line.contains("-copy ")), "{copies}");
     assert_eq!(final_status(&pair.slave, &Request::dec_keys("alice", &[key.id])).await, 400);
     // The 400 does not wait for its entry to be stored, but this key's delivery does.
     pair.rekey().await;
-    assert!(listed().contains(" unknown ") && !listed().contains(" lost "), "{}", listed());
+    let is_unknown = !copies.contains(" delivered-copy ");
+    assert!(listed().contains(" unknown ") == is_unknown && !listed().contains(" lost "), "{}", listed());
 
     // Every machine's trail settles it.
     let mut exports = files_under(net.dir());
