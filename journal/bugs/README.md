@@ -87,7 +87,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1281](K1281.md): a wider IPsec tunnel's other end can draw a narrower tunnel's traffic
 - [K1282](K1282.md) (**open**): a narrow `local_ts` takes a closer IPsec tunnel's traffic
 - [K1285](K1285.md): a WireGuard peer keeps all its subnets if the cut would leave it none
-- [K1311](K1311.md) (**open**): a moved master's retry has no mark, although the key has since reached her node over one path
+- [K1311](K1311.md): a moved master's retry has no mark, although the key has since reached her node over one path
 
 ## Saved data is lost
 
@@ -257,7 +257,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1214](L1214.md): a busy node never copies its backlog of trail entries
 - [L1260](L1260.md) (**open**): a disk that is lost in a blackout takes its last audit entries with it
 - [L1261](L1261.md) (**open**): one change names only its first 10,000 enrolments
-- [L1310](L1310.md) (**open**): a master's former home stops her later keys from being sent to a node that lost them
+- [L1310](L1310.md): a master's former home stops her later keys from being sent to a node that lost them
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -362,6 +362,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1240](A1240.md): voids that the peer refuses keep later ones from being sent
 - [A1241](A1241.md): the warning ends while a void has yet to reach the far slave's node
 - [A1242](A1242.md): retiring a gateway drops the voids that it owes, and their warning
+- [A1291](A1291.md) (**open**): a gateway is retired before it knows that it owes voids
 
 ## Wrong answers
 
@@ -565,6 +566,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1262](W1262.md) (**open**): a clock that is put right after a machine's first start counts as time down
 - [W1263](W1263.md) (**open**): an old disk goes unnoticed if its partner never saw the entries that it lacks
 - [W1264](W1264.md) (**open**): `report` can still miscount a retry across a gateway or a move
+- [W1292](W1292.md) (**open**): the warning of voids outlives a retired gateway that saw them through
 - [W1300](W1300.md) (**open**): after a collector is killed, its files are refused unless they are joined
 
 ## Limits of the design
@@ -683,7 +685,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S460](S460.md) (**open**): on slow disks, a pair can go without keys
 - [S480](S480.md): a machine that missed a change of `approvals` took no later change
 - [S560](S560.md): a restarted node is slow to fetch a backlog from a far recorder
-- [S561](S561.md) (**open**): a normal slave's backlog is slow to follow it
+- [S561](S561.md): a normal slave's backlog is slow to follow it
 - [S601](S601.md): a large retry at a recovery node never ends, and burns link key without limit
 - [S608](S608.md): a dead former recorder stops every call with a token at the recovery node
 - [S614](S614.md): a node waits for ever for a recorder that `remove-standby` has taken away
@@ -721,7 +723,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S766](S766.md): the runbook for a lost site stops the streams that were recovered
 - [S796](S796.md) (**open**): fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
 - [S797](S797.md) (**open**): takeovers are worse than in 0.2.0
-- [S798](S798.md) (**open**): a site that can serve nobody is never recovered if its lines lose 40% to 60%
+- [S798](S798.md) (**open**): a site that can serve nobody is not always recovered
 - [S905](S905.md): keys of refused calls stop a pair once the slow disk is replaced
 - [S911](S911.md): across a gateway, our client stays with a cut-off machine although its partner serves
 - [S916](S916.md): one odd member spoils a device's whole reply
@@ -748,10 +750,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1113](S1113.md): an IPsec tunnel stops if a child leaves only one end's file
 - [S1211](S1211.md): under approvals, `finalise --force` stops a master whose former home is down
 - [S1213](S1213.md): `finalise` exits with 0 before moved masters have their tokens
-- [S1220](S1220.md) (**open**): a far pair's refused calls burn all the key of the last path
+- [S1220](S1220.md): a far pair's refused calls burn all the key of the last path
 - [S1280](S1280.md): an IPsec slave keeps a session that lacks a child, and ends the whole one
 - [S1283](S1283.md): the firewall drops an IPsec tunnel's traffic to a subnet that it lists inside another
 - [S1284](S1284.md): a tunnel stops if its `peer` is saved in another Unicode spelling
+- [S1290](S1290.md) (**open**): exports stay with a peer's evacuated gateway
+- [S1293](S1293.md) (**open**): repeated voids spend a peer's rate, and healthy pairs are refused
+- [S1294](S1294.md) (**open**): an upgraded gateway exports nothing while the master's node runs 0.3.0
 - [S1301](S1301.md): a default route for one subnet stops that subnet's site tunnel
 - [S1302](S1302.md) (**open**): an IPsec slave keeps the second session in a row that lacks a child
 
@@ -857,11 +862,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1006](P1006.md): after a lost disk, a moved caller's key waits behind the whole backlog
 - [P1031](P1031.md): a standby that wakes during a hand-over waits for the machine that is stopping
 - [P1221](P1221.md) (**open**): idle guarantees cause a shortage
-- [P1222](P1222.md) (**open**): a far pair is restocked with keys that it refuses
-- [P1223](P1223.md) (**open**): one short pause has batches refused for ten seconds
+- [P1222](P1222.md): a far pair is restocked with keys that it refuses
+- [P1223](P1223.md): one short pause has batches refused for ten seconds
 - [P1224](P1224.md): a far pair that rekeys every ten minutes is refused
 - [P1226](P1226.md): a call over the quota waits, and is told `overloaded`
 - [P1265](P1265.md) (**open**): a restarted node's first turn can make a refusal late
+- [P1295](P1295.md) (**open**): a void for a restricted pair is refused for good, and its key lives on
 
 ## Checks that judge wrongly
 
@@ -885,6 +891,6 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md) (**open**): the search takes two kinds of timely refusal for a hang
 - [T780](T780.md) (**open**): some known issues have only tests that pass whether or not the bug shows
-- [T781](T781.md): the fault search excuses too much
+- [T781](T781.md) (**open**): the fault search excuses too much
 - [T782](T782.md) (**open**): the judges skip retries after a move or two lost disks
 - [T1225](T1225.md): a SKIP drill reports every key as a mismatch
