@@ -10,6 +10,6 @@
 
 **Fix.** Keybraid gives an unfinished void the `message` `keybraid_void_goes_on`, and asks again when it hears that. A void that is repeated is stored once. A bare `failed to void` stays final, since every collected key gets it.
 
-**Cost.** The warning lasts, and the voids are repeated, while any far machine with the pair's book is silent or catching up. They lapse after two hours by default.
+**Cost.** The warning lasts, and the voids are repeated, while any far machine with the pair's book is silent or catching up. They lapse after two hours by default. Those repeats caused [S1293](S1293.md).
 
 **Test.** `a_void_that_has_yet_to_reach_the_far_slaves_node_leaves_the_warning`, in `crates/site/gateway/src/search/stories.rs`.

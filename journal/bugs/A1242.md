@@ -12,4 +12,6 @@
 
 **Cost.** With a peer that has gone for good, a retirement waits for two hours by default, or needs `--force`.
 
+**Testing the fix** found [A1291](A1291.md) and [W1292](W1292.md).
+
 **Test.** `bugs/cases/a1242_retired_gateway_owes_voids.py`.

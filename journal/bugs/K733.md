@@ -27,4 +27,4 @@ so a replacement or standby from there cannot open its wraps. A proposal under a
 
 **Cost.** Existing nodes keep their masks, since wraps need them. Release 0.3.0's commands drop the salt, so after one of those a copy of the directory needs the new node's `mask.key` copied to it, as the manual says.
 
-**Tests.** The three functions of `bugs/cases/k733_two_nodes_with_one_mask.py`.
+**Tests.** `bugs/cases/k733_two_nodes_with_one_mask.py`. Its `for_nodes_with_no_salt` shows what remains.

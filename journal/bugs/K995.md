@@ -1,6 +1,6 @@
 # K995: a collected key is still stored long after a site was lost
 
-**Found by** the fault search, in 5,000 fresh seeds from 12094627950000. Two others, 12094627951460 and 12094627952753, left a call unanswered for 0.2 s. They look like [T560](T560.md), and are untraced too.
+**Found by** the fault search, in 5,000 fresh seeds from 12094627950000. Two others, 12094627951460 and 12094627952753, left a call unanswered for 0.2 s. [S796](S796.md) traces those to [T560](T560.md).
 
 **How it showed.** A slave read a key within its site under a token, and was recovered 0.1 s later. It asked again with no token. The recovery node rebuilt the key from its wrap, rightly refused it, and still stored it 114 s later, although its lifetime was 12 s.
 

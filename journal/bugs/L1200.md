@@ -4,7 +4,7 @@
 
 **Found by** a model checking a record of clients against the promises.
 
-**Promise broken.** Both ends get the same key, or neither does. The README and [C17](C17.md) make an exception only for a slave that sent no token. [The API's page](../../docs/api.md#lost-replies) does state the minute, so this is what remains of C17 with a token, and no regression.
+**Promise broken.** Both ends get the same key, or neither does. The README and [C17](C17.md) made an exception only for a slave that sent no token. [The API's page](../../docs/api.md#lost-replies) does state the minute, so this is what remains of C17 with a token, and no regression.
 
 **Trigger.** No fault. Bob asks for a key under a token. The reply reaches his machine, and he sends another request before he reads it. Then he loses the connection, and collects newer keys for 70 s. His retry under the first token gets 400, although Alice has the key and its lifetime is an hour.
 
@@ -17,6 +17,6 @@
 
 **Cause.** The second request counts as a sign that the reply was read. A key that was read under a token is finished after `MOVED_ON_AFTER` (`crates/site/core/src/stock/ledger/read.rs`).
 
-**A fix to try.** No node can tell this Bob from one who read the reply. To keep every such key for its lifetime would leave used keys on both disks for an hour, and fill the master's limit. So let a slave say which replies it has read, and finish its keys only then. Short of that, this is a limit of the design, which C17 and the README's table should state.
+**A fix to try.** No node can tell this Bob from one who read the reply. To keep every such key for its lifetime would leave used keys on both disks for an hour, and fill the master's limit. So let a slave say which replies it has read, and finish its keys only then. Short of that, this is a limit of the design, which the README's table and the threat model now state.
 
 **Test.** `bugs/cases/l1200_pipelined_key_lasts_a_minute.py`.

@@ -13,7 +13,7 @@
 **Elsewhere.** `enrol --behind` takes the other spelling with exit 0 (run), and the gateway compares bytes (gateway/src/export.rs:95, serve.rs; read). A tunnel's `peer` in the other spelling never connects (run once): tls/src/verify.rs and tunnel/src/lines.rs compare bytes.
 
 **Fix.** `apply` and `enrol` respell `recovery`, and `apply` an unchanged `behind` (`respell_terms`). The gateway has a peer's name, and those of its `machines`, in their composed form.
-The agent compares a peer's name in its composed form, and derives keys from the two certificates' names, so it agrees with an agent of 0.3.0.
+The agent compares a peer's name in its composed form, and derives keys from the two certificates' names, so it agrees with an agent of 0.3.0. Its saved `peer` was [S1284](S1284.md).
 
 **Cost.** A `gateway.toml` with two peers whose names differ only in spelling is refused. A name is composed at each call, which was not timed.
 

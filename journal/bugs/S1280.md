@@ -11,5 +11,6 @@
 **Fix.** Time no longer counts. A slave that has withdrawn a key for want of a child does not wait for that child under the next key, in case the master gave it up and the word of the old session's end was lost.
 
 **Cost.** If that word is lost, the tunnel pauses once, until the next key, as it may for any lost packet of a rekey. Nothing was timed.
+**What that guess leaves** is [S1302](S1302.md).
 
 **Test.** `bugs/cases/s1280_slave_keeps_half_a_session.py`.

@@ -12,6 +12,6 @@
 
 **Cost.** One flag for each key in memory. It was not timed alone.
 
-**Also seen.** A key is still served 5 s after its lifetime if its master's node is silent. So is one with a token if that node's witnesses are silent. Both are meant, and lose nothing, but the threat model does not list them.
+**Also seen.** A key is still served 5 s after its lifetime if its master's node is silent. So is one with a token if that node's witnesses are silent. Both are meant, and lose nothing. The threat model now lists them.
 
 **Test.** `bugs/cases/w1201_new_keys_outlive_their_lifetime.py`.

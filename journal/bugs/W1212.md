@@ -10,6 +10,6 @@
 
 **Fix.** The entry stays. But a key counts as issued only at its first issue, or if its record says that no call has seen it. It counts as collected only if no node has written a reply with it.
 
-**Tests.** `the_history_counts_no_retry_after_a_restart`, and both scripts.
+**Tests.** `the_history_counts_no_retry_after_a_restart` in `crates/lab/sim/tests/scripted/trail.rs`, and `bugs/cases/w1212_report_counts_a_retry_again.py`.
 
 **Cost.** No further write or message. A retry no longer makes up for a count that went with a kill or a lost disk. [W1264](W1264.md) has what is left.

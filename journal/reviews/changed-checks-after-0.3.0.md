@@ -6,31 +6,44 @@ The checks that changed with them [have been reviewed](changed-checks-reviewed.m
 
 | Bug | What is left |
 |---|---|
-| K1012 | A gateway's two machines differ in `version_4_ids`, and one that missed the other's export gets the retry of a pair's first call |
+| K795 | A slave's own move starts his minute again |
+| K793 | A run of under 10 s adds nothing to a mask's age |
 | K1091 | A piece of a wider subnet outranks a later peer that the agent does not guard, until WireGuard's file is reloaded |
-| K733 | Existing nodes keep their masks, and a command of 0.3.0 drops the salt |
-| K793 | A run of under 11 minutes adds nothing to a mask's age |
-| L936 | The check trusts the trail's retention to cover a key's lifetime, and that lifetime not to have just fallen from over an hour |
-| L1080 | The refusal after a machine was removed or replaced is built, but has no test |
-| L736 | A change names only its first 10,000 enrolments. This was read, not run. |
+| K1092 | If the other end narrows a nested tunnel to a port or a range, that part passes nothing |
 | L721 | A stock whose first `Bind` is lost on a full line answered no probe for 120 ms. The cause was not found, and the seed no longer shows it. |
-| A937 | A machine that was down until the signer expired learns of the revocation only from `pull` |
-| A1014 | An evacuated gateway answers voids with 401, which now warns. `failed to void` settles a revocation. |
-| W1040 | A machine that is cut off from all who answer still looks dead, and no witness is sealed |
-| W695 | A disk that 0.3.0 has converted has already lost those tokens |
-| W720 | A disk that goes back by under 4 s can pass. An empty disk beside a partner raises no alarm. |
-| W725 | Nobody counts a key if its machine is killed between commit and answer, and a retry gets it |
-| W763 | The guarantee still lapses, with its alarm. `plan --dir` does not look at recoveries. |
-| W900 | A clock that is behind at a machine's very first start still dates its beginning |
-| S690 | `pull` still saves the winner before it stages the merge, and exits with 1 if that fails. `revoke` goes ahead, which is tested. |
-| S1090 | A child that only one end drops stops rekeys until `max_age_s`. A renamed child inside another tunnel's subnet is blocked until the next key. |
+| L1310 | A later home that has no link key counts as silent, so a lost key from before it keeps one copy |
+| W1083 | A machine that runs 0.3.0 is asked only as a partner or neighbour |
+| W1111 | A revoked pair's void gets 503 while a machine that has served it runs 0.3.0 |
+| W1210 | `collected` is wrong for a foreign slave while the gateway's node and the master's run different releases |
+| S1113 | A child that is refused once, for a passing reason, passes nothing until the next key |
+| P1001 | The wait grows by a round trip for each 131,072 keys of other masters |
+| P1006 | A moved caller's two-path key does not come back over one path |
+| P1222 | A new run does not know that a pair refuses single paths until its first call |
+| P1223 | Two stalls within 2 s pass for a full line |
 
-The narrower cases of A706, S702, W924, L600, W724 and L727 are fixed and tested. [A788](../bugs/A788.md) and [K726](../bugs/K726.md) are open again, each with a test that is expected to fail.
+The pages of A937, S690, W695, W720, W725 and W1040 each have a case with no test too, and argue that it breaks no promise today.
+
+## Closed, with a part of the fix that has no test
+
+| Bug | That part |
+|---|---|
+| A1240 | Acknowledgements that are owed to a dead machine hold up no void |
+| W1190 | A home that names another recovery node |
+| P752 | Another spelling in a peer's `machines` |
+| P1001 | The recorder's longer step, after `--stopped` |
 
 ## Open, with a part that has no test
 
 | Bug | That part |
 |---|---|
 | K726 | The fix by which a source allows for the round trip before it records `expired` |
-| K795 | A restart starts a gateway's minute again |
-| K1093 | The first gateway's last foreign name has been enrolled elsewhere |
+| K733 | Two nodes that 0.3.0 added in a race. The test has two networks, and only imitates that release's records. |
+| K1002 | A home that the source has yet to hear of, a master that has moved back, and a later crossing to another node. Of the fix: the mark as a key arrives, for a `Seek`, and on a dropped key. |
+| K1093 | The first gateway has lost its disk, or retired |
+| K1114 | Books that are silent, and not lost |
+| L936 | A peer's trail that is shorter than a key's lifetime |
+| L1260 | The limit of 100,000 entries |
+| A787 | A recovery beside machines that run 0.3.0 |
+| W1264 | A foreign master's keys, and a refused call whose retry is served after a move |
+| S798 | A line that loses 20% to 30% |
+| T560 | A call that goes on to the site's other machine |

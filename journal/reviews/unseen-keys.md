@@ -12,9 +12,10 @@ A model that wrote none of them read the checks that `5101dfb9` changed. It take
 
 ## To restore
 
-1. **The case in which only the recorder knew** that keys were unseen, a restart after 40 ms, went with the behaviour. Nothing checks that unseen keys stay out of the master's bound when the node's own disk lacks the mark. After an empty disk they do not: [S905](../bugs/S905.md).
-2. **The old test searched the disk** for the refused call's token. `given_up.rs` checks only that the count of keys falls to 0. Search both disks for the token and the keys once the lifetime is over.
-3. **Keep seed 10995189278042** as one that must pass, and script T560's second cause.
+1. **The case in which only the recorder knew** that keys were unseen, a restart after 40 ms, went with the behaviour. Only an empty disk ([S905](../bugs/S905.md)) now checks that they stay out of the master's bound when the node's own disk lacks the mark.
+2. **Script T560's second cause.** Seed 10995189278042 must pass again.
+
+The old test also searched the disk for the refused call's token. `given_up.rs` now searches every disk for the token and the keys.
 
 ## On real processes
 
