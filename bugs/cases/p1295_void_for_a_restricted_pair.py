@@ -4,7 +4,7 @@ from bugs.rig import Faults, bug, diamond
 from bugs.rig.foreign import ZOE, beside_a_peer, new_keys
 
 
-@bug("P1295", "open", "a void got 401", seconds=5)
+@bug("P1295", "fixed", seconds=5)
 def is_refused_for_good(control: bool) -> Faults:
     """In the control, the restriction still allows Zoe."""
     with beside_a_peer(diamond(200, ["alice", "bob"], [ZOE])) as (net, peer):

@@ -6,7 +6,7 @@ from bugs.rig.net import Net
 from bugs.rig.shapes import App
 
 
-@bug("S1290", "open", "no key crossed", seconds=35)
+@bug("S1290", "fixed", seconds=35)
 def although_the_next_url_serves_the_pair(control: bool) -> Faults:
     """The peer evacuates its gateway `east` to its gateway `north`. In the control, it then stops `east`."""
     far: dict[str, list[App]] = {"west": ["zoe"], "east": [foreign("alice", "zoe")], "north": []}

@@ -7,7 +7,7 @@ from bugs.rig.foreign import foreign
 from bugs.rig.gateways import two_networks
 
 
-@bug("S1293", "open", "a healthy pair missed", seconds=60)
+@bug("S1293", "fixed", seconds=60)
 def while_a_far_standby_is_down(control: bool) -> Faults:
     """The peer takes 25 IDs a second. Anna has had 128 keys, and is revoked. In the control, she is not."""
     our_shape = diamond(200, ["alice", "anna"], [foreign("zoe", "alice"), foreign("yann", "anna")])

@@ -20,8 +20,9 @@ class Refuser(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_POST(self) -> None:
-        self.rfile.read(int(self.headers["Content-Length"]))
-        self.wfile.write(f"HTTP/1.1 200 OK\r\nContent-Length: {len(REFUSAL)}\r\n\r\n{REFUSAL}".encode())
+        errand = self.rfile.read(int(self.headers["Content-Length"]))
+        status = "400 Bad Request" if b'"Bind"' in errand else "200 OK"
+        self.wfile.write(f"HTTP/1.1 {status}\r\nContent-Length: {len(REFUSAL)}\r\n\r\n{REFUSAL}".encode())
 
 
 def refuse_errands_to(machine: Machine) -> None:
@@ -34,7 +35,7 @@ def refuse_errands_to(machine: Machine) -> None:
     threading.Thread(target=server.serve_forever, daemon=True).start()
 
 
-@bug("S1294", "open", "no key crossed", seconds=25)
+@bug("S1294", "fixed", seconds=25)
 def while_the_masters_node_is_not_upgraded(control: bool) -> Faults:
     with joined() as (ours, theirs):
         ours.stop("east", "west")

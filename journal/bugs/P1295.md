@@ -1,6 +1,6 @@
 # P1295: a void for a restricted pair is refused for good, and its key lives on
 
-**Known issue.** While `restrict` parts a pair, the peer's void of one of its keys gets 401. After `unrestrict` the slave can collect that key, unless the peer has asked again.
+**How it showed.** While `restrict` parts a pair, the peer's void of one of its keys gets 401. After `unrestrict` the slave can collect that key, unless the peer has asked again.
 
 **Found by** a model testing the third fixes to gateways. [A1014](A1014.md) names it as read, not run.
 
@@ -10,6 +10,10 @@
 
 **Cause.** `on_void` and `on_void_with_no_route` (`crates/site/gateway/src/serve.rs`) go by `route`, which fails while the two may not pair. Read, not run: it also fails once either demands shielding or two paths.
 
-**Fix to try.** Serve a void by `whereabouts` if the foreign application is this peer's and the book has the pair's keys, so that the peer learns no more names.
+**Fix.** With no route, `route_of_earlier_keys` serves a void by `whereabouts`, if the foreign application is this peer's and this machine's book has keys of the pair. So the peer learns no more names.
+
+**Not covered.** Read, not run: a machine whose book has none of the parted pair's keys, as after the loss of its disk, still answers 401.
+
+**Cost.** A void with no route reads the book's list of pairs. That was not timed.
 
 **Test.** `bugs/cases/p1295_void_for_a_restricted_pair.py`.

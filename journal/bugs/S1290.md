@@ -1,6 +1,6 @@
 # S1290: exports stay with a peer's evacuated gateway
 
-**Known issue.** If a peer evacuates its gateway to another that is in our `urls`, and leaves the first running, every `enc_keys` for its applications gets `peer_unreachable` until the first stops.
+**How it showed.** If a peer evacuates its gateway to another that is in our `urls`, and leaves the first running, every `enc_keys` for its applications gets `peer_unreachable` until the first stops.
 
 **Found by** a model testing the third fixes to gateways.
 
@@ -10,6 +10,10 @@
 
 **Cause.** The evacuated gateway answers `ext_keys` with 401 (`route_for`, in `crates/site/gateway/src/serve.rs`). `send` (`export.rs`) takes that as final, and only silence changes the preferred machine (`peer.rs`).
 
-**Fix to try.** Answer 503 for the peer's own pair that has moved, as a void is answered. For a peer that runs 0.3.0, have `send` give up only once each URL has refused. Read, not run: `ask_to_void` stops at the first 401 too.
+**Fix.** `route_for` answers 503 to every call about the peer's own pair that has moved, so the sender tries its next URL. An evacuated gateway that runs 0.3.0 must still be stopped.
+
+**Not chosen.** Trying every URL after a 401: one silent machine would then turn each refused key into an owed void.
+
+**Cost.** The first export after the move makes one more call. That was not timed.
 
 **Test.** `bugs/cases/s1290_exports_stay_with_an_evacuated_gateway.py`.

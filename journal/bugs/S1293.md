@@ -1,6 +1,6 @@
 # S1293: repeated voids spend a peer's rate, and healthy pairs are refused
 
-**Known issue.** After a revocation, while a standby of the far slave's node is down, our voids are repeated and charged each time. If the peer has a low `max_keys_per_s`, other pairs keep missing rekeys.
+**How it showed.** After a revocation, while a standby of the far slave's node is down, our voids are repeated and charged each time. If the peer has a low `max_keys_per_s`, other pairs keep missing rekeys.
 
 **Found by** a model testing the fix of [A1241](A1241.md), which caused it.
 
@@ -12,6 +12,10 @@
 
 **The same mistake elsewhere.** Read, not run: a revoked pair's void is charged before it gets 503 ([W1111](W1111.md)).
 
-**Fix to try.** Give voids an allowance apart from keys, or do not charge a void whose duty is already stored.
+**Fix.** `admit_void` (`peer.rs`) remembers a hash of each void that it has charged. Repeats go to a second allowance of the same size, so they hold up neither keys nor new voids. That covers a revoked pair's voids too.
+
+**Not chosen.** Free repeats would leave a peer's work unbounded. An allowance for all voids would loosen the limit for new ones.
+
+**Cost.** A peer that repeats itself can cause twice its rate of work. A void is charged as new once more at each machine, after a restart, and after 65,536 others. Nothing was timed.
 
 **Test.** `bugs/cases/s1293_repeated_voids_starve_other_pairs.py`.

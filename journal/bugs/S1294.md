@@ -1,6 +1,6 @@
 # S1294: an upgraded gateway exports nothing while the master's node runs 0.3.0
 
-**Known issue.** Once a gateway is upgraded, every `enc_keys` for a foreign slave gets `peer_unreachable` until the master's node is upgraded too.
+**How it showed.** Once a gateway is upgraded, every `enc_keys` for a foreign slave gets `peer_unreachable` until the master's node is upgraded too.
 
 **Found by** a model testing the third fixes to gateways.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Release 0.3.0 refuses every `Task::Book` about an outward pair. So the gateway never catches up on that pair, and `consult` (`crates/site/gateway/src/bindings.rs`) fails, in `label` and in `bind_label`. The build before the fix of [K1114](K1114.md) fails too. The search misses it, since its `is_old` machines serve such errands.
 
-**Fix to try.** Take a machine of 0.3.0 for one with an empty book of outward pairs, in `copy_page` and `ask_enough`. Make `is_old` refuse as the release does.
+**Fix.** `send_errand` (`errand.rs`) takes that release's refusal to read or bind an outward pair's rows for an empty book that is behind. Later releases word their refusal otherwise, so one whose directory differs is not taken for empty. A key's row or a void still counts only at a machine that stores it.
 
-**Test.** `bugs/cases/s1294_upgraded_gateway_exports_nothing.py`, with a stand-in that refuses as 0.3.0 does. With the real release it showed in 4 runs of 4.
+**Cost.** Until the master's node is upgraded, only the gateway's books have a pair's form of IDs, and one of its machines waits 20 ms for the other. So fewer faults reach the remainder of [K1114](K1114.md), which also needs a changed `version_4_ids`. Nothing was timed.
+
+**Tests.** `bugs/cases/s1294_upgraded_gateway_exports_nothing.py`, and `an_upgraded_gateway_exports_keys_in_one_form` in `search/mixed.rs`. Both have stand-ins that refuse as 0.3.0 does. The fix was also run with the real release, in both orders, with and without standbys.

@@ -19,11 +19,14 @@ use crate::{Crossing, Failure, Gateway, Machine, Pads, Pair, Revoked, Route, Tok
 /// On a machine's `api_listen`, for other machines' certificates.
 pub const PATH: &str = "/gateway/v1/errand";
 
+/// How release 0.3.0 ends its refusals. No later one may use these words.
+const OLD_REFUSAL: &str = "may not ask that about this pair";
+
 pub(crate) type Answers = FuturesUnordered<BoxFuture<'static, (Machine, Result<Report, Failure>)>>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Errand {
-    pair: Pair,
+    pub(crate) pair: Pair,
     pub(crate) task: Task,
 }
 
@@ -154,7 +157,7 @@ impl Gateway {
             Task::Book(_) | Task::Record(_) => is_gateway && route.is_held_here(),
         };
         if !may_ask {
-            return Err(Failure::Forbidden(format!("{caller:?} may not ask that about this pair")));
+            return Err(Failure::Forbidden(format!("{caller:?} has no such errand for this pair")));
         }
         let mut report = Report::default();
         match task {
@@ -217,15 +220,26 @@ impl Gateway {
         route: &Route,
         task: Task,
     ) -> impl Future<Output = Result<Report, Failure>> + use<> {
-        self.ask_first_running(vec![machine.clone()], route.names(), task)
+        self.run_errand(vec![machine.clone()], route.names(), task, !route.is_inward)
     }
 
     /// Only one of them is sent the errand and still runs.
     pub(crate) fn ask_first_running(
         &self,
         machines: Vec<Machine>,
+        names: (&Pair, &str),
+        task: Task,
+    ) -> impl Future<Output = Result<Report, Failure>> + use<> {
+        self.run_errand(machines, names, task, false)
+    }
+
+    /// Release 0.3.0 keeps no book of an outward pair. With `may_lack_book`, it is taken to have an empty one that is behind.
+    fn run_errand(
+        &self,
+        machines: Vec<Machine>,
         (pair, peer): (&Pair, &str),
         task: Task,
+        may_lack_book: bool,
     ) -> impl Future<Output = Result<Report, Failure>> + use<> {
         let (gateway, peer, errand) = (self.clone(), peer.to_string(), Errand { pair: pair.clone(), task });
         let asking = tokio::spawn(async move {
@@ -233,7 +247,7 @@ impl Gateway {
                 if machine.is_this_one {
                     return gateway.serve_self(machine, errand).await;
                 }
-                match gateway.send_errand(&machine, &peer, &errand).await {
+                match gateway.send_errand(&machine, &peer, &errand, may_lack_book).await {
                     Ok(outcome) => return outcome,
                     Err(ClientError::Io(cause)) if cause.kind() == std::io::ErrorKind::ConnectionRefused => {}
                     Err(cause) => {
@@ -262,14 +276,27 @@ impl Gateway {
         machine: &Machine,
         peer: &str,
         errand: &Errand,
+        may_lack_book: bool,
     ) -> Result<Result<Report, Failure>, ClientError> {
         let request = Post::new(PATH, serde_json::to_vec(errand).expect("an errand is plain data"));
         let (lines, endpoint) = (self.lines_to(machine, peer), || self.host.endpoint(machine));
         let answer = lines.send(endpoint, |server| self.host.is_machine(server, machine), &request).await?;
-        match answer.status {
-            StatusCode::OK => Ok(serde_json::from_slice(answer.body.expose()).map_err(std::io::Error::from)?),
-            status => Err(std::io::Error::other(format!("status {status}")).into()),
+        let outcome = (answer.status == StatusCode::OK).then(|| serde_json::from_slice(answer.body.expose()));
+        let outcome = outcome.transpose().map_err(std::io::Error::from)?;
+        // Not for a key or a void, which must go to a machine that stores it.
+        let is_old = match &errand.task {
+            Task::Book(Change::Page { .. } | Change::Look(_)) => {
+                matches!(&outcome, Some(Err(Failure::Forbidden(why))) if why.ends_with(OLD_REFUSAL))
+            }
+            Task::Book(Change::Bind { .. } | Change::Unvoided { .. }) => {
+                answer.status == StatusCode::BAD_REQUEST
+            }
+            _ => false,
+        };
+        if may_lack_book && is_old {
+            return Ok(Ok(Report { is_behind: true, ..Report::default() }));
         }
+        outcome.ok_or_else(|| std::io::Error::other(format!("status {}", answer.status)).into())
     }
 
     pub(crate) fn lines_to(&self, machine: &Machine, peer: &str) -> Arc<Lines> {

@@ -1,5 +1,7 @@
 //! Another operator's gateway: who it is, how it is called, and how much it may ask for.
 
+use std::collections::HashSet;
+use std::hash::{BuildHasher, Hash};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -23,6 +25,7 @@ use crate::{Failure, lock};
 
 /// In each direction.
 const MAX_KEYS_IN_FLIGHT: usize = 8192;
+const MAX_VOIDS_REMEMBERED: usize = 1 << 16;
 const MAX_CONNECTIONS: usize = 512;
 const MAX_CALLBACK_BYTES: usize = 2048;
 const MAX_BODY_BYTES: usize = 256 << 10;
@@ -44,6 +47,10 @@ pub struct Peer {
     outward: Arc<Semaphore>,
     /// When all that it has asked for would have been within its rate.
     paid_until: Mutex<Instant>,
+    /// Likewise, for the voids that it has repeated.
+    repeats_paid_until: Mutex<Instant>,
+    /// The hashes of those that it has paid for once.
+    voids: Mutex<HashSet<u64>>,
     next_void: tokio::sync::Mutex<Instant>,
 }
 
@@ -85,6 +92,8 @@ impl Peer {
             inward: Arc::new(Semaphore::new(MAX_KEYS_IN_FLIGHT)),
             outward: Arc::new(Semaphore::new(MAX_KEYS_IN_FLIGHT)),
             paid_until: Mutex::new(Instant::now()),
+            repeats_paid_until: Mutex::new(Instant::now()),
+            voids: Mutex::default(),
             next_void: Instant::now().into(),
             settings,
         })
@@ -117,7 +126,11 @@ impl Peer {
 
     /// Room for a call of its own about this many keys. It may be a second ahead of its rate.
     pub fn admit(&self, keys: usize) -> Result<OwnedSemaphorePermit, Failure> {
-        if *lock(&self.paid_until) > Instant::now() + Duration::from_secs(1) {
+        self.admit_on(&self.paid_until, keys)
+    }
+
+    fn admit_on(&self, paid_until: &Mutex<Instant>, keys: usize) -> Result<OwnedSemaphorePermit, Failure> {
+        if *lock(paid_until) > Instant::now() + Duration::from_secs(1) {
             return Err(Failure::Refused(Refusal::RateLimit));
         }
         self.inward.clone().try_acquire_many_owned(keys as u32).or(Err(Failure::OVERLOADED))
@@ -125,9 +138,27 @@ impl Peer {
 
     /// Only for a call that was taken, or one pair's refusals would spend the rate of all.
     pub fn charge(&self, keys: usize) {
-        let mut paid_until = lock(&self.paid_until);
+        self.charge_to(&self.paid_until, keys);
+    }
+
+    fn charge_to(&self, paid_until: &Mutex<Instant>, keys: usize) {
+        let mut paid_until = lock(paid_until);
         let cost = Duration::from_secs(keys as u64) / self.settings.max_keys_per_s.get();
         *paid_until = Instant::now().max(*paid_until) + cost;
+    }
+
+    /// Admits and charges. A void is repeated for as long as a holder is silent, so repeats have a rate of their own.
+    pub fn admit_void(&self, void: impl Hash, keys: usize) -> Result<OwnedSemaphorePermit, Failure> {
+        let mut voids = lock(&self.voids);
+        let hash = voids.hasher().hash_one(void);
+        let paid_until = if voids.contains(&hash) { &self.repeats_paid_until } else { &self.paid_until };
+        let room = self.admit_on(paid_until, keys)?;
+        self.charge_to(paid_until, keys);
+        if voids.len() == MAX_VOIDS_REMEMBERED {
+            voids.clear();
+        }
+        voids.insert(hash);
+        Ok(room)
     }
 
     /// Places for keys of ours. Half of them are kept for the pairs that are not failing.

@@ -12,7 +12,7 @@ use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
-use crate::book::{Duty, Row};
+use crate::book::{Duty, Row, Tenant};
 use crate::lines::Post;
 use crate::messages::{
     ACK_PATH, Ack, KEYS_PATH, Keys, MAX_IDS, Status, UNCONFIRMED, VERSIONS_PATH, VOID_PATH, Void,
@@ -123,7 +123,8 @@ impl Gateway {
         timeout(DEADLINE, serving).await.ok().and_then(Result::ok).unwrap_or(Err(Failure::OVERLOADED.into()))
     }
 
-    /// A peer speaks only for its own applications. It is not told which of ours exist.
+    /// A peer speaks only for its own applications. It is not told which of ours exist. A pair that has moved to another
+    /// gateway lives on, so the peer must hear nothing final.
     fn route_for(&self, peer: &Peer, initiator: &str, targets: &[String]) -> Result<Route, Problem> {
         let [target] = targets else {
             return Err(Problem(
@@ -133,12 +134,7 @@ impl Gateway {
             ));
         };
         match self.host.route(Pair { master: initiator.into(), slave: target.clone() }) {
-            Ok(route)
-                if route.peer == peer.settings.name
-                    && route.gateway.iter().any(|machine| machine.is_this_one) =>
-            {
-                Ok(route)
-            }
+            Ok(route) if route.peer == peer.settings.name => Ok(served_here(route)?),
             _ => {
                 Err(Failure::Forbidden(format!("{initiator:?} and {target:?} are no pair of this peer's"))
                     .into())
@@ -189,7 +185,10 @@ impl Gateway {
         call.ack_callback_url.iter().try_for_each(|url| peer.machine_at(url).map(drop))?;
         let route = match self.route_for(peer, &call.initiator_sae_id, &call.target_sae_ids) {
             Ok(route) => route,
-            Err(problem) => return self.on_void_with_no_route(peer, call).await?.ok_or(problem),
+            Err(problem) => match self.route_of_earlier_keys(peer, &call).await? {
+                Some(route) => served_here(route)?,
+                None => return self.on_void_with_no_route(peer, call).await?.ok_or(problem),
+            },
         };
         let _room = admit_void(peer, &call)?;
         let void = self.accept_void(&route, call.key_ids).await?;
@@ -209,6 +208,16 @@ impl Gateway {
             gateway.state.book.run(move |table| table.settle(place)).await
         });
         Ok(empty(StatusCode::ACCEPTED))
+    }
+
+    /// Keys outlive a restriction that parts their pair. Only a peer that has shared some learns that the pair exists.
+    async fn route_of_earlier_keys(&self, peer: &Peer, call: &Void) -> Result<Option<Route>, Failure> {
+        let [slave] = &call.target_sae_ids[..] else { return Ok(None) };
+        let pair = Pair { master: call.initiator_sae_id.clone(), slave: slave.clone() };
+        let route = self.host.whereabouts(pair.clone()).filter(|route| route.peer == peer.settings.name);
+        let Some(route) = route else { return Ok(None) };
+        let tenant = Tenant { pair, peer: route.peer.clone(), revoked: route.revoked };
+        Ok(self.state.book.run(|table| table.tenants()).await?.contains(&tenant).then_some(route))
     }
 
     /// A pair's keys have ended with its revocation. The peer must hear that, or it would go on asking and warning.
@@ -247,9 +256,13 @@ impl Gateway {
     }
 }
 
+fn served_here(route: Route) -> Result<Route, Failure> {
+    route.gateway.iter().any(|machine| machine.is_this_one).then_some(route).ok_or(Failure::UNREACHABLE)
+}
+
 fn admit_void(peer: &Peer, call: &Void) -> Result<OwnedSemaphorePermit, Failure> {
     let count = if call.key_ids.is_empty() { MAX_IDS } else { call.key_ids.len() };
-    peer.admit(count).inspect(|_| peer.charge(count))
+    peer.admit_void((&call.initiator_sae_id, &call.target_sae_ids, &call.key_ids), count)
 }
 
 async fn close_lapsed(peer: Arc<Peer>) {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use tokio::time::sleep;
 
-use super::applications::collect;
+use super::applications::{collect, dec_keys, enc_keys};
 use super::stranger::{new_key, pair, send};
-use super::world::World;
+use super::world::{World, pairs};
 use super::{SETTLING, with_a_gate_of};
 use crate::messages::Status;
 
@@ -32,6 +32,23 @@ fn a_repeat_of_a_collected_key_needs_no_word_on_its_pad() {
         world.boot(0, "gate");
         sleep(SETTLING).await;
         assert_eq!(send(world, 0, &pair, &keys).await, relayed);
+    });
+}
+
+/// S1294.
+#[test]
+fn an_upgraded_gateway_exports_keys_in_one_form() {
+    beside_old_machines(1, async |world| {
+        let pair = &pairs()[0].1;
+        for (token, version_4_ids) in [(1, false), (2, true)] {
+            world.kill(0, "gate");
+            world.regroup(0, "gate", |it| it.version_4_ids = version_4_ids);
+            world.boot(0, "gate");
+            sleep(SETTLING).await;
+            let id = enc_keys(world, 0, pair, Some(token)).await.unwrap()[0].0;
+            assert_ne!(id.get_version_num(), 4);
+            assert!(dec_keys(world, 1, pair, &[id], None).await.is_ok());
+        }
     });
 }
 

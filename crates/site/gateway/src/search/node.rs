@@ -91,11 +91,17 @@ pub async fn deliver(
             && !matches!(
                 errand.task,
                 Task::Book(Change::Put { .. } | Change::Look(_) | Change::Claim { .. } | Change::Page { .. })
+                    | Task::Export { .. }
+                    | Task::Mark
             )
         {
             return Answer { status: StatusCode::BAD_REQUEST, body: Default::default() };
         }
-        let mut report = gateway.serve_machine(&caller, errand).await;
+        let is_outward = gateway.host.whereabouts(errand.pair.clone()).is_some_and(|route| !route.is_inward);
+        let mut report = match is_old && is_outward && matches!(errand.task, Task::Book(_)) {
+            true => Err(Failure::Forbidden(format!("{caller:?} may not ask that about this pair"))),
+            false => gateway.serve_machine(&caller, errand).await,
+        };
         let entries = report.iter_mut().flat_map(|it| &mut it.rows).flat_map(|row| &mut row.entry);
         entries.filter(|_| is_old).for_each(|entry| entry.revoked = None);
         Answer { status: StatusCode::OK, body: serde_json::to_vec(&report).unwrap().into() }
