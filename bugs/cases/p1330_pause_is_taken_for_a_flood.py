@@ -1,0 +1,52 @@
+"""A waiting handshake is closed only once connections have come too fast for 2 s (docs/api.md)."""
+
+import os
+import select
+import signal
+import socket
+import time
+from contextlib import suppress
+
+from bugs.cases.p460_handshake_flood import client_hello
+from bugs.rig import Faults, bug, diamond, stage, up
+
+BURST, LATECOMERS, TRIES = 200, 10, 5
+PAUSE_S = 2.2
+
+
+def is_answered(caller: socket.socket) -> bool:
+    with caller, suppress(ConnectionError):
+        return bool(caller.recv(1))
+    return False
+
+
+@bug("P1330", "open", "closed with no answer", seconds=20)
+def in_the_middle_of_one_small_burst(control: bool) -> Faults:
+    """A few more callers come during the pause. In the control it lasts half as long."""
+    with up(diamond()) as net:
+        west = net["west"]
+        west.pin(min(os.sched_getaffinity(0)))
+        address = west.address()
+        hello = client_hello(net.identity("apps/alice"), address[0])
+
+        def dial() -> socket.socket:
+            caller = socket.create_connection(address, 10)
+            caller.sendall(hello)
+            return caller
+
+        has_caught_some = False
+        for _ in range(TRIES):
+            west.signal(signal.SIGSTOP)  # So that they come at once, however slow this script is.
+            callers = [dial() for _ in range(BURST)]
+            west.signal(signal.SIGCONT)
+            while len(select.select(callers, [], [])[0]) < BURST / 4:
+                time.sleep(0.001)
+            west.signal(signal.SIGSTOP)
+            time.sleep(PAUSE_S / 2 if control else PAUSE_S)
+            has_caught_some |= len(select.select(callers, [], [])[0]) < BURST
+            callers += [dial() for _ in range(LATECOMERS)]
+            west.signal(signal.SIGCONT)
+            if closed := sum(not is_answered(it) for it in callers):
+                yield f"{closed} of {len(callers)} callers were closed with no answer"
+                return
+        stage(has_caught_some, "callers were waiting during a pause")
