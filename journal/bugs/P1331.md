@@ -8,7 +8,7 @@
 
 **Trigger.** Every line has a round trip of 100 ms, and nothing fails. Eight of eight first tries are refused, whether the slave is at another site or the same one. With no token, all are served.
 
-**Cause.** By the manual, and not traced: since the fix of [W560](W560.md), a new token waits for the recorder's confirmation and then for its sync. Two round trips exceed the call's 190 ms.
+**Cause.** Since the fix of [W560](W560.md), a new token waits for the recorder's confirmation and then for its sync. Two round trips exceed the call's 190 ms. That page gives this as the fix's cost, but the manual does not.
 
 **Fix to try.** Give such a call a deadline that allows for both trips, since its refusal and retry take longer still. Otherwise refuse it as `warming_up`, and state the limit in the manual.
 
