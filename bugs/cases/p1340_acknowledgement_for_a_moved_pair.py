@@ -11,17 +11,9 @@ OWED = "has yet to tell"
 @bug("P1340", "open", "still waits for the peer", seconds=40)
 def is_repeated_for_hours(control: bool) -> Faults:
     """The peer's gateway owes us a void while our standby is down, and is evacuated. In the control, it is not."""
-    far: dict[str, list[App]] = {
-        "west": ["zoe"],
-        "east": [foreign("alice", "zoe")],
-        "north": [],
-    }
-    their_shape = Shape(
-        far, links("west-north north-east west-south south-east north-south", 200)
-    )
-    with two_networks(
-        diamond(200, ["alice"], [ZOE], ["west"]), their_shape, ["east", "north"]
-    ) as (ours, theirs):
+    far: dict[str, list[App]] = {"west": ["zoe"], "east": [foreign("alice", "zoe")], "north": []}
+    their_shape = Shape(far, links("west-north north-east west-south south-east north-south", 200))
+    with two_networks(diamond(200, ["alice"], [ZOE], ["west"]), their_shape, ["east", "north"]) as (ours, theirs):
         zoe = theirs.client("zoe")
         zoe.issue("alice")
         ours.stop("east", "west.standby")
@@ -30,10 +22,7 @@ def is_repeated_for_hours(control: bool) -> Faults:
         if not control:
             theirs.must("evacuate", "east", "--to", "north")
         ours.start("east")
-        wait_for(
-            "that void to arrive",
-            lambda: not theirs["east"].total("gateway_peer_failing"),
-        )
+        wait_for("that void to arrive", lambda: not theirs["east"].total("gateway_peer_failing"))
         ours.start("west.standby")
         ours.settle()
         ours.must("revoke", "zoe")

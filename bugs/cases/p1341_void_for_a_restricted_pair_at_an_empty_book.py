@@ -15,9 +15,7 @@ def is_refused_for_good(control: bool) -> Faults:
         for file in list(net["east"].data.rglob("crossings.db*")):
             file.unlink()
         net.start("east")
-        wait_for(
-            "the gateway to answer", lambda: peer.post("ext_keys", {}).status == 400
-        )
+        wait_for("the gateway to answer", lambda: peer.post("ext_keys", {}).status == 400)
         reply = peer.call("ext_keys/void", key_ids=[key["key_ID"]])
         net.start("west")
         net.settle()

@@ -17,19 +17,11 @@ def two_networks(
         theirs.hosts = ours.hosts
         write_bundles(ours, our_shape)
         write_bundles(theirs, their_shape)
-        abroad = {
-            name: at
-            for node in their_gateways
-            for name, at in addresses(theirs, node).items()
-        }
+        abroad = {name: at for node in their_gateways for name, at in addresses(theirs, node).items()}
         ends = [(ours, addresses(ours)), (theirs, abroad)]
         for (net, own), (peer, far) in ends, ends[::-1]:
             urls = [f"https://{address}" for address in far.values()]
-            name_the_peer(
-                net,
-                own,
-                f"urls = {urls}\nca = '{peer.dir / 'ca.pem'}'\nmachines = {list(far)}\n",
-            )
+            name_the_peer(net, own, f"urls = {urls}\nca = '{peer.dir / 'ca.pem'}'\nmachines = {list(far)}\n")
             net.install_all()
         yield ours, theirs
 
@@ -37,13 +29,7 @@ def two_networks(
 @contextmanager
 def joined(our_standbys: Sequence[str] = ()) -> Iterator[tuple[Net, Net]]:
     """Alice is at our `west`, and Zoe at theirs."""
-    shapes = (
-        diamond(200, ["alice"], [ZOE], our_standbys),
-        diamond(200, ["zoe"], [foreign("alice", "zoe")]),
-    )
+    shapes = (diamond(200, ["alice"], [ZOE], our_standbys), diamond(200, ["zoe"], [foreign("alice", "zoe")]))
     with two_networks(*shapes) as (ours, theirs):
-        stage(
-            ours.client("alice").insist("zoe", "enc_keys", seconds=60).status == 200,
-            "no key crossed",
-        )
+        stage(ours.client("alice").insist("zoe", "enc_keys", seconds=60).status == 200, "no key crossed")
         yield ours, theirs
