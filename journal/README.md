@@ -144,6 +144,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [beside-0.2.0](measurements/beside-0.2.0.md): cost and peak rates beside 0.2.0, a cheaper build, and a lost site at full load.
 - [fixes-beside-0.3.0](measurements/fixes-beside-0.3.0.md): two drills, before and after the fixes.
 - [recorders-and-copies](measurements/recorders-and-copies.md): what recorders beside standbys and copies of the trail cost.
+- [release-0.4.0](measurements/release-0.4.0.md): five drills beside 0.3.0, with every run.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.
 `unfinished/` has patches for open bugs, each described on its bug's page.

@@ -12,7 +12,7 @@ A far stock pledges its keys, books every shipment and is not topped up. It also
 **Fix of that.** A stored stock with no regulars is presumed near for a run's first second. One quick answer confirms it, and otherwise it is measured afresh.
 So an idle far stock, or a far keeper's, has near timers for that second.
 
-**What remains.** The drill has not been run with the fix. Before it, on 10 shared cores with `--no-proxy`, the busiest site's longest wait in a takeover was 70 to 144 ms in four runs, against 52 to 70 ms in three of 0.2.0.
+**What remains.** Before the fix, on 10 shared cores with `--no-proxy`, the busiest site's longest wait in a takeover was 70 to 144 ms in four runs, against 52 to 70 ms in three of 0.2.0.
 Each release missed in one of those: 48 rekeys, and 24 for 0.2.0. With the proxy, both ran out of 20,000 open files.
 
 **No loss was seen.** A slave asks for each key until 30 s after the load, and in these and five other drills it got all 1,705,907. One at 1.4 times the load had 156 violations, all calls that hung for lack of CPU, as in [S11](S11.md).
@@ -20,6 +20,10 @@ Each release missed in one of those: 48 rekeys, and 24 for 0.2.0. With the proxy
 **Test.** `a_near_site_whose_first_answer_to_a_successor_is_slow_is_not_taken_for_far` in `crates/lab/sim/tests/scripted/distance.rs`.
 
 **The drill, after that fix.** It [still fails](../measurements/fixes-beside-0.3.0.md), about as 0.3.0 did on the same machine.
+
+**The drill, at 0.4.0.** In [three runs](../measurements/release-0.4.0.md#takeovers-on-12-cores), it once ran out of 20,000 open files, and then missed 8,439 and 3,226 of 135,000 rekeys, with 90 and 0 hung calls, and 15 and 12 takeovers for 12 kills.
+In turn with those, 0.3.0 missed 50,857, 5,681 and 4,812, with 1,263, 13 and 51 hung calls, and 13, 13 and 12 takeovers. Neither had another kind of violation, and neither is shown to miss fewer.
+Refusals with `warming_up` were 2 and 0, against 17, 38 and 28. The generator itself lagged by up to 0.26 to 1.4 s in each run, which counts in the waits.
 
 **A wait of 1.3 s.** On a busy host, `a_drill_strikes_whichever_machine_is_active_and_breaks_no_promise` once had calls wait up to 1.3 s after `east` was paused. In 12 more runs, beside 12 of 0.3.0, no call waited over 161 ms.
 That host was taking up to a quarter of the CPU time. Three of five runs of the upgrade's runbook there had 1 to 7 late rekeys of 4,000. On the same host when quiet, four more had no wait over 61 ms.
