@@ -20,7 +20,7 @@ def is_answered(caller: socket.socket) -> bool:
     return False
 
 
-@bug("P1330", "open", "closed with no answer", seconds=20)
+@bug("P1330", "fixed", seconds=20)
 def in_the_middle_of_one_small_burst(control: bool) -> Faults:
     """A few more callers come during the pause. In the control it lasts half as long."""
     with up(diamond()) as net:

@@ -8,7 +8,7 @@ from bugs.rig.shapes import App
 OWED = "has yet to tell"
 
 
-@bug("P1340", "open", "still waits for the peer", seconds=40)
+@bug("P1340", "fixed", seconds=40)
 def is_repeated_for_hours(control: bool) -> Faults:
     """The peer's gateway owes us a void while our standby is down, and is evacuated. In the control, it is not."""
     far: dict[str, list[App]] = {"west": ["zoe"], "east": [foreign("alice", "zoe")], "north": []}

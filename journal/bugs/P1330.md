@@ -1,7 +1,5 @@
 # P1330: a pause is taken for a flood of handshakes
 
-**Known issue.** If a machine stalls for 2 s while new connections wait for their handshakes, it can close them with no answer when it wakes. They must dial again.
-
 **Found by** a model testing the fix of [P460](P460.md).
 
 **Promise.** Calls are served whenever supply exceeds demand (B7). A waiting handshake is closed only [once connections have come too fast for 2 s](../../docs/api.md).
@@ -10,6 +8,8 @@
 
 **Cause.** `Flood::on_arrival` (`crates/site/https/src/flood.rs`) excuses a stop only if its period had no turn. The turns just before the pause are in that period, and the pause counts as the oldest caller's wait. So the first arrival starts a flood, and the second closes all who were waiting.
 
-**Fix to try.** Note when the last turn was given. After a long gap between turns, start a new period, and leave the gap out of each caller's wait.
+**Fix.** A period that has lasted twice its length starts no flood.
+
+**Cost.** After a stall, a true flood is noticed half a second later. Nothing was timed.
 
 **Test.** `bugs/cases/p1330_pause_is_taken_for_a_flood.py`.

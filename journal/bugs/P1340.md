@@ -1,7 +1,5 @@
 # P1340: an acknowledgement for a moved pair is repeated for hours
 
-**Known issue.** A gateway whose pair has moved answers 503 to an acknowledgement that settles no void. The peer's gateway repeats it for two hours or more, and its `status` warns. If the peer revokes either name meanwhile, `retire-node` refuses that gateway although every void is acknowledged.
-
 **Found by** a model testing the fix of [S1290](S1290.md), which caused it.
 
 **Promise broken.** `status` warns, and `retire-node` refuses a gateway, [until the peer has acknowledged its voids](../../docs/gateways.md#after-a-revocation).
@@ -10,6 +8,8 @@
 
 **Cause.** `route_for` (`crates/site/gateway/src/serve.rs`) now gives 503 for a moved pair, and `on_acks` passes that on unless the acknowledgement settles a void. One that says `keybraid_void_goes_on` never does, nor does a repeat. It can go only to its callback address, so our `Duty::Acknowledge` stays until it lapses, and each repeat of the void adds another. `work_off` (`chores.rs`) clears `owing` only once the whole queue is empty.
 
-**Fix to try.** Answer 200 to an acknowledgement for the peer's own pair that has moved. Clear `owing` once a queue has no `Duty::Void`, since a callback address that stays silent would hold it up too.
+**Fix.** An acknowledgement gets 200 for any of the peer's own pairs, whichever gateway serves it now. Read, not run: a callback address that stays silent may hold up the warning too.
+
+**Cost.** None: it checks less.
 
 **Test.** `bugs/cases/p1340_acknowledgement_for_a_moved_pair.py`.

@@ -126,6 +126,15 @@ impl Gateway {
     /// A peer speaks only for its own applications. It is not told which of ours exist. A pair that has moved to another
     /// gateway lives on, so the peer must hear nothing final.
     fn route_for(&self, peer: &Peer, initiator: &str, targets: &[String]) -> Result<Route, Problem> {
+        Ok(served_here(self.route_by_any_gateway(peer, initiator, targets)?)?)
+    }
+
+    fn route_by_any_gateway(
+        &self,
+        peer: &Peer,
+        initiator: &str,
+        targets: &[String],
+    ) -> Result<Route, Problem> {
         let [target] = targets else {
             return Err(Problem(
                 StatusCode::SERVICE_UNAVAILABLE,
@@ -134,7 +143,7 @@ impl Gateway {
             ));
         };
         match self.host.route(Pair { master: initiator.into(), slave: target.clone() }) {
-            Ok(route) if route.peer == peer.settings.name => Ok(served_here(route)?),
+            Ok(route) if route.peer == peer.settings.name => Ok(route),
             _ => {
                 Err(Failure::Forbidden(format!("{initiator:?} and {target:?} are no pair of this peer's"))
                     .into())
@@ -246,7 +255,7 @@ impl Gateway {
         for ack in Ack::parse_all(body)? {
             let pair = Pair { master: ack.initiator_sae_id.clone(), slave: ack.target_sae_ids[0].clone() };
             let was_owed = self.settle_voids(peer, pair, &ack).await?;
-            match self.route_for(peer, &ack.initiator_sae_id, &ack.target_sae_ids) {
+            match self.route_by_any_gateway(peer, &ack.initiator_sae_id, &ack.target_sae_ids) {
                 Ok(route) => self.state.exports.acknowledge(&route.pair, &ack),
                 Err(_) if was_owed => {}
                 Err(problem) => outcome = Err(problem),

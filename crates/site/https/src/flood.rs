@@ -37,8 +37,9 @@ impl Flood {
         let now = Instant::now();
         self.arrivals += 1;
         if now >= self.counted_from + PERIOD {
-            // With no turns the process has been stopped, which says nothing of its callers.
-            if oldest >= BURST && self.turns > 0 && 4 * self.arrivals >= 3 * self.turns {
+            // Otherwise the process has been stopped, which says nothing of its callers.
+            let has_run = self.turns > 0 && now < self.counted_from + 2 * PERIOD;
+            if oldest >= BURST && has_run && 4 * self.arrivals >= 3 * self.turns {
                 self.lasts_until = now + EBB;
             }
             (self.counted_from, self.arrivals, self.turns) = (now, 0, 0);
