@@ -17,7 +17,7 @@ def is_repeated_for_hours(control: bool) -> Faults:
         zoe = theirs.client("zoe")
         zoe.issue("alice")
         ours.stop("east", "west.standby")
-        stage(zoe.call("alice", "enc_keys").status == 503, "an export fails")
+        stage(within(30, lambda: zoe.call("alice", "enc_keys").status == 503), "an export fails, once no key is ready")
         wait_for("the peer to owe a void", lambda: OWED in theirs.status().stdout)
         if not control:
             theirs.must("evacuate", "east", "--to", "north")
