@@ -568,6 +568,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1264](W1264.md) (**open**): `report` can still miscount a retry across a gateway or a move
 - [W1292](W1292.md) (**open**): the warning of voids outlives a retired gateway that saw them through
 - [W1300](W1300.md) (**open**): after a collector is killed, its files are refused unless they are joined
+- [W1342](W1342.md): `report` miscounts a foreign slave's keys while a site's two machines run different releases
 
 ## Limits of the design
 
@@ -754,11 +755,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1280](S1280.md): an IPsec slave keeps a session that lacks a child, and ends the whole one
 - [S1283](S1283.md): the firewall drops an IPsec tunnel's traffic to a subnet that it lists inside another
 - [S1284](S1284.md): a tunnel stops if its `peer` is saved in another Unicode spelling
-- [S1290](S1290.md) (**open**): exports stay with a peer's evacuated gateway
-- [S1293](S1293.md) (**open**): repeated voids spend a peer's rate, and healthy pairs are refused
-- [S1294](S1294.md) (**open**): an upgraded gateway exports nothing while the master's node runs 0.3.0
+- [S1290](S1290.md): exports stay with a peer's evacuated gateway
+- [S1293](S1293.md): repeated voids spend a peer's rate, and healthy pairs are refused
+- [S1294](S1294.md): an upgraded gateway exports nothing while the master's node runs 0.3.0
 - [S1301](S1301.md): a default route for one subnet stops that subnet's site tunnel
 - [S1302](S1302.md) (**open**): an IPsec slave keeps the second session in a row that lacks a child
+- [S1320](S1320.md) (**open**): a first recovery node stops a master's keys while its site's standby is down
 
 ## Not served in 200 ms, or not refused at once
 
@@ -867,7 +869,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1224](P1224.md): a far pair that rekeys every ten minutes is refused
 - [P1226](P1226.md): a call over the quota waits, and is told `overloaded`
 - [P1265](P1265.md) (**open**): a restarted node's first turn can make a refusal late
-- [P1295](P1295.md) (**open**): a void for a restricted pair is refused for good, and its key lives on
+- [P1295](P1295.md): a void for a restricted pair is refused for good, and its key lives on
+- [P1330](P1330.md): a pause is taken for a flood of handshakes
+- [P1331](P1331.md) (**open**): a site with a far recorder refuses every new token once
+- [P1340](P1340.md): an acknowledgement for a moved pair is repeated for hours
+- [P1341](P1341.md) (**open**): a gateway with an empty book refuses a restricted pair's void for good
 
 ## Checks that judge wrongly
 
