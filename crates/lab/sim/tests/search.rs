@@ -56,13 +56,23 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
         770_010_878,
         770_036_320,
         940_000_104,
+        2_199_223_255_566,
         2_199_993_257_707,
+        3_298_734_885_356,
+        3_298_734_886_364,
+        5_497_758_146_276,
         9_895_689_651_336,
+        12_094_827_910_882,
     ] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
     open_bug_seed("S60", "gets no keys", 770_010_878, &mut failures);
     open_bug_seed("P1265", "µs to answer", 9_895_689_651_336, &mut failures);
+    open_bug_seed("L1350", "got NotFound", 3_298_734_886_364, &mut failures);
+    open_bug_seed("T1351", "got NotFound", 2_199_223_255_566, &mut failures);
+    open_bug_seed("S1352", "storm of packets", 3_298_734_885_356, &mut failures);
+    open_bug_seed("W1353", "retry did not get", 5_497_758_146_276, &mut failures);
+    open_bug_seed("T1354", "which was collected", 12_094_827_910_882, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }
 
