@@ -39,6 +39,8 @@ impl Operator {
             timeout(CALL_LIMIT / 2, endpoint.addresses()).await.is_ok_and(|found| found.is_ok()),
             "it may be running: DNS here is slow or lacks its name, and no other machine says that it is gone"
         );
+        // The name may be known only from a look-up that outlasted the question.
+        ensure!(self.certificate_of(machine).await.is_err(), "it is running, but answered late. Try again");
         Ok(())
     }
 
