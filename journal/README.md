@@ -120,6 +120,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [commits](reviews/commits.md): a model's trials of overlapping commits and the early issue.
 - [masks-and-callers](reviews/masks-and-callers.md): a model's review and trials of renewed masks, and of certificates in the trail.
 - [older-scripts](reviews/older-scripts.md): the scripts of earlier bugs, run again under views.
+- [last-check-0.4.0](reviews/last-check-0.4.0.md): what the last build of release 0.4.0 passed and failed, and [its seeds](reviews/last-check-seeds-0.4.0.md).
 - [last-check-promises](reviews/last-check-promises.md): a model's check of each promise under faults, on the last builds of release 0.3.0.
 - [last-check-scripts](reviews/last-check-scripts.md): those scripts, on the last build of release 0.3.0.
 - [last-wraps-and-backlogs](reviews/last-wraps-and-backlogs.md): a model's reading of six late fixes.

@@ -3,7 +3,12 @@
 import socket
 import threading
 
-from bugs.cases.s650_slow_look_up_outlasts_every_try import FIRST, NAME, SECOND, serve_names
+from bugs.cases.s650_slow_look_up_outlasts_every_try import (
+    FIRST,
+    NAME,
+    SECOND,
+    serve_names,
+)
 from bugs.rig import KEYBRAID, Faults, bug, diamond, must, run
 from bugs.rig.net import Net
 

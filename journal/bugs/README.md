@@ -258,6 +258,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1260](L1260.md) (**open**): a disk that is lost in a blackout takes its last audit entries with it
 - [L1261](L1261.md) (**open**): one change names only its first 10,000 enrolments
 - [L1310](L1310.md): a master's former home stops her later keys from being sent to a node that lost them
+- [L1350](L1350.md) (**open**): a former recorder's old deed ends a key that both keepers still have
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -568,7 +569,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1264](W1264.md) (**open**): `report` can still miscount a retry across a gateway or a move
 - [W1292](W1292.md) (**open**): the warning of voids outlives a retired gateway that saw them through
 - [W1300](W1300.md) (**open**): after a collector is killed, its files are refused unless they are joined
+- [W1321](W1321.md): a slow hand-over makes `report` count collections twice
 - [W1342](W1342.md): `report` miscounts a foreign slave's keys while a site's two machines run different releases
+- [W1353](W1353.md) (**open**): a disk that may be old forgets the token of a key that has just been finished
 
 ## Limits of the design
 
@@ -761,6 +764,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1301](S1301.md): a default route for one subnet stops that subnet's site tunnel
 - [S1302](S1302.md) (**open**): an IPsec slave keeps the second session in a row that lacks a child
 - [S1320](S1320.md) (**open**): a first recovery node stops a master's keys while its site's standby is down
+- [S1352](S1352.md) (**open**): a source asks its keepers the same question at every answer
 
 ## Not served in 200 ms, or not refused at once
 
@@ -900,3 +904,6 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T781](T781.md) (**open**): the fault search excuses too much
 - [T782](T782.md) (**open**): the judges skip retries after a move or two lost disks
 - [T1225](T1225.md): a SKIP drill reports every key as a mismatch
+- [T1351](T1351.md) (**open**): the search counts a key as kept by a second copy that no node has heard of
+- [T1354](T1354.md) (**open**): the search gives a recovered slave too little reading to move on from a key
+- [T1355](T1355.md) (**open**): the search holds a site to a raise of the lifetime that it never ran with

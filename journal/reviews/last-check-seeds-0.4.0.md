@@ -1,5 +1,7 @@
 # The last check of 0.4.0: fresh seeds
 
+**The check is not passed.** Of the 100,000 seeds that were due, 70,200 ran on `b12095bd`, whose core is the release's, and 32 failed. They began at 200,000,000 in each range: 7,000 in each of ranges 0 to 5, 14,000 in 11, 3,000 in 20, and 2,800 in each of 8, 9, 10 and 12.
+
 A model traced these failures of the fault search, on a build of `e79ecebb`. It changed no product code, and tried no fix. `keybraid search --seed N --trace` replays each.
 
 **Traced** means that the trace shows the cause. **Guessed** means that the seed only fits the issue.
@@ -24,3 +26,12 @@ A model traced these failures of the fault search, on a build of `e79ecebb`. It 
 | 8796293029234 | A pair gets no keys | [S420](../bugs/S420.md) | Guessed, not traced | It asks for 48 shielded keys a call, on lines of 150 ms that lose 1%. Its lifetime of 3 s may be the cause instead. |
 | 200006193 | The run is stopped after 600 s of real time | None | Replayed | It covers 5,006 s of virtual time, and passes when run alone, in about four minutes |
 | 9895804656177 | The same | None known | Guessed, never run to its end | It is that seed with areas, and its faults last as long |
+
+Six more failed after that.
+
+| Seed | Failure | Issue | Certainty |
+|---|---|---|---|
+| 10995316290907 | A wrap's pad is no longer bound | [K1363](../bugs/K1363.md), new | Partly traced |
+| 12094827916616 | A key is not found 19 s after its issue, within the fault budget. Its lifetime of 12 s was raised for 2 s, while its node was paused and restarted. | [T1355](../bugs/T1355.md) | Guessed |
+| 4398246524473 | A retry gets new keys | W1353 | Guessed |
+| 10995316289787, 10995316290802, 10995316290956 | A pair gets no keys | S460 | Guessed |
