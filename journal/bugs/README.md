@@ -88,6 +88,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1282](K1282.md) (**open**): a narrow `local_ts` takes a closer IPsec tunnel's traffic
 - [K1285](K1285.md): a WireGuard peer keeps all its subnets if the cut would leave it none
 - [K1311](K1311.md): a moved master's retry has no mark, although the key has since reached her node over one path
+- [K1361](K1361.md): a key that crossed a gateway stays on its master's disks
+- [K1363](K1363.md) (**open**): a standby takes a used pad for a ready key
 
 ## Saved data is lost
 
