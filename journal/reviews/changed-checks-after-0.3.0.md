@@ -20,6 +20,8 @@ The checks that changed with them [have been reviewed](changed-checks-reviewed.m
 | P1006 | A moved caller's two-path key does not come back over one path |
 | P1222 | A new run does not know that a pair refuses single paths until its first call |
 | P1223 | Two stalls within 2 s pass for a full line |
+| S1290 | An evacuated gateway that runs 0.3.0 must still be stopped |
+| P1340 | A callback address that stays silent may hold up the warning of voids |
 
 The pages of A937, S690, W695, W720, W725 and W1040 each have a case with no test too, and argue that it breaks no promise today.
 

@@ -1,6 +1,6 @@
 # The last check of 0.4.0
 
-**It is not clean.** It ran on a release build of `d94bb43e`. Only [L87](../bugs/L87.md)'s fix came after that. The parts shared one machine, so none judges the 200 ms. [The seeds](last-check-seeds-0.4.0.md) have their own page.
+**It is not clean.** It ran on a release build of `987bb057`. Only [L87](../bugs/L87.md)'s fix came after that. The parts shared one machine, so none judges the 200 ms. [The seeds](last-check-seeds-0.4.0.md) have their own page.
 
 | Part | Result |
 |---|---|
@@ -8,7 +8,7 @@
 | An upgrade from 0.3.0 under load, back, and up again | Nothing was lost, of 15,312 keys in 47 restarts. It **failed** on a count in `report` ([W1342](../bugs/W1342.md)). |
 | The first scripts of 0.3.0's bugs | 182 of 184 hold. L680's and L684's cannot be staged, since the fixes of L1000 and W1190 refuse a step of each. The project's own versions hold. |
 | The first scripts of earlier bugs | 141 of 146 pass. P3 and P16 are open. L87 had come back, and is fixed. S25's ended on a stall, and was not run again. L27's is below. |
-| `audit run full` | No safety promise was broken in 720,000 rekeys, and it caught 84 of 84 planted defects. It missed 17,204 rekeys, beside the other parts. |
+| `audit run full` | No safety promise was broken in 720,000 rekeys, and it caught 84 of 84 planted defects. It missed 17,184 rekeys, beside the other parts. |
 | `demo` on two cores, installed from a git URL, and from a package of a test build of `b12095bd` | Both pass, at 0.5% of the load. A first run on busy cores missed one rekey, and failed. |
 | `cargo test --workspace` on two cores | Not run |
 
