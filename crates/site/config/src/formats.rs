@@ -43,6 +43,11 @@ impl Formats {
         NEWEST.set(self).expect("nothing has asked yet");
     }
 
+    /// Whether what came with this protocol may be sent, stored and signed.
+    pub fn allows(self, protocol: u32) -> bool {
+        self.protocol >= protocol
+    }
+
     /// Whether release 0.3.0 may still be in use. Its commands refuse a map with a member that they do not know.
     pub fn are_of_0_3_0(self) -> bool {
         self == Self::default()

@@ -73,8 +73,8 @@ impl Topology {
         self.areas = Areas::new(nodes().map(lowest).map(Area).collect(), &self.adjacent);
     }
 
-    /// Whether messages that came with this protocol may be sent. After an upgrade they wait for `admin finalise`.
-    pub(crate) fn allows(&self, protocol: u32) -> bool {
+    /// Whether what came with this protocol may be sent and stored. After an upgrade that waits for `admin finalise`.
+    pub fn allows(&self, protocol: u32) -> bool {
         self.protocol.is_none_or(|in_force| in_force >= protocol)
     }
 

@@ -100,6 +100,9 @@ pub trait Host: Send + Sync {
     /// Whether either of the pair has been revoked since it had these counts.
     fn is_revoked(&self, pair: &Pair, then: Revoked) -> bool;
 
+    /// Whether `admin finalise` has shut release 0.4.0 out. Till then, it must be able to read every errand and file.
+    fn is_finalised(&self) -> bool;
+
     /// `None` while this machine has no role.
     fn company(&self) -> Option<Company>;
 

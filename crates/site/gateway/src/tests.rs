@@ -65,6 +65,9 @@ impl Host for Core {
     fn haunts(&self, _: &Pair) -> Vec<Machine> {
         unreachable!()
     }
+    fn is_finalised(&self) -> bool {
+        true
+    }
     fn company(&self) -> Option<Company> {
         unreachable!()
     }

@@ -54,7 +54,11 @@ pub use crate::encoding::Unreadable;
 pub use hello::*;
 
 /// The last that this release speaks. Raise it for a new kind or field, which an older node would skip in silence.
-pub const PROTOCOL_VERSION: u32 = WITH_FATES;
+pub const PROTOCOL_VERSION: u32 = AFTER_0_4;
+
+/// The first after release 0.4.0's. Whatever that release could not read or act on, whether sent, stored or signed, waits
+/// until this is [in force](crate::Topology::allows).
+pub const AFTER_0_4: u32 = 6;
 
 /// The first after release 0.3.0's. It has [`Fates`] and [`TokenPage`].
 pub const WITH_FATES: u32 = 5;

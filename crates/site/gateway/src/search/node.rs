@@ -189,6 +189,10 @@ impl Host for Run {
         self.world.network(self.number).core.counts(pair).into_iter().zip(then).any(|(now, then)| now > then)
     }
 
+    fn is_finalised(&self) -> bool {
+        true
+    }
+
     fn company(&self) -> Option<Company> {
         let (node, can_serve) = (node_of(&self.name), self.can_serve());
         let network = self.world.network(self.number);

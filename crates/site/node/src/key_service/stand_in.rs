@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use keybraid_config::Loaded;
+use keybraid_core::wire::AFTER_0_4;
 use keybraid_core::{Input, KeyId, MachineId, NodeId, Progress, Refusal, Secret, Side};
 use keybraid_etsi::{ClientError, Endpoint};
 use keybraid_gateway::messages::is_sae_id;
@@ -195,6 +196,10 @@ impl Host for KeyService {
 
     fn move_on(&self, Pair { master, slave }: &Pair) {
         self.engine.input(Input::MoveOn { pair: [master.into(), slave.into()] });
+    }
+
+    fn is_finalised(&self) -> bool {
+        self.config.borrow().formats.allows(AFTER_0_4)
     }
 
     fn company(&self) -> Option<Company> {
