@@ -1,16 +1,15 @@
 # K1363: a standby takes a used pad for a ready key
 
-**Known issue.** If a site's active machine is cut off just after sending a wrap to one keeper, its standby can take the wrap's other pad for unused, so those bits may be used twice. One seed of the fault search has shown it, past the fault budget, but it may need fewer faults.
-
 **Found by** the fault search, in seed 10995316290907, which has slow disks.
 
 **Promise broken.** No key bit is used twice.
 
 **How it showed.** At 7.469 s, node 5 sends a wrap to keeper 4, while its standby's disk is slow. It is cut off at 7.508 s. At 8.117 s the standby renumbers the pad that keeper 3 holds, as it does a ready key. The site then loses a disk and takes the wrap back from keeper 4, and only then does the judge see it.
-The trace does not show that the renumbered pad was issued. Nobody followed it further.
 
-**Cause.** By the trace alone, the wrap leaves before the standby has stored that its pads are spent. The code was not read, and no fix was tried.
+One plain kill is enough, given a standby, a pair within the site, and a keeper whose round trip is 3 ms or more. In 10 of 50 scripted kills, pauses and cuts, used pads hid a second key, or went to an application as its key. The judge passed all ten, since it read no deposits.
 
-**Fix to try.** Send a deposit only once every member has stored its commit. Have the judge read deposits too, and not only a recorder's deeds.
+**Cause.** A standby inherits a far stock's ready keys by a pledge. Taking a pad holds back that stock's messages until the pledge has changed. But a wrap uses two pads, and its deposit left at once through the other keeper's stock.
 
-**Test.** `the_seeds_of_open_bugs_fail_for_those_alone` expects the failure.
+**Fix.** Beside a standby, a deposit waits until every member has stored its commit. The judge reads deposits.
+
+**Test.** `an_heir_uses_no_pad_of_a_wrap_that_a_keeper_has_been_sent`, in `scripted/standbys/pads.rs`.
