@@ -6,7 +6,6 @@ use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
 use crate::net::*;
-use crate::recovery::estates::set_protocol;
 
 const HEIR: NodeId = R4;
 const NAMES: [&str; 3] = ["master-0", "master-1", "slave-1"];
@@ -210,12 +209,13 @@ fn assert_gets_no_keys(net: &mut Net, call: &Pair) {
     }
 }
 
-/// W906. The recorder is left with what release 0.3.0 would have told it.
+const KEY_RECORD: u8 = 5;
+
+/// W906. Both disks are left with what release 0.3.0 would have stored.
 #[test]
-fn nor_does_one_from_before_finalise_whose_collected_keys_have_no_deed() {
+fn nor_does_one_of_release_0_3_0_whose_collected_keys_have_no_deed() {
     for (pair, is_recovered) in pairs().iter().flat_map(|it| [(it, false), (it, true)]) {
         let (mut net, call) = (Net::warm(), with_token(pair).with(|it| it.count = 4));
-        set_protocol(&mut net, 4);
         guard(&mut net);
         let mut first = net.ask(&call).unwrap();
         first.keys.truncate(2);
@@ -227,8 +227,13 @@ fn nor_does_one_from_before_finalise_whose_collected_keys_have_no_deed() {
             let records = net.world().records_mut(node.into()).unwrap();
             records.retain(|name, _| !name.ends_with(id.untagged().0.as_bytes()));
         }
+        for (name, value) in net.world().records_mut(A.into()).unwrap() {
+            if name[0] == KEY_RECORD {
+                let shows_endings = value.len() - 2;
+                value.expose_mut()[shows_endings] = 0;
+            }
+        }
         outages.into_iter().for_each(|fault| net.end(fault));
-        set_protocol(&mut net, 5);
         net.wait(10 * SECOND);
         match is_recovered {
             true => _ = net.begin(power_cut()),
@@ -310,7 +315,6 @@ fn a_site_that_returns_keeps_a_refused_calls_key_that_a_retry_has_had_elsewhere(
 /// L600. That release's record ends with the promise and two marks.
 #[test]
 fn so_it_does_if_release_0_3_0_had_withdrawn_that_key() {
-    const KEY_RECORD: u8 = 5;
     const WITHDRAWN: u8 = 2;
     let mut net = Net::warm();
     guard(&mut net);

@@ -9,7 +9,6 @@ use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
 use crate::net::*;
-use crate::recovery::estates::set_protocol;
 
 fn with_token(number: u8) -> Pair {
     Pair::a_to_b().with(|request| request.retry = Some([number; 16]))
@@ -269,28 +268,23 @@ fn a_sealed_recorder_confirms_nothing_for_the_original() {
 }
 
 #[test]
-fn a_site_has_a_recorder_only_while_its_standby_is_away_until_finalise_or_without_tokens() {
-    for (protocol, pair) in [(4, with_token(1)), (5, Pair::a_to_b())] {
-        let (mut net, _) = recorded();
-        set_protocol(&mut net, protocol);
-        net.world().add_standby(A);
-        net.within(5 * SECOND, |net| net.status(A).machine.covered && net.recorder(A).is_none());
-        let down = net.begin(Fault::Kill(A, Crash::default()).at(Which::Standby));
-        net.ask(&pair).unwrap();
-        let recorder = net.recorder(A).unwrap();
-        net.end(down);
-        net.within(10 * SECOND, |net| net.recorder(A).is_none() && facts_at(net, recorder) == 0);
-    }
+fn a_site_has_a_recorder_only_while_its_standby_is_away_if_it_has_no_tokens() {
+    let (mut net, _) = recorded();
+    net.world().add_standby(A);
+    net.within(5 * SECOND, |net| net.status(A).machine.covered && net.recorder(A).is_none());
+    let down = net.begin(Fault::Kill(A, Crash::default()).at(Which::Standby));
+    net.ask(&Pair::a_to_b()).unwrap();
+    let recorder = net.recorder(A).unwrap();
+    net.end(down);
+    net.within(10 * SECOND, |net| net.recorder(A).is_none() && facts_at(net, recorder) == 0);
 }
 
 /// The second restore comes after the keys are back on both machines.
 #[test]
 fn a_wrapped_key_outlives_both_machines_disks_after_the_standby_has_returned() {
-    for (protocol, restores) in [(4, 1), (4, 2), (5, 1), (5, 2)] {
+    for restores in [1, 2] {
         let (mut net, _) = recorded();
-        set_protocol(&mut net, protocol);
-        let is_covered =
-            |net: &mut Net| net.status(A).machine.covered && (protocol == 5 || net.recorder(A).is_none());
+        let is_covered = |net: &mut Net| net.status(A).machine.covered;
         net.world().add_standby(A);
         net.within(5 * SECOND, is_covered);
         let (old, pair) = (net.back_up(), Pair::new(1, A, A));
@@ -376,20 +370,6 @@ fn a_recovery_node_refuses_tokens_until_the_site_is_back_if_the_recorder_has_los
 fn a_recorder_that_has_only_restarted_gives_a_recovery_node_every_token() {
     let (mut net, calls, [_, heir]) =
         recovered_unheard(|net, recorder, _| net.restart(&[recorder], DiskFate::Kept));
-    net.end(heir);
-    net.wait(5 * SECOND);
-    calls.iter().for_each(|(pair, first)| assert_eq!(retry(&mut net, pair).keys, first.keys));
-}
-
-#[test]
-fn a_recovery_node_gets_the_tokens_from_the_site_once_that_has_let_its_recorder_go() {
-    let (mut net, calls, [site, heir]) = recovered_unheard(|_, _, _| {});
-    net.end(site);
-    net.wait(5 * SECOND);
-    set_protocol(&mut net, 4);
-    net.world().add_standby(A);
-    net.within(20 * SECOND, |net| EVERY_NODE.into_iter().all(|node| facts_at(net, node) == 0));
-    set_protocol(&mut net, 5);
     net.end(heir);
     net.wait(5 * SECOND);
     calls.iter().for_each(|(pair, first)| assert_eq!(retry(&mut net, pair).keys, first.keys));

@@ -12,7 +12,7 @@ use crate::masks::Masks;
 use crate::quorum::is_quorum;
 use crate::succession::Keeping;
 use crate::view::register::Member;
-use crate::wire::{Incarnation, Position, RecorderMessage, WITH_FATES};
+use crate::wire::{Incarnation, Position, RecorderMessage};
 use crate::{MILLISECOND, MachineId, Micros, Node, SECOND};
 
 /// A recorder that owes an answer for this long, and two round trips, is replaced.
@@ -79,11 +79,10 @@ impl Recorder {
         self.guarded_in == Some(view.name) || view.recorders.guard.or_else(|| parts.wanted_guard()).is_some()
     }
 
-    /// Whether a view that is not guarded names one beside its standby. Release 0.3.0 names none.
+    /// Whether a view that is not guarded names one beside its standby.
     pub fn joins_standby(&self, parts: &Parts) -> bool {
         let view = parts.election.view();
-        parts.port.config.topology.allows(WITH_FATES)
-            && self.has_had_own_facts.unwrap_or(view.recorders.member.is_some() && !view.standbys.is_empty())
+        self.has_had_own_facts.unwrap_or(view.recorders.member.is_some() && !view.standbys.is_empty())
     }
 
     pub fn on_stored_at_standby(&mut self, began: Micros, ticket: Ticket) {
@@ -126,7 +125,7 @@ impl Recorder {
         self.is_needed = is_guarded
             || node.needs_second_member(view.recorders.member.is_some()) && !view.witnesses.is_empty();
         let is_second = is_guarded || self.is_needed && view.standbys.is_empty();
-        node.trail_copies().set_wanted(is_second && parts.port.config.topology.allows(WITH_FATES));
+        node.trail_copies().set_wanted(is_second);
         let is_wanted =
             is_guarded || self.is_needed && (view.standbys.is_empty() || self.joins_standby(parts));
         let (named, last) = (view.recorders.member, self.session.as_ref());

@@ -9,7 +9,7 @@ use subtle::ConstantTimeEq;
 use super::ledger::{StoredKey, TagKey};
 use super::shared::Shared;
 use crate::env::Env;
-use crate::wire::{Deed, Fates, ForwardingMessage, StockId, WITH_FATES};
+use crate::wire::{Deed, Fates, ForwardingMessage, StockId};
 use crate::{KeyId, MILLISECOND, Micros, NodeId, SECOND};
 
 /// A token outlives its keys by this long.
@@ -107,9 +107,7 @@ impl Salvage {
     }
 
     pub fn ask_fate(&mut self, env: &Env, holder: NodeId, untagged: KeyId) {
-        if let Some(stock) = session_with(env, holder, untagged)
-            && env.config.topology.allows(WITH_FATES)
-        {
+        if let Some(stock) = session_with(env, holder, untagged) {
             self.unasked.entry(stock).or_default().insert(untagged);
         }
     }
@@ -132,10 +130,9 @@ impl Salvage {
 
     /// Runs about once a second. It keeps the word on each key fresh, since a call could not wait for a far holder's.
     pub fn renew(&mut self, env: &Env) {
-        let can_renew = env.config.topology.allows(WITH_FATES);
         self.trailed.retain(|_, until| env.now < *until);
         self.fetches.retain(|(holder, _), fetch| match fetch.outcome {
-            Salvaged::Here(_) | Salvaged::Awaited if can_renew => {
+            Salvaged::Here(_) | Salvaged::Awaited => {
                 env.now < fetch.wanted_at + KEPT_UNWANTED && !env.is_retired(*holder)
             }
             _ => env.now < fetch.good_until,

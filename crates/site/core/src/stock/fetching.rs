@@ -4,7 +4,7 @@ use super::context::Common;
 use super::fetches::{ANSWER_LASTS, Salvaged, copy_of, is_sealed};
 use super::ledger::{Presence, StoredKey};
 use crate::env::Env;
-use crate::wire::{Deed, Fates, StockId, WITH_FATES};
+use crate::wire::{Deed, Fates, StockId};
 use crate::{KeyId, Micros, NodeId};
 
 impl Common {
@@ -18,12 +18,6 @@ impl Common {
     }
 
     pub(super) fn on_gone(&mut self, env: &mut Env, from: NodeId, untagged: KeyId) {
-        // Release 0.3.0 says that of its own keys before it has them back.
-        if !env.config.topology.allows(WITH_FATES)
-            && untagged.origin().is_some_and(|(source, _)| source == from)
-        {
-            return;
-        }
         if let Some(fetch) = self.salvage.fetches.get_mut(&(from, untagged)) {
             (fetch.outcome, fetch.good_until) = (Salvaged::Gone, env.now + ANSWER_LASTS);
         }

@@ -15,7 +15,7 @@ use super::fetches::{ANSWER_LASTS, IDS_PER_MESSAGE, Salvaged, is_answering, is_s
 use super::ledger::{Replay, Stage, StoredKey, TagKey, open_wrap};
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, KeyClaim, StockId, WITH_FATES, Wrap};
+use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, KeyClaim, StockId, Wrap};
 use crate::{AuditEvent, IssueRequest, KeyId, NodeId, Secret, Served, WaitingFor};
 
 impl Stocks {
@@ -231,7 +231,7 @@ impl Stocks {
         self.inquire(env);
         for (stock, ids) in self.common.ledger.advance_withdrawals(env) {
             let shared = &mut self.table.activate(env, stock).shared;
-            if env.config.topology.allows(WITH_FATES) && is_answering(env, shared) {
+            if is_answering(env, shared) {
                 ids.chunks(IDS_PER_MESSAGE)
                     .for_each(|ids| shared.send(ForwardingMessage::Withdraw(ids.to_vec())));
             }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use crate::env::Env;
 use crate::journal::{self, Record, name_digest};
-use crate::wire::{Reach, WITH_FATES};
+use crate::wire::Reach;
 use crate::{AppName, MachineId, NodeId, Stay};
 
 /// Who is asked for a master's tokens.
@@ -113,8 +113,7 @@ impl Stays {
     /// A retired node gives none, but a recovery node can have them from the present home.
     fn lacking<'a>(&'a self, env: &'a Env, master: &'a str) -> impl Iterator<Item = (u32, &'a Stay)> {
         let moves = &env.config.moves;
-        let history = moves.of(master).filter(|_| env.config.topology.allows(WITH_FATES));
-        history.into_iter().flat_map(move |history| {
+        moves.of(master).into_iter().flat_map(move |history| {
             let lost = moves.refuges.recovery_of(master).map(|it| it.node);
             (0..).zip(&history.earlier).filter(move |&(place, stay)| {
                 let node = stay.node;

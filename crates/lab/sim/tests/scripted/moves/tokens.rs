@@ -5,7 +5,7 @@ use keybraid_model::{Conditions, Place};
 use keybraid_sim::world::Crash;
 
 use super::*;
-use crate::recovery::estates::{is_retried, retry_within, set_lifetime, set_protocol};
+use crate::recovery::estates::{is_retried, retry_within, set_lifetime};
 
 fn with_token(number: u8, pair: Pair) -> Pair {
     pair.with(|it| (it.retry, it.count) = (Some([number; 16]), 2))
@@ -94,21 +94,26 @@ fn its_recorder_is_waited_for_although_the_operator_did_not_reach_that() {
     }
 }
 
-/// Returns the outage of its two machines. It has no recorder if the call came before `finalise`.
-fn leave_a_stopped_site_with_a_standby(protocol: u32) -> (Net, Pair, Served, keybraid_sim::world::FaultId) {
+/// Returns the outage of its two machines. With no witnesses it has no recorder.
+fn leave_a_stopped_site_with_a_standby(
+    has_recorder: bool,
+) -> (Net, Pair, Served, keybraid_sim::world::FaultId) {
     let (mut net, pair) = (Net::warm(), with_token(7, Pair::a_to_b()));
-    set_protocol(&mut net, protocol);
+    if !has_recorder {
+        net.world().reconfigure(A, |config| config.witnesses.clear());
+    }
     net.world().add_standby(A);
     net.wait(5 * SECOND);
-    let (first, outage) = (net.ask(&pair).unwrap(), net.kill(A, DiskFate::Kept));
-    set_protocol(&mut net, 5);
+    let first = net.ask(&pair).unwrap();
+    assert_eq!(net.recorder(A).is_some(), has_recorder);
+    let outage = net.kill(A, DiskFate::Kept);
     relocate(&mut net, &mut Mover::default(), "master-0", A, R3);
     (net, at(R3, &pair), first, outage)
 }
 
 #[test]
 fn a_stopped_site_that_had_no_recorder_holds_up_no_token_and_gives_its_own_once_it_is_back() {
-    let (mut net, pair, first, outage) = leave_a_stopped_site_with_a_standby(4);
+    let (mut net, pair, first, outage) = leave_a_stopped_site_with_a_standby(false);
     net.rekey(&with_token(8, Pair::new(0, R3, B)));
     net.end(outage);
     net.wait(5 * SECOND);
@@ -117,13 +122,13 @@ fn a_stopped_site_that_had_no_recorder_holds_up_no_token_and_gives_its_own_once_
 
 #[test]
 fn a_stopped_site_with_a_standby_has_a_recorder_that_gives_its_tokens() {
-    let (mut net, pair, first, _) = leave_a_stopped_site_with_a_standby(5);
+    let (mut net, pair, first, _) = leave_a_stopped_site_with_a_standby(true);
     retry_within(&mut net, SECOND, &pair, &first);
 }
 
 #[test]
 fn no_retry_gets_new_keys_while_a_site_that_had_no_recorder_is_away() {
-    let (mut net, pair, first, _) = leave_a_stopped_site_with_a_standby(4);
+    let (mut net, pair, first, _) = leave_a_stopped_site_with_a_standby(false);
     open_bug("W786", "the retry lost its keys", || _ = is_retried(&mut net, &pair, &first));
 }
 

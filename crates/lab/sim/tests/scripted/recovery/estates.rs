@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keybraid_core::wire::AFTER_0_4;
 use keybraid_core::{Micros, Served};
 
 use super::*;
@@ -154,7 +155,7 @@ fn a_retry_ends_no_wrap_whose_slave_has_moved_on() {
 /// W610.
 #[test]
 fn a_site_that_is_back_on_an_empty_disk_disowns_no_key() {
-    for protocol in [4, 5] {
+    for protocol in [AFTER_0_4 - 1, AFTER_0_4] {
         let (mut net, mut mover) = guarded(false);
         set_protocol(&mut net, protocol);
         mover.give_refuge(&"slave-2".into(), A, None);
@@ -196,19 +197,16 @@ fn a_large_retry_crosses_once_however_seldom_its_master_asks() {
 }
 
 #[test]
-fn no_fate_is_asked_until_the_upgrade_is_finalised() {
+fn a_recovery_node_erases_its_copy_of_a_key_that_has_been_collected() {
     let (mut net, _) = guarded(false);
-    set_protocol(&mut net, 4);
     let (first, pair) = (net.ask(&with_token(0)).unwrap(), recovered(&with_token(0)));
     destroy(&mut net);
     for _ in 0..2 {
         net.wait(5 * SECOND);
         retry_within(&mut net, SECOND, &pair, &first);
     }
+    assert_eq!(heirlooms(&mut net), 1);
     net.collect(&pairs()[0], &first).unwrap();
-    for (protocol, left) in [(4, 1), (5, 0)] {
-        set_protocol(&mut net, protocol);
-        net.wait(40 * SECOND);
-        assert_eq!(heirlooms(&mut net), left);
-    }
+    net.wait(40 * SECOND);
+    assert_eq!(heirlooms(&mut net), 0);
 }

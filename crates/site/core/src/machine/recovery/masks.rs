@@ -7,7 +7,7 @@ use crate::machine::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::machine::recorder::repeat_at;
 use crate::view::register::View;
-use crate::wire::{MachineMessage, RecoveryMessage, WITH_FATES};
+use crate::wire::{MachineMessage, RecoveryMessage};
 use crate::{Micros, Node, NodeId, SECOND};
 
 /// So a recovery node that has lost its disk soon has the mask again, before a recovery or after.
@@ -23,7 +23,7 @@ pub(in crate::machine) struct MaskSender {
 impl MaskSender {
     pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable, view: &View, node: &mut Node) {
         let (moves, now) = (port.config.moves.clone(), port.time());
-        if now >= self.next_ask && port.config.topology.allows(WITH_FATES) {
+        if now >= self.next_ask {
             self.next_ask = now + SEND_EVERY;
             for (heir, name) in node.lacking_masks() {
                 peer_table.tell(port, heir, MachineMessage::Recovery(RecoveryMessage::AskMask(name).into()));

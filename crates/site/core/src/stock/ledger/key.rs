@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Stage, TagKey};
 use crate::env::{Env, UNISSUED_LIFETIME};
-use crate::wire::{Issued, Shares, StockId, WITH_FATES, Wrap};
+use crate::wire::{Issued, Shares, StockId, Wrap};
 use crate::{
     AppName, AuditEntry, AuditEvent, CollectRequest, Given, KeyId, Micros, NodeId, Path, RetryToken, Revoked,
     Secret, ShortFingerprint,
@@ -133,7 +133,7 @@ impl Issued {
         env.counters.keys_expired += 1;
         if heard == env.config.moves.home(&self.slave).unwrap_or(stock.destination) {
             self.audit(env, AuditEvent::Expired, None, key_bytes, stored);
-        } else if env.config.topology.allows(WITH_FATES) {
+        } else {
             self.audit(env, AuditEvent::Unknown, None, key_bytes, stored);
         }
     }

@@ -12,7 +12,6 @@ use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::hybrid::Mixer;
 use crate::journal::{self, Record};
 use crate::masks::{Epoch, MaskName, epoch_of};
-use crate::wire::WITH_FATES;
 use crate::{AlarmKind, AlarmSubject, Micros, NodeId, SECOND};
 
 /// How often, within the least length of an epoch, the keys are looked through.
@@ -137,9 +136,7 @@ impl Ledger {
             unneeded: if is_needed { 0 } else { age.unneeded + step * Micros::from(is_sure) },
         };
         self.renewal.age = age;
-        if env.config.topology.allows(WITH_FATES) {
-            env.journal.put(Record::MaskAge, &age);
-        }
+        env.journal.put(Record::MaskAge, &age);
         if is_needed || !is_sure {
             self.renewal.wanted = epoch;
         } else if age.unneeded >= least && self.do_heirs_have(env, next) {

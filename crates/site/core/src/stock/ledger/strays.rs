@@ -9,7 +9,7 @@ use super::read::ReadKeys;
 use super::{Ending, Issued, Ledger};
 use crate::env::Env;
 use crate::journal::{self, Record};
-use crate::wire::{KeyClaim, StockId, WITH_FATES};
+use crate::wire::{KeyClaim, StockId};
 use crate::{KeyId, Micros, SECOND};
 
 const NAMED_EVERY: Micros = 5 * SECOND;
@@ -85,9 +85,7 @@ impl Strays {
     fn remove(&mut self, env: &mut Env, untagged: KeyId) -> Option<KeyClaim> {
         let Stray { claim, .. } = self.named.remove(&untagged)?;
         self.read.remove(&as_issued(&claim));
-        if env.config.topology.allows(WITH_FATES) {
-            env.journal.delete(Record::Stray(untagged));
-        }
+        env.journal.delete(Record::Stray(untagged));
         Some(claim)
     }
 
@@ -141,9 +139,7 @@ impl Ledger {
             stray.named_at = env.now;
             return;
         }
-        if env.config.topology.allows(WITH_FATES) {
-            env.journal.put(Record::Stray(claim.id.untagged()), &(&claim, stays));
-        }
+        env.journal.put(Record::Stray(claim.id.untagged()), &(&claim, stays));
         self.strays.add(Stray { claim, stays, named_at: env.now });
         // No stored mark may cover it.
         self.strays.store(env);

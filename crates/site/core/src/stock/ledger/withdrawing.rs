@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{Ledger, Promise};
 use crate::env::Env;
-use crate::wire::{Fates, Place, StockId, WITH_FATES};
+use crate::wire::{Fates, Place, StockId};
 use crate::{KeyId, Micros};
 
 pub(super) struct Withdrawal {
@@ -23,8 +23,6 @@ impl Ledger {
         let is_elsewhere = |master: &str| {
             moves.refuges.recovery_of(master).is_some()
                 || moves.home(master).is_some_and(|home| home != env.me())
-                    && env.config.topology.allows(WITH_FATES)
-                || moves.home(master).is_some_and(|home| self.renewal.at_heirs.contains_key(&home))
         };
         let issued = self.get(stock, untagged).and_then(|held| held.stored.issued.as_ref());
         if !issued.is_some_and(|issued| is_elsewhere(&issued.master)) {
