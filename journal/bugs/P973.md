@@ -11,3 +11,5 @@
 **Cost.** Beside such a node, a repeat of a key that has expired uncollected still gets 503, in place of `failed`. Only that node could say that the pad has ended.
 
 **Test.** `a_repeat_of_a_collected_key_needs_no_word_on_its_pad`, in `crates/site/gateway/src/search/mixed.rs`. By hand, with both releases as real processes: 503 before the fix, and `relayed` after it.
+
+**Since 0.4.0.** No later release [runs beside 0.3.0](../decisions/upgrades.md#after-040), so those tests went, with the code that served only for that.

@@ -15,3 +15,5 @@
 **Cost.** Until the master's node is upgraded, only the gateway's books have a pair's form of IDs, and one of its machines waits 20 ms for the other. So fewer faults reach the remainder of [K1114](K1114.md), which also needs a changed `version_4_ids`. Nothing was timed.
 
 **Tests.** `bugs/cases/s1294_upgraded_gateway_exports_nothing.py`, and `an_upgraded_gateway_exports_keys_in_one_form` in `search/mixed.rs`. Both have stand-ins that refuse as 0.3.0 does. The fix was also run with the real release, in both orders, with and without standbys.
+
+**Since 0.4.0.** No later release [runs beside 0.3.0](../decisions/upgrades.md#after-040), so those tests went, with the code that served only for that.

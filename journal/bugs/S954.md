@@ -13,3 +13,5 @@
 **Cost.** A synchronous void at an upgraded standby still gets 503 while its active partner runs 0.3.0, which cannot give up the pad. The void is stored, and drops the key from every book.
 
 **Test.** `an_upgraded_standby_relays_keys`, in `crates/site/gateway/src/search/mixed.rs`, with a model of 0.3.0's answers. A script with the real release showed it before the fix, and not after.
+
+**Since 0.4.0.** No later release [runs beside 0.3.0](../decisions/upgrades.md#after-040), so those tests went, with the code that served only for that.

@@ -19,9 +19,6 @@ use crate::{Crossing, Failure, Gateway, Machine, Pads, Pair, Revoked, Route, Tok
 /// On a machine's `api_listen`, for other machines' certificates.
 pub const PATH: &str = "/gateway/v1/errand";
 
-/// How release 0.3.0 ends its refusals. No later one may use these words.
-const OLD_REFUSAL: &str = "may not ask that about this pair";
-
 pub(crate) type Answers = FuturesUnordered<BoxFuture<'static, (Machine, Result<Report, Failure>)>>;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -194,8 +191,8 @@ impl Gateway {
             change => change,
         };
         // A void takes effect all the same. Only the verdict needs the pair's past. An export goes by what is found.
-        let needs_past = matches!(change, Change::Void { .. } | Change::VoidAll)
-            || matches!(change, Change::Look(_)) && route.is_inward;
+        let needs_past =
+            matches!(change, Change::Void { .. }) || matches!(change, Change::Look(_)) && route.is_inward;
         let has_caught_up = self.has_caught_up(route);
         let is_void = matches!(change, Change::Void { .. });
         let mut rows = self.state.book.apply(route, change, has_caught_up).await?;
@@ -220,26 +217,15 @@ impl Gateway {
         route: &Route,
         task: Task,
     ) -> impl Future<Output = Result<Report, Failure>> + use<> {
-        self.run_errand(vec![machine.clone()], route.names(), task, !route.is_inward)
+        self.ask_first_running(vec![machine.clone()], route.names(), task)
     }
 
     /// Only one of them is sent the errand and still runs.
     pub(crate) fn ask_first_running(
         &self,
         machines: Vec<Machine>,
-        names: (&Pair, &str),
-        task: Task,
-    ) -> impl Future<Output = Result<Report, Failure>> + use<> {
-        self.run_errand(machines, names, task, false)
-    }
-
-    /// Release 0.3.0 keeps no book of an outward pair. With `may_lack_book`, it is taken to have an empty one that is behind.
-    fn run_errand(
-        &self,
-        machines: Vec<Machine>,
         (pair, peer): (&Pair, &str),
         task: Task,
-        may_lack_book: bool,
     ) -> impl Future<Output = Result<Report, Failure>> + use<> {
         let (gateway, peer, errand) = (self.clone(), peer.to_string(), Errand { pair: pair.clone(), task });
         let asking = tokio::spawn(async move {
@@ -247,7 +233,7 @@ impl Gateway {
                 if machine.is_this_one {
                     return gateway.serve_self(machine, errand).await;
                 }
-                match gateway.send_errand(&machine, &peer, &errand, may_lack_book).await {
+                match gateway.send_errand(&machine, &peer, &errand).await {
                     Ok(outcome) => return outcome,
                     Err(ClientError::Io(cause)) if cause.kind() == std::io::ErrorKind::ConnectionRefused => {}
                     Err(cause) => {
@@ -276,26 +262,12 @@ impl Gateway {
         machine: &Machine,
         peer: &str,
         errand: &Errand,
-        may_lack_book: bool,
     ) -> Result<Result<Report, Failure>, ClientError> {
         let request = Post::new(PATH, serde_json::to_vec(errand).expect("an errand is plain data"));
         let (lines, endpoint) = (self.lines_to(machine, peer), || self.host.endpoint(machine));
         let answer = lines.send(endpoint, |server| self.host.is_machine(server, machine), &request).await?;
         let outcome = (answer.status == StatusCode::OK).then(|| serde_json::from_slice(answer.body.expose()));
         let outcome = outcome.transpose().map_err(std::io::Error::from)?;
-        // Not for a key or a void, which must go to a machine that stores it.
-        let is_old = match &errand.task {
-            Task::Book(Change::Page { .. } | Change::Look(_)) => {
-                matches!(&outcome, Some(Err(Failure::Forbidden(why))) if why.ends_with(OLD_REFUSAL))
-            }
-            Task::Book(Change::Bind { .. } | Change::Unvoided { .. }) => {
-                answer.status == StatusCode::BAD_REQUEST
-            }
-            _ => false,
-        };
-        if may_lack_book && is_old {
-            return Ok(Ok(Report { is_behind: true, ..Report::default() }));
-        }
         outcome.ok_or_else(|| std::io::Error::other(format!("status {}", answer.status)).into())
     }
 

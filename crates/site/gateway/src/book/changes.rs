@@ -33,10 +33,6 @@ impl Chapter<'_> {
                 None => self.keep(Stored { pad: Some(pad), ..self.barred(id) }, keep_s).map(|row| vec![row]),
                 Some(row) => Ok(vec![row]),
             },
-            Change::VoidAll => {
-                let all = self.unvoided(Uuid::max(), i64::MAX)?.into_iter().map(|row| self.void(row, 0));
-                all.collect::<Result<Vec<_>>>().map(|rows| rows.into_iter().take(MAX_IDS).collect())
-            }
             Change::Unvoided { up_to } => {
                 let rows = self.unvoided(up_to, MAX_IDS as i64)?;
                 Ok(rows.into_iter().map(|row| Stored { entry: None, ..row }).collect())

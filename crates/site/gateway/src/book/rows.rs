@@ -1,4 +1,4 @@
-//! What books tell each other. A member with a default may be missing, as in the errands of release 0.3.0.
+//! What books tell each other. A member with a default may be missing, as in the errands of an earlier release.
 
 use keybraid_types::Secret;
 use serde::{Deserialize, Serialize};
@@ -84,8 +84,6 @@ pub enum Change {
         ids: Vec<Uuid>,
         keep_s: u32,
     },
-    /// Voids what one book has now. Only release 0.3.0 sends it, since a repeat would void later keys too.
-    VoidAll,
     /// The keys that are neither void nor claimed, with the highest pads up to this one, as many as a void may name.
     /// They come without entries.
     Unvoided {

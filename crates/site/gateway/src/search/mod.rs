@@ -11,7 +11,6 @@ mod applications;
 mod core;
 mod faults;
 mod judge;
-mod mixed;
 mod node;
 mod stories;
 mod stranger;

@@ -14,8 +14,7 @@ use uuid::Uuid;
 
 use super::core::{Core, Keys};
 use super::world::{NODES, PEER, World, ms, node_of};
-use crate::book::Change;
-use crate::errand::{Errand, Task};
+use crate::errand::Errand;
 use crate::lines::{Answer, Post, Wire};
 use crate::{Company, Crossing, District, Failure, Host, Machine, Pads, Pair, Revoked, Route, lock};
 
@@ -73,8 +72,8 @@ pub async fn deliver(
     caller: Option<String>,
     post: &Post,
 ) -> Result<Answer, ClientError> {
-    let (run, is_cut, is_old) =
-        world.network(number).servers.get(name).map(|it| (it.run.clone(), it.is_cut, it.is_old)).unwrap();
+    let (run, is_cut) =
+        world.network(number).servers.get(name).map(|it| (it.run.clone(), it.is_cut)).unwrap();
     if is_cut {
         return pending().await;
     }
@@ -87,23 +86,7 @@ pub async fn deliver(
             return Answer { status: response.status, body: response.body().to_vec().into() };
         };
         let errand = Errand::parse(post.body.expose()).unwrap();
-        if is_old
-            && !matches!(
-                errand.task,
-                Task::Book(Change::Put { .. } | Change::Look(_) | Change::Claim { .. } | Change::Page { .. })
-                    | Task::Export { .. }
-                    | Task::Mark
-            )
-        {
-            return Answer { status: StatusCode::BAD_REQUEST, body: Default::default() };
-        }
-        let is_outward = gateway.host.whereabouts(errand.pair.clone()).is_some_and(|route| !route.is_inward);
-        let mut report = match is_old && is_outward && matches!(errand.task, Task::Book(_)) {
-            true => Err(Failure::Forbidden(format!("{caller:?} may not ask that about this pair"))),
-            false => gateway.serve_machine(&caller, errand).await,
-        };
-        let entries = report.iter_mut().flat_map(|it| &mut it.rows).flat_map(|row| &mut row.entry);
-        entries.filter(|_| is_old).for_each(|entry| entry.revoked = None);
+        let report = gateway.serve_machine(&caller, errand).await;
         Answer { status: StatusCode::OK, body: serde_json::to_vec(&report).unwrap().into() }
     });
     let answer = serving.await.unwrap();

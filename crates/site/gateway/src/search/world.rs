@@ -43,8 +43,6 @@ pub struct Server {
     pub run: Option<(Arc<Run>, Gateway)>,
     /// From every other machine. Applications still reach it.
     pub is_cut: bool,
-    /// It answers errands as release 0.3.0 does.
-    pub is_old: bool,
     /// From its next start.
     pub version_4_ids: bool,
 }
@@ -95,18 +93,8 @@ impl World {
             let has_standby = |node: &&str| draw((seed, number, node), 2) == 0;
             let standbys =
                 NODES[..2].iter().copied().filter(has_standby).map(|node| format!("{node}.standby"));
-            let server = |name| {
-                (
-                    name,
-                    Server {
-                        disk: empty_disk(),
-                        run: None,
-                        is_cut: false,
-                        is_old: false,
-                        version_4_ids: false,
-                    },
-                )
-            };
+            let server =
+                |name| (name, Server { disk: empty_disk(), run: None, is_cut: false, version_4_ids: false });
             let home = |name: &str| vec![if OWN[number].contains(&name) { "city" } else { "gate" }];
             let mut core = Core::default();
             core.number = number;
