@@ -125,7 +125,7 @@ class Client:
 
 
 class Caller(Client):
-    """Makes each call on a new connection, to each of some machines in turn."""
+    """Makes each call on a new connection, to each of some machines in turn. It shows that it has read a key."""
 
     def __init__(self, app: str, machines: Callable[[], list[Address]], tls: ssl.SSLContext, timeout: float) -> None:
         super().__init__(app, machines()[0], tls, timeout)
@@ -136,6 +136,8 @@ class Caller(Client):
         for address in self.machines():
             self.address = address
             reply = super().ask(method, path, body)
+            if reply.status == 200 and ("/dec_keys" in path or path.startswith("/key/")):
+                super().ask("GET", "/")
             self.close()
             if reply.status not in (NO_ANSWER, 503):
                 return reply

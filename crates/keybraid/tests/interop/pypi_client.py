@@ -21,7 +21,7 @@ def main(ca: str, *ends: str) -> None:
     assert code == 200, status
     assert (status.master_sae_id, status.slave_sae_id) == ("alice", "bob")
 
-    def issue(sizes: list[int], **options: int) -> second_fetch.Fetch:
+    def rekey(sizes: list[int], **options: int) -> None:
         code, issued = alice.get_key("bob", **options)
         assert code == 200, issued
         assert [len(base64.b64decode(key.key)) for key in issued.keys] == sizes
@@ -34,11 +34,12 @@ def main(ca: str, *ends: str) -> None:
             assert [vars(key) for key in reply.keys] == [vars(key) for key in issued.keys]
             return True
 
-        return fetch
+        paths = [f"/api/v1/keys/alice/dec_keys?key_ID={key.key_id}" for key in issued.keys]
+        second_fetch.check(fetch, paths, ca, *ends[3:])
 
     # With no options the package sends a GET, and with any a POST.
-    second_fetch.check(lambda: issue([32]))
-    second_fetch.check(lambda: issue([64, 64, 64], number=3, size=512))
+    rekey([32])
+    rekey([64, 64, 64], number=3, size=512)
 
     code, error = alice.get_key("bob", size=257)
     assert (code, error.message) == (400, "size shall be a multiple of 8")

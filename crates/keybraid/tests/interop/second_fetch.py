@@ -1,25 +1,25 @@
-"""A close shows that a reply was read only within 50 ms of the request, which no client can promise on a busy machine."""
+"""These clients close after each call, which does not show that they have read a key. A next request on the connection does."""
 
-import time
+import ssl
 from collections.abc import Callable
-
-PROMPT_S = 0.04
-"""The node's kernel counts in ticks of up to 10 ms."""
-PATIENCE_S = 60
+from http.client import HTTPSConnection
 
 Fetch = Callable[[], bool]
 """Returns whether it got the issued keys, or false for a 400. Anything else is its own failure."""
 
 
-def check(issue: Callable[[], Fetch]) -> None:
-    """A second fetch must be refused. Only if the first is seen to be late may it be served, and new keys are then tried."""
-    deadline = time.monotonic() + PATIENCE_S
-    while time.monotonic() < deadline:
-        fetch = issue()
-        began = time.monotonic()
-        assert fetch(), "the first fetch was refused"
-        took = time.monotonic() - began
-        if not fetch():
-            return
-        assert took >= PROMPT_S, f"a key was served twice, after a fetch of {took:.3f} s"
-    raise AssertionError("no second fetch was refused")
+def check(fetch: Fetch, paths: list[str], ca: str, port: str, cert: str, key: str) -> None:
+    """A second fetch must get the same keys. Once the slave is seen to read each from `paths`, a third must be refused."""
+    assert fetch(), "the first fetch was refused"
+    assert fetch(), "a close was taken for a reading"
+    tls = ssl.create_default_context(cafile=ca)
+    tls.load_cert_chain(cert, key)
+    connection = HTTPSConnection("localhost", int(port), context=tls)
+    for status in (200, 400):
+        for path in paths:
+            connection.request("GET", path)
+            reply = connection.getresponse()
+            assert reply.status == status, reply.read()
+            reply.read()
+    connection.close()
+    assert not fetch(), "a key was served after it had been read"

@@ -3,7 +3,6 @@
 Arguments: the CA, and then the port, certificate and key of `alice` and of `bob`.
 """
 
-import socket
 import sys
 
 import second_fetch
@@ -19,25 +18,22 @@ def main(ca: str, *ends: str) -> None:
     near, far = (client(*end).capabilities()["localSystemID"] for end in (alice, bob))
     assert len(bytes.fromhex(client(*alice).entropy(128)["randomStr"])) == 16
 
-    def issue(size: int | None, length: int) -> second_fetch.Fetch:
+    def rekey(size: int | None, length: int) -> None:
         issued = client(*alice).request_key(far, size)
         assert len(bytes.fromhex(issued["key"])) == length
 
         def fetch() -> bool:
-            slave = client(*bob)
-            # Otherwise the kernel holds the request back for 40 ms, and every fetch would seem late.
-            slave._get_connection().setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             try:
-                assert slave.fetch_key_by_id(issued["keyId"], near) == issued
+                assert client(*bob).fetch_key_by_id(issued["keyId"], near) == issued
             except RuntimeError as error:
                 assert " 400 " in str(error), error
                 return False
             return True
 
-        return fetch
+        second_fetch.check(fetch, [f"/key/{issued['keyId']}?remoteSystemID={near}"], ca, *bob)
 
-    second_fetch.check(lambda: issue(None, 32))
-    second_fetch.check(lambda: issue(512, 64))
+    rekey(None, 32)
+    rekey(512, 64)
     print("both ends got the same keys")
 
 

@@ -128,6 +128,17 @@ pub enum Progress {
     ReadUnder(RetryToken),
 }
 
+/// An orderly close is reported, stored and passed on as a reading under one of two tokens that no call has.
+impl Progress {
+    /// The caller's machine took all of the reply, and the caller closed at once. It may not have read it.
+    pub const CLOSED: Self = Self::ReadUnder(CLOSED);
+    /// The same, so long after the request that the caller may have timed out.
+    pub const CLOSED_LATE: Self = Self::ReadUnder(CLOSED_LATE);
+}
+
+pub(crate) const CLOSED: RetryToken = *b"closed, promptly";
+pub(crate) const CLOSED_LATE: RetryToken = *b"closed, but late";
+
 /// A hand-over is refused if the witnesses have not shown by then that they would give the successor a lease.
 pub const HAND_OVER_WITHIN: Micros = SECOND;
 /// The most commits that a machine leaves outstanding.

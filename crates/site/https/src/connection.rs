@@ -12,7 +12,7 @@ use keybraid_types::Secret;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::evidence::{Caller, Receipt, closes_in_order, has_taken_all, is_line_ends, observe};
+use crate::evidence::{Caller, Receipt, has_taken_all, is_line_ends, observe, orderly_close};
 use crate::input::{CHUNKING_ALLOWANCE, Input};
 use crate::line::Ticket;
 use crate::request::{Afterwards, Unreadable};
@@ -163,10 +163,10 @@ impl<'a> Connection<'a> {
     async fn close(&mut self, caller_has_begun: bool) {
         let (stream, ServeLimits { patience, prompt_close, .. }) = (&mut self.stream, self.limits);
         if let Some((receipt, Some(asked_at))) = self.unconfirmed.take()
-            && timeout(patience, closes_in_order(stream, asked_at + prompt_close, caller_has_begun)).await
-                == Ok(true)
+            && let Ok(Some(close)) =
+                timeout(patience, orderly_close(stream, asked_at + prompt_close, caller_has_begun)).await
         {
-            receipt.read();
+            receipt.closed(close);
         }
         if !caller_has_begun {
             let _ = timeout(patience, drain(self.ticket.queue(stream))).await;

@@ -1,17 +1,16 @@
 //! Decides whether a caller has read a reply. That it was written proves nothing: the caller may
 //! have given up already, or may close its connection without looking.
 //!
-//! | After the reply was written, the caller                          | Read?       |
-//! |------------------------------------------------------------------|-------------|
-//! | begins another request there, with every byte acknowledged       | Yes         |
-//! | closes in order and promptly, with every byte acknowledged       | Yes         |
-//! | closes later, as on a timeout. A proxy may have taken the bytes. | No evidence |
-//! | resets the connection, as closing with bytes unread does         | No evidence |
-//! | sends an alert, as when the reply was damaged on its way         | No evidence |
-//! | does what it had begun before: another request, or its close     | No evidence |
-//! | does nothing                                                     | No evidence |
+//! | After the reply was written, the caller                      | Read?                                          |
+//! |--------------------------------------------------------------|------------------------------------------------|
+//! | begins another request there, with every byte acknowledged   | Yes                                            |
+//! | closes in order, with every byte acknowledged                | Perhaps. A library or proxy may have taken it. |
+//! | resets the connection, as closing with bytes unread does     | No evidence                                    |
+//! | sends an alert, as when the reply was damaged on its way     | No evidence                                    |
+//! | does what it had begun before: another request, or its close | No evidence                                    |
+//! | does nothing                                                 | No evidence                                    |
 //!
-//! The times are the kernel's, so they hold however late this process runs.
+//! A close is timed by the kernel, so that holds however late this process runs.
 
 use std::io::ErrorKind::WouldBlock;
 use std::mem::MaybeUninit;
@@ -36,6 +35,15 @@ pub trait Receipt: Send {
     fn written(&mut self);
     /// Follows [`written`](Self::written), on evidence that the caller has read the reply.
     fn read(self: Box<Self>);
+    /// Follows [`written`](Self::written), if the caller closed in order instead. That is no evidence of reading.
+    fn closed(self: Box<Self>, close: Close);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Close {
+    Prompt,
+    /// As on a timeout, or when a pool drops an idle connection.
+    Late,
 }
 
 /// How long a caller may take between two steps of closing its connection.
@@ -94,29 +102,29 @@ pub(crate) fn is_line_ends(bytes: &[u8]) -> bool {
     bytes.iter().all(|byte| matches!(byte, b'\r' | b'\n'))
 }
 
-/// Whether the caller closes in order by `due`, having taken all that was sent. It may not return at all.
-pub(crate) async fn closes_in_order(stream: &mut TlsStream, due: Instant, caller_has_begun: bool) -> bool {
+/// The caller's close, if it is in order and all that was sent has been taken. It may not return at all.
+pub(crate) async fn orderly_close(
+    stream: &mut TlsStream,
+    due: Instant,
+    caller_has_begun: bool,
+) -> Option<Close> {
     // A caller that has closed would answer our goodbye with a reset, so it is sent only to one
     // that waits for it. TCP stays open meanwhile, since after two FINs no reset would be sent.
     if !caller_has_begun || timeout(CLOSING_STEP, drain(stream)).await.is_err() {
         stream.get_mut().1.send_close_notify();
-        if stream.flush().await.is_err() {
-            return false;
-        }
+        stream.flush().await.ok()?;
         drain(stream).await;
     }
     let has_objected = stream.get_mut().1.process_new_packets().is_err();
     let tcp = &stream.get_ref().0.0;
-    if has_objected
-        || !kernel::is_all_acknowledged(tcp)
-        || kernel::heard(tcp).is_none_or(|last| last.packet > due)
-    {
-        return false;
+    if has_objected || !kernel::is_all_acknowledged(tcp) {
+        return None;
     }
+    let close = if kernel::heard(tcp)?.packet > due { Close::Late } else { Close::Prompt };
     // Shutting down and then closing with bytes unread sends a FIN first, and then the reset.
     sleep(CLOSING_STEP).await;
     let was_reset = tcp.peer_addr().is_err();
-    !was_reset
+    (!was_reset).then_some(close)
 }
 
 /// Through TLS for as long as that lasts, so that an alert is noticed.

@@ -18,7 +18,7 @@ mod socket;
 mod strangers;
 
 pub use door::{Door, Host};
-pub use evidence::Receipt;
+pub use evidence::{Close, Receipt};
 pub use http::{Method, StatusCode};
 pub use line::{Backlog, Turn};
 pub use listen::{Port, listen};

@@ -25,7 +25,7 @@ pub struct ServeLimits {
     pub operator_body_bytes: usize,
     /// The time allowed for a handshake, for a request once it has begun, and for reading a reply.
     pub patience: Duration,
-    /// A close this soon after a request is no timeout, so it shows that the reply was read.
+    /// A close any longer after its request is [late](crate::Close::Late).
     pub prompt_close: Duration,
     /// Past this, the address that has the most unfinished handshakes loses its oldest.
     pub handshakes: usize,

@@ -16,7 +16,11 @@ enum Fate {
     Unsent,
     Written,
     Read,
+    Closed(Close),
 }
+
+const PROMPT: Fate = Fate::Closed(Close::Prompt);
+const LATE: Fate = Fate::Closed(Close::Late);
 
 struct Reporter(Fate, mpsc::UnboundedSender<Fate>);
 
@@ -29,6 +33,10 @@ impl Receipt for Reporter {
 
     fn read(mut self: Box<Self>) {
         self.0 = Fate::Read;
+    }
+
+    fn closed(mut self: Box<Self>, close: Close) {
+        self.0 = Fate::Closed(close);
     }
 }
 
@@ -135,54 +143,54 @@ async fn a_request_that_did_not_wait_for_the_reply_is_none() {
 }
 
 #[tokio::test]
-async fn every_prompt_orderly_close_after_the_reply_is_evidence() {
-    assert_eq!(fate_if_prompt(ASK, async |stream| closing(having_read(stream).await)).await, Fate::Read);
+async fn every_orderly_close_after_the_reply_is_reported_as_a_close() {
+    assert_eq!(fate_if_prompt(ASK, async |stream| closing(having_read(stream).await)).await, PROMPT);
     let says_goodbye = async |stream| closing(then_shutting_down(having_read(stream).await).await);
-    assert_eq!(fate_if_prompt(ASK, says_goodbye).await, Fate::Read);
+    assert_eq!(fate_if_prompt(ASK, says_goodbye).await, PROMPT);
 
     let reads_to_the_end =
         async |mut stream: Raw| closing(stream.read_to_end(&mut Vec::new()).await.unwrap());
-    assert_eq!(fate_if_prompt(ASK_AND_CLOSE, reads_to_the_end).await, Fate::Read);
+    assert_eq!(fate_if_prompt(ASK_AND_CLOSE, reads_to_the_end).await, PROMPT);
     let awaits_a_goodbye = async |stream| {
         let mut stream = having_read(stream).await;
         stream.get_mut().1.send_close_notify();
         stream.flush().await.unwrap();
         reads_to_the_end(stream).await
     };
-    assert_eq!(fate_if_prompt(ASK, awaits_a_goodbye).await, Fate::Read);
+    assert_eq!(fate_if_prompt(ASK, awaits_a_goodbye).await, PROMPT);
 }
 
 #[tokio::test]
-async fn a_close_that_may_be_a_timeout_is_none() {
+async fn a_close_that_may_be_a_timeout_is_late() {
     let dawdles = async |stream| {
         let stream = having_read(stream).await;
         tokio::time::sleep(TOO_LATE).await;
         closing(stream)
     };
-    assert_eq!(fate(ASK, dawdles).await, Fate::Written);
+    assert_eq!(fate(ASK, dawdles).await, LATE);
 
     // The server shares this thread, so it finds the request only after the stall.
     let waits_out_a_stall = async |stream| {
         std::thread::sleep(TOO_LATE);
         closing(having_read(stream).await)
     };
-    assert_eq!(fate(ASK, waits_out_a_stall).await, Fate::Written);
+    assert_eq!(fate(ASK, waits_out_a_stall).await, LATE);
 }
 
 #[tokio::test]
-async fn a_prompt_close_is_evidence_however_late_the_server_sees_it() {
+async fn a_close_is_prompt_however_late_the_server_sees_it() {
     let prompt_close = Duration::from_secs(3);
     let stalls_the_server = async |stream| {
         closing(having_read(stream).await);
         std::thread::sleep(prompt_close + TOO_LATE);
         None
     };
-    assert_eq!(fate_within(prompt_close, ASK, stalls_the_server).await, Fate::Read);
+    assert_eq!(fate_within(prompt_close, ASK, stalls_the_server).await, PROMPT);
 }
 
 #[tokio::test]
 #[ignore = "needs curl"]
-async fn the_way_that_curl_closes_is_evidence() {
+async fn the_way_that_curl_closes_is_orderly() {
     let (report, mut reports) = mpsc::unbounded_channel();
     let site = Site::start(ServeLimits { prompt_close: HANG, ..ServeLimits::default() }, move |_, _| {
         let mut response = response::bytes(StatusCode::OK, "text/plain", vec![0; 100]);
@@ -199,7 +207,7 @@ async fn the_way_that_curl_closes_is_evidence() {
     curl.arg("--cacert").arg(ca).arg("--cert").arg(cert).arg("--key").arg(key);
     let output = tokio::task::spawn_blocking(move || curl.output()).await.unwrap().unwrap();
     assert_eq!(output.stdout, [0; 100], "{output:?}");
-    assert_eq!(tokio::time::timeout(HANG, reports.recv()).await.unwrap(), Some(Fate::Read));
+    assert_eq!(tokio::time::timeout(HANG, reports.recv()).await.unwrap(), Some(PROMPT));
 }
 
 #[tokio::test]
@@ -268,8 +276,9 @@ async fn closing_after_an_alert_is_none() {
 
 #[tokio::test]
 async fn closing_before_the_reply_is_none() {
-    assert_ne!(fate(ASK_SLOW, async |stream| closing(stream)).await, Fate::Read);
-    assert_ne!(fate(ASK_SLOW, async |stream| closing(then_shutting_down(stream).await)).await, Fate::Read);
+    let is_none = |fate| matches!(fate, Fate::Unsent | Fate::Written);
+    assert!(is_none(fate(ASK_SLOW, async |stream| closing(stream)).await));
+    assert!(is_none(fate(ASK_SLOW, async |stream| closing(then_shutting_down(stream).await)).await));
     assert_eq!(fate(ASK_SLOW, then_shutting_down).await, Fate::Written);
 }
 

@@ -75,7 +75,24 @@ async fn a_reply_that_is_taken_and_closed_on_late_comes_again_seconds_later() {
     assert_eq!((again.keys, again.extension.possible_repeat), (vec![key], true));
 }
 
-/// Both go over one connection. A close counts only if it is prompt, so the server's own tests try curl's.
+/// L1490 and L1482. The node sees the same if a library or a proxy has taken the reply, and the slave has not.
+#[tokio::test]
+async fn a_reply_that_is_taken_and_closed_on_at_once_comes_again_until_it_is_seen_to_be_read() {
+    let net = Net::start(NETWORK).await;
+    let mut pair = net.pair();
+    for token in [None, Some("the first try")] {
+        let (key, _) = pair.issue().await;
+        let collect = Request::dec_keys("alice", &[key.id]);
+        let first = token.into_iter().fold(collect.clone(), Request::with_idempotency_key);
+        served(&pair.slave, &first).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let again = once_recovered(async || pair.slave.dec_keys("alice", &key).await).await.unwrap();
+        assert_eq!((again.keys, again.extension.possible_repeat), (vec![key], true));
+        assert_eq!(send(&pair.slave, &collect).await.status, 400);
+    }
+}
+
+/// Both go over one connection.
 #[tokio::test]
 #[ignore = "needs curl"]
 async fn a_second_fetch_by_curl_is_refused() {

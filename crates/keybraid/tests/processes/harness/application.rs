@@ -48,7 +48,7 @@ impl App {
         self.send(&Request::enc_keys(slave, 1, 256)).await?.keys()
     }
 
-    /// A later request shows that the reply was read. A close would only if this machine is not busy.
+    /// A later request shows that the reply was read. A close would not.
     pub async fn dec_keys(&self, master: &str, key: &Key) -> Result<KeyContainer, ClientError> {
         let fetch = || async {
             let mut connection = self.endpoint.connect().await?;

@@ -6,8 +6,8 @@ use std::ops::Range;
 use foldhash::{HashMap, HashSet};
 use keybraid_check::{Exchange, Excuse, ViolationKind};
 use keybraid_core::{
-    CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, MachineId, Micros, NodeId, Refusal, RequestId,
-    RetryToken, Revoked, SECOND, Served, Side,
+    CollectRequest, Denied, IssueRequest, KeyId, Limits, MILLISECOND, MachineId, Micros, NodeId, Refusal,
+    RequestId, RetryToken, Revoked, SECOND, Served, Side,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -229,7 +229,7 @@ impl Clients {
     /// A reply as the node wrote it, whether or not the application reads it.
     pub fn replied(&mut self, id: RequestId, reply: &Result<Served, Denied>, lab: &mut Lab) {
         let Some(&Call { step, order: index, node, delivery, .. }) = self.calls.get(&id) else { return };
-        if step != Step::Issue && reply.is_ok() && delivery == Delivery::Unread {
+        if step != Step::Issue && reply.is_ok() && delivery.is_unread() {
             self.orders[index].unread = Some((node, lab.world.now()));
         }
         if step != Step::Issue {
@@ -311,7 +311,7 @@ impl Clients {
                 self.orders[call.order].closed = true;
             }
             // A slave learns that it has missed a reply only when its own timeout runs out.
-            (Step::Collect, None) if call.delivery == Delivery::Unread => {
+            (Step::Collect, None) if call.delivery.is_unread() => {
                 let timeout = pick(&mut self.rng, &[300 * MILLISECOND, 8 * SECOND]);
                 self.later(now, timeout, Step::Collect, call.order)
             }
@@ -369,6 +369,14 @@ impl Clients {
             delivery = pick(&mut self.rng, &[Delivery::Unread, Delivery::Broken]);
         } else if step == Step::Collect && self.rng.random_ratio(1, 3) && !self.are_moving_on {
             delivery = Delivery::Unconfirmed;
+        }
+        // Two calls in three that show no reading end in an orderly close. A small quota may crowd out such a key.
+        let (is_late, closes) = (index % 3 == 2, step == Step::Collect && index % 3 > 0);
+        let has_room = lab.safety.limits.quota_keys >= Limits::default().quota_keys;
+        match delivery {
+            Delivery::Unconfirmed if closes => delivery = Delivery::Closed { is_late },
+            Delivery::Unread if closes && has_room => delivery = Delivery::ClosedUnread { is_late },
+            _ => {}
         }
         let mut echoes = Vec::new();
         let (node, request) = if step == Step::Issue {
@@ -527,11 +535,12 @@ impl Clients {
         let Exchange { pair, ends: (master_node, slave_node), asked_s, acknowledged_s, .. } =
             order.exchange();
         lab.safety.handed_over(seconds(now), pair, &order.ids, served);
-        order.is_unconfirmed = call.delivery == Delivery::Unconfirmed;
+        order.is_unconfirmed = call.delivery != Delivery::Whole;
+        order.has_closed = call.delivery == Delivery::Closed { is_late: false };
         if !order.has_travelled {
             lab.safety.finished(seconds(now), pair, &order.ids);
         }
-        if !order.is_unconfirmed {
+        if !order.is_unconfirmed || order.has_closed {
             lab.safety.seen_read(seconds(now), pair, &order.ids);
         }
         coverage.add_if(call.node != slave_node, Reached::CollectedAtNewHome);

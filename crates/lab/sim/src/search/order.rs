@@ -35,6 +35,8 @@ pub(super) struct Order {
     pub received_at: Option<Micros>,
     /// It gave its node no evidence that it had read that reply.
     pub is_unconfirmed: bool,
+    /// It closed that connection promptly, so the keys are finished once it has moved on.
+    pub has_closed: bool,
     /// The start of the first key, if it is too long to turn up by chance.
     pub sample: Option<[u8; 8]>,
     /// The slave has the keys, or has rightly been told that they are gone.

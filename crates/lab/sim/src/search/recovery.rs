@@ -133,7 +133,9 @@ impl Clients {
         let has_moved_on = order.collected_at < Some(self.moved_on_from)
             && habits.servable
             && self.moving.times_moved(&habits.request.slave) == 0;
-        self.has_expired(order) || !order.is_unconfirmed && (has_moved_on || order.token.is_none())
+        self.has_expired(order)
+            || order.has_closed && has_moved_on
+            || !order.is_unconfirmed && (has_moved_on || order.token.is_none())
     }
 
     /// The finished orders whose keys are still on a disk, each with the nodes that have them.

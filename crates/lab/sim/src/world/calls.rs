@@ -33,12 +33,27 @@ pub enum Delivery {
     Whole,
     /// It reads it, and then does nothing that the node could see.
     Unconfirmed,
+    /// It reads it, and closes its connection in order.
+    Closed { is_late: bool },
+    /// Its library or proxy takes it and closes in order, but the application never reads it.
+    ClosedUnread { is_late: bool },
     /// The connection breaks, and the node sees that it did.
     Broken,
     /// The node writes it all, but the application never reads it.
     Unread,
     /// The node is still writing it, and hears no more.
     Stalled,
+}
+
+impl Delivery {
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Whole | Self::Unconfirmed | Self::Closed { .. })
+    }
+
+    /// Whether the node writes all of it for nothing.
+    pub fn is_unread(self) -> bool {
+        matches!(self, Self::Unread | Self::ClosedUnread { .. })
+    }
 }
 
 struct Call {
@@ -165,6 +180,9 @@ impl World {
             let steps: &[_] = match delivery {
                 Delivery::Whole => &[Progress::Written, attempt.read],
                 Delivery::Unconfirmed | Delivery::Unread => &[Progress::Written],
+                Delivery::Closed { is_late } | Delivery::ClosedUnread { is_late } => {
+                    &[Progress::Written, if is_late { Progress::CLOSED_LATE } else { Progress::CLOSED }]
+                }
                 Delivery::Stalled => &[],
                 Delivery::Broken => &[Progress::Unsent],
             };
@@ -173,7 +191,7 @@ impl World {
                 self.give(LOCAL_DELAY, process, Input::Replied { ids, progress });
             }
         }
-        if !matches!(delivery, Delivery::Whole | Delivery::Unconfirmed) {
+        if !delivery.is_read() {
             self.notices.push_back(Notice::ReplyLost(attempt.call, reply));
             return self.end_call(attempt.call, None);
         }

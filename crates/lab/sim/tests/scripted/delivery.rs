@@ -3,6 +3,7 @@
 mod absence;
 mod blind;
 mod carried;
+mod closes;
 mod dropped;
 mod evidence;
 mod lifetimes;

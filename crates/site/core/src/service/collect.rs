@@ -6,8 +6,8 @@ use crate::env::{Env, STARVED_SLACK};
 use crate::stock::{Finding, Stocks};
 use crate::{CollectRequest, Denied, MILLISECOND, Micros, Refusal, WaitingFor};
 
-/// A repeat waits this long for evidence that the earlier reply was read, since the close of one
-/// connection and a request on the next can be seen in either order.
+/// A repeat waits this long for evidence that the earlier reply was read, since requests on two
+/// connections can be seen in either order.
 const EVIDENCE_WAIT: Micros = 50 * MILLISECOND;
 
 pub(super) fn look(

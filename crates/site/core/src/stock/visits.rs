@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::estates::Estates;
+use super::ledger::{counts_as_read, is_of_a_call};
 use super::shared::Shared;
 use crate::env::Env;
 use crate::journal::{self, Pending, Record};
@@ -61,7 +62,7 @@ impl Visits {
 
     /// The keys that were read under a token, and are not finished.
     pub fn read(&self) -> impl Iterator<Item = &KeyClaim> {
-        let is_read = |it: &&Entry| !it.visit.read_under.is_empty() && !it.visit.is_finished;
+        let is_read = |it: &&Entry| it.visit.read_under.iter().any(counts_as_read) && !it.visit.is_finished;
         self.entries.values().filter(is_read).map(|entry| &entry.claim)
     }
 
@@ -122,7 +123,7 @@ impl Visits {
                 Progress::ReadUnder(token) if !visit.read_under.contains(&token) => {
                     visit.read_under.push(token)
                 }
-                Progress::Read if visit.read_under.is_empty() => visit.is_finished = true,
+                Progress::Read if !visit.read_under.iter().any(is_of_a_call) => visit.is_finished = true,
                 _ => {}
             }
         });

@@ -1,7 +1,7 @@
 //! What every adapter between HTTP and the key service needs.
 
 use keybraid_etsi::ApiError;
-use keybraid_https::{HttpRequest, Response};
+use keybraid_https::{Close, HttpRequest, Response};
 
 use crate::key_service::{Receipt, Rejection};
 
@@ -35,5 +35,9 @@ impl keybraid_https::Receipt for Receipt {
 
     fn read(self: Box<Self>) {
         Receipt::read(*self);
+    }
+
+    fn closed(self: Box<Self>, close: Close) {
+        Receipt::closed(*self, close);
     }
 }

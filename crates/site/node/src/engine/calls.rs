@@ -60,6 +60,7 @@ impl Calls {
         request: RequestId,
         reply: Result<Served, Denied>,
         engine: &EngineHandle,
+        is_finalised: bool,
     ) {
         let Some(Waiting { since, collects, retry, caller }) = self.waiting.remove(&request) else { return };
         let answer = reply.map(|served| {
@@ -69,8 +70,9 @@ impl Calls {
                 self.issued_bytes += served.keys.iter().map(|(_, key)| key.len() as u64).sum::<u64>();
             }
             let events = engine.events.clone();
-            let receipt =
-                Receipt::new(&served, collects, retry, move |input| _ = events.send(Event::Input(input)));
+            let receipt = Receipt::new(&served, collects, retry, is_finalised, move |input| {
+                _ = events.send(Event::Input(input))
+            });
             (served, Some(receipt))
         });
         // If the caller has gone, dropping the receipt says so.
@@ -133,6 +135,7 @@ mod tests {
                 company: Default::default(),
                 first_needed_mask: Default::default(),
             },
+            true,
         );
         assert!(matches!(
             events.try_recv(),

@@ -393,7 +393,10 @@ impl Engine {
             Output::Given(key) => self.handle.history.note_given(key),
             Output::Draw { peer, sizes } => self.devices.draw(peer, &sizes),
             Output::Fetch { peer, device, block, ids } => self.devices.fetch(peer, device, block, ids),
-            Output::Reply(request, reply) => self.calls.answer(now, request, reply, &self.handle),
+            Output::Reply(request, reply) => {
+                let is_finalised = self.config.borrow().core.topology.allows(keybraid_core::wire::AFTER_0_4);
+                self.calls.answer(now, request, reply, &self.handle, is_finalised)
+            }
             Output::Alarm(alarm, raised) => {
                 if raised && alarm.kind == AlarmKind::RolledBack {
                     self.disk.submit(Job::NoteRollback);

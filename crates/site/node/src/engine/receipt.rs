@@ -1,6 +1,7 @@
 //! Tells the core how far a reply with keys has got.
 
 use keybraid_core::{Input, KeyId, Progress, RetryToken, Served};
+use keybraid_https::Close;
 
 /// Reports [`Progress::Unsent`] if it is dropped anywhere on the way to the caller's connection.
 pub struct Receipt {
@@ -10,6 +11,8 @@ pub struct Receipt {
     pub is_for_slave: bool,
     /// That of a slave's call.
     retry: Option<RetryToken>,
+    /// No machine of release 0.4.0 can be left. One takes each token that it is told of for a call's.
+    is_finalised: bool,
     written: bool,
 }
 
@@ -18,10 +21,11 @@ impl Receipt {
         served: &Served,
         is_for_slave: bool,
         retry: Option<RetryToken>,
+        is_finalised: bool,
         report: impl Fn(Input) + Send + 'static,
     ) -> Self {
         let ids = served.keys.iter().map(|(id, _)| *id).collect();
-        Self { ids, report: Box::new(report), is_for_slave, retry, written: false }
+        Self { ids, report: Box::new(report), is_for_slave, retry, is_finalised, written: false }
     }
 
     pub fn written(&mut self) {
@@ -34,6 +38,15 @@ impl Receipt {
         self.written();
         if self.is_for_slave {
             self.end(self.retry.map_or(Progress::Read, Progress::ReadUnder));
+        }
+    }
+
+    pub fn closed(mut self, close: Close) {
+        match (close, self.retry) {
+            (Close::Prompt, Some(token)) if !self.is_finalised => self.end(Progress::ReadUnder(token)),
+            (Close::Prompt, _) => self.end(Progress::CLOSED),
+            (Close::Late, _) if self.is_finalised => self.end(Progress::CLOSED_LATE),
+            (Close::Late, _) => {}
         }
     }
 

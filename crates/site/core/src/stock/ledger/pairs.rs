@@ -6,12 +6,13 @@
 //! a restart of either node, or a move of either application, has left in doubt.
 //!
 //! A key that its slave was sent, and was not seen to read, is **unread**. Nothing erases it before its time, so
-//! it counts towards the master's bound.
+//! it counts towards the master's bound. So does one that is **abandoned**, by a late close of its connection. But some
+//! pools end every call so, and at the bound the oldest of those make room.
 //!
 //! A key that a refused call took for its token is **unseen**. That is no fault of the master's, so it counts towards
 //! neither. A pair with many is only slowed while its calls go on being refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{ByName, Ending, Issued};
 use crate::env::{Env, UNISSUED_LIFETIME};
@@ -34,6 +35,9 @@ struct Pair {
     awaited: BTreeSet<KeyId>,
     passed: BTreeSet<KeyId>,
     unread: BTreeSet<KeyId>,
+    abandoned: BTreeSet<KeyId>,
+    /// Those keys in the order that they were abandoned in, among some that have left since.
+    abandoned_in_turn: VecDeque<KeyId>,
     unseen: BTreeSet<KeyId>,
     last_unseen_at: Micros,
     /// Of all that this run has issued to it.
@@ -58,7 +62,7 @@ impl Pair {
     }
 
     fn held(&self) -> u32 {
-        self.uncollected() + self.unread.len() as u32
+        self.uncollected() + (self.unread.len() + self.abandoned.len()) as u32
     }
 
     fn has_room(&self, env: &Env, masters_keys: u32, count: u32) -> bool {
@@ -201,13 +205,43 @@ impl Pairs {
         }
     }
 
+    pub(super) fn on_abandoned(&mut self, issued: &Issued) {
+        if let Some(pair) = self.find(issued)
+            && pair.unread.remove(&issued.id)
+        {
+            pair.abandoned.insert(issued.id);
+            pair.abandoned_in_turn.push_back(issued.id);
+        }
+    }
+
+    /// The pair's abandoned keys that must end to keep its master within its bound. A few batches always stay.
+    pub(super) fn take_crowded(&mut self, env: &Env, request: &IssueRequest) -> Vec<KeyId> {
+        let (mut crowded, bound) =
+            (Vec::new(), env.config.limits.quota_keys.saturating_mul(QUOTAS_PER_MASTER));
+        if let Some(Master { keys, by_slave }) = self.0.get_mut(&request.master).filter(|it| it.keys >= bound)
+            && let Some(pair) = by_slave.get_mut(&request.slave)
+        {
+            while *keys >= bound
+                && pair.abandoned.len() as u32 > SQUEEZED_QUOTA
+                && let Some(oldest) = pair.abandoned_in_turn.pop_front()
+            {
+                if pair.abandoned.remove(&oldest) {
+                    *keys -= 1;
+                    crowded.push(oldest);
+                }
+            }
+        }
+        crowded
+    }
+
     /// Returns whether the key was counted.
     pub(super) fn remove(&mut self, issued: &Issued, ending: Ending) -> bool {
         let Some((masters_keys, pair)) = self.find_with_total(issued) else { return false };
-        let was_counted = [&mut pair.awaited, &mut pair.passed, &mut pair.unread]
+        let was_counted = [&mut pair.awaited, &mut pair.passed, &mut pair.unread, &mut pair.abandoned]
             .iter_mut()
             .any(|ids| ids.remove(&issued.id));
         *masters_keys -= u32::from(was_counted);
+        while pair.abandoned_in_turn.pop_front_if(|id| !pair.abandoned.contains(id)).is_some() {}
         if ending != Ending::Expired {
             pair.passed.extend(pair.awaited.extract_if(..issued.id, |_| true));
         }
