@@ -25,6 +25,9 @@ pub struct Setup {
     /// Give a second machine to every node that is not relay_only
     #[arg(long)]
     standbys: bool,
+    /// Enrol the scenario's pairs with refuse_single_path, so that `load --skip` can play them
+    #[arg(long, requires = "scenario")]
+    skip: bool,
 
     #[command(flatten)]
     authority: OwnAuthority,
@@ -54,7 +57,10 @@ impl Setup {
         let (mut network, options) = match &self.scenario {
             Some(scenario) => {
                 let scenario = load_scenario(scenario)?;
-                let options = Options::for_scenario(&scenario);
+                let mut options = Options::for_scenario(&scenario);
+                if self.skip {
+                    options.enrol_pairs_for_skip();
+                }
                 (scenario.network, options)
             }
             None => (load_network(&self.network.clone().unwrap_or_default())?, Options::default()),

@@ -382,7 +382,8 @@ fn short_fingerprint(cert: &Path) -> String {
 
 #[tokio::test]
 async fn a_keys_entries_name_the_certificate_that_each_caller_showed() {
-    let fleet = Fleet::start(&SMALL.replace("apps = [\"alice", "standby = true, apps = [\"alice")).await;
+    let fleet =
+        Fleet::start(&small_for_skip().replace("name = \"west\",", "name = \"west\", standby = true,")).await;
     let dir = fleet.dir.display();
     let in_use =
         || ["alice", "bob"].map(|app| short_fingerprint(&fleet.operator().layout.application(app).cert));

@@ -4,7 +4,11 @@ use std::io::Write;
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 
+use keybraid_cluster::Options;
+use keybraid_config::{Formats, NetworkMap};
+use keybraid_core::{Batch, Secret};
 use keybraid_etsi::Request;
+use keybraid_store::{Retention, Store};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -12,10 +16,19 @@ use crate::harness::*;
 /// A triangle, and a spur that only one path reaches.
 const NETWORK: &str = r#"
 node = [
-  { name = "west", apps = ["alice", { name = "anna", accept_single_path = true, peers = ["sam", "sue"] }] },
-  { name = "east", apps = ["bob", "carol"] },
+  { name = "west", apps = [
+    { name = "alice", refuse_single_path = true },
+    { name = "anna", accept_single_path = true, peers = ["sam", "sue"] },
+    "amy",
+  ] },
+  { name = "east", apps = [{ name = "bob", refuse_single_path = true }, { name = "carol", refuse_single_path = true }] },
   { name = "relay" },
-  { name = "spur", apps = ["sam", { name = "sue", accept_single_path = true }] },
+  { name = "spur", apps = [
+    "sam",
+    { name = "sue", accept_single_path = true },
+    { name = "sid", refuse_single_path = true },
+    "sol",
+  ] },
 ]
 link = [
   { ends = ["west", "east"], kbps = 400 },
@@ -191,15 +204,82 @@ async fn a_router_with_a_pre_shared_key_gets_matching_keys() {
     }
 }
 
+/// L21. Neither slave has ever called.
 #[tokio::test]
 async fn a_master_is_refused_a_key_that_its_skip_slave_could_not_have() {
     let net = Net::start(NETWORK).await;
-    let alice = net.app("alice");
-    until("she gets a key over one path", async || alice.enc_keys_status("sam").await == Some(200)).await;
-    get(&net.app("sam"), "/capabilities").await;
-    until("she is refused", async || alice.enc_keys_status("sam").await == Some(503)).await;
-    until("others are not", async || alice.enc_keys_status("sue").await == Some(200)).await;
-    assert_eq!(alice.enc_keys_status("sam").await, Some(503));
+    let amy = net.app("amy");
+    until("she gets a key over one path", async || amy.enc_keys_status("sue").await == Some(200)).await;
+    assert_eq!(amy.enc_keys_status("sid").await, Some(503));
+}
+
+/// L21 and L648.
+#[tokio::test]
+async fn an_application_with_no_terms_for_one_path_is_told_what_it_lacks() {
+    let net = Net::start(NETWORK).await;
+    let (issued, amy) = (get(&net.app("alice"), "/key?remoteSystemID=amy").await, net.app("amy"));
+    for target in ["/capabilities", "/entropy", "/key?remoteSystemID=bob", &collecting(&issued, "alice")] {
+        assert_eq!(final_status(&amy, &Request::get(target)).await, 401, "{target}");
+    }
+    let refusal = eventually(async || {
+        let reply = amy.send(&Request::get("/capabilities")).await.unwrap();
+        if reply.status == 401 {
+            Ok(reply.json::<Value>().unwrap_err().to_string())
+        } else {
+            Err(reply.status)
+        }
+    });
+    assert!(refusal.await.contains("accept_single_path or refuse_single_path"));
+    let collect = Request::dec_keys("alice", &[&issued["keyId"]]);
+    assert_eq!(final_status(&amy, &collect).await, 200);
+}
+
+/// A network that is not finalised, in which `spur` has what release 0.4.0 stored at `sam`'s first SKIP call.
+async fn upgraded_from_0_4() -> Net {
+    const BLIND_RECORD: u8 = 16;
+    let mut net = Net::prepare(NETWORK, Options::default());
+    let map = NetworkMap::parse(&std::fs::read_to_string(net.layout().map()).unwrap()).unwrap();
+    let formats = Formats { protocol: 5, ..map.formats };
+    std::fs::write(net.layout().map(), NetworkMap { formats, ..map }.to_text()).unwrap();
+    net.run("admin --offline sync").succeeds();
+    net.cluster.start().unwrap();
+    net.cluster.wait_ready(PATIENCE).await.unwrap();
+    net.kill("spur");
+    let folder = net.layout().node("spur").folder;
+    let key = std::fs::read(folder.join("storage.key")).unwrap();
+    let (store, _) = eventually(async || Store::open(&folder.join("data"), &key, Retention::default())).await;
+    let writes = vec![(vec![BLIND_RECORD, 0], Some(Secret::concat(&[b"\x03sam\x00\x01"])))];
+    store.commit(&Batch { writes, audit: Vec::new() }).unwrap();
+    drop(store);
+    net.restart("spur");
+    net.cluster.wait_ready(PATIENCE).await.unwrap();
+    net
+}
+
+#[tokio::test]
+async fn a_router_that_called_0_4_is_served_through_the_upgrade_and_by_an_old_network_file() {
+    let net = upgraded_from_0_4().await;
+    let (amy, sam, capabilities) = (net.app("amy"), net.app("sam"), Request::get("/capabilities"));
+    let old_file = net.dir().join("old.toml");
+    std::fs::write(&old_file, net.run("admin export").succeeds().stdout).unwrap();
+    until("west has heard", async || net.status("west").await.skip_callers.is_some_and(|it| it.len() == 1))
+        .await;
+    let is_served_and_spared = async || {
+        assert_eq!(final_status(&sam, &capabilities).await, 200);
+        until("others get keys", async || amy.enc_keys_status("sol").await == Some(200)).await;
+        assert_eq!(amy.enc_keys_status("sam").await, Some(503));
+    };
+    is_served_and_spared().await;
+    assert_eq!(status(&net.app("sol"), "/capabilities").await, 503);
+
+    let said = net.run("admin finalise").succeeds().stdout;
+    assert!(said.contains("\"sam\" has called by SKIP") && !said.contains("sol"), "{said}");
+    is_served_and_spared().await;
+    assert_eq!(final_status(&net.app("sol"), &capabilities).await, 401);
+
+    let said = net.run(&format!("admin apply {}", old_file.display())).succeeds().stdout;
+    assert!(said.contains("leave the `refuse_single_path` of SKIP application \"sam\""), "{said}");
+    is_served_and_spared().await;
 }
 
 #[tokio::test]

@@ -7,8 +7,8 @@ use crate::harness::*;
 const INTEROP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/interop");
 
 /// Runs one of the programs in `interop`. They do not retry, so this first lets the links fill.
-async fn outside_client_works(command: &mut Command) {
-    let net = Net::start(SMALL).await;
+async fn outside_client_works(network: &str, command: &mut Command) {
+    let net = Net::start(network).await;
     for relay in ["north", "south"] {
         let stocked = async || net.status(relay).await.links.iter().all(|link| link.intake_bytes > 8000);
         until("the links hold a few seconds of key", stocked).await;
@@ -24,13 +24,14 @@ async fn outside_client_works(command: &mut Command) {
 #[tokio::test]
 #[ignore = "needs the PyPI package etsi-qkd-014-client"]
 async fn the_pypi_client_works_unmodified() {
-    outside_client_works(Command::new("python3").arg(format!("{INTEROP}/pypi_client.py"))).await;
+    outside_client_works(SMALL, Command::new("python3").arg(format!("{INTEROP}/pypi_client.py"))).await;
 }
 
 #[tokio::test]
 #[ignore = "needs the PyPI package skip-qkd"]
 async fn the_skip_client_works_unmodified() {
-    outside_client_works(Command::new("python3").arg(format!("{INTEROP}/skip_client.py"))).await;
+    outside_client_works(&small_for_skip(), Command::new("python3").arg(format!("{INTEROP}/skip_client.py")))
+        .await;
 }
 
 #[tokio::test]
@@ -45,7 +46,7 @@ async fn the_etsi014_client_crate_works_unmodified() {
         .env("E14_NO_BINDINGS", "1")
         .current_dir(format!("{INTEROP}/rust"));
     assert!(build.status().unwrap().success());
-    outside_client_works(&mut Command::new(format!("{target}/debug/keybraid-interop"))).await;
+    outside_client_works(SMALL, &mut Command::new(format!("{target}/debug/keybraid-interop"))).await;
 }
 
 #[tokio::test]

@@ -45,6 +45,9 @@ impl Rig {
         );
         let ports = settings.proxy.then(|| Ports::open(machines(network))).transpose()?;
         let mut options = Options::for_scenario(scenario);
+        if matches!(settings.conduct.interface, crate::Interface::Skip) {
+            options.enrol_pairs_for_skip();
+        }
         options.dial = ports.as_ref().map(Ports::addresses).transpose()?.unwrap_or_default();
         options.simulation.wait_for_start = true;
         options.simulation.record = Some(std::path::absolute(folder.path().join(LINK_RECORD))?);

@@ -13,6 +13,7 @@ use keybraid_etsi::{Endpoint, Request};
 use keybraid_tls::{Trust, api_client_of_strangers};
 
 use crate::Operator;
+use crate::deployment::SkipCallers;
 use crate::operator::{CALL_LIMIT, NODES_AT_ONCE};
 use crate::recoveries::Recoveries;
 use crate::snapshot::Snapshot;
@@ -46,6 +47,7 @@ pub struct Survey {
     pub(crate) recoveries: Recoveries,
     /// Some machine has yet to fetch a moved master's tokens.
     pub awaits_tokens: bool,
+    pub(crate) skip_callers: SkipCallers,
     /// The nodes that are ready to serve.
     pub ready: BTreeSet<NodeId>,
     /// By a gateway's machine, those that have yet to copy other operators' keys from it.
@@ -192,6 +194,7 @@ impl Operator {
                 report.status.alarms.iter().any(|it| it.kind == AlarmKind::ConfigBehind).then_some(machine),
             );
             survey.awaits_tokens |= !report.status.awaited_tokens.is_empty();
+            survey.skip_callers.hear(machine.node, report.status.skip_callers);
             survey.ready.extend(report.status.ready.then_some(machine.node));
             survey.recoveries.hear(machine.node, &report.status.recoveries);
             survey.certificates.insert(machine, report.revision.certificate);

@@ -297,7 +297,7 @@ impl IssueRequest {
 }
 
 /// The driver has authenticated `slave`. `ids` has up to [`MAX_KEYS_PER_REQUEST`] distinct IDs. With none, the call
-/// only shows that the caller is blind, and is answered once that is stored.
+/// only asks whether a blind caller is one that release 0.4.0 served by SKIP.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CollectRequest {
     pub master: AppName,
@@ -348,7 +348,7 @@ pub struct Company {
 #[derive(Debug)]
 pub struct Glance {
     pub keys: Vec<UnfinishedKey>,
-    /// It has called by an interface whose replies cannot say that a key took one path.
+    /// It called release 0.4.0 by SKIP, whose replies cannot say that a key took one path.
     pub is_slave_blind: bool,
 }
 

@@ -48,6 +48,10 @@ pub struct NodeStatus {
     /// The former homes of its masters whose tokens it has yet to fetch. Until then it refuses those masters' new ones.
     #[serde(default)]
     pub awaited_tokens: Vec<NodeId>,
+    /// Those that called release 0.4.0 by SKIP, each with how often its name had been revoked. `None` from a machine
+    /// that does not run the node.
+    #[serde(default)]
+    pub skip_callers: Option<Vec<(AppName, u32)>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -100,21 +100,16 @@ impl Gateway {
         Ok(rows)
     }
 
-    /// Every key that crosses is marked as single-path, whatever paths its pad took.
+    /// Every key that crosses is marked as single-path, whatever paths its pad took. A slave that is enrolled to refuse
+    /// that has no route. But until `finalise`, only the core knows those that called release 0.4.0 by SKIP.
     async fn check_slave_can_collect(&self, route: &Route) -> Result<(), Failure> {
-        let partners =
-            async || timeout(GRACE, self.ask_node(route, &route.gateway, Task::Pads(Vec::new()))).await;
-        let pads = match self.host.clone().pads(route.pair.clone(), Vec::new()).await {
-            None => partners().await.ok().and_then(Result::ok),
-            own => own,
-        };
-        match pads {
-            Some(pads) if pads.is_slave_blind => Err(Failure::Forbidden(format!(
-                "{:?} takes no key that has crossed a gateway",
-                route.pair.slave
-            ))),
-            _ => Ok(()),
+        if !self.host.is_finalised()
+            && self.ask_node(route, &route.gateway, Task::Pads(Vec::new())).await?.is_slave_blind
+        {
+            let slave = &route.pair.slave;
+            return Err(Failure::Forbidden(format!("{slave:?} takes no key that has crossed a gateway")));
         }
+        Ok(())
     }
 
     /// By the print if this run made it, and otherwise by the pad. Once that has ended, the bytes reach nobody.

@@ -16,7 +16,7 @@ use crate::{Failure, Gateway, Machine, Route};
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Pads {
     pub unfinished: Vec<Pad>,
-    /// The slave's replies cannot mark a key, and it is not enrolled to accept that.
+    /// The slave called release 0.4.0 by SKIP, whose replies cannot mark a key, and is not enrolled to accept that.
     pub is_slave_blind: bool,
 }
 

@@ -62,6 +62,13 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
             publication.is_about_moves = finalises || survey.awaits_tokens;
             let (staged, pulled) = stage_approved(&mut deployment, edition, &files)?;
             if finalises
+                && let Some(name) = deployment.skip_callers_without_terms(&survey, manner.force)?.first()
+            {
+                bail!(
+                    "nothing was changed, since {name:?} could no longer call by SKIP. Propose `finalise` again"
+                );
+            }
+            if finalises
                 && let Some(stay) = Stopped::left_out(&deployment, &survey)?.lost_homes(&deployment)?.first()
             {
                 bail!(

@@ -36,7 +36,7 @@ pub enum Change {
         /// Refuse it rather than give it a key that took one path
         #[arg(long)]
         refuse_single_path: bool,
-        /// Give it such a key even by SKIP, whose replies cannot say so
+        /// Give it such a key even by SKIP, whose replies cannot say so. SKIP needs one of these two
         #[arg(long, conflicts_with = "refuse_single_path")]
         accept_single_path: bool,
         /// Let it ask for keys of under 128 bits

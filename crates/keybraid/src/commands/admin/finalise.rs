@@ -11,6 +11,7 @@ use keybraid_cluster::{Begun, Deployment, Operator};
 use keybraid_config::admin_api::{EDITIONS_PATH, RELEASE_PATH, Release};
 use keybraid_config::{Edition, Formats, NetworkMap, SharedFile};
 use keybraid_core::MachineId;
+use keybraid_core::wire::AFTER_0_4;
 use keybraid_etsi::{ApiError, Request, StatusCode};
 use keybraid_model::first_lines;
 use tokio::time::{sleep, timeout};
@@ -127,8 +128,18 @@ async fn put_in_force(dir: &Path, manner: Manner, formats: Formats) -> Result<bo
         if manner.force {
             publication.stopped = Stopped::left_out(&deployment, &survey)?;
         }
+        let routers = match formats.allows(AFTER_0_4) && !Operator::open(dir)?.map.formats.allows(AFTER_0_4) {
+            true => deployment.enrol_skip_callers(&survey, manner.force)?,
+            false => Vec::new(),
+        };
+        let announce = |_: &Deployment| {
+            routers.iter().for_each(|name| {
+                println!("{name:?} has called by SKIP, so it is now enrolled with refuse_single_path.")
+            });
+            Ok(())
+        };
         deployment.raise_formats(formats);
-        is_done = publication.publish(&mut deployment, &survey, |_| Ok(())).await?;
+        is_done = publication.publish(&mut deployment, &survey, announce).await?;
         if !is_done || !Operator::open(dir)?.map.is_upgrading {
             break;
         }

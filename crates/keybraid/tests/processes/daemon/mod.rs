@@ -67,7 +67,7 @@ async fn push(net: &Net, node: &str, update: Update) -> Reply {
     send(&operator(net, node), &Request::post(CONFIGURATION_PATH, serde_json::to_vec(&update).unwrap())).await
 }
 
-async fn amend_application(net: &Net, name: &str, change: impl FnOnce(&mut Application)) {
+pub async fn amend_application(net: &Net, name: &str, change: impl FnOnce(&mut Application)) {
     let text = std::fs::read_to_string(net.layout().applications()).unwrap();
     let mut all: Vec<_> = parse_directory(&text).map(|line| line.unwrap().1).collect();
     change(all.iter_mut().find(|application| application.name == name).unwrap());

@@ -7,7 +7,8 @@ use serde_json::json;
 
 use super::awkward::{Awkward, KEYS, random_key, sending, with};
 use super::inward::assert_gone;
-use crate::harness::{amend_settings, final_status, once_recovered, until};
+use crate::daemon::amend_application;
+use crate::harness::{amend_settings, final_status, once_recovered};
 
 /// K664.
 #[tokio::test]
@@ -98,10 +99,11 @@ async fn other_bytes_are_refused_by_either_machine_and_after_a_restart() {
 #[tokio::test]
 async fn no_key_is_taken_for_a_slave_that_could_not_be_given_it() {
     let peer = Awkward::start(true, "").await;
-    assert_eq!(final_status(&peer.net.app("alice"), &Request::get("/capabilities")).await, 200);
+    let (alice, capabilities) = (peer.net.app("alice"), Request::get("/capabilities"));
+    assert_eq!(final_status(&alice, &capabilities).await, 401);
+    amend_application(&peer.net, "alice", |alice| alice.refuse_single_path = true).await;
     for machine in [0, 1] {
-        let is_refused =
-            async || peer.insist_at(machine, KEYS, &sending([&random_key(32)])).await.status == 401;
-        until("the peer is refused", is_refused).await;
+        assert_eq!(peer.insist_at(machine, KEYS, &sending([&random_key(32)])).await.status, 401);
     }
+    assert_eq!(final_status(&alice, &capabilities).await, 200);
 }

@@ -31,6 +31,13 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 /// `alice` at `west` and `bob` at `east`, joined through `north` and through `south`.
 pub const SMALL: &str = include_str!("../../../../../examples/small.toml");
 
+/// [`SMALL`], with `alice` and `bob` enrolled so that they may call by SKIP.
+pub fn small_for_skip() -> String {
+    ["\"alice\"", "\"bob\""].iter().fold(SMALL.into(), |network: String, name| {
+        network.replace(&format!("[{name}]"), &format!("[{{ name = {name}, refuse_single_path = true }}]"))
+    })
+}
+
 /// Nodes `n0`, `n1` and so on in a line, with `alice` at the first and `bob` at the last.
 pub fn chain(nodes: usize, kbps: f64) -> String {
     numbered(nodes, nodes - 1, nodes - 1, kbps)

@@ -157,6 +157,10 @@ impl Deployment {
             if self.leaves(cap_of(&app.name), now.max_bits_per_s == app.max_bits_per_s, "uncap", unseen) {
                 app.max_bits_per_s = now.max_bits_per_s;
             }
+            let has_terms = app.accept_single_path || app.refuse_single_path;
+            if self.leaves(single_path_terms_of(&app.name), has_terms, "accept_single_path", unseen) {
+                app.refuse_single_path = now.refuse_single_path;
+            }
             if now != app && !is_revoked {
                 self.set_terms(place, app);
             } else if !is_revoked {
@@ -263,7 +267,7 @@ impl Deployment {
 const RETIREMENT: &str = "the retirement of link";
 
 pub(crate) fn terms_set_by_commands(application: &str) -> impl Iterator<Item = String> {
-    [peers_of, cap_of, home_of].into_iter().map(|what| what(application))
+    [peers_of, cap_of, home_of, single_path_terms_of].into_iter().map(|what| what(application))
 }
 
 pub(super) fn peers_of(application: &str) -> String {
@@ -272,6 +276,10 @@ pub(super) fn peers_of(application: &str) -> String {
 
 pub(super) fn home_of(application: &str) -> String {
     format!("the move of application {application:?}")
+}
+
+pub(super) fn single_path_terms_of(application: &str) -> String {
+    format!("the `refuse_single_path` of SKIP application {application:?}")
 }
 
 pub(super) fn cap_of(application: &str) -> String {

@@ -29,6 +29,7 @@ mod rewritten;
 mod save;
 mod simulators;
 mod size;
+mod skip_callers;
 mod spelling;
 mod standbys;
 mod withdrawals;
@@ -63,6 +64,7 @@ pub use moves::OpenStay;
 pub(crate) use moves::last_stamp;
 pub(crate) use records::Records;
 pub use save::Staged;
+pub(crate) use skip_callers::SkipCallers;
 
 /// How to set up a network, beyond what its file says.
 #[derive(Clone, Debug)]
@@ -117,6 +119,11 @@ impl Options {
         let Scenario { seed, burst_s, devices, .. } = *scenario;
         let simulation = keybraid_links::Config { seed, burst_s, devices, ..Default::default() };
         Self { pair_apps, pair_guarantees: scenario.wanted_rates(), simulation, ..Self::default() }
+    }
+
+    /// Gives those applications terms under which they may call by SKIP.
+    pub fn enrol_pairs_for_skip(&mut self) {
+        self.pair_apps.iter_mut().for_each(|(_, app)| app.refuse_single_path = true);
     }
 }
 

@@ -77,8 +77,8 @@ impl Service {
     }
 
     pub fn collect(&mut self, env: &mut Env, stocks: &mut Stocks, id: RequestId, request: CollectRequest) {
-        if request.is_blind && env.blind.add(&mut env.journal, (request.slave.clone(), request.revoked[1])) {
-            stocks.on_blind_caller();
+        if request.is_blind && request.ids.is_empty() && !env.blind.has(&request.slave, request.revoked[1]) {
+            return env.out.push(Output::Reply(id, Err(Denied::SinglePath)));
         }
         let deadline = env.now + REQUEST_DEADLINE - request.time_spent();
         self.look(env, stocks, Call::new(id, deadline, Stage::Collect(request, env.now)));

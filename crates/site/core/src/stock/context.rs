@@ -66,10 +66,9 @@ impl Common {
         ids.iter().all(|id| *id > last && self.ledger.is_vacant(stock, *id)).then_some(ids)
     }
 
-    /// Whether the pair's other orders have used the room that this one had, or its slave has turned out to be blind.
+    /// Whether the pair's other orders have used the room that this one had.
     pub fn is_outdated(&self, env: &Env, Order { request, pad_for, .. }: &Order) -> bool {
-        pad_for.is_none()
-            && (self.ledger.pairs.exceeds_quota(env, request) || env.blind.must_spare_slave(request))
+        pad_for.is_none() && self.ledger.pairs.exceeds_quota(env, request)
     }
 
     /// With bound keys of its own stock.

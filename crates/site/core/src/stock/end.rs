@@ -26,8 +26,7 @@ use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::pool::Ruling;
 use crate::wire::{
-    BlockId, Envelope, ForwardingMessage, KeyClaim, Message, PoolMessage, ShippingMessage, StockId,
-    TermsMessage, Ticket,
+    BlockId, Envelope, ForwardingMessage, KeyClaim, Message, PoolMessage, ShippingMessage, StockId, Ticket,
 };
 use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND, StockStatus};
 
@@ -46,8 +45,6 @@ pub(super) struct End {
     pub ledger_sync: LedgerSync,
     pub depositor: Depositor,
     bad_frame_until: Option<Micros>,
-    /// How many of this node's blind callers the session has told the source of.
-    blind_told: usize,
     /// The shipment under whose secret the source has [opened](introduction) this session, until it has arrived.
     opened_ahead: Option<BlockId>,
     /// Packets that have overtaken the shipment with their secret.
@@ -64,7 +61,6 @@ impl End {
             ledger_sync: LedgerSync::default(),
             depositor: Depositor::default(),
             bad_frame_until: None,
-            blind_told: 0,
             opened_ahead: None,
             early: Vec::new(),
         }
@@ -205,7 +201,6 @@ impl End {
         self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
         (self.shared.unsent, self.shared.known_moves) = Default::default();
         self.earlier_keys = cx.common.ledger.account(self.shared.id).complete_to;
-        self.blind_told = 0;
         cx.common.later_homes.on_session(cx.env.now, self.shared.id);
         if self.source.is_some() {
             self.depositor.open_session(&cx.common.ledger);
@@ -345,11 +340,6 @@ impl End {
         self.take_landed();
         let shared = &mut self.shared;
         self.landing.ask_for_waybills(cx.env, &shared.channel);
-        if !shared.channel.leads && shared.channel.is_open() {
-            for (name, revoked) in cx.env.blind.own_news(&mut self.blind_told) {
-                shared.send(TermsMessage::Blind(name.clone(), *revoked));
-            }
-        }
         self.ledger_sync.compare(cx.env, cx.common, shared);
         if self.ledger_sync.is_in_step() {
             self.depositor.advance(cx.env, &mut cx.common.ledger, shared);

@@ -36,9 +36,6 @@ impl Stocks {
         let CollectRequest { revoked, retry, refuse_single_path, .. } = *request;
         let (master, slave) = (request.master.clone(), request.slave.clone());
         let claim = KeyClaim { id, master, slave, revoked, retry, refuse_single_path };
-        if inbound.source == env.me() && !request.is_blind {
-            env.blind.sighted.insert((request.slave.clone(), revoked[1]));
-        }
         self.common.ledger.on_stray_asked(&claim);
         self.common.take_early_visits(env, id.untagged());
         let is_heirloom = self.awaits_heirloom(env, &claim);

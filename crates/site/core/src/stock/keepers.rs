@@ -142,7 +142,7 @@ impl Keepers {
             it.is_over(env) || it.may_go_bare(env) && env.reached(it.order.arrived + AWAITED_BESIDE_STANDBY)
         };
         for (_, it) in Vec::from_iter(self.orders.extract_if(.., is_over)) {
-            let goes_bare = it.may_go_bare(env) && !(it.is_over(env) && it.is_better_than_bare(env));
+            let goes_bare = it.may_go_bare(env) && !(it.is_over(env) && it.has_enough());
             let Gathering { order, issued, mut pads, refusal, .. } = it;
             pads.sort_by_key(|it| it.single_path);
             let used = if goes_bare { 0 } else { pads.len().clamp(least_pads(&order.request), PADS) };
@@ -176,10 +176,8 @@ impl Gathering {
         self.issued.is_empty() && !Ledger::needs_wraps(env)
     }
 
-    fn is_better_than_bare(&self, env: &Env) -> bool {
-        let request = &self.order.request;
-        self.unmarked() >= PADS
-            || self.pads.len() >= least_pads(request) && env.blind.slave_takes_one_path(request)
+    fn has_enough(&self) -> bool {
+        self.pads.len() >= least_pads(&self.order.request)
     }
 
     fn can_succeed(&self) -> bool {
@@ -221,13 +219,13 @@ impl Gathering {
     }
 
     fn is_over(&self, env: &mut Env) -> bool {
-        let Order { deadline, ref request, .. } = self.order;
+        let deadline = self.order.deadline;
         let patience_ends = deadline.saturating_sub(LEFT_FOR_ONE_PAD).max(self.last_came_at + LEAST_WAIT);
         self.unmarked() >= PADS
             || self.unanswered == 0
             || self.pads.len() >= PADS && self.unmarked() + self.unanswered < PADS
             || !self.can_succeed()
-            || self.pads.len() >= least_pads(request) && env.reached(patience_ends)
+            || self.has_enough() && env.reached(patience_ends)
             || env.reached(deadline)
     }
 }

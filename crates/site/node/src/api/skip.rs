@@ -33,7 +33,7 @@ async fn answer(
     let certificate = ShortFingerprint::of(&caller.fingerprint);
     let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
     let came = Instant::now() - request.turn.waited;
-    keys.note_blind(&caller, came).await.map_err(|denied| api_error(denied.into()))?;
+    keys.admit_to_skip(&caller, came.elapsed()).await.map_err(api_error)?;
     let (peer, ask) = match Request::parse(request.path(), request.query())? {
         Request::Capabilities => return Ok(capabilities(&caller, keys.peers(&caller))),
         Request::Entropy { bytes } => return entropy(bytes),

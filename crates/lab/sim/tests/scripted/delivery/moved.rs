@@ -9,6 +9,7 @@ use keybraid_core::{
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request};
 
+use super::blind::has_called_0_4_by_skip;
 use crate::moves::relocate;
 use crate::net::*;
 
@@ -28,11 +29,6 @@ fn is_marked(net: &mut Net, moved: &Pair, keys: &Served) -> bool {
         reply.is_ok()
     });
     reply.unwrap().single_path
-}
-
-fn call_blind(net: &mut Net, node: NodeId, name: &str) {
-    let request = CollectRequest { slave: name.into(), is_blind: true, ..CollectRequest::default() };
-    net.call(node, Request::Collect(request), Delivery::Whole).unwrap().unwrap();
 }
 
 #[test]
@@ -110,7 +106,7 @@ fn a_blind_slave_is_still_spared_at_its_new_home() {
     // The master's node has not heard of it from the former home, which may also be down during the move.
     for is_down in [false, true] {
         let mut net = Net::warm_with(SPUR, Limits::default());
-        call_blind(&mut net, B, "slave-0");
+        has_called_0_4_by_skip(&mut net, B, "slave-0");
         net.wait(2 * SECOND);
         let down = is_down.then(|| net.kill(B, DiskFate::Kept));
         let moved = move_slave(&mut net, R4);
@@ -124,7 +120,7 @@ fn a_blind_slave_is_still_spared_at_its_new_home() {
 #[test]
 fn a_blind_slave_is_spared_although_its_former_home_never_returns() {
     let mut net = Net::warm_with(&[THREE_PATHS, &[(R2, NodeId(6))]].concat(), Limits::default());
-    call_blind(&mut net, B, "slave-0");
+    has_called_0_4_by_skip(&mut net, B, "slave-0");
     net.kill(B, DiskFate::Kept);
     let moved = move_slave(&mut net, NodeId(6));
     net.within(5 * SECOND, |net| net.try_rekey(&Pair::new(1, A, NodeId(6))).is_ok());
@@ -135,7 +131,7 @@ fn a_blind_slave_is_spared_although_its_former_home_never_returns() {
 fn a_blind_masters_key_never_takes_one_path_unless_it_accepts_that() {
     for disk in [DiskFate::Kept, DiskFate::Empty] {
         let mut net = Net::warm_with(SPUR, Limits::default());
-        call_blind(&mut net, A, "master-0");
+        has_called_0_4_by_skip(&mut net, A, "master-0");
         let keys = net.ask(&Pair::a_to_b().with(|request| request.refuse_single_path = true)).unwrap();
         net.restart(&[A], disk);
         net.wait(5 * SECOND);
@@ -151,7 +147,7 @@ fn a_blind_masters_key_never_takes_one_path_unless_it_accepts_that() {
 #[test]
 fn the_next_holder_of_a_blind_slaves_name_starts_afresh() {
     let mut net = Net::warm_with(&[(A, R1), (R1, B), (R1, R2), (R2, R3), (R3, R4)], Limits::default());
-    call_blind(&mut net, B, "slave-0");
+    has_called_0_4_by_skip(&mut net, B, "slave-0");
     net.wait(3 * SECOND);
     assert_eq!(refusal(&net.ask(&Pair::a_to_b())), Some(Refusal::Shortage));
     let counts = Arc::new(Revocations { counts: [("slave-0".into(), 1)].into(), ..Default::default() });

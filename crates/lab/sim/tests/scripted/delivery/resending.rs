@@ -1,11 +1,9 @@
 //! A key that is sent again after a lost disk is no weaker than its pair allows, and comes first if it is asked for.
 
-use keybraid_core::{
-    CollectRequest, Denied, Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND, Topology,
-};
+use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND, Topology};
 use keybraid_model::LinkFault;
 use keybraid_sim::mover::Mover;
-use keybraid_sim::world::{Delivery, DiskFate, Request};
+use keybraid_sim::world::{Delivery, DiskFate};
 
 use crate::moves::relocate;
 use crate::net::*;
@@ -118,20 +116,6 @@ fn a_moved_slave_gets_its_key_although_its_class_is_being_refused() {
     while_links_are_drained(&mut net, B, 40, |_| false);
     relocate(&mut net, &mut mover, "slave-0", A, B);
     assert!(while_links_are_drained(&mut net, B, 10, |net| net.collect(&bulk(B), &keys).is_ok()));
-}
-
-/// A slave that collects by SKIP, and has yet to make its first call. The threat model states this limit.
-#[test]
-fn a_marked_key_from_before_its_first_call_is_refused_to_a_slave_that_cannot_see_the_mark() {
-    let one_path = [(A, R1), (R1, B), (R1, R2), (R2, R3), (R3, R4)];
-    let (mut net, pair) = (Net::warm_with(&one_path, Limits::default()), Pair::a_to_b());
-    let denial = net.ask(&pair).ok().and_then(|keys| {
-        let Request::Collect(request) = pair.collection(&keys) else { unreachable!() };
-        let blind = Request::Collect(CollectRequest { is_blind: true, ..request });
-        net.call(B, blind, Delivery::Whole).unwrap().err()
-    });
-    assert!(matches!(denial, None | Some(Denied::SinglePath)), "{denial:?}");
-    keybraid_bugs::open_bug("L21", "was refused", || assert!(denial.is_none(), "the slave was refused"));
 }
 
 /// The threat model states this limit.
