@@ -1,7 +1,5 @@
 # W763: a guarantee ends when its slave is recovered
 
-**Known issue.** A guarantee is not in force while either of its applications is at its recovery node, so a shortage can refuse the pair until `evacuate --back`. An alarm, `status` and `plan --dir` say so.
-
 **Found by** a model doing a bank's daily work.
 
 **What happens.** Alice has a guarantee to Bob, who has a recovery node, as `docs/production.md` advises. Bob's site restarts cleanly, which takes long enough to recover him. It is then back, and every link is sound. In the next shortage **nearly every one of Alice's calls is refused**, at half of her guaranteed rate. `status` gives the guarantee as `in_force`, with no `risk`: "survives the loss of any link". `guarantee-at-risk` is not raised.
@@ -14,11 +12,17 @@
 
 **The same elsewhere.** For a recovered *master* the lapse is documented, but the reports are as wrong. While its site was down, `status` called the guarantee merely "at risk", and `plan --dir` said that it "survives the loss of any link". By reading, `status` says that too once the site is back.
 
-**Partly fixed.** `guarantee-at-risk` is raised while either application is at its recovery node. `status` and `plan --dir` list the guarantee as not in force. From an auditor's folder, which lists no applications, only the alarm shows it.
+**Fix.** The operator's tools book each of a pair's up to four placements in advance, and the map lists them under `recoveries`. A node honours the guarantee between any two nodes that have room. A new or higher rate is refused unless every placement fits, and unless every other guarantee keeps the room that it had for its own.
 
-**Still open.** No room is booked to a recovery node. A fix must book it in advance, for each of a pair's up to four placements, which changes the map's format and refuses rates that fit today. That was not tried.
-Letting the pair outrank the classes with no booking would take key that other guarantees count on.
+| Choice | Why |
+|---|---|
+| A recovery's paths have no backups | The lost site is the one failure that a guarantee survives. A recovery node with two links, one of them to the lost home, could never have one. So `guarantee-at-risk` stays raised until `evacuate --back`. |
+| A link books the most that any one placement needs | A pair is in one place at a time. The sum would book up to four times the rate. A recovery also uses the pair's own backup room. |
+| Recoveries are booked after all homes, from what is left | A map from 0.4.0 loses no path or backup when it is booked again. The packing is greedy, so a rate may be refused that moving others' paths would have admitted. |
+| Different pairs' recoveries share no room | Several sites may be recovered at once. |
 
-**Tests.** `an_alarm_lasts_while_either_application_is_at_its_recovery_node` in `crates/lab/sim/tests/scripted/guarantees.rs`. `bugs/cases/w763_guarantee_lapses_after_a_recovery.py` expects the lapse, and fails if `status` or `plan` hides it.
+A guarantee from 0.4.0 gets its placements at the next whole edition. One that does not fit is reported as at risk, as after a link's removal.
 
-**Cost.** The alarm and the reports take no further message or write.
+**Tests.** `it_stays_in_force_with_an_alarm_while_either_application_is_at_its_recovery_node` in `crates/lab/sim/tests/scripted/guarantees.rs`; the unit and property tests in `policy/booking.rs`; `a_guarantee_needs_room_for_a_recovery_too` on processes; and `bugs/cases/w763_guarantee_lapses_after_a_recovery.py`, in a real shortage.
+
+**Cost.** No message or write. More links hold key for guarantees, and fewer guarantees fit.

@@ -99,7 +99,7 @@ async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Opt
         failing.iter().map(|ends| [ends.leader, ends.follower].map(|end| &*nodes[end.index()].name));
     let running = Running {
         exposure: operator.exposure().await.0,
-        guarantees: guarantee_report(&operator.map, &Vec::from_iter(failing))?.without(&recovered),
+        guarantees: guarantee_report(&operator.map, &Vec::from_iter(failing), &recovered)?,
         retired: nodes.iter().filter(|node| node.retired).count(),
     };
     Ok((scenario, Some(running), is_whole))

@@ -51,8 +51,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     drop(line);
     let at_risk = overview.alarms.iter().filter(|alarm| alarm.kind == AlarmKind::GuaranteeAtRisk);
     let failing = at_risk.filter_map(|alarm| <&[String; 2]>::try_from(&alarm.about[..]).ok());
-    let guarantees = guarantee_report(&operator.map, &Vec::from_iter(failing.map(|[a, b]| [&**a, &**b])))?
-        .without(&overview.recovered);
+    let guarantees = guarantee_report(
+        &operator.map,
+        &Vec::from_iter(failing.map(|[a, b]| [&**a, &**b])),
+        &overview.recovered,
+    )?;
     if args.json {
         let mut json = serde_json::to_value(&overview)?;
         json["drift"] = drift.clone().into();

@@ -61,6 +61,23 @@ async fn a_guarantee_is_admitted_or_refused_and_follows_its_network() {
     assert_eq!(standing(dir), json!([]));
 }
 
+/// W763. Without `east`, the only way to `spare` is a link that can book 1,400 bits a second.
+#[tokio::test]
+async fn a_guarantee_needs_room_for_a_recovery_too() {
+    let scratch = Scratch::new();
+    let links = "{ ends = ['spare', 'east'], kbps = 20.0 }, { ends = ['spare', 'north'], kbps = 2.0 },";
+    let network = SMALL.replace("link = [", &format!("link = [{links}"));
+    let network = network.replace("node = [", "node = [{ name = 'spare', at_km = [9.0, 3.0] },");
+    let up = Up::start(scratch.path(), &network).await;
+    let admin = |words: &str| run_in(&up.dir, &format!("admin {words}"));
+    admin("enrol dave --node east --recovery spare").succeeds();
+    admin("guarantee alice dave 1401").fails(2, "at west and spare, link spare–north is short of room");
+    admin("guarantee alice dave 1400").succeeds();
+    assert!(admin("retire-link north spare").succeeds().stdout.contains("at risk"));
+    let risk = standing(&up.dir)[0]["risk"].to_string();
+    assert!(risk.contains("no links join west to spare"), "{risk}");
+}
+
 #[test]
 fn a_scenario_whose_guarantees_do_not_fit_is_planned_but_not_run() {
     let scratch = Scratch::new();

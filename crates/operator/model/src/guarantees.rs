@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::num::NonZeroU32;
 
-use keybraid_core::{BOOKABLE, Guarantee, Guarantees, Lanes, LinkEnds, NodeId, Topology};
+use keybraid_core::{BOOKABLE, Guarantee, Guarantees, Lanes, LinkEnds, NodeId, Placement, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::network::{App, Network};
@@ -40,6 +40,7 @@ impl Scenario {
                 |(pair, WantedRate { master, slave, bits_per_s })| {
                     let lanes = Lanes::of(pair.grade.shielded, false);
                     Guarantee::new([master, slave], [pair.from, pair.to], lanes, bits_per_s.get())
+                        .with_recovery(pair.recovery)
                 },
             ));
         }
@@ -55,32 +56,42 @@ impl Network {
         let apps = self.node_ids().flat_map(|id| self.node(id).apps.iter().map(move |app| (id, app)));
         let apps: HashMap<&str, (NodeId, &App)> =
             apps.map(|(id, app)| (app.name.as_str(), (id, app))).collect();
+        let ids: HashMap<&str, NodeId> =
+            self.node_ids().map(|id| (self.node(id).name.as_str(), id)).collect();
         let new = |WantedRate { master, slave, bits_per_s }: &WantedRate| {
             let ((from, a), (to, b)) = (apps.get(master.as_str())?, apps.get(slave.as_str())?);
             let lanes = Lanes::of(a.shielded || b.shielded, a.refuse_single_path || b.refuse_single_path);
-            Some(Guarantee::new([master.clone(), slave.clone()], [*from, *to], lanes, bits_per_s.get()))
+            let recovery = [a, b].map(|app| ids.get(app.recovery.as_deref()?).copied());
+            let new = Guarantee::new([master.clone(), slave.clone()], [*from, *to], lanes, bits_per_s.get());
+            Some(new.with_recovery(recovery))
         };
         self.guarantees.iter().filter_map(new).collect()
     }
 }
 
-/// Why a guarantee would not survive the loss of a link, if so. `name` gives a node's.
+/// Why a guarantee would not survive the loss of a link, or a recovery, if so. `name` gives a node's.
 pub fn why_unprotected(guarantee: &Guarantee, name: impl Fn(NodeId) -> String) -> Option<String> {
-    let [from, to] = guarantee.nodes.map(&name);
-    let cause = match guarantee.short {
-        _ if guarantee.is_protected() => return None,
-        Some(link) => format!(
-            "link {}–{} is short of room, or has no way around it",
-            name(link.leader),
-            name(link.follower)
-        ),
-        None if guarantee.lanes == Lanes::One => format!("no links join {from} to {to}"),
-        None => format!("it needs two separate paths from {from} to {to}, and a third in reserve"),
+    let lack = |nodes: [NodeId; 2], short: Option<LinkEnds>, [no_way, backup]: [&str; 2]| {
+        let [from, to] = nodes.map(&name);
+        match short.map(|link| [link.leader, link.follower].map(&name)) {
+            Some([a, b]) => format!("link {a}–{b} is short of room{no_way}"),
+            None if guarantee.lanes == Lanes::One => format!("no links join {from} to {to}"),
+            None => format!("it needs two separate paths from {from} to {to}{backup}"),
+        }
     };
-    Some(cause)
+    if !guarantee.is_protected() {
+        let words = [", or has no way around it", ", and a third in reserve"];
+        return Some(lack(guarantee.nodes, guarantee.short, words));
+    }
+    let Placement { nodes, short, .. } = *guarantee.unbooked_recovery()?;
+    let [master, slave] = nodes.map(&name);
+    Some(format!(
+        "once a recovery has put the pair at {master} and {slave}, {}",
+        lack(nodes, short, ["", ""])
+    ))
 }
 
-/// Fails for the first of these that would not survive the loss of a link.
+/// Fails for the first of these that would not survive the loss of a link, or a recovery.
 pub fn check_promised<'a>(
     guarantees: impl IntoIterator<Item = &'a Guarantee>,
     name: impl Fn(NodeId) -> String,
@@ -117,23 +128,31 @@ pub struct GuaranteedPair {
 impl GuaranteeReport {
     pub const COLUMNS: &[&str] = &["master", "slave", "bits/s", "standing"];
 
-    /// `failing` links do not give what is booked on them.
+    /// `failing` links do not give what is booked on them, and `recovered` applications are at their recovery nodes.
     pub fn new(
         topology: &Topology,
         all: &[Guarantee],
         failing: &BTreeSet<LinkEnds>,
+        recovered: &BTreeSet<String>,
         name: impl Fn(NodeId) -> String,
     ) -> Self {
         let names = |link: LinkEnds| [link.leader, link.follower].map(&name);
-        let pair = |it: &Guarantee| GuaranteedPair {
-            master: it.master.clone(),
-            slave: it.slave.clone(),
-            bits_per_s: it.bits_per_s,
-            in_force: !it.bookings.is_empty(),
-            risk: why_unprotected(it, &name).or_else(|| {
-                let link = it.links().find(|link| failing.contains(link))?;
-                Some(format!("link {} gives less than is booked on it", names(link).join("–")))
-            }),
+        let pair = |it: &Guarantee| {
+            let (master, slave) = (it.master.clone(), it.slave.clone());
+            let (in_force, risk) = match [&master, &slave].into_iter().find(|it| recovered.contains(*it)) {
+                Some(away) => {
+                    let placement = it.placement([&master, &slave].map(|it| recovered.contains(it)));
+                    let has_room = placement.is_some_and(|it| !it.bookings.is_empty());
+                    (has_room, Some(format!("{away:?} is at its recovery node")))
+                }
+                None => {
+                    let link = it.links().find(|link| failing.contains(link));
+                    let fails =
+                        |link| format!("link {} gives less than is booked on it", names(link).join("–"));
+                    (!it.bookings.is_empty(), why_unprotected(it, &name).or(link.map(fails)))
+                }
+            };
+            GuaranteedPair { master, slave, bits_per_s: it.bits_per_s, in_force, risk }
         };
         let (mut pairs, booked) = (Vec::from_iter(all.iter().map(pair)), Guarantees::new(all));
         pairs.sort_by_key(|pair| pair.risk.is_none());
@@ -149,17 +168,6 @@ impl GuaranteeReport {
             fullest_link: fullest.map(|it| names(it.1)),
             fullest_share: fullest.map_or(0.0, |it| it.0),
         }
-    }
-
-    /// Room is booked between an application's homes, and not its recovery node.
-    pub fn without(mut self, recovered: &BTreeSet<String>) -> Self {
-        for pair in &mut self.pairs {
-            if let Some(name) = [&pair.master, &pair.slave].into_iter().find(|it| recovered.contains(*it)) {
-                (pair.in_force, pair.risk) = (false, Some(format!("{name:?} is at its recovery node")));
-            }
-        }
-        self.pairs.sort_by_key(|pair| pair.risk.is_none());
-        self
     }
 
     pub fn summary(&self) -> String {

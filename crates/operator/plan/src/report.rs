@@ -160,6 +160,7 @@ impl<'a> Plan<'a> {
                     .filter(|it| it.1 == 0.0)
                     .map(|it| it.0)
                     .collect(),
+                &Default::default(),
                 |node| network.node(node).name.clone(),
             ),
         }

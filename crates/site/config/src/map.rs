@@ -229,9 +229,11 @@ impl NetworkMap {
         }
         let is_node = |id: &NodeId| id.index() < self.nodes.len();
         for it in &self.guarantees {
-            let links = it.links().chain(it.short).flat_map(|link| [link.leader, link.follower]);
+            let short = it.recoveries.iter().filter_map(|placement| placement.short).chain(it.short);
+            let links = it.links().chain(short).flat_map(|link| [link.leader, link.follower]);
+            let recovery_nodes = it.recoveries.iter().flat_map(|placement| placement.nodes);
             ensure!(
-                links.chain(it.nodes).all(|id| is_node(&id)),
+                links.chain(it.nodes).chain(recovery_nodes).all(|id| is_node(&id)),
                 "a guarantee for {:?} names an unknown node",
                 it.master
             );

@@ -19,6 +19,20 @@ pub struct Guarantee {
     pub bookings: Vec<Booked>,
     /// If it is not [protected](Self::is_protected), the link that lacks room or a way around it.
     pub short: Option<LinkEnds>,
+    /// Each other two nodes that the pair can be at, once one of its applications or both have been recovered.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recoveries: Vec<Placement>,
+}
+
+/// The room that a guarantee has after a recovery. Its paths avoid the homes that were left, and have no backups.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The master's and the slave's.
+    pub nodes: [NodeId; 2],
+    /// Without any, the pair has only its own class there.
+    pub bookings: Vec<Booked>,
+    /// If it has none, the link that lacks room.
+    pub short: Option<LinkEnds>,
 }
 
 /// The paths that a pair needs at one time.
@@ -54,12 +68,48 @@ impl Lanes {
 impl Guarantee {
     /// With no room booked yet.
     pub fn new([master, slave]: [String; 2], nodes: [NodeId; 2], lanes: Lanes, bits_per_s: u32) -> Self {
-        Self { master, slave, bits_per_s, nodes, lanes, bookings: Vec::new(), short: None }
+        Self {
+            master,
+            slave,
+            bits_per_s,
+            nodes,
+            lanes,
+            bookings: Vec::new(),
+            short: None,
+            recoveries: Vec::new(),
+        }
     }
 
-    /// The rate that it needs to each node that its keys or their pads go to.
-    pub(crate) fn burns(&self) -> u32 {
-        match self.nodes[0] == self.nodes[1] {
+    /// Gives it the master's recovery node and the slave's. It keeps the room of each placement that stays.
+    pub fn with_recovery(mut self, recovery: [Option<NodeId>; 2]) -> Self {
+        let [masters, slaves] = [0, 1].map(|at| [self.nodes[at]].into_iter().chain(recovery[at]));
+        let all = masters.flat_map(|master| slaves.clone().map(move |slave| [master, slave]));
+        let placement = |nodes| {
+            let held = self.recoveries.iter().find(|it| it.nodes == nodes).cloned();
+            held.unwrap_or(Placement { nodes, bookings: Vec::new(), short: None })
+        };
+        self.recoveries = all.skip(1).map(placement).collect();
+        self
+    }
+
+    /// The master's and the slave's.
+    pub fn recovery_nodes(&self) -> [Option<NodeId>; 2] {
+        [0, 1].map(|at| Some(self.placement([at == 0, at == 1])?.nodes[at]))
+    }
+
+    /// Where the pair is if the master, the slave or both have been recovered.
+    pub fn placement(&self, recovered: [bool; 2]) -> Option<&Placement> {
+        self.recoveries.iter().find(|it| [0, 1].map(|at| it.nodes[at] != self.nodes[at]) == recovered)
+    }
+
+    /// A recovery for which it has no room.
+    pub fn unbooked_recovery(&self) -> Option<&Placement> {
+        self.recoveries.iter().find(|it| it.bookings.is_empty())
+    }
+
+    /// The rate that it needs from the first of these nodes to each that its keys or their pads go to.
+    pub(crate) fn burns(&self, nodes: [NodeId; 2]) -> u32 {
+        match nodes[0] == nodes[1] {
             // A pad is half as long again as a key of 128 bits.
             true => self.bits_per_s.saturating_add(self.bits_per_s.div_ceil(2)),
             false => self.bits_per_s,
@@ -71,10 +121,21 @@ impl Guarantee {
         !self.bookings.is_empty() && self.bookings.iter().all(|booked| booked.backup.is_some())
     }
 
-    /// Those of its paths and its backups.
-    pub fn links(&self) -> impl Iterator<Item = LinkEnds> {
+    /// Those of its paths and its backups between the homes.
+    pub(crate) fn home_links(&self) -> impl Iterator<Item = LinkEnds> {
         let paths = self.bookings.iter().flat_map(|booked| booked.paths.iter().chain(&booked.backup));
         paths.flat_map(|path| links_of(path))
+    }
+
+    /// All that it has room on.
+    pub fn links(&self) -> impl Iterator<Item = LinkEnds> {
+        self.home_links().chain(self.recoveries.iter().flat_map(Placement::links))
+    }
+}
+
+impl Placement {
+    pub(crate) fn links(&self) -> impl Iterator<Item = LinkEnds> {
+        self.bookings.iter().flat_map(Booked::working_links)
     }
 }
 
@@ -114,6 +175,31 @@ impl Loads {
         }
     }
 
+    /// A pair is in one place at a time, so on each link it books only the most that any placement needs.
+    pub fn add_whole(&mut self, guarantee: &Guarantee, sign: i64) {
+        guarantee.bookings.iter().for_each(|booked| self.add(booked, sign));
+        let at_home = Self::of(&guarantee.bookings);
+        let mut most = BTreeMap::<LinkEnds, i64>::new();
+        for (link, load) in guarantee.recoveries.iter().flat_map(|it| Self::of(&it.bookings).0) {
+            most.entry(link).and_modify(|most| *most = load.usual.max(*most)).or_insert(load.usual);
+        }
+        for (link, most) in most {
+            let own = at_home.0.get(&link).cloned().unwrap_or_default();
+            let (more, load) = ((most - own.usual).max(0), self.0.entry(link).or_default());
+            load.usual += sign * more;
+            for (lost, backup) in own.backups {
+                *load.backups.entry(lost).or_default() -= sign * backup.min(more);
+            }
+            load.worst = load.backups.values().copied().fold(0, i64::max);
+        }
+    }
+
+    fn of(bookings: &[Booked]) -> Self {
+        let mut loads = Self::default();
+        bookings.iter().for_each(|booked| loads.add(booked, 1));
+        loads
+    }
+
     /// After whichever loss is worst for this link.
     pub fn bits_per_s(&self, link: LinkEnds) -> i64 {
         self.0.get(&link).map_or(0, |load| load.usual + load.worst)
@@ -123,12 +209,22 @@ impl Loads {
 /// All of a network's guarantees, as its nodes look them up.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Guarantees {
-    /// Those that have room, by the master's node and then its name.
-    by_master: BTreeMap<NodeId, BTreeMap<String, Vec<Guarantee>>>,
+    /// Those that have room, by each node that the master can be at, and then its name.
+    by_master: BTreeMap<NodeId, BTreeMap<String, Vec<Rate>>>,
     bits_per_s: BTreeMap<LinkEnds, u64>,
     pairs: BTreeMap<LinkEnds, u32>,
-    /// The masters' nodes of those that are not protected.
+    /// The masters' homes of those that are not protected, or have no room for a recovery.
     unprotected: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Rate {
+    slave: String,
+    bits_per_s: u32,
+    lanes: Lanes,
+    masters_home: NodeId,
+    /// The master's and the slave's nodes, wherever it has room.
+    between: Vec<[NodeId; 2]>,
 }
 
 impl Guarantees {
@@ -136,14 +232,28 @@ impl Guarantees {
         let (mut new, mut loads) = (Self::default(), Loads::default());
         for guarantee in all {
             let [home, _] = guarantee.nodes;
-            guarantee.bookings.iter().for_each(|booked| loads.add(booked, 1));
+            loads.add_whole(guarantee, 1);
             for link in BTreeSet::from_iter(guarantee.links()) {
                 *new.pairs.entry(link).or_default() += 1;
             }
-            new.unprotected.extend((!guarantee.is_protected()).then_some(home));
-            if !guarantee.bookings.is_empty() && guarantee.bits_per_s > 0 {
-                let of_master = new.by_master.entry(home).or_default().entry(guarantee.master.clone());
-                of_master.or_default().push(Guarantee { bookings: Vec::new(), ..guarantee.clone() });
+            if !guarantee.is_protected() || guarantee.unbooked_recovery().is_some() {
+                new.unprotected.insert(home);
+            }
+            if guarantee.bookings.is_empty() || guarantee.bits_per_s == 0 {
+                continue;
+            }
+            let Guarantee { master, slave, bits_per_s, nodes, lanes, recoveries, .. } = guarantee;
+            let booked = recoveries.iter().filter(|it| !it.bookings.is_empty()).map(|it| it.nodes);
+            let between = booked.chain([*nodes]).collect();
+            let rate = Rate {
+                slave: slave.clone(),
+                bits_per_s: *bits_per_s,
+                lanes: *lanes,
+                masters_home: home,
+                between,
+            };
+            for node in BTreeSet::from_iter(recoveries.iter().map(|it| it.nodes[0]).chain([home])) {
+                new.by_master.entry(node).or_default().entry(master.clone()).or_default().push(rate.clone());
             }
         }
         new.bits_per_s = loads.0.keys().map(|link| (*link, loads.bits_per_s(*link) as u64)).collect();
@@ -153,7 +263,8 @@ impl Guarantees {
     /// The pair's rate, if it has room between these nodes for keys that are shielded or not.
     pub fn rate(&self, [master, slave]: [&str; 2], nodes: [NodeId; 2], shielded: bool) -> Option<u32> {
         let found = self.by_master.get(&nodes[0])?.get(master)?.iter().find(|it| it.slave == slave)?;
-        (found.nodes == nodes && (!shielded || found.lanes == Lanes::Shielded)).then_some(found.bits_per_s)
+        (found.between.contains(&nodes) && (!shielded || found.lanes == Lanes::Shielded))
+            .then_some(found.bits_per_s)
     }
 
     /// The most that the link must carry for them, after the loss of any other.
@@ -172,17 +283,16 @@ impl Guarantees {
     }
 
     /// Whether a master that lives at this node, or was recovered to it, has one that is not protected. A recovery of
-    /// either application leaves its paths behind.
+    /// either application leaves its backups behind.
     pub(crate) fn is_at_risk(&self, node: NodeId, moves: &Moves) -> bool {
-        let refuges = &moves.refuges;
-        let is_recovered = |name: &String| refuges.recovery_of(name).is_some();
-        let of_masters_at = |home| self.by_master.get(&home).into_iter().flat_map(|it| it.values().flatten());
+        let is_recovered = |name: &str| moves.refuges.recovery_of(name).is_some();
+        let is_away = |master: &str, rate: &Rate| {
+            (is_recovered(master) || is_recovered(&rate.slave))
+                && (rate.masters_home == node || moves.home(master) == Some(node))
+        };
+        let mut masters = self.by_master.get(&node).into_iter().flatten();
         self.unprotected.contains(&node)
-            || refuges.recoveries().next().is_some()
-                && of_masters_at(node).any(|it| is_recovered(&it.master) || is_recovered(&it.slave))
-            || refuges.recoveries().any(|lost| {
-                refuges.nodes_for(lost.node).any(|heir| heir == node)
-                    && of_masters_at(lost.node).any(|it| moves.home(&it.master) == Some(node))
-            })
+            || moves.refuges.recoveries().next().is_some()
+                && masters.any(|(master, rates)| rates.iter().any(|rate| is_away(master, rate)))
     }
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use keybraid_bugs::open_bug;
 use keybraid_core::{
-    AlarmKind, AlarmSubject, Guarantee, Guarantees, Lanes, MILLISECOND, Priority, SECOND, Served, book,
+    AlarmKind, AlarmSubject, Guarantee, Guarantees, Lanes, MILLISECOND, NodeId, Priority, SECOND, Served,
+    book,
 };
 use keybraid_model::LinkFault;
 use keybraid_sim::mover::Mover;
@@ -15,13 +16,14 @@ use crate::net::*;
 
 /// Returns whether it survives the loss of a link.
 fn guarantee(net: &mut Net, pair: &Pair, bits_per_s: u32) -> bool {
-    guarantee_each(net, std::slice::from_ref(pair), bits_per_s)
+    guarantee_each(net, std::slice::from_ref(pair), bits_per_s, [None; 2])
 }
 
-fn guarantee_each(net: &mut Net, pairs: &[Pair], bits_per_s: u32) -> bool {
+fn guarantee_each(net: &mut Net, pairs: &[Pair], bits_per_s: u32, recovery: [Option<NodeId>; 2]) -> bool {
     let mut all = Vec::from_iter(pairs.iter().map(|pair| {
         let names = [&pair.request.master, &pair.request.slave].map(ToString::to_string);
         Guarantee::new(names, [pair.node, pair.request.slave_node], Lanes::One, bits_per_s)
+            .with_recovery(recovery)
     }));
     book(net.world().topology(), &mut all);
     for node in EVERY_NODE {
@@ -105,9 +107,10 @@ fn an_alarm_lasts_while_a_booked_link_is_cut_or_too_slow() {
     assert_eq!(at_risk(&net), [AlarmSubject::Node(A)]);
 }
 
+/// W763.
 #[test]
-fn an_alarm_lasts_while_either_application_is_at_its_recovery_node() {
-    for (name, lost, told) in [("slave-0", B, A), ("master-0", A, R4)] {
+fn it_stays_in_force_with_an_alarm_while_either_application_is_at_its_recovery_node() {
+    for (name, lost, [told, slaves]) in [("slave-0", B, [A, R4]), ("master-0", A, [R4, B])] {
         let (mut net, mut mover) = (Net::warm(), Mover::default());
         let is_raised = |net: &Net| {
             let alarms = net.status(told).alarms;
@@ -115,13 +118,16 @@ fn an_alarm_lasts_while_either_application_is_at_its_recovery_node() {
                 .iter()
                 .any(|it| (it.kind, it.about) == (AlarmKind::GuaranteeAtRisk, AlarmSubject::Node(told)))
         };
-        assert!(guarantee(&mut net, &Pair::a_to_b(), 1000));
+        let recovery = [A, B].map(|home| (home == lost).then_some(R4));
+        assert!(guarantee_each(&mut net, &[Pair::a_to_b()], 1000, recovery));
         mover.give_refuge(&name.into(), lost, Some(R4));
         mover.tell_all(net.world());
         net.wait(5 * SECOND);
         assert!(!is_raised(&net));
         net.kill(lost, DiskFate::Kept);
         net.within(10 * SECOND, |net| is_raised(net));
+        net.wait(3 * SECOND);
+        assert!(is_guaranteed(&net.rekey(&Pair::new(0, told, slaves))), "the guarantee has lapsed");
     }
 }
 
@@ -163,7 +169,7 @@ fn pairs_that_ask_at_one_moment_are_all_served_in_a_shortage() {
         }
     };
     flood(&mut net, 90);
-    assert!(guarantee_each(&mut net, &pairs, 512));
+    assert!(guarantee_each(&mut net, &pairs, 512, [None; 2]));
     let [first, later @ ..] = [3, 20, 20, 20, 20].map(|seconds| {
         flood(&mut net, seconds);
         let calls = Vec::from_iter(pairs.iter().map(|pair| (pair, net.begin_asking(pair))));

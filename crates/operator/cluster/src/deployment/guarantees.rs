@@ -70,6 +70,13 @@ impl Deployment {
             self.map.guarantees.extend(self.unbooked(pair.clone(), rate));
             promised.insert(pair);
         }
+        // Nor may a new rate take the room that another has for a recovery.
+        if !promised.is_empty() {
+            let is_safe = |it: &&Guarantee| {
+                !it.recoveries.is_empty() && why_unprotected(it, |_| String::new()).is_none()
+            };
+            promised.extend(self.map.guarantees.iter().filter(is_safe).map(pair_of));
+        }
         self.book_guarantees()?;
         let promised = self.map.guarantees.iter().filter(|it| promised.contains(&pair_of(it)));
         check_promised(promised, |node| self.name(node).into()).map_err(Error::msg)
@@ -82,7 +89,8 @@ impl Deployment {
         let (a, b) = (enrolled(&pair[0])?, enrolled(&pair[1])?);
         let nodes = [self.node_id(&a.node).ok()?, self.node_id(&b.node).ok()?];
         let lanes = Lanes::of(a.shielded || b.shielded, a.refuse_single_path || b.refuse_single_path);
-        (bits_per_s > 0).then(|| Guarantee::new(pair, nodes, lanes, bits_per_s))
+        let recovery = [a, b].map(|it| self.node_id(it.recovery.as_ref()?).ok());
+        (bits_per_s > 0).then(|| Guarantee::new(pair, nodes, lanes, bits_per_s).with_recovery(recovery))
     }
 
     /// Those that a delta has ended. Their rates stay booked until the next whole edition.
@@ -106,7 +114,9 @@ impl Deployment {
         let mut all = Vec::new();
         for held in std::mem::take(&mut self.map.guarantees) {
             match self.unbooked(pair_of(&held), held.bits_per_s) {
-                Some(new) if (new.nodes, new.lanes) == (held.nodes, held.lanes) => all.push(held),
+                Some(new) if (new.nodes, new.lanes) == (held.nodes, held.lanes) => {
+                    all.push(held.with_recovery(new.recovery_nodes()));
+                }
                 Some(new) => all.push(new),
                 None => self.set_by_command(subject(&pair_of(&held)), false),
             }
@@ -147,7 +157,11 @@ fn rates_of(wanted: &[WantedRate]) -> BTreeMap<Pair, u32> {
 }
 
 /// The `failing` links, by their ends' names, do not give what is booked on them.
-pub fn guarantee_report(map: &NetworkMap, failing: &[[&str; 2]]) -> Result<GuaranteeReport> {
+pub fn guarantee_report(
+    map: &NetworkMap,
+    failing: &[[&str; 2]],
+    recovered: &BTreeSet<String>,
+) -> Result<GuaranteeReport> {
     let ids = map.ids()?;
     let link = |[a, b]: &[&str; 2]| Some(LinkEnds::new(*ids.get(*a)?, *ids.get(*b)?));
     let name = |node: NodeId| map.nodes[node.index()].name.clone();
@@ -155,6 +169,7 @@ pub fn guarantee_report(map: &NetworkMap, failing: &[[&str; 2]]) -> Result<Guara
         &map.topology()?,
         &map.guarantees,
         &failing.iter().filter_map(link).collect(),
+        recovered,
         name,
     ))
 }
@@ -163,7 +178,8 @@ pub fn guarantee_report(map: &NetworkMap, failing: &[[&str; 2]]) -> Result<Guara
 pub(crate) fn differences(old: &[Guarantee], new: &NetworkMap) -> Vec<Difference> {
     let mut ended = BTreeMap::from_iter(old.iter().map(|it| (pair_of(it), it)));
     let mut found = Vec::new();
-    let standing = |it: &Guarantee| (it.bookings.is_empty(), it.is_protected());
+    let standing =
+        |it: &Guarantee| (it.bookings.is_empty(), it.is_protected() && it.unbooked_recovery().is_none());
     for it in &new.guarantees {
         let (was, subject) = (ended.remove(&pair_of(it)), subject(&pair_of(it)));
         if was.is_none_or(|was| was.bits_per_s != it.bits_per_s) {
