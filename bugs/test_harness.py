@@ -104,8 +104,11 @@ class Harness(unittest.TestCase):
             ({"W3": right["K1"]}, "W3 is listed, but no test expects it"),
         ]:
             self.assertEqual(known_issues.differences(right | change, marked), [problem])
-        known, every = known_issues.lists(right).values()
-        self.assertIn("- [L2](journal/bugs/L2.md): It breaks.\n", known)
+        limited = right | {"W4": "# W4: a limit\n\n**Limit.** It must.\n"}
+        self.assertEqual(known_issues.differences(limited, marked), ["W4 is listed, but no test expects it"])
+        known, every = known_issues.lists(limited).values()
+        self.assertIn("- [L2](journal/bugs/L2.md): Title.\n", known.partition(known_issues.LIMITS)[0])
+        self.assertEqual(known.partition(known_issues.LIMITS)[2], "- [W4](journal/bugs/W4.md): A limit.\n")
         self.assertNotIn("[W3]", known.partition(known_issues.GENERATED)[2])
         self.assertIn("- [K1](K1.md) (**open**): title\n", every)
         self.assertIn("- [W3](W3.md): mended\n", every)

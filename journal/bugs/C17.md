@@ -1,6 +1,6 @@
-# C17: a slave that takes a whole reply and drops it loses the key
+# C17: a slave that takes a whole reply, drops it and calls again on that connection loses the key, unless it sends an `Idempotency-Key`
 
-**Known issue.** A slave that takes a whole reply, drops it and reuses the connection loses the key, unless it sends an `Idempotency-Key`. No node can tell that from a replay.
+**Limit.** A slave that takes a whole reply, drops it and reuses the connection loses the key, unless it sends an `Idempotency-Key`. No node can tell that from a replay.
 
 It is a limit, which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md).
 

@@ -1,6 +1,6 @@
-# K789: a keeper or a former home can choose the key for a token that it guesses
+# K789: a master's former home that lies can choose the key for an `Idempotency-Key` that it guesses
 
-**Known issue.** A master's former home that lies can choose the key for an `Idempotency-Key` that it guesses, until it is retired. Use random tokens.
+**Limit.** A master's former home that lies can choose the key for an `Idempotency-Key` that it guesses, until it is retired. Use random tokens.
 
 **Found by** a model reading the journal against the code.
 

@@ -1,4 +1,4 @@
-# P1221: idle guarantees cause a shortage
+# P1221: unused guarantees can cause a shortage until links have saved key for them
 
 **Known issue.** Until a link holds 1.2 kB for each guarantee that is booked on it, their unused rate goes to nobody. Other pairs get `shortage` meanwhile if they need more than the unbooked rate, although supply exceeds demand. With hundreds of guarantees on a thin link, that takes minutes.
 

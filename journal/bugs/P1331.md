@@ -1,4 +1,4 @@
-# P1331: a site with a far recorder refuses every new token once
+# P1331: a site with a far recorder refuses each new token once
 
 **Known issue.** If a site with no standby has a round trip of 100 ms to its recorder, every `enc_keys` with a new `Idempotency-Key` is refused as `overloaded`, even when it is idle. A retry with the same token is served.
 

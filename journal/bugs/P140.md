@@ -1,4 +1,4 @@
-# P140: a backlog of shielded keys is sent again one by one
+# P140: lost shielded keys go back slowly over a thin, dry link
 
 **Known issue.** Over a very thin, dry link, lost shielded keys go back in small shipments, so other pairs wait longer than they need to. They cost 12% more than their size at 12 kbit/s, 30% at 0.5 and 53% at 0.25.
 

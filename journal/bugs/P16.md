@@ -1,4 +1,4 @@
-# P16: young links that burst refused more than they did
+# P16: young links with rare bursts refuse up to 0.16% of rekeys
 
 **Known issue.** Young links whose bursts are 20 s apart, with 7% to spare, refuse up to 0.16% of rekeys. That is up to three times as many as in release 0.2.0.
 

@@ -1,4 +1,4 @@
-# P194: a node takes about 1 GB during a whole edition of a million applications
+# P194: a whole edition of a million applications takes 1 GB at each node
 
 **Known issue.** With a million applications, a node takes 0.9 to 1.1 GB while a whole edition arrives, against a goal of 256 MB. Give it that much, or it may be killed at each `sync`.
 

@@ -1,4 +1,4 @@
-# P195: some revocations wait for a whole edition
+# P195: with a million applications, a revocation can take 20 s
 
 **Known issue.** With a million applications, a revocation takes about 20 s if it falls in or behind a whole edition.
 

@@ -1,4 +1,4 @@
-# P212: modest pairs are refused when links deliver in bursts
+# P212: in a shortage on bursty links, modest pairs lose up to 7%
 
 **Known issue.** In a shortage on links that release key seconds apart, a pair that asks for a fifth of its share can lose up to 7% of its rekeys.
 

@@ -1,4 +1,4 @@
-# P260: links that a lost disk has left dry serve late
+# P260: after a lost disk, pairs can get `shortage` for 1.3 s
 
 **Known issue.** If a node loses its disk just after its links have drawn from their devices, its pairs get `shortage` for about 1.3 s, although new link key comes much sooner.
 

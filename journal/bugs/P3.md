@@ -1,4 +1,4 @@
-# P3: `dec_keys` was refused as `overloaded`
+# P3: a site that is starved of CPU refuses `dec_keys`
 
 **Known issue.** A site that is starved of CPU refuses `dec_keys` as `overloaded`.
 

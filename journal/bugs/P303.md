@@ -1,4 +1,4 @@
-# P303: slow far pairs cost much more trunk key than they get
+# P303: slow pairs between cities are refused well below the bound
 
 **Known issue.** Thousands of slow pairs between cities are refused well below the trunks' bound, above all when they start together on links that hold only 30 s of key.
 

@@ -1,4 +1,4 @@
-# P4: large bulk calls made critical ones miss
+# P4: on a busy host, the largest calls can make critical ones miss
 
 **Known issue.** On a busy host, a burst of the largest calls can make critical rekeys miss.
 

@@ -1,4 +1,4 @@
-# P410: a lasting flood of large normal calls makes critical ones miss
+# P410: on slow disks, a flood of large calls makes critical ones miss
 
 **Known issue.** With slow disks or long lines, a lasting flood of the largest normal calls makes half or more of a critical pair's rekeys late or `overloaded`. It was seen only with links of 100 Mbit/s.
 

@@ -1,4 +1,4 @@
-# P460: past a machine's rate of handshakes, new callers hang
+# P460: past a machine's rate of handshakes, new callers wait with no refusal
 
 **Known issue.** When new connections come faster than a machine can shake hands, callers wait with no refusal for the first 2.5 s, or until a single burst has been served. Keep connections open, as our clients do.
 

@@ -1,4 +1,4 @@
-# P51: an active machine that loses some packets can keep the node
+# P51: an active machine that loses packets can drop its healthy standby
 
 **Known issue.** An active machine whose own interface loses 5% to 30% of its packets can drop its healthy standby, and then misses rekeys until that is back in step.
 

@@ -1,4 +1,4 @@
-# P52: a lossy standby can cost its healthy partner a rekey
+# P52: a standby that loses packets can hold up the active machine
 
 **Known issue.** A standby whose own interface loses 40% of its packets can hold up the active machine for over 200 ms, in about 1 spell of 400.
 

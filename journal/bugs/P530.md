@@ -1,4 +1,4 @@
-# P530: a gateway needs far quicker disks than a node
+# P530: a gateway refuses calls once syncs take over 10 ms
 
 **Known issue.** Once syncs take over about 10 ms, `enc_keys` across a gateway is often refused as `peer_unreachable`, with key to spare. A retry gets the keys. Give both networks' machines quick disks.
 

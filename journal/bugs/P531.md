@@ -1,4 +1,4 @@
-# P531: slow disks and long lines together use up a call's time
+# P531: slow disks and lossy lines get some calls refused
 
 **Known issue.** On slow disks, or with nodes 20 to 30 ms apart on lossy lines, some calls are refused although nothing has failed and key is ample. With both it is about one in ten. Such a refusal leaves after 190 ms, so a few arrive after 200.
 

@@ -1,4 +1,4 @@
-# P550: a narrower band for bulk lengthens everyone's paths
+# P550: at 97.5% of the bound, up to 0.17% of rekeys are missed
 
 **Known issue.** Near the bound, each key burns about 1% more link key than in release 0.2.0. At 97.5% of it, Tidewater misses up to 0.17% of rekeys in half an hour.
 

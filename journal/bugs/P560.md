@@ -1,4 +1,4 @@
-# P560: a backlog that comes back makes one long commit
+# P560: a restart with a backlog can make refusals 40 ms late
 
 **Known issue.** While a node works through tens of thousands of keys after a restart, mostly with a lost or old disk, its refusals can be up to about 40 ms late, above all if its syncs are slow. It was seen only in virtual time.
 

@@ -1,4 +1,4 @@
-# P7: second lanes starved other pairs, and bulk is refused with ample supply
+# P7: a hub can refuse shielded rekeys for minutes after a rush
 
 **Known issue.** A hub can refuse a few shielded rekeys for minutes after a rush.
 

@@ -1,4 +1,4 @@
-# P761: guaranteed pairs that ask at the same moment are refused in a shortage
+# P761: in a shortage, new guarantees that ask at one moment can be refused
 
 **Known issue.** In a shortage, guaranteed pairs that ask at the same moment can be refused until their links have saved a key for each. That takes up to one of their periods after a guarantee is booked or a link's node restarts.
 

@@ -1,4 +1,4 @@
-# P799: p48 is not mended
+# P799: in a lasting shortage, pairs that seldom ask lose rekeys
 
 **Known issue.** In a lasting shortage, pairs of sites that ask only every 10 to 120 s lose rekeys, although that is far under their fair share.
 

@@ -1,4 +1,4 @@
-# P8: rekeys were missed in takeovers although a path had key
+# P8: a rekey can be missed when three machines fail silently in turn
 
 **Known issue.** In about one seed in 15,000, a rekey is missed when three or more machines that it needs fail silently in turn.
 

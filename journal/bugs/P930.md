@@ -1,4 +1,4 @@
-# P930: with two witnesses, a recovery node lets one other node stop the site
+# P930: with a recovery node and two witnesses, one other node can stop a site
 
 **Known issue.** A site with a recovery node and only two witnesses refuses every collection while the first is down, if the second had failed in the few seconds before, or twice within a minute. Give it a third.
 

@@ -1,4 +1,4 @@
-# S11: standbys on too few cores take over needlessly
+# S11: standbys on too few cores take over needlessly, and calls can hang
 
 **Known issue.** With standbys on too few cores, there are needless takeovers and calls can hang.
 

@@ -1,4 +1,4 @@
-# S1320: a first recovery node stops a master's keys while its site's standby is down
+# S1320: a first recovery node stops a master's keys while one of its site's machines is down
 
 **Known issue.** If an application is given its first recovery node while one of its site's two machines is down, it gets no key as a master. Bring that machine back and run `sync`, or run `move APP --node HOME --stopped`.
 

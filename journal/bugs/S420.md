@@ -1,4 +1,4 @@
-# S420: a pair gets no keys on poor lines
+# S420: on far, lossy lines, a pair that asks for the largest batches gets none
 
 **Known issue.** If a site's lines are far and lossy, a pair that asks for the largest batches can go without keys for as long as that lasts. Other pairs there lose about half of their calls meanwhile.
 

@@ -1,4 +1,4 @@
-# S460: on slow disks, a pair can go without keys
+# S460: with slow syncs, a pair can be refused long after a fault
 
 **Known issue.** When every sync takes tens of milliseconds, a pair can go on being refused long after the last fault, mostly on poor lines. That shows in one in 200 of the search's seeds with slow disks.
 

@@ -1,4 +1,4 @@
-# S60: a pair gets no keys long after the last fault
+# S60: large keys that follow a moved slave can fill a thin link
 
 **Known issue.** Large keys that follow a critical slave after a move can fill a thin link for over 30 s, and lower classes get `shortage` meanwhile.
 

@@ -1,4 +1,4 @@
-# S76: after a lost disk, second copies of keys keep live calls from a thin link for over 30 s
+# S76: after a lost disk, keys that are sent again can fill a thin link
 
 **Known issue.** After a site on a thin link loses a disk, sending its keys again can leave other pairs with `shortage` for 30 s or more.
 

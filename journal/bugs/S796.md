@@ -1,4 +1,4 @@
-# S796: fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
+# S796: three seeds of the fault search stall, with no proved cause
 
 **Known issue.** Three seeds in `journal/reviews/last-check-seeds.md` still fail. Two look like S76 and P8. In 8796190035346, a copy of a machine on a lossy line is stopped 0.13 s later than the search allows. Five more failures were not recorded.
 

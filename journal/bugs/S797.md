@@ -1,4 +1,4 @@
-# S797: takeovers are worse than in 0.2.0
+# S797: takeovers miss rekeys on machines that are short of CPU
 
 **Known issue.** Takeovers miss rekeys on machines that are short of CPU. A standby that has been waking 40 ms late waits about a second before it takes over. On 12 cores, `drill takeovers --standbys --seed 8801 --head-start 15 --duration 45` misses rekeys, where 0.2.0 missed none.
 

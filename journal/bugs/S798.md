@@ -1,4 +1,4 @@
-# S798: a site that can serve nobody is not always recovered
+# S798: a site is not recovered if its recorder is lost too, or its line loses 20% to 30%
 
 **Known issue.** A site is not recovered if its recorder is lost with it. Nor need it be if its line loses 20% to 30%, although it then refuses most calls. Evacuate it by hand. A recovery drill with 304 violations was not traced.
 

@@ -1,4 +1,4 @@
-# S88: a few far pairs never get a key
+# S88: a shielded pair within a site can get no large batches if all other sites are far
 
 **Known issue.** A shielded pair within one site that asks for large batches can go without keys for as long as every other site is 150 ms away.
 

@@ -1,4 +1,4 @@
-# S90: restarting only the standby stops a site in a minority until the split ends
+# S90: a site among a minority of its witnesses stops if its standby restarts
 
 **Known issue.** A site among a minority of its witnesses issues no keys from when its standby restarts until the split ends, although its active machine ran throughout.
 

@@ -1,6 +1,6 @@
-# W677: a master is given a ready key that the far Keybraid has already expired or erased
+# W677: a master can get a key that a revocation abroad has ended, until the peer's void arrives
 
-**Known issue.** A master can get a ready key that a revocation abroad has ended, until the peer's void arrives. That takes as long as the two gateways are cut off, up to five minutes.
+**Limit.** A master can get a ready key that a revocation abroad has ended, until the peer's void arrives. That takes as long as the two gateways are cut off, up to five minutes.
 
 **Found by** a model testing gateways.
 
