@@ -49,7 +49,7 @@ def marked_as(label: str, pages: dict[str, str]) -> set[str]:
 
 
 def differences(pages: dict[str, str], marked: set[Mark]) -> list[str]:
-    listed = marked_as("Known issue", pages) | marked_as("Limit", pages)
+    listed = marked_as("Known issue", pages) | marked_as("Limit of the design", pages)
     unlisted = [
         f"{id} is not listed, but {file.relative_to(ROOT)} expects it" for id, file in marked if id not in listed
     ]
@@ -77,7 +77,7 @@ def lists(pages: dict[str, str]) -> dict[Path, str]:
     def sentence(id: str) -> str:
         return f"[{id}](journal/bugs/{id}.md): {title(id)[0].upper()}{title(id)[1:]}."
 
-    known, limits = marked_as("Known issue", pages), marked_as("Limit", pages)
+    known, limits = marked_as("Known issue", pages), marked_as("Limit of the design", pages)
     states = dict.fromkeys(known, " (**open**)") | dict.fromkeys(limits, " (**limit**)")
     of_limits = LIMITS + "\n".join(f"- {sentence(id)}" for id in in_order(limits))
     ends = {

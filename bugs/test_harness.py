@@ -104,7 +104,7 @@ class Harness(unittest.TestCase):
             ({"W3": right["K1"]}, "W3 is listed, but no test expects it"),
         ]:
             self.assertEqual(known_issues.differences(right | change, marked), [problem])
-        limited = right | {"W4": "# W4: a limit\n\n**Limit.** It must.\n"}
+        limited = right | {"W4": "# W4: a limit\n\n**Limit of the design.** It must.\n"}
         self.assertEqual(known_issues.differences(limited, marked), ["W4 is listed, but no test expects it"])
         known, every = known_issues.lists(limited).values()
         self.assertIn("- [L2](journal/bugs/L2.md): Title.\n", known.partition(known_issues.LIMITS)[0])

@@ -1,6 +1,6 @@
 # C17: a slave that takes a whole reply, drops it and calls again on that connection loses the key, unless it sends an `Idempotency-Key`
 
-**Limit.** A slave that takes a whole reply, drops it and reuses the connection loses the key, unless it sends an `Idempotency-Key`. No node can tell that from a replay.
+**Limit of the design.** A slave that takes a whole reply, drops it and reuses the connection loses the key, unless it sends an `Idempotency-Key`. No node can tell that from a replay.
 
 It is a limit, which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md).
 

@@ -1,6 +1,6 @@
 # K677: a gateway takes a key that its peer sends again after two hours for a new one
 
-**Limit.** A key that the peer sends again after two hours, or twice `key_lifetime_s` if that is longer, is taken for a new one. No finite book can prevent that.
+**Limit of the design.** A key that the peer sends again after two hours, or twice `key_lifetime_s` if that is longer, is taken for a new one. No finite book can prevent that.
 
 **Found by** a model testing gateways.
 

@@ -1,6 +1,6 @@
 # K726: while a slave's node is silent, the keys that it last gave out stay on the master's disk
 
-**Limit.** If a slave's node is killed, the keys that he read in its last 1.4 s stay on the master's disk until it is back, or they expire. So do those that he reads while it is cut off.
+**Limit of the design.** If a slave's node is killed, the keys that he read in its last 1.4 s stay on the master's disk until it is back, or they expire. So do those that he reads while it is cut off.
 
 **Found by** a model testing storage.
 

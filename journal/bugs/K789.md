@@ -1,6 +1,6 @@
 # K789: a master's former home that lies can choose the key for an `Idempotency-Key` that it guesses
 
-**Limit.** A master's former home that lies can choose the key for an `Idempotency-Key` that it guesses, until it is retired. Use random tokens.
+**Limit of the design.** A master's former home that lies can choose the key for an `Idempotency-Key` that it guesses, until it is retired. Use random tokens.
 
 **Found by** a model reading the journal against the code.
 

@@ -1,6 +1,6 @@
 # L1200: a slave that drops a reply, and collects newer keys for a minute before it retries, loses that key
 
-**Limit.** A slave that pipelines or drops a reply under an `Idempotency-Key` loses that key if it collects newer ones for a minute before it retries. Retry first.
+**Limit of the design.** A slave that pipelines or drops a reply under an `Idempotency-Key` loses that key if it collects newer ones for a minute before it retries. Retry first.
 
 **Found by** a model checking a record of clients against the promises.
 

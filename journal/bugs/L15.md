@@ -1,6 +1,6 @@
 # L15: IDs can fall if both of a pair's nodes have a second copy, or after a false `take-over`
 
-**Limit.** IDs can fall if both of a pair's nodes have a second copy, and the originals reach only each other. So they can after a false `take-over`, if the machine that was left still has its recorder.
+**Limit of the design.** IDs can fall if both of a pair's nodes have a second copy, and the originals reach only each other. So they can after a false `take-over`, if the machine that was left still has its recorder.
 
 It is a limit, which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md).
 

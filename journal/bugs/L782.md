@@ -1,6 +1,6 @@
 # L782: a site with no recovery node that serves while cut off, and then loses both disks, loses its tokens and the keys within it
 
-**Limit.** A site with a standby serves on while no recorder or keeper answers in time, and uses a sole keeper only for a slave that is known to take single-path keys. If it loses both disks meanwhile, those calls' tokens and the keys within the site are lost. Give its applications a recovery node, and it refuses instead.
+**Limit of the design.** A site with a standby serves on while no recorder or keeper answers in time, and uses a sole keeper only for a slave that is known to take single-path keys. If it loses both disks meanwhile, those calls' tokens and the keys within the site are lost. Give its applications a recovery node, and it refuses instead.
 
 **Found by** a model reading the journal against the code.
 

@@ -1,6 +1,6 @@
 # W677: a master can get a key that a revocation abroad has ended, until the peer's void arrives
 
-**Limit.** A master can get a ready key that a revocation abroad has ended, until the peer's void arrives. That takes as long as the two gateways are cut off, up to five minutes.
+**Limit of the design.** A master can get a ready key that a revocation abroad has ended, until the peer's void arrives. That takes as long as the two gateways are cut off, up to five minutes.
 
 **Found by** a model testing gateways.
 

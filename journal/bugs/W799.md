@@ -1,6 +1,6 @@
 # W799: a cut link raises no alarm while its reserve is full and its device's count stands still
 
-**Limit.** A cut link raises no alarm while its reserve is full and its device's count stands still. `status` gives its supply as unknown.
+**Limit of the design.** A cut link raises no alarm while its reserve is full and its device's count stands still. `status` gives its supply as unknown.
 
 **Found by** a model reading the journal against the code.
 
