@@ -10,7 +10,7 @@ use rustls::pki_types::SignatureVerificationAlgorithm;
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::SingleCertAndKey;
 use rustls::version::{TLS12, TLS13};
-use rustls::{ClientConfig, ServerConfig, SupportedProtocolVersion};
+use rustls::{ClientConfig, DistinguishedName, ServerConfig, SupportedProtocolVersion};
 
 use crate::remember::remembering;
 use crate::verify::{ClientVerifier, Expected, ServerVerifier};
@@ -38,7 +38,7 @@ static PEER_VERSIONS: Versions = &[&TLS13];
 
 /// For serving HTTPS, with TLS 1.2 and 1.3. The server decides what each caller's role allows.
 pub fn api_server(own: &Credentials, trust: &Trust) -> Result<Arc<ServerConfig>, Error> {
-    server(own, trust, &API_CRYPTO, API_VERSIONS)
+    server(own, trust, trust.hints(), &API_CRYPTO, API_VERSIONS)
 }
 
 /// For calling a node or a device over HTTPS. The server's certificate must name the host, and must
@@ -56,7 +56,8 @@ pub fn api_client_of_strangers(own: &Credentials, trust: &Trust) -> Result<Arc<C
 /// For accepting other nodes: TLS 1.3 with the hybrid post-quantum exchange only. The server must
 /// check that [`Identity::of_peer`](crate::Identity::of_peer) is a [`Role::Node`] that it knows.
 pub fn peer_server(own: &Credentials, trust: &Trust) -> Result<Arc<ServerConfig>, Error> {
-    server(own, trust, &PEER_CRYPTO, PEER_VERSIONS)
+    // Each caller has one certificate, so it needs no hints.
+    server(own, trust, Vec::new(), &PEER_CRYPTO, PEER_VERSIONS)
 }
 
 /// For dialling the node called `peer`, at any address: the `ServerName` is not checked. It is cheap
@@ -73,7 +74,7 @@ pub fn application_client(own: &Credentials, trust: &Trust, peer: &str) -> Resul
 
 /// For serving another operator's key manager. ETSI GS QKD 020 allows only TLS 1.3.
 pub fn gateway_server(own: &Credentials, trust: &Trust) -> Result<Arc<ServerConfig>, Error> {
-    server(own, trust, &API_CRYPTO, PEER_VERSIONS)
+    server(own, trust, trust.hints(), &API_CRYPTO, PEER_VERSIONS)
 }
 
 /// For calling one. Its certificate must name the host, and be a node's or have no role marked.
@@ -84,14 +85,12 @@ pub fn gateway_client(own: &Credentials, trust: &Trust) -> Result<Arc<ClientConf
 fn server(
     own: &Credentials,
     trust: &Trust,
+    hints: Vec<DistinguishedName>,
     crypto: &Arc<CryptoProvider>,
     versions: Versions,
 ) -> Result<Arc<ServerConfig>, Error> {
-    let verifier = ClientVerifier {
-        trust: trust.clone(),
-        hints: trust.hints(),
-        algorithms: crypto.signature_verification_algorithms,
-    };
+    let verifier =
+        ClientVerifier { trust: trust.clone(), hints, algorithms: crypto.signature_verification_algorithms };
     let mut config = ServerConfig::builder_with_provider(crypto.clone())
         .with_protocol_versions(versions)?
         .with_client_cert_verifier(Arc::new(verifier))

@@ -20,6 +20,9 @@ const ONLY_FOR: &str = "# Keybraid trusts the next certificate only for these ro
 const IN_ORDER: &str = "# Of several certificates for one key, Keybraid obeys the last.";
 /// There are several ways up from a CA once those above it have been renewed, or have signed one another.
 const MAX_LINES_OF_A_CA: usize = 16;
+/// With these, a request for a certificate still fits one TLS record of 16 KiB. Java reads no message over 32 KiB, and
+/// TLS cannot list over 64 KiB.
+const MAX_HINT_BYTES: usize = 15_000;
 
 pub type Roles = BTreeSet<Role>;
 /// Each is a CA's key, and a role that it may certify.
@@ -369,9 +372,13 @@ impl Trust {
         &self.0.roots.roots
     }
 
-    /// The names of the CAs, for a caller that has several certificates to choose from.
+    /// The names of the CAs, for a caller that has several certificates to choose from. If they are too many there are
+    /// none, which asks for any certificate: a caller shows none whose CA is missing from a list.
     pub(crate) fn hints(&self) -> Vec<DistinguishedName> {
         let names: BTreeSet<_> = self.authorities().iter().map(|ca| ca.subject.clone()).collect();
+        if names.iter().map(|name| size_of::<u16>() + name.len()).sum::<usize>() > MAX_HINT_BYTES {
+            return Vec::new();
+        }
         names.into_iter().map(Into::into).collect()
     }
 }

@@ -167,6 +167,32 @@ fn a_customers_intermediate_ca_works_beside_ours() {
     }
 }
 
+/// S1480.
+#[test]
+fn however_many_cas_are_trusted_the_request_for_a_certificate_stays_small() {
+    let (ca, _) = network();
+    let (node, alice) = (issue(&ca, Role::Node, "a"), issue(&ca, Role::Application, "alice"));
+    let vendor = |nth| foreign(&[(DnType::CommonName, &format!("{nth:0100}"))], true, None).cert;
+    let vendors = Vec::from_iter((0..600).map(vendor));
+    let first_flight = |client: Arc<ClientConfig>, server: Arc<ServerConfig>| {
+        handshake(client.clone(), "localhost", server.clone()).unwrap();
+        let mut client = ClientConnection::new(client, "localhost".try_into().unwrap()).unwrap().into();
+        let mut server = ServerConnection::new(server).unwrap().into();
+        pass(&mut client, &mut server).unwrap();
+        server.process_new_packets().unwrap().tls_bytes_to_write()
+    };
+    for (count, are_named) in [(100, true), (300, false), (600, false)] {
+        let trust = Trust::from_pem(&(ca.pem().cert.clone() + &vendors[..count].concat())).unwrap();
+        let caller = api_client(&alice, &trust, Role::Node).unwrap();
+        for server in [api_server(&node, &trust), gateway_server(&node, &trust)] {
+            let bytes = first_flight(caller.clone(), server.unwrap());
+            assert!(bytes < 16 << 10 && (bytes > 100 * count) == are_named, "{count} CAs take {bytes} bytes");
+        }
+        let peer = peer_client(&node, &trust, "a").unwrap();
+        assert!(first_flight(peer, peer_server(&node, &trust).unwrap()) < 4 << 10);
+    }
+}
+
 #[test]
 fn a_caller_that_was_let_in_is_still_checked_in_full() {
     #[derive(Debug)]
