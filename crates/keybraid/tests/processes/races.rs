@@ -236,7 +236,7 @@ async fn a_machine_that_only_the_losers_directory_knows_is_revoked_when_that_pul
 #[tokio::test]
 async fn a_node_whose_certificate_is_from_a_ca_that_lost_a_race_stays_in_reach() {
     let (mut fleet, copy) = with_two_operators().await;
-    for change in ["add-ca", "set-balancer n1 kms.example"] {
+    for change in ["add-ca", "renew --node n1"] {
         fleet.admin(&format!("--offline {change}")).succeeds();
     }
     split(&mut fleet, 2, &["sync"], (&copy, &["drain n3"])).await;

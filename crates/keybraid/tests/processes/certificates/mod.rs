@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod bank;
+mod changing_ca;
 mod in_use;
 mod outside;
 mod revocations;

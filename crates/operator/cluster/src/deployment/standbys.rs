@@ -27,6 +27,9 @@ impl Deployment {
     }
 
     pub(super) fn place_standby(&mut self, node: NodeId, host: Option<&str>) -> Result<()> {
+        if self.is_changing_authority() {
+            self.check_keeps_its_ca(MachineId::first(node))?;
+        }
         self.addresses_mut(standby_of(node));
         self.map.ids()?;
         self.place_machine(standby_of(node), host)
@@ -50,11 +53,40 @@ impl Deployment {
     pub fn set_balancer(&mut self, node: NodeId, host: Option<String>) -> Result<()> {
         host.iter().try_for_each(|host| check_host(host))?;
         let entry = &mut self.map.nodes[node.index()];
-        if std::mem::replace(&mut entry.balancer_host, host.clone()) == host || host.is_none() {
+        let (old, sides) = (std::mem::replace(&mut entry.balancer_host, host.clone()), entry.sides());
+        let machines = Vec::from_iter(sides.map(|side| MachineId { node, side }));
+        let Some(host) = host.filter(|host| old.as_ref() != Some(host)) else { return Ok(()) };
+        if self.needs_approval()? {
             return Ok(());
         }
-        let holders = Vec::from_iter(entry.sides().map(|side| Holder::Node(MachineId { node, side })));
-        if self.needs_approval()? { Ok(()) } else { self.certify(&holders) }
+        let mut holders = Vec::new();
+        for machine in machines {
+            let is_named =
+                self.certificate_of(&Holder::Node(machine))?.is_some_and(|it| it.names_host(&host));
+            if !(is_named && self.has_another_ca(machine)?) {
+                self.check_keeps_its_ca(machine)?;
+                holders.push(Holder::Node(machine));
+            }
+        }
+        self.certify(&holders)
+    }
+
+    /// Whether its certificate is good, and is not from the CA that would issue its next.
+    pub fn has_another_ca(&self, machine: MachineId) -> Result<bool> {
+        let holder = Holder::Node(machine);
+        Ok(self.certificate_of(&holder)?.is_some()
+            && self.first_shut_out(vec![holder], &self.issuer_trust()?)?.is_some())
+    }
+
+    /// Only the operator knows when a site's applications trust another CA, and says so by renewing.
+    fn check_keeps_its_ca(&self, machine: MachineId) -> Result<()> {
+        let name = self.map.machine_name(machine);
+        ensure!(
+            !self.has_another_ca(machine)?,
+            "the site of {name:?} would get a certificate from another CA than it has, which its applications may not \
+             trust yet. Give them the new ca.pem, and run `keybraid admin renew --node {name}` first"
+        );
+        Ok(())
     }
 
     /// The nodes in service that have a standby.
