@@ -23,6 +23,7 @@ def its_revocation_stays() -> Faults:
         net.kill(*"abc")
         for node in "abc":
             (net[node].folder / "deltas.jsonl").unlink()
+            (net[node].data / "revoking-heads.json").unlink()
         net.start(*"abc")
         net.settle()
         for node in "abc":

@@ -2,6 +2,7 @@
 //! own, so a node learns of a change only over the network.
 
 mod deltas;
+mod earlier_bundles;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

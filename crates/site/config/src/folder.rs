@@ -2,7 +2,7 @@
 //!
 //! A change is made by writing one record with all its new texts, and every read goes through that record. Each text is
 //! then moved into its own file. One that cannot be, as on a read-only mount, stays in the record and is in force from
-//! there, until someone puts another file in that place.
+//! there, until someone puts another file in that place. The files of an earlier edition take no text's place.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Read, Seek, SeekFrom, Write};
@@ -17,7 +17,7 @@ use zeroize::Zeroizing;
 
 use super::delta::{Delta, deltas_text};
 use super::edition::Edition;
-use super::editions::DELTAS_FILE;
+use super::editions::{DELTAS_FILE, EDITION_FILE};
 use super::sealed::SealedFile;
 use super::settings::NodeSettings;
 use super::text::sha256_hex;
@@ -49,12 +49,19 @@ pub struct Folder {
     sealed: Option<SealedFile>,
     /// What the record holds.
     unwritten: Vec<Replacement>,
+    /// The record has yet to say that its texts replace an earlier edition's files, which have been put here since.
+    has_earlier_files: bool,
 }
 
 impl Folder {
     /// Only the files themselves.
     pub(super) fn plain(settings_path: &Path) -> Self {
-        Self { settings_path: settings_path.into(), sealed: None, unwritten: Vec::new() }
+        Self {
+            settings_path: settings_path.into(),
+            sealed: None,
+            unwritten: Vec::new(),
+            has_earlier_files: false,
+        }
     }
 
     /// `data` overrides the data folder that the settings name. Nothing is written.
@@ -80,8 +87,23 @@ impl Folder {
             Ok(serde_json::from_slice::<Vec<Replacement>>(&bytes)?)
         };
         let mut unwritten = read().with_context(|| path.display().to_string())?;
-        unwritten.retain(|file| digest_of(&self.join(&file.path)) == file.before);
-        Ok(Self { unwritten, ..self.clone() })
+        let has_earlier_files = unwritten.iter().any(|file| self.is_later_than_its_successor(file));
+        if has_earlier_files {
+            unwritten.iter_mut().for_each(|file| file.before = digest_of(&self.join(&file.path)));
+        } else {
+            unwritten.retain(|file| digest_of(&self.join(&file.path)) == file.before);
+        }
+        Ok(Self { unwritten, has_earlier_files, ..self.clone() })
+    }
+
+    /// Whether it is the edition, and an earlier one has been put in its place.
+    fn is_later_than_its_successor(&self, saved: &Replacement) -> bool {
+        let path = self.join(EDITION_FILE);
+        let is_later = || {
+            let put = Edition::parse(&fs::read_to_string(&path).ok()?).ok()?;
+            Edition::parse(&saved.text).ok().map(|saved| saved.id() != put.id() && saved.follows(&put))
+        };
+        self.join(&saved.path) == path && digest_of(&path) != saved.before && is_later() == Some(true)
     }
 
     pub fn settings_path(&self) -> &Path {
@@ -130,8 +152,8 @@ impl Folder {
     pub fn replace(&self, files: Vec<Replacement>) -> Result<Self> {
         let is_read_only = self.is_read_only();
         let sealed = self.sealed.as_ref().filter(|sealed| is_read_only || sealed.path.exists());
-        let mut new = self.clone();
-        if !files.is_empty() {
+        let mut new = Self { has_earlier_files: false, ..self.clone() };
+        if !files.is_empty() || self.has_earlier_files {
             new.unwritten
                 .retain(|old| files.iter().all(|file| self.join(&file.path) != self.join(&old.path)));
             new.unwritten.extend(files);
@@ -163,14 +185,17 @@ impl Folder {
         Some(self.sealed.as_ref()?.path.with_file_name(CAUGHT_UP))
     }
 
+    pub(super) fn in_data(&self, name: &str) -> Option<PathBuf> {
+        Some(self.sealed.as_ref()?.path.with_file_name(name))
+    }
+
     fn is_read_only(&self) -> bool {
         rustix::fs::access(self.join(""), rustix::fs::Access::WRITE_OK).is_err()
     }
 
     /// Beside `node.toml`, and in the data folder.
     pub(super) fn deltas_paths(&self) -> impl Iterator<Item = PathBuf> {
-        let in_data = self.sealed.iter().map(|sealed| sealed.path.with_file_name(DELTAS_FILE));
-        [self.join(DELTAS_FILE)].into_iter().chain(in_data)
+        [self.join(DELTAS_FILE)].into_iter().chain(self.in_data(DELTAS_FILE))
     }
 
     /// `news` are the edition's last. Only they are written, if the file has the rest and is not the directory's too.
@@ -237,7 +262,7 @@ fn digest_of(path: &Path) -> Option<String> {
     }
 }
 
-fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
+pub(super) fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
     write_with(path, |file| file.write_all(bytes))
 }
 
@@ -306,6 +331,32 @@ mod tests {
             folder = folder.replace(files.collect()).unwrap().reopen().unwrap();
         }
         assert_eq!(texts(&folder), ["first", "second", "third"]);
+    }
+
+    /// A1484.
+    #[test]
+    fn saved_texts_give_way_to_a_later_editions_files_and_not_to_an_earlier_ones() {
+        let ca = keybraid_tls::Authority::create("test").unwrap();
+        let ann = ca.issue(keybraid_tls::Role::Operator, "ann", &[]).unwrap().credentials().unwrap();
+        let after =
+            |last: &[Edition]| Edition::sign(&ann, last, Vec::new(), &[].into(), Default::default()).ok();
+        let editions = std::iter::successors(after(&[]), |last| after(std::slice::from_ref(last)));
+        let editions = Vec::from_iter(editions.take(4).map(|edition| edition.to_text()));
+        let dir = tempfile::tempdir().unwrap();
+        let mut folder = recorded(dir.path(), None);
+        let install = |folder: &Folder, edition: usize, text| {
+            fs::write(folder.join(EDITION_FILE), &editions[edition]).unwrap();
+            NAMES.iter().for_each(|name| fs::write(folder.join(name), text).unwrap());
+        };
+        install(&folder, 0, "old");
+        folder.unwritten.extend(folder.replacement(EDITION_FILE.as_ref(), &editions[2]));
+        folder.write_record(None).unwrap();
+        for (edition, expected) in [(1, "new"), (2, "installed"), (3, "installed")] {
+            install(&folder, edition, "installed");
+            let read = folder.reopen().unwrap();
+            assert_eq!(texts(&read), [expected; 3]);
+            assert_eq!(read.text(EDITION_FILE.as_ref()).unwrap(), editions[edition.max(2)]);
+        }
     }
 
     #[test]

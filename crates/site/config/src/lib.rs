@@ -22,6 +22,7 @@ mod mask;
 mod order;
 mod past;
 mod piece;
+mod remembered;
 mod revocations;
 mod sealed;
 mod settings;
@@ -48,6 +49,7 @@ pub use map::{MAP_FORMAT, MapLink, MapNode, MapStandby, NetworkMap, STANDBY_SUFF
 pub use mask::{MASK_FILE, erase_masks_before, parse_mask};
 pub use order::{Act, Order, Terms};
 pub use piece::{PIECE_BYTES, Piece, PieceText};
+pub use remembered::remember_revocations;
 pub use revocations::Revocations;
 pub use settings::{DeviceSettings, NodeSettings, ServerLimits};
 pub use text::{Fingerprint, sha256_hex};

@@ -64,7 +64,9 @@ impl Loaded {
     }
 
     pub fn read_from(folder: &Folder) -> Result<Self> {
-        Ok(Self::read_under(folder, &Update::default(), Editions::read_from(folder)?)?.0)
+        let mut editions = Editions::read_from(folder)?;
+        super::remembered::recall(folder, &mut editions)?;
+        Ok(Self::read_under(folder, &Update::default(), editions)?.0)
     }
 
     /// Checks that a node could load these files, and writes nothing. An operator's tools ask before they sign.

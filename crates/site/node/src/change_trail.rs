@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use keybraid_config::{Change, Delta, Loaded, NodeSettings, Revision, Vouched};
+use keybraid_config::{Change, Delta, Loaded, NodeSettings, Revision, Vouched, remember_revocations};
 use keybraid_store::audit::Event;
 use keybraid_store::{AuditQuery, AuditReader};
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,9 @@ impl ChangeTrail {
 
     /// `before` is what a running node had, and who brought the change. Blocks until it is durable.
     pub fn record(&mut self, before: Option<(&Loaded, &str)>, new: &Loaded) {
+        if let Err(cause) = remember_revocations(before.map(|(old, _)| old), new) {
+            tracing::warn!("an earlier bundle could undo a revocation: {cause:#}");
+        }
         self.record_editions(before, new);
         self.record_installed(new, before.map(|(_, by)| by));
     }

@@ -10,7 +10,7 @@ use keybraid_etsi::ClientError;
 
 use super::*;
 
-async fn large() -> Running {
+pub(super) async fn large() -> Running {
     let net = Running::start().await;
     enlarge(net.dir());
     net
@@ -163,7 +163,9 @@ async fn a_revocation_overtakes_a_gap_and_deltas_spread_from_one_node() {
     admin(&copy, &["sync"]);
     change_at(&mut net, &["north"], &copy, &["enrol dave --node east", "revoke alice"]).await;
     net.kill("north").await;
-    std::fs::remove_file(net.file("north", "deltas.jsonl")).unwrap();
+    for copy in ["deltas.jsonl", "data/revoking-heads.json"] {
+        std::fs::remove_file(net.file("north", copy)).unwrap();
+    }
     change_at(&mut net, &NODES, &copy, &[]).await;
 
     let (operator, last) = (Operator::open(&dir).unwrap(), last_edition(&copy).0);
