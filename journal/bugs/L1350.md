@@ -1,7 +1,5 @@
 # L1350: a former recorder's old deed ends a key that both keepers still have
 
-**Known issue.** If a key within a site with a standby gets its wrap only after it was first recorded, and the site and its latest recorder then lose their copies, a former recorder's deed ends it. The slave gets 400, although the keepers could rebuild the key. That is past the fault budget.
-
 **Found by** the fault search, in seed 3298734886364. It has been shown only in virtual time.
 
 **Promise broken.** An acknowledged key can be collected while a copy of it is left.
@@ -18,6 +16,12 @@
 
 **Cause.** For a deed with no wrap, whose key is on no disk here, `review_deed` in [`deeds.rs`](../../crates/site/core/src/stock/ledger/deeds.rs) ends the key at once. `recall` then ignores the keepers' deed, since `has_ended` is true. The trace shows the ended deed's write, and no write for the deposits. The rest is from reading the code.
 
-**Fix to try.** Keep such a deed parked until the keepers have answered.
+**The same mistake elsewhere.** An older wrap, with a pad at a keeper that has retired, ended its key likewise. A former recorder's deed replaced a later wrap that was parked on the disk. And a recovery node ended a wrap on a keeper's word while a recorder had yet to give a later one. The first was staged, and the other two were read.
 
-**Test.** `the_seeds_of_open_bugs_fail_for_those_alone` expects the failure.
+**Fix.** Fetch all, then judge. A deed with a token, for a key within the node, stays parked until every keeper has answered or retired. No deed replaces a later wrap. A recovery node ends no wrap on a keeper's word until its estate is whole.
+
+**What lost.** Giving up at the end of the key's lifetime. A key that comes back starts its lifetime again, so a timer could give one token two keys.
+
+**Cost.** No sync or message. After a lost disk, a retry for a key that really is lost gets `catching_up` for as long as any neighbour is silent.
+
+**Tests.** `scripted/keepers/older_deeds.rs`, whose three fail without the fix, and a unit test in `estates.rs`.

@@ -2,6 +2,7 @@
 
 mod deposits;
 mod given_up;
+mod older_deeds;
 mod refused;
 mod unheard;
 

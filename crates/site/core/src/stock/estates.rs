@@ -233,10 +233,14 @@ impl Estates {
         self.get(untagged).is_some_and(|deed| deed.heir().is_some())
     }
 
-    /// `from` says that this key or pad is finished.
+    /// `from` says that this key or pad is finished. A recorder that has yet to answer may have a wrap under other pads.
     pub fn on_gone(&mut self, env: &mut Env, from: NodeId, id: KeyId) {
         let untagged = self.by_pad.get(&id).copied().unwrap_or(id);
-        if self.authorities(env, untagged).contains(&(from, id)) {
+        let may_be_outdated =
+            |(stock, deed): &(StockId, Deed)| deed.heir().is_some() && self.may_grow(env, stock.source);
+        if self.authorities(env, untagged).contains(&(from, id))
+            && !self.deeds.get(&untagged).is_some_and(may_be_outdated)
+        {
             self.end(env, untagged);
         }
     }
@@ -349,4 +353,36 @@ pub(super) fn holder_in(env: &Env, stock: StockId) -> Option<NodeId> {
 fn heirs_pads(deed: &Deed) -> impl Iterator<Item = Place> {
     let wrap = deed.facts.wrap.iter().filter(|wrap| wrap.heir.is_some());
     wrap.flat_map(|wrap| &wrap.pads).take(PADS).copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::{Facts, Heir, Issued, Wrap};
+    use crate::{Moves, Refuge};
+
+    /// L1350.
+    #[test]
+    fn a_pad_that_is_gone_ends_its_wrap_only_once_every_recorder_has_answered() {
+        let (mut env, mut estates, mut moves) = (Env::for_tests(), Estates::default(), Moves::default());
+        let (lost, keeper, (recorders, witnesses, view)) = (NodeId(1), NodeId(2), Default::default());
+        let recovery = Recovery { node: lost, up_to: 1, ceiling: 9, recorders, witnesses, view };
+        moves.refuges.set("bob".into(), Some(Refuge { home: lost, node: env.me(), stamp: 1 }));
+        moves.recover(&recovery);
+        env.config.moves = moves.into();
+        let [id, pad] = [1, 2].map(|serial| KeyId::new(serial, lost, Default::default()));
+        let to = |destination| StockId { source: lost, destination, grade: Default::default() };
+        let (pads, heir) = (vec![(to(keeper), pad)], Some(Heir { node: env.me(), seals: Vec::new() }));
+        let facts = Facts {
+            issued: Some(Issued { id, master: "alice".into(), slave: "bob".into(), retry: None }),
+            wrap: Some(Wrap { pads, former_pads: Vec::new(), mask: None, text: vec![1], heir }.into()),
+            ..Facts::default()
+        };
+        estates.take(&mut env, (to(lost), id), Deed::new([1; 16], facts)).unwrap();
+        estates.on_gone(&mut env, keeper, pad);
+        assert!(estates.has_wrap(id), "a later wrap would now be ignored");
+        estates.on_whole(&recovery);
+        estates.on_gone(&mut env, keeper, pad);
+        assert!(!estates.has_wrap(id));
+    }
 }

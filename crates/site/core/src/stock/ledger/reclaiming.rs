@@ -44,6 +44,8 @@ pub(crate) struct Reclaiming {
     keepers: BTreeSet<NodeId>,
     open: BTreeMap<NodeId, Question>,
     heard: BTreeSet<NodeId>,
+    /// The deeds that waited for every keeper's answer have been judged.
+    has_judged: bool,
     halves: BTreeMap<Place, Deed>,
     /// Since when this run has had a mask, and the longest lifetime that its keys have had.
     masked_since: Option<Micros>,
@@ -158,6 +160,13 @@ impl Question {
 }
 
 impl Ledger {
+    /// Gives up the deeds of which no keeper had a later one, once the last has answered or retired.
+    pub fn judge_deeds(&mut self, env: &mut Env) {
+        if self.reclaiming.is_done() && !std::mem::replace(&mut self.reclaiming.has_judged, true) {
+            self.review_deeds(env, None);
+        }
+    }
+
     pub fn on_reclaim_message(&mut self, env: &mut Env, node: NodeId, message: ReclaimMessage) {
         let (nonce, deposits, rest) = match message {
             ReclaimMessage::Reclaim { nonce, from } => {
