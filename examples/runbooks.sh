@@ -3,7 +3,7 @@
 # Usage: [SCENARIO=FILE] [LOAD_OPTIONS=...] [HEAD_START=S] [SECONDS_OF_LOAD=S] examples/runbooks.sh NEW_DIRECTORY RUNBOOK, with one of
 #   blackout
 #   upgrade LATER      LATER is a later keybraidd, such as the example `later-release`
-#   from-0.2.0 FOLDER  FOLDER has that release's keybraid and keybraidd
+#   all-at-once FOLDER FOLDER has an earlier release's keybraid and keybraidd
 # shellcheck disable=SC2034,SC2086  # The page's blocks read the variables, and lists are split on purpose.
 set -eu
 here=$(dirname "$(realpath "$0")") dir=${1:?name a new directory} runbook=${2:?name a runbook}
@@ -64,7 +64,6 @@ end_load() {
         END { print "The longest time between two keys of a pair:", gap, "s"; for (pair in last) if (last[pair] != "served") exit 1 }' \
         "$dir/history.csv" || fail "a pair is not served at the end"
 }
-files_of() { find "$KEYBRAID_DIR/nodes/$1" -printf '%p %T@ %s\n' | sort; }
 
 blackout() {
     up keybraid
@@ -97,19 +96,11 @@ upgrade() {
     end_load '.rekeys.served == .rekeys.asked'
 }
 
-from-0.2.0() {
-    local old=${1:?name the folder}/keybraidd new=$this before
-    up "$1/keybraid"
+all-at-once() {
+    local new=$this
+    up "${1:?name the folder}/keybraid"
     begin_load 40
-    stop $one && before=$(files_of $one) && start "$new" $one && sleep 3
-    keybraid admin finalise 2>&1 | grep "these run an earlier release" || fail "it was finalised too soon"
-    [[ $(files_of $one) == "$before" ]] || fail "$one has written to its disk"
-    upgraded=$one follow back-to-0.2.0
-    note_roles "$1/keybraid"
-    "$1/keybraid" admin sync
-    follow standbys-first
-    sleep 3
-    follow all-the-rest
+    follow all-at-once
     follow thaw
     end_load true
 }

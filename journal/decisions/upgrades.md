@@ -43,6 +43,19 @@ The map names the protocol and store format in force. A program speaks from that
 The example `later-release` is the node with both numbers raised, which costs a link and no second compile. It tests those gates, but its messages and records are today's.
 Three passes over seven machines (up, back and up) and `finalise` missed none of 4,000 rekeys. Release 0.2.0 cannot be kept from starting on a wiped folder.
 
+## After 0.4.0
+
+Running beside 0.3.0 took 16 gates in the core and a second set of the gateway's errands. CI has no such release, so only stand-ins tested them, and four wrong answers lay there ([W1342](../bugs/W1342.md)).
+So a running network upgrades only from a finalised 0.4.0. Protocol 6 and store format 7 are behind one gate, `AFTER_0_4`.
+
+| For an older map | Outcome |
+|---|---|
+| Refuse to start until `finalise --offline` has made new bundles | Not built. `finalise` asks running nodes for moved masters' recorders, and every machine would need a bundle by hand. |
+| Start at once, and refuse older peers | Not built. One machine of a running 0.3.0 network would write records that it could not take back, which is [A370](../bugs/A370.md) again. |
+| Wait as for a folder of 0.2.0, then speak only protocol 6 | Chosen. The wait was there already. Format 7 marks a folder that has had its word, so a restart does not wait again. |
+
+The plan was to delete that wait and `spread/hearsay.rs` too. Neither serves only a mixed network. Hearsay lets a machine that missed an edition of 0.2.0 catch up before it serves, which a stopped network needs as much.
+
 ## Evacuation
 
 It is one move of many applications, whose lines remember their home. On seven machines, 5,000 left a dead site in 0.44 s. Coming back took 0.6 s, and the longest rekey meanwhile took 0.35 and 0.45 s.

@@ -48,7 +48,7 @@ impl Formats {
         self.protocol >= protocol
     }
 
-    /// Whether release 0.3.0 may still be in use. Its commands refuse a map with a member that they do not know.
+    /// Whether 0.4.0 has never been finalised. This release cannot keep to such formats, so it runs beside no earlier one.
     pub fn are_of_0_3_0(self) -> bool {
         self == Self::default()
     }
@@ -69,6 +69,20 @@ impl Formats {
 
     /// Those that this program speaks while these are in force.
     pub fn protocols(self) -> RangeInclusive<u32> {
-        self.protocol..=Self::newest().protocol
+        self.kept().protocol..=Self::newest().protocol
+    }
+
+    /// Those in which it leaves a data folder. It gives any other the first.
+    pub fn stores(self) -> RangeInclusive<i32> {
+        self.kept().store..=Self::newest().store
+    }
+
+    /// A data folder of an earlier format is converted only once the rest of the network is known to be upgraded.
+    pub fn oldest_to_serve_from(self) -> i32 {
+        if self.are_of_0_3_0() { Self::OF_THIS_RELEASE.store } else { Self::default().store }
+    }
+
+    fn kept(self) -> Self {
+        if self.are_of_0_3_0() { Self::OF_THIS_RELEASE } else { self }
     }
 }

@@ -1,5 +1,5 @@
-//! This release cannot serve beside 0.2.0, or from its data folder, and converting that cannot be undone.
-//! So a machine writes nothing until `admin finalise`, or until its partner and most machines say that they are
+//! This release runs beside none before a finalised 0.4.0, and an older data folder cannot go back once it has served.
+//! So a machine with one writes nothing until `admin finalise`, or until its partner and most machines say that they are
 //! upgraded and have met none that is not. Silence says nothing, since a stopped machine may have either release.
 
 use std::sync::Arc;
@@ -18,9 +18,11 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
 use crate::api::serve_scrapers;
-use crate::framing::HISTORY_PROTOCOL;
 use crate::peers::{Found, probe};
 use crate::ports::Ports;
+
+/// A TLS application protocol that release 0.4.0 lacks. Nothing follows the handshake.
+pub const UPGRADED_PROTOCOL: &[u8] = b"keybraid-upgraded/1";
 
 const WAITS: &str = "upgraded, and waiting for `keybraid admin finalise`";
 const PROBES_AT_ONCE: usize = 16;
@@ -64,7 +66,11 @@ async fn wait(config: Arc<Loaded>, ports: &Ports) -> Result<bool> {
                 tokio::select! { verdict = look => verdict, never = greet(&config, &mut peers) => never };
         }
         if let Verdict::HeldBy(other) = verdict {
-            tracing::warn!("{:?} runs an earlier release, or has met one", config.machine_name(other));
+            tracing::warn!(
+                "{:?} runs an earlier release, or has met one. Upgrade to 0.4.0 and finalise that first, or else stop \
+                 and upgrade every machine",
+                config.machine_name(other)
+            );
             // Hanging up holds the others too.
             loop {
                 drop(peers.accept().await);
@@ -103,7 +109,7 @@ async fn look_around(config: &Arc<Loaded>) -> Verdict {
 /// A finished handshake is this machine's word.
 async fn greet(config: &Loaded, peers: &mut Strangers) -> ! {
     let mut tls = config.peer_tls.clone();
-    Arc::make_mut(&mut tls).alpn_protocols.push(HISTORY_PROTOCOL.into());
+    Arc::make_mut(&mut tls).alpn_protocols.push(UPGRADED_PROTOCOL.into());
     loop {
         let (socket, stranger) = peers.accept().await;
         tokio::spawn(stranger.allow(GREETING_LIMIT, TlsAcceptor::from(tls.clone()).accept(socket)));

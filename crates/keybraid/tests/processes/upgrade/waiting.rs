@@ -1,4 +1,4 @@
-//! A machine that finds one of release 0.2.0 writes nothing until `admin finalise`.
+//! A machine that finds one of a release before a finalised 0.4.0 writes nothing until `admin finalise`.
 
 use keybraid_core::Refusal;
 
@@ -11,8 +11,12 @@ fn contents(released: &Released) -> Vec<(PathBuf, Vec<u8>)> {
 }
 
 #[tokio::test]
-async fn machines_that_start_among_the_last_releases_write_nothing_until_it_is_finalised() {
-    let released = Released::signed("format-5", "127.0.45.1").await;
+async fn machines_that_start_among_an_older_releases_write_nothing_until_it_is_finalised() {
+    start_among_older_machines(Released::signed("format-5", "127.0.45.1").await).await;
+    start_among_older_machines(Released::signed("format-6", "127.0.46.1").await).await;
+}
+
+async fn start_among_older_machines(released: Released) {
     let (before, operator) = (contents(&released), Operator::open(&released.path("operator")).unwrap());
     let start = async |name: &str| {
         let (daemon, machine) = (released.start("node", name), operator.map.machine_named(name).unwrap());
@@ -22,7 +26,7 @@ async fn machines_that_start_among_the_last_releases_write_nothing_until_it_is_f
         until("it waits", waits).await;
         daemon
     };
-    // Like 0.2.0, `south` takes a connection and ends it.
+    // Like an older release, `south` takes a connection and ends it.
     let south = tokio::net::TcpListener::bind(&operator.map.nodes[2].address).await.unwrap();
     let hang_up = async move {
         loop {
@@ -40,6 +44,8 @@ async fn machines_that_start_among_the_last_releases_write_nothing_until_it_is_f
     assert_eq!(released.app(&"alice".into()).send(&order).await.unwrap().status, 503);
     released.run("admin finalise").fails(2, "\"south\"");
     assert!(contents(&released) == before);
+    let log = std::fs::read_to_string(released.path("machines/east.standby/node.log")).unwrap();
+    assert!(log.contains("\"south\" runs an earlier release"), "{log}");
 
     released.run("admin finalise --force").fails(1, "\"south\"");
     running.extend([released.start("node", "south"), released.start("links", "links")]);

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use keybraid_core::wire::WITH_FATES;
 use keybraid_core::{Custody, Entrusted, MachineId, NodeId, Recovery, Role, Tally};
 
 use super::only_copies::{check_wraps_are_fetched, ever_linked_to, has_left_no_keys, is_retired};
@@ -139,7 +138,7 @@ impl Departure {
 
     /// A home takes any token that it lacks for new, once the former home is retired.
     pub(super) async fn check_its_tokens_have_followed(&self, deployment: &Deployment) -> Result<()> {
-        if self.kind != Kind::Retired || self.has_spread || deployment.map.formats.protocol < WITH_FATES {
+        if self.kind != Kind::Retired || self.has_spread {
             return Ok(());
         }
         let (node, operator) = (self.machine.node, Operator::open(deployment.layout.root())?);

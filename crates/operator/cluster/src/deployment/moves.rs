@@ -6,7 +6,6 @@ use std::time::SystemTime;
 use anyhow::{Result, ensure};
 use keybraid_config::{Application, FormerHome, NodeSettings};
 use keybraid_core::NodeId;
-use keybraid_core::wire::WITH_FATES;
 
 use super::Deployment;
 use super::apply::home_of;
@@ -174,8 +173,7 @@ impl Deployment {
 
     /// Those that have their ceilings, but whose tokens a later home would await from that node alone.
     pub fn stays_without_recorders(&self) -> Vec<OpenStay> {
-        let has_fates = self.map.formats.protocol >= WITH_FATES;
-        let mut stays = self.stays(|stay| has_fates && stay.ceiling.is_some() && stay.recorders.is_none());
+        let mut stays = self.stays(|stay| stay.ceiling.is_some() && stay.recorders.is_none());
         stays.retain(|stay| !stay.is_shut_out);
         stays
     }
@@ -215,7 +213,7 @@ impl Deployment {
         if home.ceiling.is_none() {
             (home.ceiling, home.debt) = (Some(ceiling), finding.debt);
         }
-        home.recorders = finding.recorders.clone().filter(|_| self.map.formats.protocol >= WITH_FATES);
+        home.recorders = finding.recorders.clone();
         Ok(())
     }
 

@@ -48,9 +48,6 @@ impl Deployment {
     /// Copies into the map the witnesses of each node that may be recovered, so that all know whose word to take for that.
     /// No list is removed, since the node may never hear of the next.
     pub(super) fn list_witnesses(&mut self) -> Result<()> {
-        if self.map.formats.are_of_0_3_0() {
-            return Ok(());
-        }
         let guarded = self.applications.iter().filter(|app| app.recovery.is_some() && !app.revoked);
         let homes = BTreeSet::from_iter(guarded.filter_map(|app| self.node_ids.get(&app.node).copied()));
         // A delta can give any application a recovery node, and cannot change the map.

@@ -39,10 +39,7 @@ impl Api {
         if !expiring.is_empty() {
             report.status.alarms.push(Alarm { kind: AlarmKind::CertificateExpiring, about });
         }
-        // Release 0.3.0 could not read a status with this alarm.
-        if self.audit.last_found_loss().is_some_and(|at| at.elapsed() < TRAIL_GAP_LASTS)
-            && !self.config().formats.are_of_0_3_0()
-        {
+        if self.audit.last_found_loss().is_some_and(|at| at.elapsed() < TRAIL_GAP_LASTS) {
             report.status.alarms.push(Alarm { kind: AlarmKind::TrailGap, about });
         }
         for (reason, count) in self.keys.own_refusals() {

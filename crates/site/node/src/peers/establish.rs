@@ -21,8 +21,9 @@ use super::connection::{self, Drain};
 use super::names::Names;
 use super::{PeerEvent, PeerEvents};
 use crate::current::Current;
-use crate::framing::{HISTORY_PROTOCOL, agree_within};
+use crate::framing::agree_within;
 use crate::logging::{Throttle, explain};
+use crate::upgrade::UPGRADED_PROTOCOL;
 
 /// The kernel drops a connection whose data goes unacknowledged this long. Left alone it would back
 /// off for minutes, and notice late that a peer is back. A paused peer's kernel still acknowledges.
@@ -84,9 +85,9 @@ pub async fn dial_for(protocol: &[u8], config: Arc<Loaded>, peer: MachineId) -> 
 
 #[derive(PartialEq, Eq)]
 pub enum Found {
-    /// It speaks a protocol that release 0.2.0 lacks.
+    /// It runs a release after 0.4.0.
     Upgraded,
-    /// It takes a connection, but will not speak that.
+    /// It takes a connection, but will not say so.
     Unwilling,
     Nothing,
 }
@@ -94,7 +95,7 @@ pub enum Found {
 pub async fn probe(config: Arc<Loaded>, peer: MachineId) -> Found {
     let look = async {
         let socket = connect(&config, &Names::default(), peer).await.ok()?;
-        let greeted = handshake_out(socket, config.clone(), peer, Some(HISTORY_PROTOCOL), None).await;
+        let greeted = handshake_out(socket, config.clone(), peer, Some(UPGRADED_PROTOCOL), None).await;
         Some(greeted.map_or(Found::Unwilling, |_| Found::Upgraded))
     };
     timeout(HANDSHAKE_LIMIT, look).await.ok().flatten().unwrap_or(Found::Nothing)
@@ -131,7 +132,8 @@ struct Reception {
 impl Host for Reception {
     fn tls(&self) -> Arc<ServerConfig> {
         let mut tls = self.config.borrow().peer_tls.clone();
-        Arc::make_mut(&mut tls).alpn_protocols.extend(self.others.iter().map(|(name, _)| name.to_vec()));
+        let names = self.others.iter().map(|(name, _)| *name).chain([UPGRADED_PROTOCOL]);
+        Arc::make_mut(&mut tls).alpn_protocols.extend(names.map(Vec::from));
         tls
     }
 
@@ -226,7 +228,9 @@ async fn greet(mut stream: Stream, config: &Loaded, drain: Option<&Drain>) -> Re
     if protocol_of(&stream).is_none() {
         let first = drain.map(Drain::take_first).unwrap_or_default();
         let agreed = agree_within(config.formats.protocols(), &mut stream, &first).await;
-        agreed.inspect_err(|_| drain.into_iter().for_each(|drain| drain.put_back(first.clone())))?;
+        agreed
+            .inspect_err(|_| drain.into_iter().for_each(|drain| drain.put_back(first.clone())))
+            .with_context(|| format!("greeting {:?}", config.machine_name(peer)))?;
     }
     Ok((stream, peer, identity))
 }
