@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Records what a release leaves on disk, for tests/processes/upgrade.rs. Run it once for each release:
 #
-#   make.sh PATH/TO/RELEASED/keybraid format-5
+#   make.sh PATH/TO/RELEASED/keybraid 0.4.0
 #
 # The keys in the result protect nothing. Its certificates, reserves and trail last for 100 years.
 # shellcheck source=crates/keybraid/tests/released/network.sh
@@ -25,6 +25,7 @@ cp operator/apps/bob.* revoked
 admin renew --app bob
 admin revoke-cert revoked/bob.pem
 admin add-auditor eve
+admin enrol mia --node east
 sleep 15
 rekey
 stop TERM west
@@ -38,7 +39,10 @@ sleep 35
     issue alice west frank number=2 -H 'Idempotency-Key: enrolled-again'
     issue frank east alice number=2
     issue frank east bob 'number=1&size=2048'
+    issue mia east alice number=1 -H 'Idempotency-Key: moved'
 } >waiting.jsonl
+admin move mia --node west
+curl -sSf --cacert operator/ca.pem --cert operator/apps/bob.pem --key operator/apps/bob.key "${url[east]}/capabilities" >/dev/null
 # A stock gets a reserve only after steady demand, on links that have key to spare.
 until status west | jq -e 'any(.stocks[]; .reserve_bytes > 0)' >/dev/null; do rekey && sleep 0.7; done
 sleep 1
@@ -62,11 +66,14 @@ for node in "${nodes[@]}"; do
     cp -r "machines/$node/data" copy
     start "$node" --data copy
     sleep 1
-    operate "$node" take-over -X POST >/dev/null
-    sleep 1
+    until status "$node" | jq -e '.machine.role == "active"' >/dev/null; do
+        operate "$node" take-over -X POST >/dev/null
+        sleep 1
+    done
     status "$node" >"found/$node-status.json"
     "$keybraid" audit query --dir operator --node "${node%.standby}" --json >"found/$node-trail.jsonl" ||
         [[ $node == east* ]]
+    "$keybraid" report --dir operator --since 2020-01-01T00:00:00Z --json >"found/$node-report.json" || (($? == 1))
     stop TERM "$node"
     rm -r copy
 done

@@ -11,7 +11,8 @@ cd "$scratch"
 
 # The map is signed, so the tests cannot move it. These addresses are unlikely to be in use.
 # Each archive has its own, so that their tests can run together.
-host=127.0.4${2//[^0-9]/}.${3:-1}
+digits=${2//[^0-9]/}
+host=127.0.$((${#digits} == 1 ? 40 + digits : 100 + 10#$digits)).${3:-1}
 standby_host=${host%.*}.$((${3:-1} + 1))
 nodes=(west north south east east.standby)
 declare -A pid url=([west]=https://$host:9400 [north]=https://$host:9403 [south]=https://$host:9406
