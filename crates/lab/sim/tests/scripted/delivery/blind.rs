@@ -12,6 +12,7 @@ const BLIND_RECORD: u8 = 16;
 /// Leaves what release 0.4.0 stored at an application's first SKIP call, in a network that is not finalised.
 pub(super) fn has_called_0_4_by_skip(net: &mut Net, node: NodeId, name: &str) {
     set_protocol(net, 5);
+    net.wait(2 * SECOND);
     let outage = net.kill(node, DiskFate::Kept);
     let record = Secret::concat(&[&[name.len() as u8], name.as_bytes(), &[0, 1]]);
     net.world().records_mut(node.into()).unwrap().insert(vec![BLIND_RECORD, 0], record.into());
