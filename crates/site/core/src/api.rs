@@ -342,6 +342,10 @@ pub struct Company {
     pub partner: Option<u64>,
     /// The number of an active machine's incarnation, or a standby's session.
     pub term: u64,
+    /// It is in no session, and no view that may be chosen names its partner.
+    pub is_alone: bool,
+    /// It rises whenever the node may have gone on without this machine. A takeover from a session leaves it.
+    pub absences: u64,
 }
 
 /// What one node knows of some of a pair's keys. Another may hold those that it lacks.

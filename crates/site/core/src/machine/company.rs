@@ -11,6 +11,7 @@ impl Machine {
             State::Following(following) => (Some(following.active), following.session),
             State::Waiting(_) => return None,
         };
-        Some(Company { run: self.parts.port.run, partner, term })
+        let (is_alone, absences) = (self.is_alone() && partner.is_none(), self.parts.port.absences);
+        Some(Company { run: self.parts.port.run, partner, term, is_alone, absences })
     }
 }

@@ -26,6 +26,8 @@ pub(super) struct Port {
     pub is_expiring: bool,
     pub is_stopping: bool,
     pub is_dismissed: bool,
+    /// As [`Company`](crate::Company) has it.
+    pub absences: u64,
     /// Where the partner last spoke, since the newest connection may be a copy's.
     pub partners_line: Option<u64>,
     pub now: Now,
@@ -57,6 +59,7 @@ impl Port {
             is_expiring: false,
             is_stopping: false,
             is_dismissed: false,
+            absences: 0,
             partners_line: None,
             now,
             out,

@@ -108,6 +108,7 @@ impl Machine {
     fn lead(&mut self, offer: Option<Offer>, is_heir: bool, has_word: bool) {
         let mut active = Active::new(&mut self.parts, is_heir);
         active.has_word = has_word;
+        self.parts.port.absences += u64::from(has_word);
         self.takeovers += u64::from(offer.is_none_or(|offer| offer.candidate.gives_way));
         if let Some(Offer { line, candidate, .. }) = offer {
             active.on_candidate(&mut self.parts, line, candidate);
@@ -152,6 +153,7 @@ impl Machine {
             State::Active(active) => {
                 let hands_over = active.is_in_step(parts);
                 active.stop(parts);
+                parts.port.absences += 1;
                 self.has_stale_calls_until = parts.port.time() + STALE_CALLS_LAST;
                 let mut waiting = Waiting::new(parts, false);
                 if active.is_admitted() {
@@ -220,6 +222,7 @@ impl Machine {
                     && !parts.election.is_sealed() =>
             {
                 self.state = State::Following(Following::new(parts, line, &lead).into());
+                parts.port.absences += 1;
                 self.on_partner_message(line, ToPartner::Lead(lead));
             }
             (State::Waiting(waiting), ToPartner::Waiting(candidate, _)) => {
