@@ -60,6 +60,7 @@ fn without_the_wire_link_bits_are_labelled_estimates() {
                 full: false,
                 is_supply_unknown: false,
                 discarded_bytes: 0,
+                unkept_bytes: 0,
                 peer,
                 usable,
                 reserve_bytes: 50,

@@ -7,6 +7,8 @@ mod habits;
 mod net;
 #[path = "devices/replaced.rs"]
 mod replaced;
+#[path = "devices/stored.rs"]
+mod stored;
 
 use keybraid_core::{Alarm, AlarmKind, Limits, MILLISECOND, NodeId, SECOND};
 use keybraid_model::{DeviceSizes, Link, LinkFault, Network, Node, Scenario};

@@ -201,6 +201,7 @@ mod tests {
             full: false,
             is_supply_unknown: false,
             discarded_bytes: 0,
+            unkept_bytes: 0,
             intake_bytes,
             made_bytes,
             sent_bytes: 0,

@@ -143,6 +143,10 @@ pub struct LinkStatus {
     /// The reserve that this end has lately given up, since nothing could show it to be unspent.
     #[serde(default)]
     pub discarded_bytes: u64,
+    /// What it has discarded since it started for want of room or for its age, unless full devices would have dropped
+    /// as much. Only the leader counts it.
+    #[serde(default)]
+    pub unkept_bytes: u64,
     /// Pad that this end has sent under since it started.
     pub sent_bytes: u64,
     /// Pad that the other end has sent under since this node started.

@@ -56,6 +56,11 @@ pub struct DeviceHabits {
     pub far_end_holds_backlog: bool,
     /// Its IDs count from 1.
     pub counts_ids: bool,
+    /// Its status has no count, or counts no further than this.
+    pub has_no_count: bool,
+    pub counts_up_to: Option<u64>,
+    /// It has room for this much.
+    pub large_store_bytes: Option<u64>,
     /// Its status refreshes the count only this often.
     pub recounts_every: Micros,
     /// Only the follower's end reports an eavesdropper.
@@ -148,7 +153,7 @@ impl Device {
     }
 
     fn capacity(&self) -> u64 {
-        self.habits.small_store_bytes.unwrap_or(self.capacity)
+        self.habits.small_store_bytes.or(self.habits.large_store_bytes).unwrap_or(self.capacity)
     }
 
     fn keep_for_far_end(&mut self, id: DeviceKeyId, copy: Secret) {
@@ -224,6 +229,14 @@ impl World {
     /// `link` indexes the network's links.
     pub fn device_habits(&mut self, link: usize) -> &mut DeviceHabits {
         &mut self.devices[link].habits
+    }
+
+    /// Adds key to both of a link's devices at once, as a satellite's pass or a courier does.
+    pub fn load_devices(&mut self, link: usize, bytes: u64) {
+        let device = &mut self.devices[link];
+        device.generate(self.now, &mut self.notices);
+        device.store.push_back(Stored { bytes, diverged: false });
+        self.notices.push_back(Notice::Generated { link: device.link, bytes });
     }
 
     /// The far device restarts empty, and the near one keeps its backlog.
@@ -350,11 +363,15 @@ impl World {
         let device = &mut self.devices[index];
         let held = device.stored_bytes();
         if self.now >= device.count.1 {
-            device.count = (held, self.now + device.habits.recounts_every);
+            let counted = held.min(device.habits.counts_up_to.unwrap_or(u64::MAX));
+            device.count = (counted, self.now + device.habits.recounts_every);
         }
         let slow_bytes = device.habits.slow_draw_bytes.unwrap_or(u32::MAX);
-        let (mut keys, mut wanted) = (device.repeat(&mut self.rng), u64::from(max_bytes.min(slow_bytes)));
-        while keys.len() < MAX_KEYS_PER_DRAW
+        let mut wanted = u64::from(max_bytes.min(slow_bytes));
+        // A draw of nothing only reads the status.
+        let mut keys = if max_bytes > 0 { device.repeat(&mut self.rng) } else { Vec::new() };
+        while max_bytes > 0
+            && keys.len() < MAX_KEYS_PER_DRAW
             && let Some((taken, diverged)) = device.take_key(keys.len(), wanted)
         {
             wanted = wanted.saturating_sub(taken);
@@ -377,7 +394,8 @@ impl World {
         }
         let state = DeviceState {
             store_bytes: device.capacity(),
-            stored_bytes: Some(device.count.0.saturating_sub(held - device.stored_bytes())),
+            stored_bytes: (!device.habits.has_no_count)
+                .then(|| device.count.0.saturating_sub(held - device.stored_bytes())),
             draw_every: device.habits.small_store_bytes.map(|_| SMALL_STORE_PERIOD),
             has_more: (keys.len() >= MAX_KEYS_PER_DRAW && wanted > 0 || slow_bytes < max_bytes)
                 && !device.store.is_empty(),

@@ -84,6 +84,7 @@ impl Ring {
             full: false,
             is_supply_unknown: false,
             discarded_bytes: state.discarded_bytes,
+            unkept_bytes: 0,
             peer,
             usable: ![state.dead, state.paused].contains(&Some(peer)),
             reserve_bytes: state.reserve_bytes,

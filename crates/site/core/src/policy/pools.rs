@@ -17,6 +17,10 @@ const MAX_DRAW_PAUSE: Micros = 2 * SECOND;
 const WORTHWHILE_DRAW: u32 = 1024;
 /// A reserve that is half full takes a device's backlog at about this many times the link's rate.
 const REFILL: u64 = 20;
+/// How often a full link reads its devices' counts.
+const FULL_PAUSE: Micros = SECOND;
+/// While a reserve is out of reach, memory holds this many seconds of key even if the reserve has no room for them later.
+const LOCKED_S: u64 = 60;
 
 /// How much the leader should draw, and how long after the last draw.
 #[derive(Clone, Copy)]
@@ -25,6 +29,8 @@ pub(crate) struct Appetite {
     pub pause: Micros,
     /// The link is too fast to wait for the next tick.
     pub is_punctual: bool,
+    /// How much more it can keep, or 0 if that is not worth a draw.
+    pub room: u64,
 }
 
 /// The spare pad for a direction that sends so many bytes a second. An idle one holds a second of
@@ -51,13 +57,21 @@ impl Appetite {
     }
 }
 
-/// A thin pool is topped up often, and one that is full only enough to turn it over. The working pool takes
-/// `in_hand` bytes beyond the reserve, and what is `saved` makes it no less thin.
-pub(crate) fn appetite(link: &LinkSpec, limits: &Limits, level: u32, saved: u32, in_hand: u64) -> Appetite {
+/// A thin pool is topped up often. The working pool takes `in_hand` bytes beyond the reserve, and what is `saved` makes
+/// it no less thin. What is `locked` is no part of the level, but takes room.
+pub(crate) fn appetite(
+    link: &LinkSpec,
+    limits: &Limits,
+    level: u32,
+    locked: u64,
+    saved: u32,
+    in_hand: u64,
+) -> Appetite {
     let surplus = surplus(link, limits);
-    let room = (surplus.end + in_hand).saturating_sub(level.into());
+    let least = (u64::from(saved) + LOCKED_S * u64::from(link.bytes_per_s)).min(surplus.end);
+    let room = (surplus.end.saturating_sub(locked).max(least) + in_hand).saturating_sub(level.into());
     if room < WORTHWHILE_DRAW.into() {
-        return Appetite { max_bytes: WORTHWHILE_DRAW, pause: MAX_DRAW_PAUSE, is_punctual: false };
+        return Appetite { max_bytes: WORTHWHILE_DRAW / 2, pause: FULL_PAUSE, is_punctual: false, room: 0 };
     }
     // A link that is nearly dry cannot wait for a worthwhile block.
     let batch = match level.saturating_sub(saved) {
@@ -77,6 +91,7 @@ pub(crate) fn appetite(link: &LinkSpec, limits: &Limits, level: u32, saved: u32,
         max_bytes: room.min(refill + made).min(MAX_DRAW.into()) as u32,
         pause,
         is_punctual: keeps_up < 2 * MIN_DRAW_PAUSE,
+        room,
     }
 }
 
@@ -90,8 +105,8 @@ mod tests {
         let link = LinkSpec { ends: LinkEnds::new(NodeId(0), NodeId(1)), bytes_per_s: 1000, generation: 0 };
         let limits = Limits::default();
         let start = surplus(&link, &limits).start as u32;
-        assert_eq!(appetite(&link, &limits, start, 0, 0).max_bytes, 2000);
-        assert!((4000..20_000).contains(&appetite(&link, &limits, start - 500_000, 0, 0).max_bytes));
-        assert_eq!(appetite(&link, &limits, 30_000, 0, 0).max_bytes, MAX_DRAW);
+        assert_eq!(appetite(&link, &limits, start, 0, 0, 0).max_bytes, 2000);
+        assert!((4000..20_000).contains(&appetite(&link, &limits, start - 500_000, 0, 0, 0).max_bytes));
+        assert_eq!(appetite(&link, &limits, 30_000, 0, 0, 0).max_bytes, MAX_DRAW);
     }
 }

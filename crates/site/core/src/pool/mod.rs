@@ -205,10 +205,13 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
     }
 
     /// Leader only: discards the oldest key until at most `bytes` are usable, and as many frozen, in no more pieces
-    /// than a message can list.
-    pub fn trim(&mut self, env: &mut Env, channel: &mut Channel, bytes: u64) {
+    /// than a message can list. Returns how many bytes went.
+    pub fn trim(&mut self, env: &mut Env, channel: &mut Channel, bytes: u64) -> u64 {
         let shelves = [&self.reserve.usable, &self.reserve.frozen];
-        self.discard(env, channel, shelves.into_iter().flat_map(|shelf| shelf.excess(bytes)).collect());
+        let excess = Vec::from_iter(shelves.into_iter().flat_map(|shelf| shelf.excess(bytes)));
+        let discarded = bytes_in(&excess);
+        self.discard(env, channel, excess);
+        discarded
     }
 
     /// Leader only: discards the pieces of the reserve whose label `is_doomed`, and every grant under way.
@@ -223,14 +226,16 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
     }
 
     /// Discards key past the age limit. A follower does so only while it has no session, since the
-    /// leader will.
-    pub fn expire(&mut self, env: &mut Env, channel: &mut Channel) {
+    /// leader will. Returns how many bytes went.
+    pub fn expire(&mut self, env: &mut Env, channel: &mut Channel) -> u64 {
+        let before = self.reserve_bytes() + self.frozen_bytes();
         if channel.leads || !channel.is_open() {
             let age_s = env.config.limits.reserve_age_s.max(LEAST_AGE_S);
             let oldest_allowed = env.unix_ms.saturating_sub(age_s.saturating_mul(1000));
             let expired = self.reserve.pieces().filter(|(_, piece)| piece.shelved_unix_ms() < oldest_allowed);
             self.discard(env, channel, expired.map(|(span, _)| *span).collect());
         }
+        before - self.reserve_bytes() - self.frozen_bytes()
     }
 
     /// Returns the pieces of a grant that has just completed, which the leader may now use.
@@ -312,7 +317,7 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
     }
 
     fn give_up(&mut self, env: &mut Env, channel: &mut Channel, spans: Vec<Span>) {
-        if let bytes @ 1.. = spans.iter().map(|span| u64::from(span.len)).sum::<u64>() {
+        if let bytes @ 1.. = bytes_in(&spans) {
             self.given_up = (self.lately_discarded(env.now) + bytes, env.now);
         }
         self.discard(env, channel, spans);
@@ -329,6 +334,10 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
             channel.send(Message::Pool(PoolMessage::Discard(spans)));
         }
     }
+}
+
+fn bytes_in(spans: &[Span]) -> u64 {
+    spans.iter().map(|span| u64::from(span.len)).sum()
 }
 
 fn tell_unspent(channel: &mut Channel, spans: Vec<Span>) {

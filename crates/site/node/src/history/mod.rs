@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::current::Current;
 pub use alarm_log::log_alarm;
 use alarm_log::log_changes;
-use conditions::conditions;
+use conditions::{Unkept, conditions};
 pub use notes::Notes;
 use notes::{describe, unix_ms};
 
@@ -57,19 +57,21 @@ impl History {
         status: impl Fn() -> F,
     ) -> Result<()> {
         let (mut recent, mut active, mut described) = (Vec::new(), Vec::new(), self.config.borrow().clone());
-        let mut described_moves = self.notes.moves();
+        let (mut described_moves, mut unkept) = (self.notes.moves(), Unkept::default());
         while let Some(report) = status().await {
             let (this, config) = (self.clone(), self.config.borrow().clone());
             let moves = self.notes.moves();
             let has_changed = !Arc::ptr_eq(&described, &config) || !Arc::ptr_eq(&described_moves, &moves);
             (described, described_moves) = (config.clone(), moves.clone());
+            let discards = unkept.news(&config, &report);
             let sample = move || {
                 let mut tally = this.tally();
                 let now = this.notes.count(&config, &mut tally);
                 if has_changed {
                     tally.describe_again(now, |names| describe(&config, &moves, names));
                 }
-                tally.sample(now, conditions(&config, &report, &recent));
+                tally
+                    .sample(now, conditions(&config, &report, &recent).into_iter().chain(discards).collect());
                 if tally.is_due() {
                     this.is_due.notify_one();
                 }

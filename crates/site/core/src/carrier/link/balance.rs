@@ -34,10 +34,15 @@ impl Link {
 
     pub(super) fn appetite(&self, env: &Env) -> Appetite {
         let targets = u64::from(self.target(env.now)) + u64::from(self.peer_beat.target);
+        let locked = match self.is_reserve_locked(env) {
+            true => self.pool.reserve_bytes() + self.pool.granting_bytes() + self.pool.frozen_bytes(),
+            false => 0,
+        };
         let usual = pools::appetite(
             &self.spec,
             &env.config.limits,
             self.level(env),
+            locked,
             self.strain.terms.saved.saturating_add(self.strain.terms.held_from(Priority::Normal)),
             targets,
         );
@@ -115,7 +120,14 @@ impl Link {
             self.pool.shelve(env, &mut self.channel, span, ());
         }
         let limit = self.reserve_limit(env);
-        self.pool.trim(env, &mut self.channel, limit);
+        let trimmed = self.pool.trim(env, &mut self.channel, limit);
+        self.count_unkept(env.now, trimmed);
+    }
+
+    pub(super) fn count_unkept(&mut self, now: Micros, bytes: u64) {
+        if bytes > 0 && self.leads() && !self.intake.devices.are_overflowing(now) {
+            self.unkept_bytes += bytes;
+        }
     }
 
     pub(super) fn is_nearly_full(&self, env: &Env) -> bool {

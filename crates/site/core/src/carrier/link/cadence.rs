@@ -28,6 +28,8 @@ pub(super) struct Cadence {
     pub recalled_period: Option<Micros>,
     /// The longest recent wait, whatever it brought.
     usual_gap: Micros,
+    /// The link is full, and leaves a sound device's key where it is.
+    rests_until: Micros,
 }
 
 /// One burst, in as many blocks as it took.
@@ -63,6 +65,12 @@ impl Cadence {
     /// Nothing could be drawn until now, so the silence was not the device's.
     pub fn excuse_silence(&mut self, now: Micros) {
         (self.silent_since, self.least_wait) = (now, self.period.unwrap_or(self.least_wait));
+    }
+
+    /// The link could have had key just now, and wanted none. It looks again within a `pause`.
+    pub fn rest(&mut self, now: Micros, pause: Micros) {
+        self.excuse_silence(now);
+        self.rests_until = now + pause + LATENESS;
     }
 
     /// A new link cannot come up before its first burst, so the wait for that is measured here.
@@ -113,7 +121,7 @@ impl Cadence {
         // Before its first burst, it is on average half way to it.
         let until_next = (since + period).saturating_sub(now) / if self.last.is_some() { 1 } else { 2 };
         // A burst that is only late is still expected.
-        let is_expected = now < since + 2 * period + LATENESS;
+        let is_expected = now < self.rests_until.max(since + 2 * period + LATENESS);
         Burst { bytes: made_in(period), bridge: made_in(until_next).max(is_expected.into()) }
     }
 

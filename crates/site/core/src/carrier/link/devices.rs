@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::block::{HEADER_BYTES, bytes_in};
 use super::cadence::Cadence;
+use super::probes::{Doubt, Probes};
 use super::tally::Tally;
 use crate::decay::Fading;
 use crate::wire::FarStore;
@@ -28,6 +29,10 @@ const FLUSH_TIME: Micros = 2 * SECOND;
 const FLUSH_TIME_PART: u64 = 4;
 /// The most that one draw throws away.
 pub(super) const MAX_FLUSH: u32 = 1 << 20;
+/// A store with less than one part in this many free drops what it makes, or soon will.
+const FULL_STORE_PART: u64 = 16;
+/// A probe's result shows in the count this soon, with a margin.
+const PROBE_LEAD: Micros = 7 * SECOND / 2;
 
 pub(super) struct Device {
     pub state: DeviceState,
@@ -37,6 +42,9 @@ pub(super) struct Device {
     /// When it makes key. A backlog in its store goes on being drawn long after the fibre is cut.
     made: Cadence,
     tally: Tally,
+    probes: Probes,
+    /// The most that its unanswered draw may bring.
+    asked_bytes: u32,
     repeated_bytes: Fading<REPEATS_ALARM_S>,
     pad_bytes: Fading<REPEATS_ALARM_S>,
     repeating_since: Option<Micros>,
@@ -73,6 +81,55 @@ impl Device {
     /// Whether it has as much waiting as one block should hold.
     pub fn is_backed_up(&self, max_bytes: u32) -> bool {
         self.gathered.len() >= MAX_KEYS_PER_DRAW || bytes_in(&self.gathered) >= max_bytes as usize
+    }
+
+    /// What has been asked for or drawn, and is in no block yet.
+    pub fn coming_bytes(&self) -> u64 {
+        u64::from(self.asked_bytes) + bytes_in(&self.gathered) as u64
+    }
+
+    pub fn on_asked(&mut self, now: Micros, bytes: u32, is_probe: bool) {
+        self.asked_bytes = self.asked_bytes.max(bytes);
+        self.probes.on_asked(now, is_probe);
+    }
+
+    fn is_store_full(&self) -> bool {
+        let DeviceState { store_bytes, stored_bytes, .. } = self.state;
+        store_bytes > 0 && stored_bytes >= Some(store_bytes - store_bytes / FULL_STORE_PART)
+    }
+
+    fn doubt(&self, now: Micros) -> Option<Doubt> {
+        // Some devices always count 0, and some stop at a number of their own. That shows once the count fails to fall.
+        let is_uncounted = self.state.stored_bytes.is_none_or(|bytes| bytes == 0);
+        let may_be_stuck =
+            !self.tally.is_idle() && (self.tally.is_on_trust() || self.made.is_overdue(now + PROBE_LEAD));
+        if is_uncounted || self.is_store_full() || may_be_stuck {
+            Some(Doubt::Making)
+        } else {
+            self.probes.has_made.then_some(Doubt::FarEnd)
+        }
+    }
+
+    /// How much a full link should draw now. While that is nothing, the silence is not the device's.
+    pub fn probe(&mut self, now: Micros, bytes_per_s: u32) -> u32 {
+        let doubt = self.doubt(now);
+        // Only a good block ends a flush.
+        let doubt = if self.flush.is_some() { Some(Doubt::Making) } else { doubt };
+        if let Some(bytes) = doubt.and_then(|doubt| self.probes.due(now, doubt, bytes_per_s)) {
+            return bytes;
+        }
+        if !self.probes.is_unconfirmed {
+            self.confirmed.excuse_silence(now);
+        }
+        if doubt == Some(Doubt::Making) && self.probes.has_made && self.made.is_overdue(now + PROBE_LEAD) {
+            self.made.excuse_silence(now);
+        }
+        0
+    }
+
+    /// Whether it makes key, and the last that it gave has become pad.
+    pub fn is_sound(&self, now: Micros) -> bool {
+        !self.probes.is_unconfirmed && !self.made.is_overdue(now)
     }
 
     /// How often it must be emptied for the sake of either end's store.
@@ -139,7 +196,7 @@ impl Device {
     }
 
     pub fn on_pad(&mut self, now: Micros, bytes: u32, bytes_per_s: u32) {
-        self.flush = None;
+        (self.flush, self.probes.is_unconfirmed) = (None, false);
         self.confirmed.on_block(now, bytes, bytes_per_s);
         self.pad_bytes.add(now, bytes);
     }
@@ -169,6 +226,8 @@ impl Devices {
             confirmed: Cadence::new(now),
             made: Cadence::new(now),
             tally: Tally::default(),
+            probes: Probes::default(),
+            asked_bytes: 0,
             repeated_bytes: Fading::default(),
             pad_bytes: Fading::default(),
             repeating_since: None,
@@ -190,7 +249,8 @@ impl Devices {
         if made > 0 {
             device.made.on_block(now, u32::try_from(made).unwrap_or(u32::MAX), bytes_per_s);
         }
-        (device.state, device.last_answer) = (state, now);
+        device.probes.on_drawn(drawn, made > 0);
+        (device.state, device.last_answer, device.asked_bytes) = (state, now, 0);
         device.far = self.far_stores.get(&state.number).copied().unwrap_or_default();
         let is_stale = device.flush_bytes().is_some();
         // One block, or one second's key, is no backlog. The draw may have been a small one from before the flush.
@@ -220,6 +280,11 @@ impl Devices {
         self.by_number
             .values()
             .any(|device| device.state.stored_bytes.is_none() || device.tally.is_on_trust())
+    }
+
+    /// Whether each would itself have dropped as much key as is drawn from it.
+    pub fn are_overflowing(&self, now: Micros) -> bool {
+        self.by_number.values().all(|device| device.is_store_full() && !device.made.is_overdue(now))
     }
 
     pub fn get(&mut self, number: u8) -> Option<&mut Device> {

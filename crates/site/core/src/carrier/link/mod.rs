@@ -12,6 +12,7 @@ mod devices;
 mod health;
 mod intake;
 mod outbound;
+mod probes;
 mod promise;
 mod tally;
 
@@ -64,6 +65,7 @@ pub(crate) struct Link {
     sending: Fading<SENDING_MEMORY_SECONDS>,
     next_gift: Micros,
     intake_bytes: u64,
+    unkept_bytes: u64,
     /// At the last draw.
     was_full: bool,
     sent_bytes: u64,
@@ -89,6 +91,7 @@ impl Link {
             sending: Fading::default(),
             next_gift: 0,
             intake_bytes: 0,
+            unkept_bytes: 0,
             was_full: false,
             sent_bytes: 0,
             received_bytes: 0,
@@ -139,6 +142,7 @@ impl Link {
             made_bytes: self.intake.devices.made_bytes().filter(|_| self.leads()),
             is_supply_unknown: self.leads() && self.was_full && self.intake.devices.may_hide_a_cut(),
             discarded_bytes: self.pool.lately_discarded(now),
+            unkept_bytes: self.unkept_bytes,
             sent_bytes: self.sent_bytes,
             received_bytes: self.received_bytes,
         }
@@ -204,7 +208,8 @@ impl Link {
     }
 
     pub fn expire(&mut self, env: &mut Env) {
-        self.pool.expire(env, &mut self.channel);
+        let expired = self.pool.expire(env, &mut self.channel);
+        self.count_unkept(env.now, expired);
     }
 
     /// A sync has finished or a witness has answered.

@@ -19,6 +19,11 @@ impl Tally {
         self.unseen > 0
     }
 
+    /// Whether the count showed no new key when it last moved.
+    pub fn is_idle(&self) -> bool {
+        self.was_idle
+    }
+
     /// `before` and `after` are what the store was thought to hold after the last draw and after this one. Returns the
     /// bytes that were made in between, less any that were wrongly trusted.
     pub fn on_drawn(&mut self, before: u64, after: u64, drawn: u64) -> i64 {

@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{Intake, strike};
-use crate::carrier::link::block::{Block, Kind, Pad, bytes_in, ids_of};
+use crate::carrier::link::block::{Block, HEADER_BYTES, Kind, Pad, bytes_in, ids_of};
 use crate::carrier::spent::SpentKeys;
 use crate::channel::Channel;
 use crate::env::Env;
@@ -23,8 +23,8 @@ const SEED_POLL: Micros = 50 * MILLISECOND;
 const SHORTEST_PAUSE: Micros = 20 * MILLISECOND;
 
 pub(super) enum Leading {
-    /// The keys' spend is on its way to disk.
-    Recording(Pending<(Kind, Naming, Vec<DeviceKey>)>),
+    /// The spend of keys with so many bytes is on its way to disk.
+    Recording(u64, Pending<(Kind, Naming, Vec<DeviceKey>)>),
     /// Waiting for the follower to record them too.
     Named(BlockId, Vec<DeviceKey>),
     /// Waiting for the follower's confirmation.
@@ -33,13 +33,21 @@ pub(super) enum Leading {
 
 impl Leading {
     pub fn awaits_disk(&self) -> bool {
-        matches!(self, Self::Recording(_))
+        matches!(self, Self::Recording(..))
+    }
+
+    fn bytes(&self) -> u64 {
+        match self {
+            Self::Recording(bytes, _) => *bytes,
+            Self::Named(_, keys) => bytes_in(keys) as u64,
+            Self::Offered(block) => block.bytes.len() as u64,
+        }
     }
 
     /// Whether it waits for an answer about this block.
     fn is(&self, id: BlockId) -> bool {
         match self {
-            Self::Recording(_) => false,
+            Self::Recording(..) => false,
             Self::Named(block, _) => *block == id,
             Self::Offered(block) => block.id() == id,
         }
@@ -108,7 +116,7 @@ impl Intake {
             self.draw(
                 env,
                 channel,
-                Appetite { max_bytes: SEED_BYTES, pause: SEED_POLL, is_punctual: true },
+                Appetite { max_bytes: SEED_BYTES, pause: SEED_POLL, is_punctual: true, room: u64::MAX },
                 true,
             );
         }
@@ -134,12 +142,45 @@ impl Intake {
         for state in Vec::from_iter(ready.filter(|state| !self.leading.contains_key(&state.number))) {
             self.begin(env, channel, spent, Kind::Pad, state);
         }
-        self.draw(env, channel, appetite, is_full);
+        // Key that is known to be bad must be drawn to be rid of it.
+        let is_flushing =
+            self.least_draw > HEADER_BYTES || self.devices.all().any(|device| device.flush_bytes().is_some());
+        match appetite.room {
+            0 if is_flushing => self.draw(env, channel, Appetite { room: u64::MAX, ..appetite }, is_full),
+            0 => self.probe(env, channel, appetite.pause),
+            _ => self.draw(env, channel, appetite, is_full),
+        }
+    }
+
+    /// A link with no room reads its devices' counts after each `pause`, and draws only [probes](super::super::probes).
+    fn probe(&mut self, env: &mut Env, channel: &Channel, pause: Micros) {
+        self.pace.awaits_timer = false;
+        if self.pace.last_draw.is_some_and(|last| env.now < last + pause) {
+            return;
+        }
+        self.pace.last_draw = Some(env.now);
+        let mut sizes = DrawSizes::default();
+        for device in self.devices.all() {
+            let bytes = (!device.has_block()).then(|| device.probe(env.now, self.spec.bytes_per_s));
+            if let Some(bytes @ 1..) = bytes {
+                device.on_asked(env.now, bytes, true);
+            }
+            if bytes.is_some() && device.is_sound(env.now) {
+                self.cadence.rest(env.now, pause);
+            }
+            sizes.others.insert(device.state.number, bytes);
+        }
+        env.out.push(Output::Draw { peer: channel.peer, sizes });
+        // No block may come to clear it.
+        if self.devices.all().all(|device| device.is_sound(env.now)) && !self.devices.is_any_overdue(env.now)
+        {
+            self.alarm(env, AlarmKind::NoKey, self.cadence.is_overdue(env.now));
+        }
     }
 
     /// A device is drawn from while its last block is still under way, until another is waiting.
     fn draw(&mut self, env: &mut Env, channel: &Channel, appetite: Appetite, is_full: bool) {
-        let Appetite { max_bytes, mut pause, mut is_punctual } = appetite;
+        let Appetite { max_bytes, mut pause, mut is_punctual, room } = appetite;
         let (mut others, mut has_more, mut has_room) = (BTreeMap::new(), false, false);
         let (mut limit, mut is_flushing) = (u32::MAX, false);
         for device in self.devices.all() {
@@ -174,16 +215,24 @@ impl Intake {
         if env.now >= due {
             self.pace.last_draw = Some(env.now);
             has_room |= others.is_empty();
+            // What is on its way needs room too, and every device may give all that it is asked for.
+            let coming = self.leading.values().map(Leading::bytes).sum::<u64>()
+                + self.devices.all().map(|device| device.coming_bytes()).sum::<u64>();
+            let asked = self.devices.all().count().saturating_sub(others.len()).max(1);
+            let share = u32::try_from(room.saturating_sub(coming) / asked as u64).unwrap_or(u32::MAX);
+            let usual = bytes_for(pause).min(share).max(self.least_draw);
             for device in self.devices.all() {
                 if let Entry::Vacant(place) = others.entry(device.state.number) {
                     device.state.has_more = false;
-                    let limited = device.block_limit().map(|limit| limit.min(unhurried_bytes));
-                    if let Some(bytes) = device.flush_bytes().or(limited) {
-                        place.insert(Some(bytes.max(self.least_draw)));
+                    let limited = device.block_limit().map(|limit| limit.min(unhurried_bytes).min(share));
+                    let own = device.flush_bytes().or(limited).map(|bytes| bytes.max(self.least_draw));
+                    device.on_asked(env.now, own.unwrap_or(usual), false);
+                    if own.is_some() {
+                        place.insert(own);
                     }
                 }
             }
-            let sizes = DrawSizes { usual: bytes_for(pause).max(self.least_draw), others };
+            let sizes = DrawSizes { usual, others };
             env.out.push(Output::Draw { peer: channel.peer, sizes });
         }
         let next = self.pace.last_draw.map_or(0, |last| last + pause);
@@ -214,15 +263,18 @@ impl Intake {
             return false;
         }
         let keys = device.begin_block(env.now);
-        self.leading.insert(number, Leading::Recording(env.journal.once_durable((kind, naming, keys))));
+        self.leading.insert(
+            number,
+            Leading::Recording(key_bytes as u64, env.journal.once_durable((kind, naming, keys))),
+        );
         true
     }
 
     pub(super) fn name_recorded(&mut self, env: &mut Env, channel: &mut Channel) {
         let is_durable =
-            |step: &Leading| matches!(step, Leading::Recording(keys) if env.journal.is_done(keys));
+            |step: &Leading| matches!(step, Leading::Recording(_, keys) if env.journal.is_done(keys));
         for (number, step) in Vec::from_iter(self.leading.extract_if(.., |_, step| is_durable(step))) {
-            let Leading::Recording(keys) = step else { continue };
+            let Leading::Recording(_, keys) = step else { continue };
             let Ok((kind, naming, keys)) = env.journal.release(keys) else { continue };
             let block = naming.block;
             match kind {
