@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from bugs.rig import Faults, Key, Net, Shape, bug, deploy, links, within
 
 SHAPE = Shape(
-    {"west": ["alice"], "east": ["bob"], "leaf": ()},
+    {"west": ["alice"], "east": [{"name": "bob", "refuse_single_path": True}], "leaf": ()},
     links("west-north west-south north-east south-east north-south north-leaf", 200),
 )
 

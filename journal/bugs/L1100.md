@@ -1,7 +1,5 @@
 # L1100: a later wrap takes an unmarked key from its SKIP slave
 
-**Known issue.** If a site with only one keeper loses its standby, it marks each bare key within it as single-path, to give that a second copy. A SKIP slave that has never called is then refused the key. Enrol it to accept or refuse one path.
-
 **Found by** a model testing the fix of [L782](L782.md).
 
 **Promise broken.** Master and slave get the same bytes, or neither gets the key (`README.md#promises`). [L21](L21.md) excepts only a key that was single-path when it was issued.
@@ -12,10 +10,10 @@ Alice's later keys are marked at once, and refused to Anna too. So L21 now also 
 
 **Cause.** Passes now run beside a standby. After `INSIST_FOR`, `Passes::request_for` (`crates/site/core/src/stock/wrapping.rs`) takes one pad unless the slave is known to use SKIP, and `Ledger::wrap` marks the key.
 
-**Fix.** Beside a standby, no unmarked key takes one path later. A new key does so only if its slave is enrolled to accept that, or has asked this run for a key by ETSI 014. Any other stays bare.
+**The first fix** guessed. Beside a standby, a new key took one pad only if its slave was enrolled to accept that, or had asked this run for a key by ETSI 014. Once the standby was gone, a bare key took one pad after 3 s, and its SKIP slave was refused.
 
-**Cost.** With one keeper, such a key is lost with both of the site's disks ([L782](L782.md)), and raises `one-copy` while it waits. It was not timed.
+**Fix.** A SKIP slave's terms are [settled at enrolment](L21.md). A key whose pair refuses one path never takes one pad, and every other slave can collect one that has. The guess is deleted, so a new key takes one pad whenever its pair allows that.
 
-**What remains.** Once the standby is gone, a bare key takes one pad after 3 s, as in release 0.3.0. Otherwise one disk would lose it, and `remove-standby` would wait for its lifetime. No node can tell how its slave will call ([L21](L21.md)).
+**Cost.** At a site with one keeper, a pair that refuses one path has bare keys. They raise `one-copy`, are lost with the site's disks ([L782](L782.md)), and hold up `remove-standby`.
 
-**Tests.** `bugs/cases/l1100_*.py`, and the last three in `crates/lab/sim/tests/scripted/delivery/blind.rs`, of which the last shows what remains.
+**Tests.** The last two in `crates/lab/sim/tests/scripted/delivery/blind.rs`. The script is deleted, since its slave had no terms.

@@ -8,4 +8,6 @@
 
 **Cost.** A record at every node for each such application. A node that lies can have any slave treated as one that refuses one path, until that is enrolled to accept it.
 
-**Test.** `it_is_still_spared_after_…` in `crates/lab/sim/tests/scripted/delivery/blind.rs`.
+Since [L21](L21.md)'s fix no name is added, and those of release 0.4.0 spread only until `finalise`.
+
+**Test.** `it_is_still_known_and_spared_after_…` in `crates/lab/sim/tests/scripted/delivery/blind.rs`.

@@ -14,8 +14,6 @@
 
 **Runs.** 2 of 2. The control, whose first call is `/capabilities`, holds.
 
-**Fix.** Every SKIP call is noted straight after its caller is admitted.
+**Fix.** Every SKIP call was noted straight after its caller was admitted. Since [L21](L21.md)'s fix none is: a caller with neither setting gets 401.
 
-**Cost.** An application's first `/entropy` at each machine waits for a commit, and can get 503.
-
-**Test.** `bugs/cases/l648_entropy_is_no_first_skip_call.py`, which showed the bug before the fix.
+**Test.** `an_application_with_no_terms_…` in `crates/keybraid/tests/processes/skip.rs`.

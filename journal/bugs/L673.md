@@ -1,7 +1,5 @@
 # L673: across a gateway, a master gets keys that its SKIP slave is refused
 
-**Closed.** The gateway asks its node's core whether the slave is blind, and if so answers the peer with 401.
-
 **Found by** a model testing gateways.
 
 **How it showed.** Zoe is a SKIP router, enrolled with neither `--accept-single-path` nor `--refuse-single-path`, and has made her first SKIP call. Her network still calls each foreign key `relayed`, so her master gets it. She gets a final 401 for every one.
@@ -14,6 +12,19 @@
 
 **The same mistake elsewhere.** None seen. A blind master is refused at its own call.
 
-**Cost.** A gateway's standby asks its partner in each call, and waits up to 20 ms.
+**The first fix** had the gateway ask its node's core whether the slave had called by SKIP, and if so answer the peer with 401. The script then failed once on a busy host, and held in four quiet runs. There were two races.
+
+| Race | Shown by |
+|---|---|
+| A call that the peer answers too late leaves a ready key at the master's node. If that is before the slave's first SKIP call, the next slow call gets the key, although the peer refuses new ones by then. | Pausing the slave's gateway for one call before the first SKIP call, and for one after. On release 0.4.0 it showed in 2 runs of 2, and not without the first pause. |
+| If the gateway's core did not answer in 20 ms, or no machine was active, the slave counted as able to collect. | Reading |
+
+The failing run had no standby, so the first is the likely one.
+
+**Fix.** A SKIP slave's terms are [settled at enrolment](L21.md). One that refuses one path has no route, so no key is ever relayed for it, and none can be ready. The core is asked only until `finalise`, about the callers of 0.4.0, and the peer gets 503 while it cannot say.
+
+A key that was relayed before an operator narrowed its slave's terms is refused to that slave, like one from before a `restrict`. A slow peer's master can still be given such a ready key, which is [W677](W677.md).
+
+**Cost.** After `finalise`, an import asks one question fewer.
 
 **Tests.** `no_key_is_taken_for_a_slave_that_could_not_be_given_it`, in `crates/keybraid/tests/processes/gateway/repeats.rs`.
