@@ -22,6 +22,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::rustls::{Error as TlsError, InvalidMessage};
 
 use crate::connection::{LINGER, drain};
 use crate::flood::Flood;
@@ -162,7 +163,7 @@ impl Turns {
                     (Err((cause, stream)), ()) => (cause, Some(stream)),
                 }
             }
-            Err(cause) => (cause, acceptor.take_io()),
+            Err(cause) => (explain(cause), acceptor.take_io()),
         };
         if let Some(stream) = stream {
             let _ = timeout(LINGER, drain(stream)).await;
@@ -202,6 +203,19 @@ impl Drop for Turn {
             drop(waiting);
             self.0 = next.send(Turn(Some(turns))).err().and_then(|mut unwanted| unwanted.0.take());
         }
+    }
+}
+
+/// Of a caller whose first bytes were no hello.
+fn explain(cause: io::Error) -> io::Error {
+    match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(TlsError::InvalidMessage(
+            InvalidMessage::InvalidContentType | InvalidMessage::UnknownProtocolVersion,
+        )) => {
+            let words = "it did not begin with TLS. A balancer must send no PROXY header, and a client must use https://";
+            io::Error::new(cause.kind(), words)
+        }
+        _ => cause,
     }
 }
 

@@ -40,6 +40,17 @@ fn say_hello(site: &Site) -> TcpStream {
 }
 
 #[tokio::test]
+async fn a_proxy_header_of_either_version_is_named_as_the_cause() {
+    let (site, (sender, mut causes)) = (site().await, tokio::sync::mpsc::unbounded_channel());
+    site.server.on_refusal(move |_, cause| sender.send(cause.to_string()).unwrap());
+    for header in [&b"PROXY TCP4 192.0.2.1 192.0.2.2 4000 443\r\n"[..], b"\r\n\r\n\0\r\nQUIT\n\x20\0\0\0"] {
+        TcpStream::connect(site.address).unwrap().write_all(header).unwrap();
+        let cause = causes.recv().await.unwrap();
+        assert!(cause.contains("PROXY header"), "{cause}");
+    }
+}
+
+#[tokio::test]
 async fn a_caller_that_has_hung_up_costs_no_handshake() {
     let site = site().await;
     let jam = jam(&site).await;
