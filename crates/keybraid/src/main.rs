@@ -9,7 +9,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use keybraid_cluster::{Begun, Unfinished};
-use keybraid_node::command::{Allocator, COULD_NOT_RUN, Process};
+use keybraid_node::command::{self, Allocator, COULD_NOT_RUN, Process};
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator {};
@@ -43,7 +43,7 @@ enum Command {
     Links(commands::links::Args),
     Key(commands::key::Args),
     Tunnel(commands::tunnel::Args),
-    Node(keybraid_node::command::Args),
+    Node(command::Args),
     Audit(commands::audit::Args),
     Dashboard(commands::dashboard::Args),
     Status(commands::status::Args),
@@ -72,7 +72,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Links(args) => commands::links::run(args),
         Command::Key(args) => commands::key::run(args),
         Command::Tunnel(args) => commands::tunnel::run(args),
-        Command::Node(args) => keybraid_node::command::run(args),
+        Command::Node(args) => command::run(args),
         Command::Audit(args) => commands::audit::run(args),
         Command::Dashboard(args) => commands::dashboard::run(args),
         Command::Status(args) => commands::status::run(args),
@@ -94,7 +94,10 @@ fn unless_begun(error: anyhow::Error) -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
+    if std::env::args_os().nth(1).is_some_and(|word| word == "node") {
+        command::survive_hangups();
+    }
+    let cli: Cli = command::parse();
     let code = cli.process.run(|| run(cli.command).or_else(unless_begun));
     if code == ExitCode::SUCCESS && output::is_lost() { ExitCode::FAILURE } else { code }
 }

@@ -70,6 +70,11 @@ pub enum Change {
         /// takes the others away again.
         #[arg(long = "role", value_name = "ROLE", value_parser = parse_role)]
         roles: Vec<Role>,
+        /// An SAE ID that it may certify, if it is constrained by directory name; repeat for each
+        ///
+        /// They take the place of those that it had. Such a CA needs them, since a bare word fits under any subject.
+        #[arg(long = "id", value_name = "ID")]
+        ids: Vec<String>,
         /// Go ahead although it may cut someone off
         #[arg(long)]
         yes: bool,
@@ -144,8 +149,8 @@ impl Change {
                             no certificate of that CA's is trusted.";
                 Vec::from_iter(deployment.change_authority(&authority.issuer())?.then(|| note.into()))
             }
-            Self::TrustCa { file, roles, .. } => {
-                let named = deployment.trust_authority(&file, &roles)?;
+            Self::TrustCa { file, roles, ids, .. } => {
+                let named = deployment.trust_authority(&file, &roles, &ids)?;
                 named
                     .iter()
                     .map(|(ca, roles)| format!("Trusting {ca} to certify: {}.", Role::list(roles)))

@@ -132,3 +132,30 @@ async fn status_says_that_an_auditors_folder_lacks_a_node() {
     let status = run_in(&scratch.path().join("eve"), "status --seconds 1");
     assert!(status.code == Some(1) && status.stdout.contains("machines that are newer"), "{status:?}");
 }
+
+#[test]
+fn a_pkcs11_uri_is_refused_and_its_pin_is_never_printed() {
+    const URI: &str = "pkcs11:token=bank;object=west?pin-value=918273";
+    let deployed = Deployed::bundle();
+    let (west, layout) =
+        (deployed.dir.join("nodes/west/node.toml"), keybraid_cluster::Layout::new(&deployed.dir).unwrap());
+    let (settings, alice) = (std::fs::read_to_string(&west).unwrap(), layout.application("alice"));
+    let is_refused = |outcome: Outcome| {
+        assert!(!format!("{outcome:?}").contains("918273"), "{outcome:?}");
+        outcome.fails(2, "HSM");
+    };
+    is_refused(run_in(&deployed.dir, &format!("admin --offline add-ca --ca-cert ca.pem --ca-key={URI}")));
+    let help = Command::new(KEYBRAID).args(["key", "--help"]).env("KEYBRAID_KEY", URI).output().unwrap();
+    assert!(!format!("{help:?}").contains("918273"), "{help:?}");
+    // The second is no valid TOML, whose errors quote their line.
+    for value in [format!("\"{URI}\""), URI.into()] {
+        std::fs::write(&west, settings.replace("\"node.key\"", &value)).unwrap();
+        is_refused(keybraid(&["node", "--check", "--config", west.to_str().unwrap()]));
+    }
+    std::fs::write(&west, format!("# key = \"{URI}\"\n{settings}")).unwrap();
+    keybraid(&["node", "--check", "--config", west.to_str().unwrap()]).succeeds();
+    let opened =
+        keybraid_client::Client::open("https://127.0.0.1:1", layout.ca(), alice.cert, deployed.dir.join(URI));
+    let cause = opened.err().unwrap();
+    assert!(cause.to_string().contains("HSM") && !format!("{cause:?}").contains("918273"), "{cause:?}");
+}

@@ -64,6 +64,9 @@ pub const CA_FILE: Target = Target {
         for trust in &read {
             let again = Trust::from_pem(&trust.to_pem()).expect("we wrote it");
             assert_eq!((again.authorities(), again.limits()), (trust.authorities(), trust.limits()));
+            assert!(
+                trust.authorities().iter().all(|ca| again.ids_of(&ca.key_id) == trust.ids_of(&ca.key_id))
+            );
         }
         !read.is_empty()
     },
@@ -72,6 +75,8 @@ pub const CA_FILE: Target = Target {
         let with_mark = chain.only(|certificate| !certificate.is_ca()).expect("just issued");
         let limits = [(chain.authorities()[1].key_id.clone(), [Role::Application, Role::Node].into())];
         let limited = chain.limited(limits.into()).expect("just issued");
+        let ids = keybraid_tls::Ids::new(["alice", "Zürich, desk 1"]);
+        let limited = limited.with_ids(&chain.authorities()[1], ids).expect("just issued");
         vec![CA.pem().cert.clone().into(), with_mark.to_pem().into(), limited.to_pem().into()]
     },
     test_inputs: 2000,

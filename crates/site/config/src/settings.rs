@@ -138,6 +138,9 @@ impl DeviceSettings {
 
 impl NodeSettings {
     pub fn parse(text: &str) -> anyhow::Result<Self> {
+        for (line, number) in text.lines().zip(1..) {
+            anyhow::Context::with_context(keybraid_tls::refuse_pkcs11(line), || format!("line {number}"))?;
+        }
         Ok(toml::from_str(without_bom(text))?)
     }
 

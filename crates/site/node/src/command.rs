@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anstream::{eprintln, println};
 use anyhow::Context;
@@ -33,6 +35,22 @@ enum LogFormat {
     Text,
     /// One object to a line, for a log collector
     Json,
+}
+
+/// The first thing that a node does. Until it is caught, SIGHUP ends the process, and the files have yet to be read.
+pub fn survive_hangups() {
+    let _ = signal_hook::flag::register(signal_hook::consts::SIGHUP, Arc::new(AtomicBool::new(false)));
+}
+
+/// The command line, unless it or the environment has a PKCS#11 URI, which no help or error may quote.
+pub fn parse<Cli: clap::Parser>() -> Cli {
+    let variables = std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("KEYBRAID_"));
+    let mut given = std::env::args_os().chain(variables.map(|(_, value)| value));
+    if let Err(refusal) = given.try_for_each(|text| keybraid_tls::refuse_pkcs11(&text.to_string_lossy())) {
+        eprintln!("error: {refusal}");
+        std::process::exit(COULD_NOT_RUN.into());
+    }
+    Cli::parse()
 }
 
 impl Process {

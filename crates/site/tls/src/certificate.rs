@@ -137,6 +137,11 @@ impl Certificate {
             || matches!(self.parsed().name_constraints(), Ok(Some(own)) if constraints::allow_id(own.value, id, is_in_control))
     }
 
+    pub(crate) fn is_kept_to_subjects(&self) -> bool {
+        self.has_name_constraints
+            && matches!(self.parsed().name_constraints(), Ok(Some(own)) if constraints::are_of_subjects(own.value))
+    }
+
     /// Of a chain in any order, the one that is not above another.
     pub fn lowest(chain: &[Self]) -> &Self {
         // By name, since a stranger's chain comes this way, and nothing is trusted for it.

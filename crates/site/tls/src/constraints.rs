@@ -46,7 +46,7 @@ pub(crate) fn name_outside(
 /// says what kind of name it is, and a CA that is permitted some names is permitted none of another kind.
 ///
 /// A bare word, such as `alice`, is a host's name to a CA that is kept to some hosts. To one that is kept to some subjects,
-/// it is part of the subject.
+/// it is part of the subject, and only its list of [`Ids`](crate::Ids) limits it.
 ///
 /// A CA that `is_in_control` of the network is held only to the constraints that an ID could lie within.
 pub(crate) fn allow_id(constraints: &NameConstraints, id: &str, is_in_control: bool) -> bool {
@@ -66,6 +66,13 @@ pub(crate) fn allow_id(constraints: &NameConstraints, id: &str, is_in_control: b
     };
     (!permitted.iter().any(limits) || permitted.iter().any(|base| is_within(&name, base) == Some(true)))
         && excluded.iter().all(|base| !is_its_kind(base) || is_within(&name, base) == Some(false))
+}
+
+/// Whether they let any bare word pass as a part of the subject.
+pub(crate) fn are_of_subjects(constraints: &NameConstraints) -> bool {
+    let permitted = || constraints.permitted_subtrees.iter().flatten().map(|subtree| &subtree.base);
+    permitted().any(|base| matches!(base, GeneralName::DirectoryName(_)))
+        && !permitted().any(|base| matches!(base, GeneralName::DNSName(_)))
 }
 
 pub(crate) fn is_bare(id: &str) -> bool {

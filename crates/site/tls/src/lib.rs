@@ -13,8 +13,10 @@ mod der;
 mod files;
 mod formats;
 mod identity;
+mod ids;
 mod joined;
 mod path;
+mod pkcs11;
 mod remember;
 mod request;
 mod signature;
@@ -34,6 +36,8 @@ pub use crl::is_from_a_crl;
 pub use files::{Credentials, Pem, key_id, next_key_path, replace_file};
 pub use formats::{pem_text, read_pem};
 pub use identity::{Identity, Role};
+pub use ids::Ids;
+pub use pkcs11::refuse_pkcs11;
 pub use request::{KeyKind, SigningRequest};
 pub use rustls::pki_types::ServerName;
 pub use rustls::{ClientConfig, ServerConfig};
@@ -58,6 +62,10 @@ impl Error {
     }
 
     fn file(path: impl Into<PathBuf>, cause: impl ToString) -> Self {
-        Self::File { path: path.into(), cause: cause.to_string() }
+        let path = path.into();
+        match pkcs11::has_uri(&path.to_string_lossy(), &['/']) {
+            true => pkcs11::refusal(),
+            false => Self::File { path, cause: cause.to_string() },
+        }
     }
 }

@@ -9,7 +9,7 @@ use rustls::{DistinguishedName, RootCertStore};
 
 use crate::certificate::MAX_CHAIN;
 use crate::crl::{RevocationList, serial_name};
-use crate::{Certificate, Error, Identity, Role, constraints, joined, now_unix_s, path, read_pem};
+use crate::{Certificate, Error, Identity, Ids, Role, constraints, joined, now_unix_s, path, read_pem};
 
 /// Stands before a certificate that we do not trust. OpenSSL needs a chain to end in a root, and
 /// passes over this line, so one file serves both.
@@ -42,6 +42,10 @@ struct Contents {
     above: Vec<Certificate>,
     /// By a trusted CA's key, all that it may certify.
     limits: BTreeMap<String, Roles>,
+    /// Likewise, if it is kept to some subjects.
+    ids: BTreeMap<String, Ids>,
+    /// Such a CA with no list may certify any bare word, and otherwise none.
+    spares_unlisted: bool,
     lists: Vec<Arc<RevocationList>>,
     revoked: BTreeSet<String>,
     machines: Option<Arc<Pins>>,
@@ -84,6 +88,7 @@ impl Trust {
                 let roles = Role::ALL.into_iter().filter(|role| listed.contains(&role.to_string().as_str()));
                 contents.limits.insert(ca.key_id.clone(), roles.collect());
             }
+            contents.ids.extend(Ids::find_in(text).map(|ids| (ca.key_id.clone(), ids)));
             if text.contains(CHAIN_ONLY) { contents.above.push(ca) } else { contents.trusted.push(ca) }
         }
         if contents.trusted.is_empty() {
@@ -147,6 +152,7 @@ impl Trust {
         contents.trusted.retain(|ca| seen.insert(ca.fingerprint.clone()));
         contents.above.retain(|ca| seen.insert(ca.fingerprint.clone()));
         contents.limits.retain(|key_id, _| contents.trusted.iter().any(|ca| ca.key_id == *key_id));
+        contents.ids.retain(|key_id, _| contents.trusted.iter().any(|ca| ca.key_id == *key_id));
         let all: Vec<_> = contents.trusted.iter().chain(&contents.above).collect();
         let issuers =
             |below: &&Certificate| (0..all.len()).filter(|above| below.is_beneath(all[*above])).collect();
@@ -179,9 +185,11 @@ impl Trust {
     }
 
     pub fn to_pem(&self) -> String {
-        let trusted = self.authorities().iter().map(|ca| match self.roles_of(ca) {
-            Some(roles) => format!("{ONLY_FOR} {}\n{}", Role::list(roles), ca.to_pem()),
-            None => ca.to_pem(),
+        let trusted = self.authorities().iter().map(|ca| {
+            let roles = self.roles_of(ca).map(|roles| format!("{ONLY_FOR} {}\n", Role::list(roles)));
+            String::from_iter(
+                [roles, self.ids_of(&ca.key_id).map(Ids::to_line), Some(ca.to_pem())].into_iter().flatten(),
+            )
         });
         let above = self.0.contents.above.iter().map(|ca| format!("{CHAIN_ONLY}\n{}", ca.to_pem()));
         let is_ordered = has_renewals(self.authorities()) || has_renewals(&self.0.contents.above);
@@ -214,6 +222,25 @@ impl Trust {
     /// With these limits, by each CA's key, in place of its own.
     pub fn limited(&self, limits: BTreeMap<String, Roles>) -> Result<Self, Error> {
         self.edited(|contents| contents.limits = limits)
+    }
+
+    /// The list that the CA with this key has been given.
+    pub fn ids_of(&self, key_id: &str) -> Option<&Ids> {
+        self.0.contents.ids.get(key_id)
+    }
+
+    /// With this list in place of the CA's own.
+    pub fn with_ids(&self, ca: &Certificate, ids: Ids) -> Result<Self, Error> {
+        self.edited(|contents| _ = contents.ids.insert(ca.key_id.clone(), ids))
+    }
+
+    /// As release 0.4.0 had it, whose CAs were given no IDs.
+    pub fn sparing_unlisted(&self) -> Result<Self, Error> {
+        self.edited(|contents| contents.spares_unlisted = true)
+    }
+
+    pub(crate) fn is_listed(&self, ca: &Certificate, id: &str) -> bool {
+        self.ids_of(&ca.key_id).map_or(self.0.contents.spares_unlisted, |ids| ids.contains(id))
     }
 
     /// Takes nobody for a node's machine who lacks one of its keys, whatever a CA says.
@@ -282,6 +309,7 @@ impl Trust {
         self.edited(|contents| {
             contents.limits.retain(|key_id, _| !added.trusted.iter().any(|ca| ca.key_id == *key_id));
             contents.limits.extend(added.limits);
+            contents.ids.extend(added.ids);
             contents.lists.retain(|old| !other.lists().any(|new| new.covers(old, other.certificates())));
             contents.lists.extend(added.lists);
             contents.trusted.extend(added.trusted);

@@ -48,9 +48,19 @@ impl Trust {
     pub fn check_id(&self, caller: &Identity, id: &str) -> Result<(), Error> {
         let leads_to = |ca: &Certificate| caller.chain.iter().any(|link| link.issuer == ca.subject);
         for line in self.lines().iter().filter(|line| leads_to(&line[0])) {
-            let is_in_control = self.roles_of(&line[0]).is_none_or(|roles| roles.contains(&Role::Operator));
+            let is_in_control = self.is_in_control(&line[0]);
             if is_bare(id) && is_in_control {
                 continue;
+            }
+            if self.needs_ids(line)
+                && !self.is_listed(&line[0], id)
+                && is_bare(id)
+                && self.authority_of(caller).is_none_or(|own| *own == line[0])
+            {
+                return Err(Error::invalid(format!(
+                    "{} may not certify {id:?}; to let it, use `keybraid admin trust-ca --id`",
+                    line[0]
+                )));
             }
             if let Some(ca) = caller.chain[1..]
                 .iter()
@@ -63,6 +73,31 @@ impl Trust {
             }
         }
         Ok(())
+    }
+
+    fn is_in_control(&self, ca: &Certificate) -> bool {
+        self.roles_of(ca).is_none_or(|roles| roles.contains(&Role::Operator))
+    }
+
+    fn needs_ids(&self, line: &[Certificate]) -> bool {
+        !self.is_in_control(&line[0])
+            && line.iter().flat_map(|ca| self.terms_of(ca)).any(Certificate::is_kept_to_subjects)
+    }
+
+    /// The trusted CAs that only a list of [`Ids`](crate::Ids) keeps from certifying any bare word.
+    pub fn kept_to_subjects(&self) -> impl Iterator<Item = &Certificate> {
+        self.lines().iter().filter(|line| self.needs_ids(line)).map(|line| &line[0])
+    }
+
+    /// Fails if one of those that are `wanted` has been given none.
+    pub fn check_ids_are_listed(&self, wanted: impl Fn(&Certificate) -> bool) -> Result<(), Error> {
+        match self.kept_to_subjects().find(|ca| wanted(ca) && self.ids_of(&ca.key_id).is_none()) {
+            Some(ca) => Err(Error::invalid(format!(
+                "{ca} is kept only to some subjects, so it could certify any ID that is a bare word. Name those that \
+                 are its own: `keybraid admin trust-ca FILE --id alice --id bob`"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// The trusted CA by which a caller is let in.

@@ -51,6 +51,7 @@ impl Publication {
     /// The first is a line for each change of witnesses.
     async fn prepare(&self, deployment: &mut Deployment, survey: &Survey) -> Result<(Vec<String>, Staged)> {
         deployment.check_rule_reaches_all(survey)?;
+        deployment.check_cas_have_their_ids()?;
         deployment.note_entered(survey);
         let witnesses = deployment.review_witnesses()?;
         // A note would make a proposal of what only sends an approved edition.
@@ -214,6 +215,11 @@ impl Publication {
             Vec::from_iter(deployment.machines().into_iter().filter(is_new).map(|(name, _)| name));
         for name in &newcomers {
             println!("Bundle: {}", deployment.layout().node(name).folder.display());
+        }
+        if deployment.is_changing_authority() && !newcomers.is_empty() {
+            println!(
+                "A new machine has its certificate from the new CA, so its applications need the new ca.pem."
+            );
         }
         for folder in deployment.simulator_folders().difference(&self.simulators) {
             println!("Bundle of a new link simulator: {}", folder.display());

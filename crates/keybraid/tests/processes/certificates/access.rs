@@ -352,7 +352,5 @@ fn a_ca_that_is_permitted_only_addresses_or_subjects_certifies_no_host_name() {
 
 #[test]
 fn a_ca_that_is_permitted_only_subjects_cannot_pose_as_any_application() {
-    keybraid_bugs::open_bug("A791", "it may certify alice", || {
-        assert!(!may_certify("dirName:own", "alice"), "it may certify alice");
-    });
+    assert!(!may_certify("dirName:own", "alice"), "it may certify alice");
 }

@@ -24,3 +24,12 @@ async fn only_a_renewal_changes_the_ca_of_a_site() {
     net.run(&apply).succeeds();
     net.pair().rekey().await;
 }
+
+#[test]
+fn a_replacement_goes_ahead_and_says_that_it_has_the_new_ca() {
+    let deployed = Deployed::bundle();
+    let replace = || run_in(&deployed.dir, "admin --offline replace west").succeeds().stdout;
+    assert!(!replace().contains("ca.pem"));
+    run_in(&deployed.dir, "admin --offline add-ca").succeeds();
+    assert!(replace().contains("need the new ca.pem"));
+}

@@ -3,6 +3,7 @@
 pub mod access;
 pub mod bank;
 mod changing_ca;
+mod desks;
 mod in_use;
 mod outside;
 mod revocations;

@@ -115,7 +115,7 @@ async fn constraints_on_uris_and_directory_names_are_applied_and_a_ca_for_server
     bank.sh("printf '[req]\\ndistinguished_name=bank\\n[bank]\\nO=Bank\\n' > req.cnf");
     let limits = "-config req.cnf -addext 'nameConstraints=critical,permitted;URI:bank.example,permitted;dirName:bank'";
     bank.issue("bound", "root", "/CN=Bound", &format!("{P256} {CA} {limits}"), 200);
-    bank.run(net.dir(), "admin trust-ca @bound.pem").succeeds();
+    bank.run(net.dir(), "admin trust-ca @bound.pem --id alice").succeeds();
     for (subject, host, is_let_in) in [
         ("/O=Bank/CN=alice", "bank.example", true),
         ("/O=Bank/CN=alice", "other.example", false),

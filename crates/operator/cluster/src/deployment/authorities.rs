@@ -1,10 +1,12 @@
 //! The CA that issues certificates, and the others that are trusted beside it.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use keybraid_config::NodeSettings;
-use keybraid_tls::{Authority, Certificate, Identity, Pem, Role, Roles, Trust, key_id, read_pem};
+use keybraid_core::wire::AFTER_0_4;
+use keybraid_tls::{Authority, Certificate, Identity, Ids, Pem, Role, Roles, Trust, key_id, read_pem};
 
 use super::Deployment;
 use super::holder::Holder;
@@ -67,8 +69,13 @@ impl Deployment {
     }
 
     /// Trusts a CA whose key we do not have, for applications and for these further roles. If none is
-    /// named, a CA that is so trusted already keeps its roles. Returns each CA in the file, with its roles.
-    pub fn trust_authority(&mut self, cert: &Path, further: &[Role]) -> Result<Vec<(Certificate, Roles)>> {
+    /// named, a CA that is so trusted already keeps its roles, and likewise its `ids`. Returns each CA in the file, with its roles.
+    pub fn trust_authority(
+        &mut self,
+        cert: &Path,
+        further: &[Role],
+        ids: &[String],
+    ) -> Result<Vec<(Certificate, Roles)>> {
         self.limit_earlier_cas()?;
         let asked: Roles = further.iter().copied().chain([Role::Application]).collect();
         let (trust, mut named) = (named_in(cert, &asked)?, Vec::new());
@@ -80,8 +87,34 @@ impl Deployment {
             }
             named.push((ca.clone(), roles.clone()));
         }
-        self.add_trust(&self.with_lasting_roles(&trust)?)?;
+        let mut trust = self.with_lasting_roles(&trust)?;
+        if !ids.is_empty() {
+            trust = self.with_ids(&trust, ids).with_context(|| cert.display().to_string())?;
+        }
+        self.add_trust(&trust)?;
+        self.trust()?.check_ids_are_listed(|ca| trust.authorities().contains(ca))?;
         Ok(named)
+    }
+
+    fn with_ids(&self, added: &Trust, ids: &[String]) -> Result<Trust> {
+        // The directory may have a CA above it that the file lacks.
+        let all = self.trust()?.updated_by(added)?;
+        let cas = all.kept_to_subjects().filter(|ca| added.authorities().contains(ca));
+        match Vec::from_iter(BTreeMap::from_iter(cas.map(|ca| (&ca.key_id, ca))).into_values())[..] {
+            [ca] => Ok(added.with_ids(ca, Ids::new(ids))?),
+            [] => bail!(
+                "--id is only for a CA that is constrained by directory name, and may not certify operators"
+            ),
+            [a, b, ..] => bail!("{a} and {b} each need IDs of their own. Give each alone"),
+        }
+    }
+
+    /// For the edit that finalises a network. Until then, a CA that release 0.4.0 trusted needs no list of IDs.
+    pub fn check_cas_have_their_ids(&self) -> Result<()> {
+        if !self.map.formats.allows(AFTER_0_4) || self.last_saved_map()?.formats.allows(AFTER_0_4) {
+            return Ok(());
+        }
+        Ok(self.trust()?.refusing(&self.map.revoked_certs)?.check_ids_are_listed(|_| true)?)
     }
 
     /// The CA that issues is never limited.

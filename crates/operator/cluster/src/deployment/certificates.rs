@@ -214,16 +214,21 @@ impl Deployment {
             is_above && trust.authorities().contains(ca) && !self.inventory.lasting_cas.contains(&ca.key_id)
         };
         let too_wide = "is above the CA that issues, and all that it signs is trusted; run `drop-old-cas`";
+        let lacks_ids =
+            |ca: &Certificate| trust.check_ids_are_listed(|it| it == ca).err().map(|it| it.to_string());
         let of_ca = |ca: &Certificate| {
             let roles = match trust.roles_of(ca) {
                 _ if !trust.authorities().contains(ca) => "not trusted, but above a CA that is".into(),
+                Some(roles) if let Some(ids) = trust.ids_of(&ca.key_id) => {
+                    format!("for {}, with the IDs {:?}", Role::list(roles), Vec::from_iter(ids.iter()))
+                }
                 Some(roles) => format!("for {}", Role::list(roles)),
                 None => "for every role".into(),
             };
             standing(
                 format!("CA {ca} (key {:.16}), {roles}", ca.key_id),
                 ca,
-                is_unasked(ca).then(|| too_wide.into()),
+                is_unasked(ca).then(|| too_wide.into()).or_else(|| lacks_ids(ca)),
             )
         };
         let mut all: Vec<_> = trust.latest_certificates().map(of_ca).collect();

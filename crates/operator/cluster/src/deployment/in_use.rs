@@ -129,7 +129,12 @@ impl Deployment {
         let is_lost = |ca_key_id, role| certifies(&now, ca_key_id, role) && !certifies(new, ca_key_id, role);
 
         let mut lines = BTreeSet::new();
-        for caller in self.current_callers().filter(|caller| is_lost(&caller.ca_key_id, caller.role)) {
+        let is_unlisted = |trust: &Trust, it: &CallerRecord| {
+            it.role == Role::Application
+                && trust.ids_of(&it.ca_key_id).is_some_and(|ids| !ids.contains(&it.name))
+        };
+        let is_left_out = |it: &CallerRecord| is_unlisted(new, it) && !is_unlisted(&now, it);
+        for caller in self.current_callers().filter(|it| is_lost(&it.ca_key_id, it.role) || is_left_out(it)) {
             let CallerRecord { role, name, .. } = caller;
             lines.insert(format!("{role} {name:?}, which still calls with a certificate from that CA"));
         }

@@ -72,7 +72,7 @@ impl Deployment {
     }
 
     /// Whether its certificate is good, and is not from the CA that would issue its next.
-    pub fn has_another_ca(&self, machine: MachineId) -> Result<bool> {
+    fn has_another_ca(&self, machine: MachineId) -> Result<bool> {
         let holder = Holder::Node(machine);
         Ok(self.certificate_of(&holder)?.is_some()
             && self.first_shut_out(vec![holder], &self.issuer_trust()?)?.is_some())

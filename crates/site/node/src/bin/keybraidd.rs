@@ -19,6 +19,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
+    command::survive_hangups();
+    let cli: Cli = command::parse();
     cli.process.run(|| command::run(cli.node))
 }
