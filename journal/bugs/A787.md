@@ -1,7 +1,5 @@
 # A787: any two nodes can feign a recovery, and choose an `up_to` that no true one outranks
 
-**Known issue.** In a network whose files are written by hand and not signed, any two nodes can feign the recovery of a site for which the map has no `witness_lists`. List them there.
-
 **Found by** a model reading the journal against the code.
 
 **Cause.** Only a site and its witnesses knew who those were, so a machine believed any two nodes. Nothing bounded `up_to`.
@@ -11,9 +9,9 @@ It ignores an `up_to` that is above both the site's signed stamps and its own cl
 
 Release 0.3.0's commands refuse a map with the lists. So until `finalise`, a machine takes them from each node's settings in the edition's records, which that release signs too (`crates/site/config/src/past.rs`). While it cannot read those, it believes only the site, or a recovery that it has voted for.
 
-**Remainder.** With no edition and no lists, none of a machine's files names another site's witnesses. Take a site that is lost, whose witnesses R and S say so, and one that is only cut off from this machine, of which R and S are no witnesses and say the same. The machine has the same files and messages in both. Release 0.3.0 recovers the first, so it must believe the second. Machines that still run 0.3.0 believe any two nodes too.
+With no list for a site, a machine believes only that site, or a recovery that it has voted for. So `--check` refuses hand-written files in which a site has recovery nodes and no lists, and so does a reload that would bring that about. Release 0.4.0 believed any two nodes there, as 0.3.0 had.
 
-**Cost.** A new member of the map, `witness_lists`. Until `finalise`, a machine parses every node's settings at each whole edition, which was not timed. A machine learns of a recovery only once it reaches the site or most of its witnesses.
+**Cost.** A new member of the map, `witness_lists`, which hand-written maps need too. Until `finalise`, a machine parses every node's settings at each whole edition, which was not timed. A machine learns of a recovery only once it reaches the site or most of its witnesses.
 
 **What failed.** A bundle is rehearsed with only a part of the map, in which the lists named unknown nodes. So every command refused a network with a recovery node, which only real processes showed.
 

@@ -24,15 +24,6 @@ use super::text::sha256_hex;
 
 /// The record's name in the data folder, where it is if the node cannot write beside `node.toml`.
 const SEALED_RECORD: &str = "configuration";
-/// A file beside it, which holds its own [`file_identity`].
-const CAUGHT_UP: &str = "caught-up";
-
-/// No copy of the file has the same.
-fn file_identity(path: &Path) -> std::io::Result<String> {
-    let file = path.metadata()?;
-    let born = file.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-    Ok(format!("{} {}", file.ino(), born.unwrap_or_default().as_nanos()))
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Replacement {
@@ -165,31 +156,12 @@ impl Folder {
         Ok(new)
     }
 
-    /// Whether its changes are kept in the data folder, and that has yet to be brought up to date from another machine.
-    pub fn may_have_forgotten(&self) -> bool {
-        self.is_read_only()
-            && self.caught_up_path().is_some_and(|path| {
-                !file_identity(&path)
-                    .is_ok_and(|own| std::fs::read_to_string(&path).is_ok_and(|noted| noted == own))
-            })
-    }
-
-    pub fn note_caught_up(&self) -> Result<()> {
-        let Some(path) = self.caught_up_path() else { return Ok(()) };
-        write_durably(&path, b"")?;
-        std::fs::write(&path, file_identity(&path)?)?;
-        Ok(std::fs::File::open(&path)?.sync_all()?)
-    }
-
-    fn caught_up_path(&self) -> Option<PathBuf> {
-        Some(self.sealed.as_ref()?.path.with_file_name(CAUGHT_UP))
-    }
-
     pub(super) fn in_data(&self, name: &str) -> Option<PathBuf> {
         Some(self.sealed.as_ref()?.path.with_file_name(name))
     }
 
-    fn is_read_only(&self) -> bool {
+    /// Its changes are then kept in the data folder.
+    pub fn is_read_only(&self) -> bool {
         rustix::fs::access(self.join(""), rustix::fs::Access::WRITE_OK).is_err()
     }
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use keybraid_core::wire::AFTER_0_4;
 use keybraid_core::{AlarmKind, AppName, LinkSpec, MachineId, Machines, NodeId, Side};
 use keybraid_https::Standing;
 use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
@@ -137,7 +138,10 @@ impl Loaded {
         topology.witness_lists.extend(signed_lists.into_iter().flatten());
         topology.removed_standbys.extend(past.removed_standbys(&map));
         let (trust, trust_digest) = files.trust(&settings.ca, update.ca.as_deref())?;
-        let trust = map.narrow(&trust)?;
+        let mut trust = map.narrow(&trust)?;
+        if !map.formats.allows(AFTER_0_4) && trust.kept_to_subjects().next().is_some() {
+            trust = trust.sparing_unlisted()?;
+        }
         let pins = map.approvals.as_ref().map(|rule| &rule.machines);
         let trust_digest = sha256_hex(&format!("{trust_digest}{:?}{pins:?}", map.revoked_certs));
         let next_key = files.next_key(&settings);
@@ -401,6 +405,24 @@ impl Loaded {
             || self.check_whole().is_err()
     }
 
+    /// Whether an old data folder would take its editions back, with no witness to show it later ones.
+    pub fn could_forget_unnoticed(&self) -> bool {
+        self.core.witnesses.is_empty() && self.folder.is_read_only()
+    }
+
+    /// Fails if a site has recovery nodes, and no machine would know whose word to take that it is lost.
+    pub fn check_witness_lists(&self) -> Result<()> {
+        let is_unlisted = |home: &NodeId| !self.core.topology.witness_lists.contains_key(home);
+        match self.core.moves.refuges.homes().find(is_unlisted).map(|home| self.name(home)) {
+            None => Ok(()),
+            Some(home) => anyhow::bail!(
+                "{}: applications at {home:?} have a recovery node, so that node needs `\"witness_lists\": [[...]]`, with \
+                 the `witnesses` from its node.toml",
+                self.folder.join(&self.settings.map).display()
+            ),
+        }
+    }
+
     /// Whether other nodes may have other applications or homes in force, until an operator settles a race.
     pub fn has_rival_directory(&self) -> bool {
         // An edition of revocations alone has no files.
@@ -504,6 +526,9 @@ impl Loaded {
         self.settings.check_follows(&old.settings)?;
         if !self.devices.keys().eq(old.devices.keys()) {
             self.check_devices()?;
+        }
+        if self.editions.in_force.is_none() && old.check_witness_lists().is_ok() {
+            self.check_witness_lists()?;
         }
         check_numbers_are_kept(&old.nodes, &self.nodes, &self.ids)?;
         let checked = self.trust.check(&self.credentials.identity);

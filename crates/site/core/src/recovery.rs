@@ -100,6 +100,11 @@ impl Refuges {
             .map_while(move |((at, node), _)| (*at == home).then_some(*node))
     }
 
+    /// The nodes whose applications have a recovery node, once for each of those.
+    pub fn homes(&self) -> impl Iterator<Item = NodeId> {
+        self.counts.keys().map(|(home, _)| *home)
+    }
+
     /// The applications whose recovery node this is.
     pub(crate) fn sheltered_by(&self, node: NodeId) -> impl Iterator<Item = &SmolStr> {
         let homes = self.counts.keys().filter(move |(_, it)| *it == node);

@@ -15,6 +15,7 @@ use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::sleep_until;
 
 use crate::current::Current;
+use crate::engine::EngineHandle;
 use crate::fragments::Fragments;
 use crate::framing::CATCH_UP_PROTOCOL;
 use crate::logging::explain;
@@ -32,6 +33,7 @@ static PARSERS: Semaphore = Semaphore::const_new(1);
 pub struct CatchUp {
     config: Current,
     reconfigurer: Arc<Reconfigurer>,
+    engine: EngineHandle,
     gate: watch::Sender<Gate>,
     fragments: Arc<Fragments>,
 }
@@ -50,9 +52,14 @@ struct Exchange {
 }
 
 impl CatchUp {
-    pub fn new(config: Current, reconfigurer: Arc<Reconfigurer>, gate: watch::Sender<Gate>) -> Self {
-        gate.send_modify(|gate| gate.may_have_forgotten = config.borrow().folder.may_have_forgotten());
-        Self { config, reconfigurer, gate, fragments: Arc::default() }
+    pub fn new(
+        config: Current,
+        reconfigurer: Arc<Reconfigurer>,
+        engine: EngineHandle,
+        gate: watch::Sender<Gate>,
+    ) -> Self {
+        gate.send_modify(|gate| gate.may_have_forgotten = config.borrow().folder.is_read_only());
+        Self { config, reconfigurer, engine, gate, fragments: Arc::default() }
     }
 
     /// Returns once the node has heard what it missed while it was down, or has nobody to hear it from.
@@ -70,12 +77,17 @@ impl CatchUp {
     async fn call(mut self, mut differing: mpsc::Receiver<MachineId>) {
         let mut rounds = Rounds::new(Instant::now());
         let (mut openings, mut transfers) = (JoinSet::new(), JoinSet::new());
+        let mut admissions = self.engine.admission.subscribe();
         loop {
+            let admission = *admissions.borrow_and_update();
             let (config, now) = (self.config.borrow_and_update().clone(), Instant::now());
             rounds.review(now, &config.editions, config.contacts(), &self.gate.borrow());
             let mut start_ends = None;
             self.gate.send_modify(|gate| {
-                gate.may_have_forgotten &= !config.contacts().is_empty();
+                gate.may_have_forgotten &= match config.core.witnesses.is_empty() {
+                    true => !config.contacts().is_empty(),
+                    false => !admission.has_been_admitted || admission.is_behind,
+                };
                 start_ends = gate.review(now, &config.editions, rounds.has_compared_with_all())
             });
             if !self.gate.borrow().awaits_any(&config.editions) {
@@ -89,6 +101,7 @@ impl CatchUp {
             }
             tokio::select! {
                 Ok(()) = self.config.changed() => {}
+                Ok(()) = admissions.changed() => {}
                 Some(peer) = differing.recv() => rounds.differs(Instant::now(), peer),
                 Some(Ok((call, exchange))) = openings.join_next() => {
                     rounds.opened(call);
@@ -215,14 +228,10 @@ impl CatchUp {
                     self.gate.send_modify(|gate| ids.iter().for_each(|id| gate.judged(id)));
                 }
                 Step::End => {
-                    if *is_contact
-                        && self.gate.send_if_modified(|gate| std::mem::take(&mut gate.may_have_forgotten))
-                    {
-                        let folder = self.current().folder.clone();
-                        spawn_blocking(move || {
-                            folder.note_caught_up().inspect_err(|cause| tracing::warn!("{cause:#}"))
-                        });
+                    if *is_contact && self.current().core.witnesses.is_empty() {
+                        self.gate.send_if_modified(|gate| std::mem::take(&mut gate.may_have_forgotten));
                     }
+                    self.engine.compared(*peer);
                     return send(stream, &None::<String>).await;
                 }
             }

@@ -28,3 +28,20 @@ fn under_an_edition_of_0_3_0_a_machine_has_them_from_the_signed_settings() {
     let (west, east) = (read("west"), read("east"));
     assert_eq!(east.topology.witness_lists.get(&west.id), Some(&vec![west.witnesses]));
 }
+
+/// A787.
+#[test]
+fn files_that_are_written_by_hand_are_refused_with_a_recovery_node_and_no_lists() {
+    let deployed = Deployed::bundle();
+    run_in(&deployed.dir, "admin --offline enrol carol --node west --recovery east").succeeds();
+    let east = deployed.machine("east");
+    copy_folder(&deployed.dir.join("nodes/east"), &east);
+    std::fs::remove_file(east.join("edition.json")).unwrap();
+    let check = || keybraid(&["node", "--check", "--config", east.join("node.toml").to_str().unwrap()]);
+    check().succeeds();
+    let mut map =
+        keybraid_config::NetworkMap::parse(&std::fs::read_to_string(east.join("map.json")).unwrap()).unwrap();
+    map.nodes.iter_mut().for_each(|node| node.witness_lists.clear());
+    std::fs::write(east.join("map.json"), serde_json::to_vec(&map).unwrap()).unwrap();
+    check().fails(2, "witness_lists");
+}

@@ -1,7 +1,8 @@
 //! A machine that may have missed an edition while it was down serves no application until that is in force, however
 //! long it takes. Only a head proves that there is one, so a machine's word alone stops nobody, but for [`Hearsay`].
 //!
-//! One that keeps its editions in its data folder may have lost some with that, so on a new one it waits for a contact's.
+//! One that keeps its editions in its data folder may have lost some with that, so it waits until it has those of the
+//! witnesses that admit it. With no witness, it waits for a contact's.
 //!
 //! A machine that was running when the edition was made serves on while it arrives.
 
@@ -40,7 +41,7 @@ pub struct Gate {
     /// The contacts that have spoken since the start.
     heard: BTreeSet<MachineId>,
     pub(super) hearsay: Hearsay,
-    /// Its own editions may be older than those that it had, and it has yet to take a contact's.
+    /// Its own editions may be older than those that it had, and nobody has yet shown otherwise.
     pub may_have_forgotten: bool,
 }
 

@@ -24,6 +24,15 @@ impl Machine {
         }
     }
 
+    /// Whether its witnesses have admitted this run, or its partner leads it.
+    pub fn is_admitted(&self) -> bool {
+        match &self.state {
+            State::Waiting(_) => false,
+            State::Following(_) => true,
+            State::Active(active) => active.is_admitted(),
+        }
+    }
+
     /// Whether it may serve without its partner's confirmation.
     pub fn is_alone(&self) -> bool {
         matches!(&self.state, State::Active(active) if active.is_alone())

@@ -29,8 +29,12 @@ impl Api {
         let mut report = self.engine.status().await.ok_or_else(stopping)?;
         let about = AlarmSubject::Node(report.id);
         report.status.alarms.extend(self.config().alarms().map(|kind| Alarm { kind, about }));
+        let behind = Alarm { kind: AlarmKind::ConfigBehind, about };
+        if self.engine.admission().is_behind && !report.status.alarms.contains(&behind) {
+            report.status.alarms.push(behind);
+        }
         let is_certified = keybraid_tls::now_unix_s() <= expiry::own(&self.config());
-        let may_serve = is_certified && !self.awaits_edition();
+        let may_serve = is_certified && !self.awaits_edition() && !self.engine.admission().is_behind;
         report.status.ready &= may_serve;
         report.status.machine.is_serving &= may_serve;
         let is_copying_trail = self.disk.refill.is_copying();

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 
 use keybraid_config::{Editions, Loaded, MAX_EDITIONS};
 use keybraid_core::wire::{EditionsMessage, Packet};
-use keybraid_core::{Line, MILLISECOND, MachineId, Micros, SECOND};
+use keybraid_core::{Line, MILLISECOND, Machine, MachineId, Micros, SECOND};
 use tokio::sync::{mpsc, oneshot};
 
+use super::admission::Admission;
 use super::greetings::Greetings;
 use super::handle::Doubt;
 use crate::peers::Peers;
@@ -87,6 +88,10 @@ impl Inquiries {
     pub fn on_connected(&mut self, config: &Loaded, peers: &mut Peers, line: Line) {
         self.greetings.on_connected(config, peers, line);
         tell(config, peers, line, UNASKED);
+    }
+
+    pub fn admission(&mut self, now: Micros, config: &Loaded, machine: &Machine) -> Admission {
+        self.greetings.first.review(now, config, machine, |ahead| _ = self.ahead.try_send(ahead))
     }
 
     /// Asks, and answers the calls that need wait no longer. Returns when to do so again.

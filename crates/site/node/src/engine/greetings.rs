@@ -14,6 +14,7 @@ use keybraid_core::wire::{EditionsMessage, Packet};
 use keybraid_core::{Denied, Line, MILLISECOND, MachineId, Micros, NodeId, Refusal, Revocations};
 use tokio::sync::oneshot;
 
+use super::admission::FirstGreetings;
 use super::handle::{Answer, EngineHandle, Event, KeyRequest};
 use crate::peers::Peers;
 
@@ -41,6 +42,7 @@ struct Held {
 
 #[derive(Default)]
 pub(super) struct Greetings {
+    pub first: FirstGreetings,
     ahead: BTreeMap<MachineId, Ahead>,
     held: Vec<Held>,
     checksum: Checksum,
@@ -67,15 +69,20 @@ impl Greetings {
         (mut ids, checksum): (Vec<String>, u64),
     ) {
         let (me, partner) = (config.me(), config.me().partner());
-        if of.node == me.node || from != of && from != partner {
+        if of == me || from != of && from != partner {
             return;
         }
         ids.truncate(MAX_EDITIONS);
+        let is_ahead = lacks_any(config, &ids) && checksum != self.checksum.of(config);
+        self.first.on_greeting(of, is_ahead.then_some(&ids));
+        if of == partner {
+            return;
+        }
         if from == of && config.has_standby(me.node) && lacks_any(config, &ids) {
             let greeting = Packet::Editions(EditionsMessage::Greeting(of, ids.clone(), checksum));
             peers.send(partner, None, &greeting.encode());
         }
-        if lacks_any(config, &ids) && checksum != self.checksum.of(config) {
+        if is_ahead {
             self.ahead.insert(of, Ahead { ids, checksum, ask_at: 0, unanswered: 0 });
         }
     }

@@ -14,6 +14,7 @@ use keybraid_https::Backlog;
 use keybraid_store::StoreError;
 use tokio::sync::{mpsc, oneshot};
 
+use super::admission::Admission;
 use super::busy::BusyNodes;
 use super::receipt::Receipt;
 use crate::history::Notes;
@@ -61,6 +62,7 @@ pub(super) enum Event {
     Status(oneshot::Sender<StatusReport>),
     Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
     Leave(bool),
+    Compared(MachineId),
     Hears(MachineId, oneshot::Sender<bool>),
     Holdings(oneshot::Sender<Holdings>),
     Glance([AppName; 2], Vec<KeyId>, oneshot::Sender<Option<Glance>>),
@@ -80,6 +82,7 @@ pub struct EngineHandle {
     /// With those of the recoveries that the core has heard of.
     pub(crate) moves: tokio::sync::watch::Sender<Arc<keybraid_core::Moves>>,
     pub history: Notes,
+    pub admission: tokio::sync::watch::Sender<Admission>,
     /// With when it last changed.
     pub company: tokio::sync::watch::Sender<Option<(keybraid_core::Company, Instant)>>,
     /// No key needs a mask before this one.
@@ -114,7 +117,9 @@ impl EngineHandle {
 
     /// Its deadline counts from when it `came` to this machine.
     pub async fn call(&self, call: KeyRequest, came: Instant) -> Answer {
+        let before = self.admission();
         let answer = self.ask(|sender| Event::Call(call, came, sender)).await;
+        let answer = answer.filter(|_| self.admission().has_held_since(before));
         answer.unwrap_or(Err(Denied::Refused(Refusal::CatchingUp)))
     }
 
@@ -161,6 +166,15 @@ impl EngineHandle {
         self.ask(|sender| Event::Testimony(stays, sender)).await
     }
 
+    pub fn admission(&self) -> Admission {
+        *self.admission.borrow()
+    }
+
+    /// This machine has taken from that one every edition that it believes.
+    pub fn compared(&self, with: MachineId) {
+        self.send(Event::Compared(with));
+    }
+
     pub fn leave(&self, leaves: bool) {
         self.send(Event::Leave(leaves));
     }
@@ -203,6 +217,7 @@ mod tests {
             events: mpsc::unbounded_channel().0,
             busy_nodes: Arc::default(),
             history: Notes::default(),
+            admission: Default::default(),
             company: Default::default(),
             first_needed_mask: Default::default(),
         };

@@ -1,6 +1,7 @@
 //! The one task that owns the core. Each turn it feeds in everything that has happened, polls once,
 //! and hands out the work, without ever waiting for a socket or the disk.
 
+mod admission;
 mod busy;
 mod calls;
 mod devices;
@@ -113,6 +114,7 @@ impl Engine {
             busy_nodes: Arc::default(),
             moves: watch::Sender::new(machine.moves().clone()),
             history: Default::default(),
+            admission: Default::default(),
             company: Default::default(),
             first_needed_mask: Default::default(),
         };
@@ -207,6 +209,7 @@ impl Engine {
             self.follow_recoveries();
             self.follow_masks();
             self.follow_company();
+            self.follow_admission(now.micros);
             actions.drain(..).for_each(|action| self.act(now.micros, action));
             self.stock_queries.answer(now.micros, &self.machine);
             let ask_at = self.inquiries.poll(now.micros, &self.config.borrow(), &mut self.peers);
@@ -273,6 +276,7 @@ impl Engine {
                 let lasts = if leaves { LEAVING_LASTS.as_micros() as Micros } else { 0 };
                 self.leaves_until = now.micros + lasts;
             }
+            Event::Compared(with) => self.inquiries.greetings.first.on_compared(with),
             Event::Hears(machine, caller) => _ = caller.send(self.peers.hears(machine)),
             Event::Holdings(caller) => {
                 let node = self.machine.node().filter(|_| self.machine.role() == Role::Active);
@@ -340,6 +344,13 @@ impl Engine {
         let company = self.machine.company();
         if self.handle.company.borrow().map(|(last, _)| last) != company {
             self.handle.company.send_replace(company.map(|it| (it, std::time::Instant::now())));
+        }
+    }
+
+    fn follow_admission(&mut self, now: Micros) {
+        let admission = self.inquiries.admission(now, &self.config.borrow(), &self.machine);
+        if admission != self.handle.admission() {
+            self.handle.admission.send_replace(admission);
         }
     }
 

@@ -68,10 +68,9 @@ fn nobody_can_end_stays_that_have_yet_to_be_signed() {
 }
 
 #[test]
-fn two_nodes_would_move_nobody_under_a_map_with_no_lists() {
+fn two_nodes_move_nobody_under_a_map_with_no_lists() {
     let (mut net, _) = guarded_by(&[R1, R2, R3]);
     net.world().reconfigure(HEIR, |config| Arc::make_mut(&mut config.topology).witness_lists.clear());
     assert!(!is_believed(&mut net, &[R1.into(), MachineId::first(R1).partner()], STAMP));
-    let is_believed = is_believed(&mut net, &[R1.into(), B.into()], STAMP);
-    keybraid_bugs::open_bug("A787", "feigned", || assert!(!is_believed, "feigned"));
+    assert!(!is_believed(&mut net, &[R1.into(), B.into()], STAMP));
 }

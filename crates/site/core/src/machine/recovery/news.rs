@@ -123,11 +123,7 @@ impl News {
             list.iter().filter(|it| tellers.contains(it)).count() >= 2
                 && is_quorum(&list, |it| tellers.contains(&it))
         };
-        match config.topology.witness_lists.get(&lost) {
-            Some(lists) => lists.iter().any(attests),
-            // A map has no lists while release 0.3.0 may run, whose machines believe any two nodes.
-            None => tellers.len() >= 2,
-        }
+        config.topology.witness_lists.get(&lost).into_iter().flatten().any(attests)
     }
 
     /// Each answer comes back here, so those that have said as much are not asked again.
