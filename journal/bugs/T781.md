@@ -1,7 +1,5 @@
 # T781: the fault search excuses too much
 
-**Known issue.** Within the fault budget, the search excuses a collected key that stays on disk until it expires, if word of its collection may have been lost. About one in ten of the seeds with one bad machine needs that.
-
 **Found by** a model reading the journal against the code.
 
 **Fixed in part.** Seeds with slow disks gave takeovers no deadline. A pair that misses a rekey there must now finish another within half a second and 15 syncs. With no allowance for syncs, 3 of the first 400 seeds fail, with 5 syncs one, and with 10 none.

@@ -14,7 +14,6 @@ const AT_10_S: Exchange = Exchange {
     acknowledged_s: 10.0,
     is_revoked: false,
     is_unconfirmed: false,
-    has_token: false,
     collected_s: None,
     went_with_disks: true,
 };
@@ -163,7 +162,7 @@ fn a_collection_is_undone_only_by_losing_the_record_of_it() {
         let mut safety = Safety::new(Vec::new(), false);
         safety.outages.crashes = crashes.into();
         safety.handed_over_again(30.0, &collected, true);
-        (safety.violations().is_empty(), safety.may_be_forgotten(&collected))
+        (safety.violations().is_empty(), safety.may_be_forgotten(&collected, SLAVE))
     };
     assert_eq!(judge(&[crash(SLAVE, 10.5, f64::INFINITY)]), (true, true));
     assert_eq!(judge(&[crash(SLAVE, 11.0, f64::INFINITY)]), (false, false), "it was stored by then");

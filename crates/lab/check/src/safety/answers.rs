@@ -28,8 +28,6 @@ pub struct Exchange {
     pub collected_s: Option<f64>,
     /// It gave its node no evidence that it had read that reply.
     pub is_unconfirmed: bool,
-    /// Its call had an `Idempotency-Key`, so the keys stay stored for its retries.
-    pub has_token: bool,
     /// For all that the driver has seen, one of the keys went with lost disks, and no node erased it.
     pub went_with_disks: bool,
 }
@@ -154,17 +152,15 @@ impl Safety {
         })
     }
 
-    /// Whether both nodes may have lost theirs, so that the keys wait on a disk until they expire.
-    pub fn may_be_forgotten(&self, exchange: &Exchange) -> bool {
-        let (ends, outages) = (exchange.ends, &self.outages);
+    /// Whether both nodes may have lost theirs, so that the keys wait on a disk until they expire. `reader` is the node
+    /// that handed them over. It must have failed before it could tell the master's, unless both went back.
+    pub fn may_be_forgotten(&self, exchange: &Exchange, reader: NodeId) -> bool {
         let Some(at_s) = exchange.collected_s else { return false };
-        let known_by_s = self.known_to_both_by_s(exchange, at_s);
-        // The master's node finishes a key only on the word of the slave's, which these keys are yet to get.
-        let is_early = exchange.is_unconfirmed
-            || exchange.has_token
-            || outages.setbacks(ends.1, at_s, known_by_s).any(|crash| crash.at_s <= known_by_s)
-            || outages.is_unsettled(ends.1, at_s..at_s + ANSWER_S);
-        self.may_be_undone(exchange) && is_early || self.did_both_go_back(exchange)
+        let (read, outages) = (Exchange { ends: (exchange.ends.0, reader), ..*exchange }, &self.outages);
+        let known_by_s = self.known_to_both_by_s(&read, at_s);
+        let is_early = outages.setbacks(reader, at_s, known_by_s).any(|crash| crash.at_s <= known_by_s)
+            || outages.is_unsettled(reader, at_s..at_s + ANSWER_S);
+        self.may_be_undone(&read) && is_early || self.did_both_go_back(exchange)
     }
 
     /// Whether both nodes went back to disks from before they had finished the keys.
@@ -236,7 +232,6 @@ impl Safety {
             is_revoked: false,
             collected_s: None,
             is_unconfirmed: false,
-            has_token: false,
             went_with_disks: true,
         };
         let held_up = self.outages.holds_up_key(ends, at_s, end_s).then_some(Excuse::HeldUp);

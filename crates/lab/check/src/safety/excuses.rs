@@ -21,10 +21,8 @@ pub enum Excuse {
     RetryAfterLostDisks,
     /// A key was served again, as a marked repeat, since its node lost the record of its collection.
     CollectionUndone,
-    /// A collected key is left with both of its nodes, since neither has that record.
+    /// A collected key is left with both of its nodes, since a fault just after the reading left neither with that record.
     ForgottenByBoth,
-    /// A key was left on a disk, since the one message that told of its collection at a new home may be lost.
-    Stranded,
     /// A wrong "not found", new keys for a retry or two winners of a vote, while two copies of a machine ran.
     SecondCopy,
     /// An ID is below one that the pair got while the call was under way, from another machine.

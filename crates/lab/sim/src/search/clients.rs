@@ -53,6 +53,8 @@ pub(super) struct Clients {
     pub healed_at: Micros,
     /// Every slave has moved on from the keys that it collected before then.
     pub moved_on_from: Micros,
+    /// The same for those that have moved, whose homes must first hear of the keys.
+    pub strays_moved_on_from: Micros,
     /// The lifetime of every key that was collected before then is over.
     pub expired_from: Micros,
     /// Slaves now show that they have read each reply.
@@ -134,6 +136,7 @@ impl Clients {
             sought: HashSet::default(),
             healed_at: trial.healed_at,
             moved_on_from: 0,
+            strays_moved_on_from: 0,
             expired_from: 0,
             are_moving_on: false,
             balanced_from: if trial.has_drill { DRILL.end } else { 0 },
@@ -562,7 +565,7 @@ impl Clients {
         );
         let progress = &mut self.progress[order.pair];
         progress.rekeys_since_healed += u32::from(order.asked_at >= self.healed_at.max(progress.since));
-        order.collected_at = Some(call.made_at);
+        (order.collected_at, order.reader) = (Some(call.made_at), Some(call.node));
         order.received_at = Some(now);
         order.closed = true;
         order.sample = served.keys.first().and_then(|(_, key)| key.expose().first_chunk().copied());

@@ -31,6 +31,8 @@ pub(super) struct Order {
     pub unread: Option<(NodeId, Micros)>,
     /// When the slave made the call that got it the keys.
     pub collected_at: Option<Micros>,
+    /// The node that answered it.
+    pub reader: Option<NodeId>,
     /// When it had them.
     pub received_at: Option<Micros>,
     /// It gave its node no evidence that it had read that reply.
@@ -63,7 +65,6 @@ impl Order {
             is_revoked: self.is_revoked,
             collected_s: self.collected_at.map(seconds),
             is_unconfirmed: self.is_unconfirmed || self.has_travelled,
-            has_token: self.token.is_some(),
             went_with_disks: self.watches.iter().any(Watch::went_with_disks),
         }
     }

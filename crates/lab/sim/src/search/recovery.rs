@@ -80,15 +80,6 @@ impl Clients {
         self.orders.iter().filter(|order| !order.closed && !order.ids.is_empty())
     }
 
-    /// A fault can lose word that a fetched key was collected, and leave it to expire. So can
-    /// a second move, at the home between.
-    fn may_be_stranded(&self, order: &Order) -> bool {
-        let habits = &self.pairs[order.pair];
-        order.has_travelled
-            && (order.collected_at <= Some(self.healed_at)
-                || self.moving.times_moved(&habits.request.slave) > 1)
-    }
-
     /// Why a collected key may wait on a disk until it expires.
     fn why_unerased(&self, order: &Order, holders: &BTreeSet<NodeId>, lab: &Lab) -> Option<Excuse> {
         let exchange = order.exchange();
@@ -107,7 +98,6 @@ impl Clients {
                 && holders.iter().chain(&ends).all(|node| is_only_in_reserves(*node));
             return is_forgotten.then_some(Excuse::ForgottenByBoth);
         }
-        let stranded = self.may_be_stranded(order).then_some(Excuse::Stranded);
         // An end that has no entry for it could tell the other that it is finished.
         // Old disks may have its bytes in a reserve, whose record is longer at the source.
         let has_bytes = |end| {
@@ -117,10 +107,10 @@ impl Clients {
         let has_entry = |end| {
             holders.contains(&end) || awaits(&lab.world, end, exchange.ends, exchange.id) || has_bytes(end)
         };
-        let is_forgotten = lab.safety.may_be_forgotten(&exchange)
+        let is_forgotten = lab.safety.may_be_forgotten(&exchange, order.reader?)
             && has_entry(exchange.ends.0)
             && has_entry(exchange.ends.1);
-        is_forgotten.then_some(Excuse::ForgottenByBoth).or(stranded)
+        is_forgotten.then_some(Excuse::ForgottenByBoth)
     }
 
     fn has_expired(&self, order: &Order) -> bool {
@@ -130,9 +120,9 @@ impl Clients {
     /// Whether its slave has given a sign that finishes its keys, or their lifetime has.
     fn is_finished(&self, order: &Order) -> bool {
         let habits = &self.pairs[order.pair];
-        let has_moved_on = order.collected_at < Some(self.moved_on_from)
-            && habits.servable
-            && self.moving.times_moved(&habits.request.slave) == 0;
+        let has_moved = self.moving.times_moved(&habits.request.slave) > 0;
+        let moved_on_from = if has_moved { self.strays_moved_on_from } else { self.moved_on_from };
+        let has_moved_on = order.collected_at < Some(moved_on_from) && habits.servable;
         self.has_expired(order)
             || order.has_closed && has_moved_on
             || !order.is_unconfirmed && (has_moved_on || order.token.is_none())

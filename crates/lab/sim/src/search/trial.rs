@@ -176,6 +176,12 @@ impl Run {
             self.clients.moved_on_from = moved_on_from;
             self.recover(at, false);
         }
+        for strays_moved_on_from in [0, 0, began] {
+            let at = self.lab.world.now() + 10 * SECOND;
+            self.clients.rekey_again(at);
+            self.clients.strays_moved_on_from = strays_moved_on_from;
+            self.recover(at, false);
+        }
     }
 
     /// Lets every key's lifetime pass, after which no collected one may be stored, whatever its slave has shown. The

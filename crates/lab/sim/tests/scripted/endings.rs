@@ -1,8 +1,8 @@
 //! When a key leaves the disks: no sooner than it was promised, and no later.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::{AuditEvent, Event, Input, Limits, MILLISECOND, SECOND, Served};
-use keybraid_sim::world::{Delivery, DiskFate, Fault, Request};
+use keybraid_core::{AuditEvent, Event, Input, Limits, MILLISECOND, NodeId, SECOND, Served};
+use keybraid_sim::world::{Crash, Delivery, DiskFate, Fault, Request};
 
 use crate::net::*;
 
@@ -137,6 +137,76 @@ fn the_runs_add_up_for_a_key_from_before_its_slave_moved_unless_he_asks_again() 
         read_on(&mut net, &pair, &[0, 50]);
         assert_eq!(net.disk_holds(B, keys.keys[0].1.expose()), asks_again);
     }
+}
+
+#[test]
+fn runs_of_a_few_seconds_add_up_too() {
+    for stop in [Fault::Terminate(B), Fault::Kill(B, Crash::default())] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let keys = net.ask(&pair).unwrap();
+        read_under_token(&mut net, &pair, &keys);
+        let runs = if matches!(stop, Fault::Terminate(_)) { 14 } else { 30 };
+        for _ in 0..runs {
+            read_on(&mut net, &pair, &[4]);
+            let down = net.begin(stop.clone());
+            net.wait(SECOND);
+            net.end(down);
+            net.wait(3 * SECOND);
+        }
+        assert!(!net.disk_holds(B, keys.keys[0].1.expose()), "the key is still stored after {stop:?}");
+    }
+}
+
+/// The slave reads on for 25 s at each of these homes.
+fn read_on_and_move(homes: &[NodeId], mut on_arrival: impl FnMut(&mut Net, &Pair, &Served)) -> bool {
+    let (mut net, mut pair, mut mover) = (Net::warm(), Pair::a_to_b(), Default::default());
+    let keys = net.ask(&pair).unwrap();
+    read_under_token(&mut net, &pair, &keys);
+    read_on(&mut net, &pair, &[25]);
+    for &home in homes {
+        crate::moves::relocate(&mut net, &mut mover, "slave-0", pair.request.slave_node, home);
+        pair.request.slave_node = home;
+        on_arrival(&mut net, &pair, &keys);
+        net.wait(3 * SECOND);
+        read_on(&mut net, &pair, &[25]);
+    }
+    net.wait(5 * SECOND);
+    EVERY_NODE.iter().any(|node| net.disk_holds(*node, keys.keys[0].1.expose()))
+}
+
+#[test]
+fn the_minute_follows_a_slave_that_moves() {
+    assert!(read_on_and_move(&[R1], |_, _, _| {}), "the key was finished early");
+    for homes in [[R1, R2], [R1, B], [A, R1]] {
+        assert!(!read_on_and_move(&homes, |_, _, _| {}), "the key is still stored after {homes:?}");
+    }
+}
+
+#[test]
+fn it_starts_again_if_he_asks_his_new_home_for_the_key_even_before_a_restart() {
+    for restarts in [false, true] {
+        let is_kept = read_on_and_move(&[R1, R2], |net, pair, keys| {
+            if pair.request.slave_node == R1 {
+                net.collect_within(SECOND, &pair.clone().with(|it| it.retry = Some([7; 16])), keys);
+                if restarts {
+                    net.restart(&[R1], DiskFate::Kept);
+                }
+            }
+        });
+        assert!(is_kept, "the key was finished early");
+    }
+}
+
+#[test]
+fn another_slaves_return_does_not_start_it_again() {
+    let (mut net, pair, mut mover) = (Net::warm(), Pair::a_to_b(), Default::default());
+    let keys = net.ask(&pair).unwrap();
+    read_under_token(&mut net, &pair, &keys);
+    for (from, to) in [(B, R1), (R1, B), (B, R1)] {
+        read_on(&mut net, &pair, &[25]);
+        crate::moves::relocate(&mut net, &mut mover, "slave-1", from, to);
+    }
+    assert!(!net.disk_holds(B, keys.keys[0].1.expose()), "the key is still stored");
 }
 
 #[test]

@@ -14,7 +14,7 @@ mod terms;
 use super::context::{Common, Context};
 use super::deposits::Depositor;
 use super::landing::Landing;
-use super::ledger::Ledger;
+use super::ledger::{ForHome, Ledger};
 use super::ledger_sync::{CLAIMS_PER_MESSAGE, LedgerSync};
 use super::order::Order;
 use super::shared::Shared;
@@ -26,7 +26,7 @@ use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::pool::Ruling;
 use crate::wire::{
-    BlockId, Envelope, ForwardingMessage, KeyClaim, Message, PoolMessage, ShippingMessage, StockId, Ticket,
+    BlockId, Envelope, ForwardingMessage, Message, PoolMessage, ShippingMessage, StockId, Ticket,
 };
 use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND, StockStatus};
 
@@ -131,14 +131,15 @@ impl End {
         self.shared.channel.is_open()
     }
 
-    pub fn name_strays(&mut self, env: &mut Env, claims: &[KeyClaim]) {
+    pub fn name_strays(&mut self, env: &mut Env, word: &ForHome) {
         // They are named again and again, and would pile up for a node that is down.
         if env.now >= self.shared.channel.liveness.heard + NAMED_WHILE_HEARD {
             return self.shared.channel.probe(env);
         }
-        claims
-            .chunks(CLAIMS_PER_MESSAGE)
-            .for_each(|part| _ = self.tell(env, ForwardingMessage::Strays(part.to_vec())));
+        let strays =
+            word.strays.chunks(CLAIMS_PER_MESSAGE).map(|part| ForwardingMessage::Strays(part.to_vec()));
+        let partings = word.partings.iter().cloned().map(ForwardingMessage::ReadOn);
+        strays.chain(partings).for_each(|message| _ = self.tell(env, message));
     }
 
     /// Returns whether there is anything to send.

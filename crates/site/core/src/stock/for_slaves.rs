@@ -92,7 +92,7 @@ impl Stocks {
             return Finding::Unsure(WaitingFor::Recovery);
         }
         let may_be_stale = ledger.may_be_stale(env, place, untagged);
-        let is_unconfirmed = held.state.awaits_evidence(request) && !held.stored.stage.is_read();
+        let is_unconfirmed = held.state.awaits_evidence(request) && !held.stored.stage.is_reserved();
         self.common.ledger.on_asked(place, untagged);
         if !is_whole || may_be_stale {
             self.ask_for(env, place, untagged, !request.refuse_single_path);

@@ -36,6 +36,17 @@ pub enum ForwardingMessage {
     Withdraw(Vec<KeyId>),
     /// Answers that once it is durable.
     Withdrawn(Vec<KeyId>),
+    ReadOn(ReadOn),
+}
+
+/// A slave has moved from the sender to the receiver, and now has this many earlier stays.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadOn {
+    pub master: AppName,
+    pub slave: AppName,
+    pub stays: u32,
+    /// Keys that are kept for his retries, each with the seconds for which he had gone on reading later ones.
+    pub keys: Vec<(KeyId, u64)>,
 }
 
 /// It leaves out the keys of which the sender cannot say yet, and those that are about to end.

@@ -2,6 +2,7 @@
 
 use keybraid_core::masks::{Epoch, Masks, epoch_of};
 use keybraid_core::{AlarmKind, Denied, Tuning};
+use keybraid_sim::world::{Crash, Fault};
 
 use super::*;
 
@@ -134,4 +135,22 @@ fn so_do_runs_that_are_each_a_tiny_part_of_an_epoch() {
         net.sent.clear();
     }
     assert!(first_mask(&mut net) > 0);
+}
+
+#[test]
+fn so_do_runs_of_a_few_seconds() {
+    for (stop, runs) in [(Fault::Terminate(A), 110), (Fault::Kill(A, Crash::default()), 220)] {
+        let mut net = Net::warm();
+        let mut tuning = Tuning::USUAL;
+        tuning.set("mask_s", 400.0).unwrap();
+        net.world().reconfigure(A, |config| config.limits.tuning = Box::leak(Box::new(tuning)));
+        for _ in 0..runs {
+            net.wait(8 * SECOND);
+            let down = net.begin(stop.clone());
+            net.wait(SECOND);
+            net.end(down);
+            net.sent.clear();
+        }
+        assert!(first_mask(&mut net) > 0, "the mask was never renewed after {stop:?}");
+    }
 }

@@ -6,6 +6,7 @@ use crate::stock::context::Context;
 use crate::stock::fetches::Salvaged;
 use crate::stock::forwarding;
 use crate::stock::later_homes::Doubt;
+use crate::stock::ledger::ForHome;
 use crate::stock::restoring;
 use crate::wire::{ForwardingMessage, Heirloom, Sighting};
 
@@ -86,12 +87,17 @@ impl End {
                 ids.into_iter().for_each(|id| common.ledger.on_withdrawal_stored(env, (shared.id, id)))
             }
             (Lasts(id, left), None) => common.seeker.on_time_left(env, shared.id.source, id, left),
-            (Strays(claims), None) => common.ledger.on_strays(env, shared.id, claims),
+            (Strays(strays), None) => {
+                common.ledger.on_strays(env, shared.id, ForHome { strays, partings: Vec::new() })
+            }
+            (ReadOn(word), None) => {
+                common.ledger.on_strays(env, shared.id, ForHome { strays: Vec::new(), partings: vec![word] })
+            }
             (Noted(id, visit), None) => common.seeker.visits.on_noted(shared.id, id, &visit),
             (KnownMoves(count), None) => shared.known_moves = count,
             // These are for the other end.
             (Sighted(..) | Noted(..) | Lasts(..) | Strays(_) | KnownMoves(_) | Unsalvageable(_), Some(_))
-            | (HandedOn(..) | Fates(_) | Withdraw(_), Some(_))
+            | (HandedOn(..) | Fates(_) | Withdraw(_) | ReadOn(_), Some(_))
             | (Seek(..) | Visited(..) | Salvage(..) | AskFates(..) | Withdrawn(_), None) => {}
         }
     }

@@ -77,6 +77,7 @@ impl Ledger {
         self.pairs.on_loaded(env.now);
         self.read.resume(env.now);
         self.strays.resume(env.now);
+        self.partings.resume(env);
         for (stock, untagged) in std::mem::take(&mut self.unsettled) {
             let Some(held) = self.accounts.get(&stock).and_then(|account| account.entries.get(&untagged))
             else {

@@ -28,10 +28,9 @@ impl Ledger {
             || self.find_account(stock).is_some_and(|account| untagged <= account.complete_to)
     }
 
-    /// A slave is back, and may have had any of the present keys, or asked for it, at another node.
+    /// A slave is back, and may have had any of the present keys at another node.
     pub fn on_return(&mut self) {
         self.accounts.values_mut().for_each(|account| account.before_return = account.complete_to);
-        self.read.forget_later_keys();
     }
 
     /// Whether a slave that has moved may have had this key at another of its homes.

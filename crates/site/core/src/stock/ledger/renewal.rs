@@ -17,7 +17,7 @@ use crate::{AlarmKind, AlarmSubject, Micros, NodeId, SECOND};
 /// How often, within the least length of an epoch, the keys are looked through.
 const REVIEWS: u64 = 32;
 /// A run's reviews begin this soon and then grow further apart, so that a short run adds to a mask's age too.
-const FIRST_REVIEW_AFTER: Micros = 10 * SECOND;
+const FIRST_REVIEW_AFTER: Micros = SECOND;
 /// An epoch is overdue once it has outlasted a key by so many times its least length.
 const OVERDUE_AFTER: u64 = 4;
 
@@ -109,14 +109,18 @@ impl Ledger {
         if self.parked.wrapped().next().is_none() {
             self.renewal.lent.clear();
         }
-        let Renewal { epoch, age, reviewed_at, .. } = self.renewal;
-        let reviewed_at = reviewed_at.max(env.started_at);
+        let reviewed_at = self.renewal.reviewed_at.max(env.started_at);
         let least = env.config.limits.tuning.mask_s as Micros * SECOND;
         let spacing = (reviewed_at - env.started_at).max(FIRST_REVIEW_AFTER).min(least / REVIEWS);
-        if env.now < reviewed_at + spacing {
-            return;
+        if env.now >= reviewed_at + spacing {
+            self.age_masks(env);
         }
-        self.renewal.reviewed_at = env.now;
+    }
+
+    pub(super) fn age_masks(&mut self, env: &mut Env) {
+        let Renewal { epoch, age, .. } = self.renewal;
+        let reviewed_at = std::mem::replace(&mut self.renewal.reviewed_at, env.now).max(env.started_at);
+        let least = env.config.limits.tuning.mask_s as Micros * SECOND;
         let masks = env.config.own_mask.as_ref();
         let present = masks.map(|masks| masks.at(epoch).0);
         let is_own = |name| masks.is_some_and(|masks| masks.named(name).is_some());

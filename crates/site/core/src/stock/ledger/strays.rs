@@ -9,7 +9,7 @@ use super::read::ReadKeys;
 use super::{Ending, Issued, Ledger};
 use crate::env::Env;
 use crate::journal::{self, Record};
-use crate::wire::{KeyClaim, StockId};
+use crate::wire::{KeyClaim, ReadOn, StockId};
 use crate::{KeyId, Micros, SECOND};
 
 const NAMED_EVERY: Micros = 5 * SECOND;
@@ -23,13 +23,20 @@ struct Stray {
     named_at: Micros,
 }
 
+/// What the home of some moved slaves is to hear.
+#[derive(Default)]
+pub(crate) struct ForHome {
+    pub strays: Vec<KeyClaim>,
+    pub partings: Vec<ReadOn>,
+}
+
 #[derive(Default)]
 pub(crate) struct Strays {
     /// When the source next looks for any. `None` if it holds no key of a slave that has moved.
     next_look: Option<Micros>,
     /// At the slave's home, by untagged ID.
     named: BTreeMap<KeyId, Stray>,
-    read: ReadKeys,
+    pub(super) read: ReadKeys,
     /// Those that the slave has moved on from.
     finished: Vec<KeyClaim>,
 }
@@ -99,12 +106,16 @@ impl Ledger {
     /// The node has started, or an application has moved. Such a slave may have asked for any stray somewhere else.
     pub fn follow_strays(&mut self, env: &mut Env) {
         self.strays.next_look = (env.config.moves.count() > 0).then_some(env.now);
+        self.part_with_slaves(env);
         self.strays.forget(env, |env, stray| earlier_stays(env, &stray.claim) != Some(stray.stays));
     }
 
-    /// If it is time to name them, this source's strays, by its stocks with their slaves' homes.
-    pub fn take_strays(&mut self, env: &Env) -> BTreeMap<StockId, Vec<KeyClaim>> {
-        let mut strays = BTreeMap::<_, Vec<_>>::new();
+    /// If it is time to name them, this source's strays and its [partings](super::partings), by its stocks with their slaves' homes.
+    pub fn take_strays(&mut self, env: &Env) -> BTreeMap<StockId, ForHome> {
+        let mut strays = BTreeMap::<_, ForHome>::new();
+        for (stock, word) in self.take_partings(env) {
+            strays.entry(stock).or_default().partings.push(word);
+        }
         if self.strays.next_look.take_if(|at| env.now >= *at).is_none() {
             return strays;
         }
@@ -120,7 +131,7 @@ impl Ledger {
                     let (id, master, slave, revoked) = (*id, master.clone(), slave.clone(), key.revoked);
                     let claim =
                         KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false };
-                    strays.entry(StockId { destination: home, ..stock }).or_default().push(claim);
+                    strays.entry(StockId { destination: home, ..stock }).or_default().strays.push(claim);
                 }
             }
         }
@@ -128,9 +139,10 @@ impl Ledger {
     }
 
     /// At the stock's destination.
-    pub fn on_strays(&mut self, env: &mut Env, stock: StockId, claims: Vec<KeyClaim>) {
+    pub fn on_strays(&mut self, env: &mut Env, stock: StockId, word: ForHome) {
         let is_its_own = |claim: &KeyClaim| claim.id.origin() == Some((stock.source, stock.grade));
-        claims.into_iter().filter(is_its_own).for_each(|claim| self.on_stray(env, claim));
+        word.strays.into_iter().filter(is_its_own).for_each(|claim| self.on_stray(env, claim));
+        word.partings.into_iter().for_each(|parting| self.on_read_on(env, stock.source, parting));
     }
 
     pub fn on_stray(&mut self, env: &mut Env, claim: KeyClaim) {
@@ -147,6 +159,7 @@ impl Ledger {
 
     /// Its slave still wants this key, if it is a stray.
     pub fn on_stray_asked(&mut self, claim: &KeyClaim) {
+        self.partings.on_asked(&claim.slave, claim.id.untagged());
         if self.strays.named.contains_key(&claim.id.untagged()) {
             self.strays.read.renew(&as_issued(claim));
         }

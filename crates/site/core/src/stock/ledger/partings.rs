@@ -1,0 +1,105 @@
+//! Carries a slave's minute of [reading on](super::read) to his next home, so that a move puts off no erasure.
+//!
+//! The home that he has left says how far he had got with each key. That is out of date once he asks for the key again.
+//! So the new home believes it only if it has run since before he came, and he has asked it for no key as old.
+//! In any doubt the minute starts again.
+
+use std::collections::BTreeMap;
+
+use super::Ledger;
+use crate::env::Env;
+use crate::wire::{AFTER_0_4, ReadOn, StockId};
+use crate::{AppName, KeyId, Micros, Moves, NodeId, SECOND};
+
+/// Its keys' sources name them to the new home in their own time, so it is told several times.
+const TOLD_EVERY: Micros = 2 * SECOND;
+const TOLD_FOR: Micros = 30 * SECOND;
+const KEYS_PER_MESSAGE: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Partings {
+    at_start: Moves,
+    known: Moves,
+    /// Each with when its slave left.
+    to_tell: Vec<(Micros, StockId, ReadOn)>,
+    tell_at: Micros,
+    /// The oldest key that each moved slave has asked for here, with how many earlier stays he had then.
+    oldest_asked: BTreeMap<AppName, (usize, KeyId)>,
+}
+
+fn stays(moves: &Moves, slave: &str) -> usize {
+    moves.of(slave).map_or(0, |history| history.earlier.len())
+}
+
+/// The slave's home, if he came to it straight from `from`, after this many earlier stays in all.
+fn next_home(env: &Env, slave: &str, from: NodeId, stays: usize) -> Option<NodeId> {
+    let history = env.config.moves.of(slave).filter(|history| history.earlier.len() == stays)?;
+    history.earlier.last().filter(|stay| stay.node == from && !stay.is_revoked).map(|_| history.home)
+}
+
+impl Partings {
+    pub fn resume(&mut self, env: &Env) {
+        (self.at_start, self.known) = (Moves::clone(&env.config.moves), Moves::clone(&env.config.moves));
+    }
+
+    pub fn on_asked(&mut self, slave: &AppName, untagged: KeyId) {
+        let stays = stays(&self.known, slave);
+        if stays > 0 {
+            let oldest = self.oldest_asked.entry(slave.clone()).or_insert((stays, untagged));
+            *oldest = (stays, if oldest.0 == stays { oldest.1.min(untagged) } else { untagged });
+        }
+    }
+}
+
+impl Ledger {
+    /// Ends the count for each slave that has moved, since he may ask for any key somewhere else.
+    pub(super) fn part_with_slaves(&mut self, env: &Env) {
+        let before = std::mem::replace(&mut self.partings.known, Moves::clone(&env.config.moves));
+        let has_moved = |slave: &str| stays(&env.config.moves, slave) != stays(&before, slave);
+        let counts =
+            [&mut self.read, &mut self.strays.read].into_iter().flat_map(|it| it.end_counts(has_moved));
+        let may_tell = env.config.topology.allows(AFTER_0_4) && !env.tenure.disk_may_be_old();
+        for ((master, slave), keys) in Vec::from_iter(counts) {
+            let stays = stays(&before, &slave) + 1;
+            let home = next_home(env, &slave, env.me(), stays).filter(|home| may_tell && *home != env.me());
+            let (Some(destination), Some((_, grade))) = (home, keys.first().and_then(|(id, _)| id.origin()))
+            else {
+                continue;
+            };
+            for keys in keys.chunks(KEYS_PER_MESSAGE).map(Vec::from) {
+                let word = ReadOn { master: master.clone(), slave: slave.clone(), stays: stays as u32, keys };
+                self.partings.to_tell.push((env.now, StockId { source: env.me(), destination, grade }, word));
+            }
+        }
+    }
+
+    /// What it is time to tell, in the stocks with the slaves' new homes.
+    pub(super) fn take_partings(&mut self, env: &Env) -> Vec<(StockId, ReadOn)> {
+        let Partings { to_tell, tell_at, .. } = &mut self.partings;
+        to_tell
+            .retain(|(left_at, stock, _)| env.now < left_at + TOLD_FOR && !env.is_retired(stock.destination));
+        if env.now < *tell_at {
+            return Vec::new();
+        }
+        *tell_at = env.now + TOLD_EVERY;
+        to_tell.iter().map(|(_, stock, word)| (*stock, word.clone())).collect()
+    }
+
+    pub(super) fn on_read_on(
+        &mut self,
+        env: &Env,
+        from: NodeId,
+        ReadOn { master, slave, stays: told, keys }: ReadOn,
+    ) {
+        let Partings { at_start, oldest_asked, .. } = &self.partings;
+        let told = told as usize;
+        if next_home(env, &slave, from, told) != Some(env.me()) || stays(at_start, &slave) >= told {
+            return;
+        }
+        let oldest = oldest_asked.get(&slave).filter(|(stays, _)| *stays == told).map(|(_, id)| *id);
+        let unasked =
+            Vec::from_iter(keys.into_iter().filter(|(id, _)| oldest.is_none_or(|oldest| *id < oldest)));
+        let names = (master, slave);
+        [&mut self.read, &mut self.strays.read].into_iter().for_each(|read| read.carry(&names, &unasked));
+    }
+}
