@@ -183,6 +183,16 @@ impl Host {
         Now { micros: now - started, unix_ms }
     }
 
+    /// It finds nothing unless a test has asked for the trail.
+    fn read_trail(&self, time_ms: std::ops::Range<u64>, from: u64) -> MachineEvent {
+        const PAGE: usize = 5000;
+        let rest = self.trail.as_ref().and_then(|trail| trail.get(from as usize..)).unwrap_or_default();
+        let entries =
+            rest.iter().take(PAGE).filter(|entry| time_ms.contains(&entry.unix_ms)).cloned().collect();
+        let next = (rest.len() > PAGE).then_some(from + PAGE as u64);
+        MachineEvent::TrailRead { time_ms, from, entries, next }
+    }
+
     fn write(&mut self, mut batch: Batch) {
         self.trail.iter_mut().for_each(|trail| trail.append(&mut batch.audit));
         let Some(records) = &mut self.records else { return };
@@ -596,6 +606,9 @@ impl World {
                 return self.send_to_partner(process, line, bytes.expose().to_vec());
             }
             Action::Busy(..) => return,
+            Action::ReadTrail { time_ms, from } => {
+                return self.tell(self.sync_time, process, host.read_trail(time_ms, from));
+            }
             Action::Load => return self.tell(self.sync_time, process, MachineEvent::Loaded(host.stored())),
         };
         match output {

@@ -30,6 +30,7 @@ impl Trace {
             Event::Node(Input::Reconfigure(_)) => "Reconfigure".into(),
             Event::Node(input) => format!("{input:?}"),
             Event::Loaded(records) => format!("Loaded({})", records.len()),
+            Event::TrailRead { entries, .. } => format!("TrailRead({})", entries.len()),
             other => format!("{other:?}"),
         });
     }
@@ -40,6 +41,7 @@ impl Trace {
             Action::ToPartner { bytes, .. } => format!("-> partner, {} bytes", bytes.len()),
             Action::Busy(..) => "Busy".into(),
             Action::Load => "Load".into(),
+            Action::ReadTrail { .. } => format!("{action:?}"),
             Action::Node(Output::Fetch { peer, ids, .. }) => {
                 format!("Fetch {{ peer: {}, ids: {} }}", peer.0, ids.len())
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use keybraid_core::{AuditEvent, KeyId, Limits, MILLISECOND, MachineId, NodeId, Refusal, SECOND};
+use keybraid_model::{Conditions, Place};
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Which};
 
 use crate::net::*;
@@ -234,8 +235,20 @@ fn entries_that_a_blackout_left_uncopied_are_copied_by_the_next_run_and_no_later
         let (mut net, pair) = recording(&[]);
         copied(&mut net, R1, event);
         copied(&mut net, node, event);
-        let given = rekey(&mut net, &pair);
+        // The node's own disk has the entry, and the recorder's has yet to.
+        let keys = (node == B).then(|| net.ask(&pair).unwrap());
+        let recorder = net.recorder(node).unwrap();
+        let slow = net.begin(Fault::SlowDisk { node: recorder, sync_time: 50 * MILLISECOND });
+        net.world().trail(node.into());
+        let earlier = recorded(&mut net, node.into(), event);
+        match &keys {
+            Some(keys) => net.world().call(B, pair.collection(keys), Delivery::Whole),
+            None => net.begin_asking(&pair),
+        };
+        net.wait(10 * MILLISECOND);
+        let given = &recorded(&mut net, node.into(), event) - &earlier;
         net.restart(&EVERY_NODE, DiskFate::Kept);
+        net.end(slow);
         assert!(!copied(&mut net, node, event).is_superset(&given), "the blackout came too late");
         net.wait(10 * SECOND);
         assert!(copied(&mut net, node, event).is_superset(&given));
@@ -277,16 +290,89 @@ fn what_a_node_served_while_cut_off_is_copied_after_it_restarts() {
     }
 }
 
+/// L1260. The recorder's disk is the slower, so a reply that did not wait for it would leave first.
 #[test]
 fn a_recorder_has_who_got_a_key_although_it_crashes_as_the_disk_is_lost() {
+    for (node, event) in ENDS {
+        for retry in [None, Some([1; 16])] {
+            let (mut net, pair) = recording(&[]);
+            let (pair, recorder) = (pair.with(|it| it.retry = retry), net.recorder(node).unwrap());
+            copied(&mut net, node, event);
+            net.begin(Fault::SlowDisk { node: recorder, sync_time: 20 * MILLISECOND });
+            let keys = if node == A { net.ask(&pair).unwrap() } else { net.rekey(&pair) };
+            let kills = [net.kill(recorder, DiskFate::Kept), net.kill(node, DiskFate::Empty)];
+            kills.into_iter().for_each(|kill| net.end(kill));
+            net.wait(10 * SECOND);
+            let has_it = copied(&mut net, node, event).contains(&keys.keys[0].0.untagged());
+            assert!(has_it, "no trail says who got a key: {event:?} {retry:?}");
+        }
+    }
+}
+
+/// L1260.
+#[test]
+fn a_reply_outlasts_a_recorder_whose_disk_hangs_and_waits_for_the_next() {
+    for (node, event) in ENDS {
+        let (mut net, pair) = recording(&[]);
+        copied(&mut net, node, event);
+        let keys = (node == B).then(|| net.ask(&pair).unwrap());
+        let recorder = net.recorder(node).unwrap();
+        net.begin(Fault::HungDisk(recorder));
+        let keys = keys.map_or(net.ask(&pair), |keys| net.collect(&pair, &keys)).unwrap();
+        assert!(copied(&mut net, node, event).contains(&keys.keys[0].0.untagged()), "{event:?}");
+    }
+}
+
+/// A round trip and a sync together outlast a call, so it waits only for the confirmation.
+#[test]
+fn a_node_whose_recorder_is_too_far_to_sync_in_time_serves_on_and_copies_afterwards() {
     let (mut net, pair) = recording(&[]);
     copied(&mut net, B, AuditEvent::Issued);
-    let (given, recorder) = (rekey(&mut net, &pair), net.recorder(A).unwrap());
-    let kills = [net.kill(recorder, DiskFate::Kept), net.kill(A, DiskFate::Empty)];
-    kills.into_iter().for_each(|kill| net.end(kill));
-    net.wait(10 * SECOND);
-    let has_all = copied(&mut net, A, AuditEvent::Issued).is_superset(&given);
-    keybraid_bugs::open_bug("L1260", "no trail says", || assert!(has_all, "no trail says who got a key"));
+    net.begin(Fault::Line(
+        Conditions { round_trip_ms: 150.0, ..Conditions::default() }.at(Place::Everywhere),
+    ));
+    net.world().sync_time = 60 * MILLISECOND;
+    let ask = |net: &mut Net| {
+        net.wait(SECOND);
+        net.ask(&pair).ok().map(|served| served.keys[0].0.untagged())
+    };
+    (0..30).for_each(|_| _ = ask(&mut net));
+    let given = BTreeSet::from_iter((0..10).map(|_| ask(&mut net).expect("it is served")));
+    net.wait(SECOND);
+    assert!(copied(&mut net, A, AuditEvent::Issued).is_superset(&given));
+}
+
+/// L1260.
+#[test]
+fn a_long_backlog_leaves_the_nodes_records_and_is_copied_whole() {
+    const KEYS: usize = 110_000;
+    for restarts in [false, true] {
+        let limits = Limits { quota_keys: 2 * KEYS as u32, ..Limits::default() };
+        let (mut net, pair) = (Net::warm_with(THREE_PATHS, limits), Pair::a_to_b());
+        let pair = pair.with(|it| (it.count, it.key_bytes) = (128, 8));
+        let mut waiting = Vec::new();
+        while 128 * waiting.len() < KEYS {
+            waiting.extend(net.ask(&pair));
+            net.wait(100 * MILLISECOND);
+        }
+        net.collect_within(SECOND, &pair, &waiting.pop().unwrap());
+        net.wait(3 * SECOND);
+        net.world().trail(B.into());
+        copied(&mut net, B, AuditEvent::Delivered);
+        let cut = net.begin(Fault::Cut(B, Cut::Everyone));
+        waiting.iter().for_each(|keys| drop(net.collect_within(5 * SECOND, &pair, keys)));
+        net.wait(SECOND);
+        let bytes: usize = net.world().disk(B).values().map(|it| it.len()).sum();
+        assert!(bytes < 20 * KEYS, "{bytes} bytes of records, where an entry takes over 50");
+        if restarts {
+            net.restart(&[B], DiskFate::Kept);
+        }
+        net.end(cut);
+        net.wait(60 * SECOND);
+        let given = waiting.iter().flat_map(|served| &served.keys).map(|(id, _)| id.untagged());
+        let copies = copied(&mut net, B, AuditEvent::Delivered);
+        assert_eq!(given.filter(|id| !copies.contains(id)).count(), 0, "entries were dropped");
+    }
 }
 
 /// W1212.

@@ -1,11 +1,12 @@
 //! What goes into a [`Machine`](super::Machine) and what comes out.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub(super) use crate::names::MachineId;
 use crate::wire::Busy;
-use crate::{Input, NodeId, Output, RecordKey, Secret, Side};
+use crate::{AuditEntry, Input, NodeId, Output, RecordKey, Secret, Side};
 
 /// One connection. Two copies of a machine differ only in the connections that they use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +40,8 @@ pub enum Event {
     Disconnected(MachineId),
     /// Answers [`Action::Load`].
     Loaded(Vec<(RecordKey, Secret)>),
+    /// Answers [`Action::ReadTrail`], and says where the next page starts.
+    TrailRead { time_ms: Range<u64>, from: u64, entries: Vec<AuditEntry>, next: Option<u64> },
     /// An operator added or removed a standby. `side` must stay the same.
     Rearrange(Machines),
     /// The active machine is to give way, if its standby is in step and the witnesses would give that a lease.
@@ -70,6 +73,8 @@ pub enum Action {
     ToPartner { line: Option<u64>, bytes: Secret },
     /// Read every stored record. No commit is outstanding, and none follows until they are given.
     Load,
+    /// Read a page of the audit trail's entries about keys in this time, from the entry of this number.
+    ReadTrail { time_ms: Range<u64>, from: u64 },
     /// Calls are queueing at this node, which may be this machine's own. Admitting calls is the driver's job.
     Busy(NodeId, Busy),
 }

@@ -162,6 +162,10 @@ impl Recorder {
             parts.election.ask_now(&parts.port);
         }
         self.lack.take_if(|_| !has_failed);
+        if let Some(session) = &self.session {
+            let round_trip = parts.election.round_trip(session.recorder.machine);
+            node.on_copies_stored(session.stored, session.is_too_far(round_trip));
+        }
         // A successor of a view that names another would not seal this one.
         if let Some(session) = self.session.as_ref().filter(|_| !parts.election.may_change_recorder()) {
             session.confirmed.into_iter().for_each(|as_of| node.on_confirmed(as_of));

@@ -165,6 +165,13 @@ impl Machine {
                 }
             }
             Event::Loaded(stored) => self.parts.disk.on_loaded(stored),
+            Event::TrailRead { time_ms, from, entries, next } => {
+                if let State::Active(active) = &mut self.state
+                    && let Some(node) = &mut active.node
+                {
+                    node.trail_copies().on_read(&(time_ms, from), &entries, next);
+                }
+            }
             Event::Rearrange(machines) => self.rearrange(machines),
             Event::HandOver => {
                 if let State::Active(active) = &mut self.state

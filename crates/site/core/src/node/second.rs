@@ -44,6 +44,7 @@ impl Node {
     }
 
     pub(crate) fn set_cover(&mut self, second: Second, has_standby: bool, stands_alone: bool) {
+        self.trail_copies().set_standby(has_standby);
         self.progress |= self.env.tenure.set_cover(second, has_standby, stands_alone);
     }
 
@@ -159,6 +160,11 @@ impl Node {
     pub(crate) fn on_confirmed(&mut self, as_of: Micros) {
         self.service.news.of_this_node |=
             self.env.tenure.on_confirmed(self.env.now, as_of, as_of + REQUEST_DEADLINE);
+    }
+
+    /// The recorder has stored the session's messages up to this one.
+    pub(crate) fn on_copies_stored(&mut self, number: u64, is_too_far: bool) {
+        self.service.news.of_this_node |= self.trail_copies().on_stored(number, is_too_far);
     }
 
     pub(crate) fn on_facts_stored(&mut self, ticket: Ticket) {

@@ -3,7 +3,7 @@
 use super::call::{Stage, Step};
 use super::caps::Caps;
 use super::queues::Queues;
-use super::replies::for_second;
+use super::replies::{are_entries_copied, for_second};
 use crate::env::Env;
 use crate::facts::{Fate, Ticket};
 use crate::journal::Pending;
@@ -42,12 +42,13 @@ pub(super) fn look(
     };
     let begun =
         begun.filter(|(_, ticket)| *ticket > after && env.tenure.fate(&env.journal, *ticket) != Fate::Lost);
-    let (commit, ticket) = begun.unwrap_or_else(|| {
-        let ids = answer.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
-        (env.journal.once_durable(()), stocks.tell_facts_again(env, ids))
-    });
+    let ids = || answer.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
+    let (commit, ticket) =
+        begun.unwrap_or_else(|| (env.journal.once_durable(()), stocks.tell_facts_again(env, ids())));
     let commit = commit.and(&stored);
-    let is_done = env.journal.is_done(&commit) && env.tenure.fate(&env.journal, ticket) == Fate::Stored;
+    let is_done = are_entries_copied(env, ids())
+        && env.journal.is_done(&commit)
+        && env.tenure.fate(&env.journal, ticket) == Fate::Stored;
     if !is_done && !planted::has(Bug::ReplyUnconfirmed) && !planted::has(Bug::RetryWithoutCommit) {
         return Step::Wait(for_second(env), Stage::Issue(order, Some((commit, ticket))));
     }

@@ -1,4 +1,4 @@
-//! Sends keys once their audit entries are durable, and the second member has confirmed that this run still leads.
+//! Sends keys once their audit entries are durable here and at the second member, which has confirmed that this run still leads.
 //!
 //! The two go on side by side. Each reply waits for the next of both, so a pair's leave in order.
 
@@ -7,7 +7,7 @@ use crate::env::{Env, STARVED_SLACK};
 use crate::facts::Fate;
 use crate::planted::{self, Bug};
 use crate::stock::{Order, Stocks};
-use crate::{Micros, Progress, WaitingFor};
+use crate::{KeyId, Micros, Progress, WaitingFor};
 
 impl Backing {
     /// For keys that have just been issued.
@@ -30,6 +30,11 @@ impl Backing {
 /// A call that waits for the second member.
 pub(super) fn for_second(env: &Env) -> WaitingFor {
     if env.tenure.lacks_second() { WaitingFor::Witnesses } else { WaitingFor::Commit }
+}
+
+/// Whether the record of who got these keys would outlive this disk. A node that is alone copies it afterwards.
+pub(super) fn are_entries_copied(env: &mut Env, ids: impl IntoIterator<Item = KeyId>) -> bool {
+    env.tenure.is_alone() || env.journal.copies.let_reply_go(ids)
 }
 
 impl Reply {
@@ -67,6 +72,7 @@ impl Reply {
         };
         let is_deposited =
             !matches!(self.to, Caller::Master(Backing::Stored(_))) || stocks.are_deposited(env, &self.ids);
+        let is_backed = are_entries_copied(env, self.ids.iter().copied()) && is_backed;
         if !is_backed && !planted::has(Bug::ReplyUnconfirmed) {
             return self.wait_for_second(env, stocks);
         }

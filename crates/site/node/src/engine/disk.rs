@@ -1,5 +1,6 @@
 //! The threads that wait for the disk, so that the engine never does.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
@@ -12,6 +13,7 @@ use super::handle::{DiskFailure, EngineHandle, Event};
 pub enum Job {
     Commit(Batch),
     Load,
+    ReadTrail { time_ms: Range<u64>, from: u64 },
     Note(audit::Event),
     NoteRollback,
     NoteStop,
@@ -93,6 +95,11 @@ impl Shared {
                 store.commit_overlapping(&batch, || drop(queue)).map(|()| Some(Event::Input(Input::Synced)))
             }
             Job::Load => store.records().map(|all| Some(Event::Machine(keybraid_core::Event::Loaded(all)))),
+            Job::ReadTrail { time_ms, from } => {
+                drop(queue);
+                let (entries, next) = store.audit().keys(time_ms.clone(), from)?;
+                Ok(Some(Event::Machine(keybraid_core::Event::TrailRead { time_ms, from, entries, next })))
+            }
             Job::Note(event) => store.audit().record([event]).map(|()| None),
             Job::NoteRollback => store.note_rollback().map(|()| None),
             Job::NoteStop => store.note_stop().map(|()| None),

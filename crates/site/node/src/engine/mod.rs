@@ -388,6 +388,7 @@ impl Engine {
             }
             Action::Busy(node, busy) => self.handle.busy_nodes.hear(std::time::Instant::now(), node, busy),
             Action::Load => self.disk.submit(Job::Load),
+            Action::ReadTrail { time_ms, from } => self.disk.submit(Job::ReadTrail { time_ms, from }),
         }
     }
 

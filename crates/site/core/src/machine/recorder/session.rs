@@ -5,8 +5,11 @@
 use std::collections::VecDeque;
 
 use super::{PART_BYTES, repeat_at, send};
+use crate::env::REQUEST_DEADLINE;
 use crate::facts::{Fate, Ticket};
 use crate::journal::LAZY_DELAY;
+use crate::machine::api::Action;
+use crate::machine::in_flight::TOO_SLOW;
 use crate::machine::port::Port;
 use crate::view::register::Member;
 use crate::wire::Place;
@@ -22,8 +25,13 @@ const BEAT: Micros = 25 * MILLISECOND;
 const BEATS_FOR: Micros = 2 * SECOND;
 /// A part of a copy is the deeds of up to this many keys.
 const KEYS_PER_PART: usize = 128;
+/// While there are calls, only so many of the trail's backlog share their line in each round trip.
+const BACKLOG_BESIDE_CALLS: usize = 8;
 /// Bounds what piles up for a recorder that is slow.
 const MOST_UNCONFIRMED: usize = 64;
+
+/// Word of a sync that takes this long is too late for any call.
+const TOO_LATE: Micros = REQUEST_DEADLINE - 20 * MILLISECOND;
 
 /// How far the copy has come.
 enum Copy {
@@ -33,6 +41,16 @@ enum Copy {
     Ending(Ticket),
     /// This entry ends it.
     Sent(u64),
+}
+
+/// An urgent entry that the recorder has yet to store.
+struct Unstored {
+    number: u64,
+    sent_at: Micros,
+    /// Once it has come: when it would have been sent, had the line not held it up.
+    owed_since: Option<Micros>,
+    /// The last that it covers.
+    ticket: Ticket,
 }
 
 pub(in crate::machine) struct Session {
@@ -48,12 +66,14 @@ pub(in crate::machine) struct Session {
     least_round_trip: Option<Micros>,
     /// Each with its number and when it was first sent.
     unconfirmed: VecDeque<(u64, Micros, Entry)>,
-    /// The urgent entries that it has yet to store, each with when it was sent and the last ticket that it covers.
-    unstored: VecDeque<(u64, Micros, Ticket)>,
+    unstored: VecDeque<Unstored>,
     last_ticket: Ticket,
+    /// How many urgent entries in a row were stored too late.
+    late_syncs: u32,
     /// Word of a gap that it saw up to this entry is out of date.
     resent_to: u64,
-    stored: u64,
+    /// The last entry that is on its disk.
+    pub stored: u64,
     /// The last entry that could take some of the trail's backlog. The next part waits until that has come.
     backlog_part: u64,
     copy: Copy,
@@ -80,6 +100,7 @@ impl Session {
             unconfirmed: VecDeque::new(),
             unstored: VecDeque::new(),
             last_ticket: Ticket::default(),
+            late_syncs: 0,
             resent_to: 0,
             stored: 0,
             backlog_part: 0,
@@ -95,9 +116,14 @@ impl Session {
         matches!(self.copy, Copy::Sent(last) if last <= self.stored)
     }
 
-    /// Since when it has owed a sync.
+    /// Whether its syncs keep coming too late because of its distance. A near one that is as late gets replaced.
+    pub fn is_too_far(&self, round_trip: Micros) -> bool {
+        self.late_syncs >= 2 && round_trip >= TOO_LATE - TOO_SLOW
+    }
+
+    /// Since when it has owed a sync. A line that is full is no fault of its disk.
     pub fn syncing_since(&self) -> Option<Micros> {
-        self.unstored.front().map(|(_, sent_at, _)| *sent_at)
+        self.unstored.front()?.owed_since
     }
 
     pub fn on_recorded(&mut self, port: &mut Port, view: Incarnation, line: u64, answer: RecorderMessage) {
@@ -111,8 +137,16 @@ impl Session {
             self.least_round_trip = self.least_round_trip.into_iter().chain([port.time() - sent_at]).min();
             self.silent_since = (!self.unconfirmed.is_empty()).then_some(port.time());
         }
-        while let Some((.., ticket)) = self.unstored.pop_front_if(|(number, ..)| *number <= stored) {
+        let unhindered = port.time().saturating_sub(self.least_round_trip.unwrap_or(0));
+        for it in self.unstored.iter_mut().take_while(|it| it.number <= received) {
+            it.owed_since.get_or_insert(unhindered);
+        }
+        while let Some(Unstored { sent_at, ticket, .. }) =
+            self.unstored.pop_front_if(|it| it.number <= stored)
+        {
             self.stored_ticket = ticket;
+            self.late_syncs =
+                if port.time() >= sent_at + TOO_LATE { self.late_syncs.saturating_add(1) } else { 0 };
         }
         if lacks > Some(self.resent_to) {
             self.resent_to = self.sent;
@@ -144,17 +178,19 @@ impl Session {
             };
         }
         let copies = node.trail_copies();
-        copies.on_stored(self.stored);
-        let (has_entries, has_backlog) = (copies.has_fresh(), copies.has_backlog());
+        port.out
+            .extend(copies.take_page_to_read().map(|(time_ms, from)| Action::ReadTrail { time_ms, from }));
+        let (has_entries, has_backlog, wants_sync) =
+            (copies.has_fresh(), copies.has_backlog(), copies.wants_sync());
         // It says what it has stored only when it is asked.
         let has_unstored = copies.has_unstored();
         let facts = node.facts();
         let has_changes = facts.has_changes() || has_entries;
         let ticket = facts.released_ticket();
         let ends_copy = has_room && matches!(self.copy, Copy::Ending(last) if last <= ticket);
-        let has_ticket = ticket > self.last_ticket && facts.fate(ticket) == Fate::Awaited;
+        let wants_sync = wants_sync || ticket > self.last_ticket && facts.fate(ticket) == Fate::Awaited;
         let is_awaited =
-            has_ticket || wanted > Some(self.sent_at) || wanted == Some(self.sent_at) && has_changes;
+            wants_sync || wanted > Some(self.sent_at) || wanted == Some(self.sent_at) && has_changes;
         if is_awaited {
             self.beats_until = port.time() + BEATS_FOR;
         }
@@ -176,19 +212,23 @@ impl Session {
                 self.send(port, view, Entry { position, changes, ..Entry::default() });
             }
             let copies = node.trail_copies();
-            let takes_backlog = oldest > self.backlog_part;
-            if takes_backlog {
+            let mut most_older = 0;
+            if oldest > self.backlog_part {
                 self.backlog_part = self.sent + 1;
+                most_older =
+                    if port.time() < self.beats_until { BACKLOG_BESIDE_CALLS } else { KEYS_PER_PART };
             }
-            let mut trail = copies.take(self.sent + 1, KEYS_PER_PART, takes_backlog);
+            let mut trail = copies.take(self.sent + 1, KEYS_PER_PART, most_older);
             while copies.has_fresh() {
                 self.send(port, view, Entry { position, trail, ..Entry::default() });
-                trail = copies.take(self.sent + 1, KEYS_PER_PART, false);
+                trail = copies.take(self.sent + 1, KEYS_PER_PART, 0);
             }
-            let is_urgent = has_ticket || ends_copy;
+            copies.on_sync_asked();
+            let is_urgent = wants_sync || ends_copy;
             self.send(port, view, Entry { position, changes, ends_copy, is_urgent, trail, unix_ms: 0 });
             self.last_ticket = ticket;
-            self.unstored.extend(has_ticket.then_some((self.sent, port.time(), ticket)));
+            let unstored = Unstored { number: self.sent, sent_at: port.time(), owed_since: None, ticket };
+            self.unstored.extend(wants_sync.then_some(unstored));
         }
         match &mut self.copy {
             Copy::From(_, last_part) if has_part => *last_part = self.sent,
