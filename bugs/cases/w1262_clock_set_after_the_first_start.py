@@ -8,7 +8,7 @@ from bugs.rig import KEYBRAID, Faults, bug, run, sites, up, wait_for
 BEHIND_S = 7200
 
 
-@bug("W1262", "open", "never stopped was down", seconds=20, programs=["cc"])
+@bug("W1262", "fixed", seconds=20, programs=["cc"])
 def while_it_runs(control: bool) -> Faults:
     """Every clock is put forward, the operator's too. The control leaves them."""
     with up(sites(), shim=True) as net:

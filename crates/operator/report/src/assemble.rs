@@ -41,6 +41,17 @@ impl Report {
                 missing.push(Missing { node, why: format!("it begins only at {}", Time(begins)) });
             }
         }
+        let unknown = BTreeMap::from_iter(sites.iter().map(|(name, site)| (name, site.unknown(period))));
+        for (node, span) in
+            unknown.iter().flat_map(|(name, spans)| spans.iter().map(move |span| (*name, span)))
+        {
+            let why = format!(
+                "its clock jumped from {} to {}, or its host had paused it",
+                Time(span.from),
+                Time(span.until)
+            );
+            missing.push(Missing { node: node.clone(), why });
+        }
         let down =
             BTreeMap::from_iter(sites.iter().filter_map(|(name, site)| Some((name, site.down(period)?))));
         let mut episodes = Vec::from_iter(sites.values().flat_map(|site| episodes(site, period)));
@@ -59,13 +70,14 @@ impl Report {
         }
         let stays = Stays::new(sites.values());
         let availability = |names| {
-            let mut lost = refused.get(&names).cloned().unwrap_or_default();
+            let (mut lost, mut left_out) = (refused.get(&names).cloned().unwrap_or_default(), Vec::new());
             for (site, stay) in stays.of(names) {
                 if within(stay, period).is_some() {
                     lost.extend(down.get(site)?.iter().filter_map(|down| within(*down, stay)));
+                    left_out.extend(unknown.get(site)?.iter().filter_map(|span| within(*span, stay)));
                 }
             }
-            share_without(lost, period)
+            share_without(lost, left_out, period)
         };
         let mut pairs: BTreeMap<[&Name; 2], Sum> = BTreeMap::new();
         let [mut classes, mut by_site, mut applications] = [(); 3].map(|()| BTreeMap::<Name, Sum>::new());
@@ -88,7 +100,8 @@ impl Report {
 
         let site_use = |name: &Name| {
             let down = down.get(name);
-            let availability = down.and_then(|down| share_without(down.clone(), period));
+            let availability =
+                down.and_then(|down| share_without(down.clone(), unknown[name].clone(), period));
             let used = by_site.get(name).map_or(Use { totals: Totals::default(), availability }, Sum::used);
             SiteUse {
                 group: Group { name: name.clone(), used },

@@ -6,7 +6,7 @@ use keybraid_history::{
     Answer, Condition, LONGEST_SILENCE, Millis, Name, Run, SAMPLE_EVERY, Sheet, Span, Totals,
 };
 
-use crate::time::{joined, within};
+use crate::time::{gaps, joined, within};
 use crate::{Event, Time};
 
 #[derive(Default)]
@@ -48,11 +48,30 @@ impl Site {
         joined(self.conditions().filter(|it| it.0 == Condition::Serving).map(|it| it.1).collect(), 0)
     }
 
+    /// What a machine's clock jumped over, unless it came back to that time or the other machine served then.
+    pub fn unknown(&self, period: Span) -> Vec<Span> {
+        let is_revisited = |machine: &Name, jump: Span| {
+            let mut own = self.sheets().filter(|it| it.machine == *machine).flat_map(|it| &it.conditions);
+            own.any(|(_, span)| {
+                (jump.from + SAMPLE_EVERY..jump.until.saturating_sub(SAMPLE_EVERY)).contains(&span.until)
+            })
+        };
+        let jumps =
+            self.sheets().flat_map(|it| it.jumps.iter().filter(|jump| !is_revisited(&it.machine, **jump)));
+        let jumps = joined(jumps.filter_map(|jump| within(*jump, period)).collect(), 0);
+        jumps
+            .into_iter()
+            .flat_map(|jump| gaps(self.up(), jump))
+            .filter(|it| it.length() >= SAMPLE_EVERY)
+            .collect()
+    }
+
     /// From the last sample at which a machine served, to the next.
     pub fn down(&self, period: Span) -> Option<Vec<Span>> {
         let mut from = self.begins?.max(period.from);
         let mut down = Vec::new();
-        for up in self.up().into_iter().filter_map(|up| within(up, period)) {
+        let not_down = joined([self.up(), self.unknown(period)].concat(), 0);
+        for up in not_down.into_iter().filter_map(|up| within(up, period)) {
             down.extend(
                 Some(Span { from, until: up.from }).filter(|gap| 2 * gap.length() > 3 * SAMPLE_EVERY),
             );

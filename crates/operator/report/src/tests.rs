@@ -87,6 +87,20 @@ fn time_down_counts_against_a_site_once_and_a_pairs_own_cap_does_not() {
     assert_eq!((report.events[0].kind, report.events[0].from), ("down", Time(100_000)));
 }
 
+/// W1262.
+#[test]
+fn time_that_a_clock_jumped_over_is_neither_up_nor_down_unless_the_clock_came_back() {
+    let report = |more: Vec<(i64, u64, Sheet)>| {
+        let after = Sheet { jumps: vec![span(101, 601)], ..up(span(601, 700)) };
+        let runs =
+            [vec![(1, 1, up(span(0, 100))), (2, 1, after), (3, 1, up(span(800, 1000)))], more].concat();
+        let report = Report::new(PERIOD, vec![says("west", runs)]);
+        (report.sites[0].down_s, report.sites[0].group.used.availability, report.missing.len())
+    };
+    assert_eq!(report(Vec::new()), (Some(100.0), Some(0.8), 1));
+    assert_eq!(report(vec![(4, 1, up(span(100, 501)))]), (Some(200.0), Some(0.8), 0));
+}
+
 /// W722.
 #[test]
 fn a_site_is_down_for_a_pair_only_while_that_is_there() {

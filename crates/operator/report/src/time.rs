@@ -38,9 +38,19 @@ pub fn within(span: Span, period: Span) -> Option<Span> {
     (part.from <= part.until).then_some(part)
 }
 
-/// The share of `period` that none of these cover.
-pub fn share_without(spans: Vec<Span>, period: Span) -> Option<f64> {
-    let covered: Millis =
-        joined(spans, 0).into_iter().filter_map(|it| within(it, period)).map(Span::length).sum();
-    (period.length() > 0).then(|| 1.0 - covered as f64 / period.length() as f64)
+/// The parts of `period` that none of these cover.
+pub fn gaps(spans: Vec<Span>, period: Span) -> Vec<Span> {
+    let (mut gaps, mut from) = (Vec::new(), period.from);
+    for span in joined(spans, 0).into_iter().filter_map(|it| within(it, period)) {
+        gaps.push(Span { from: std::mem::replace(&mut from, span.until), until: span.from });
+    }
+    gaps.push(Span { from, until: period.until });
+    gaps
+}
+
+/// The share of `period` that is not `lost`. Time that is `unknown` is no part of it.
+pub fn share_without(lost: Vec<Span>, unknown: Vec<Span>, period: Span) -> Option<f64> {
+    let left = |spans| gaps(spans, period).into_iter().map(Span::length).sum::<Millis>();
+    let (kept, known) = (left([lost, unknown.clone()].concat()), left(unknown));
+    (known > 0).then(|| 1.0 - (known - kept) as f64 / known as f64)
 }

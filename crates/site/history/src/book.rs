@@ -198,12 +198,31 @@ impl Book {
             run.sheet.left_out += sheet.left_out;
             run.sheet.refusals.extend(sheet.refusals);
             run.sheet.conditions.extend(sheet.conditions);
+            run.sheet.jumps.extend(sheet.jumps);
             sheet.totals.into_iter().for_each(|(pair, hours)| *sums.entry(pair).or_default() += hours);
         }
+        self.add_jumps_past(hour(period.until.saturating_sub(1)), period, &mut answer)?;
         for (run, sums) in totals {
             answer.runs.entry(run).or_default().sheet.totals = sums.into_iter().collect();
         }
         Ok(answer)
+    }
+
+    /// A period may end in a time that the clock jumped over.
+    fn add_jumps_past(&self, last_hour: u32, period: Span, answer: &mut Answer) -> Result<()> {
+        let next = "SELECT run, bytes FROM sheets WHERE hour = (SELECT min(hour) FROM sheets WHERE hour > ?)";
+        let mut query = self.db.prepare(next)?;
+        let mut rows = query.query([last_hour])?;
+        while let Some(row) = rows.next()? {
+            let Some(Sheet { machine, mut jumps, .. }) = unpack(row.get_ref(1)?.as_blob()?) else { continue };
+            jumps.retain(|jump| jump.from < period.until);
+            if !jumps.is_empty() {
+                let sheet = &mut answer.runs.entry(row.get(0)?).or_default().sheet;
+                sheet.machine = machine;
+                sheet.jumps.extend(jumps);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -233,6 +252,20 @@ mod tests {
 
     fn book() -> Book {
         Book::open(Path::new(":memory:")).unwrap()
+    }
+
+    /// W1262.
+    #[test]
+    fn a_jump_of_the_clock_is_in_the_answer_for_any_period_that_it_touches() {
+        let (mut book, jump) = (book(), Span { from: HOUR + 5, until: 9 * HOUR });
+        book.put(&page(1, 1, 1)).unwrap();
+        book.put_own(Head { hour: 9, run: 1, version: 1 }, Sheet { jumps: vec![jump], ..Sheet::default() })
+            .unwrap();
+        let found = [(0, 1), (0, 3), (4, 5), (8, 10)].map(|(from, until)| {
+            let answer = book.answer(Span { from: from * HOUR, until: until * HOUR }).unwrap();
+            answer.runs.values().any(|run| run.sheet.jumps == [jump])
+        });
+        assert_eq!(found, [false, true, true, true]);
     }
 
     /// W900.

@@ -141,6 +141,9 @@ pub struct Sheet {
     /// The clock had gone back to before the record began.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_backdated: bool,
+    /// The times that the clock jumped over, each in the hour that it came to. They never passed, or the machine's host had paused it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub jumps: Vec<Span>,
 }
 
 impl Sheet {
@@ -257,6 +260,7 @@ impl Run {
         self.sheet.left_out += sheet.left_out;
         self.sheet.refusals.extend(sheet.refusals);
         self.sheet.conditions.extend(sheet.conditions);
+        self.sheet.jumps.extend(sheet.jumps);
         self.sheet.totals.extend(sheet.totals);
         self.sheet.totals.sort_by(|a, b| a.0.cmp(&b.0));
         self.sheet.totals.dedup_by(|next, last| (next.0 == last.0).then(|| last.1 += next.1).is_some());

@@ -49,6 +49,8 @@ pub struct Tally {
     /// What held at the last sample, and where this hour's sheet has it.
     holding: BTreeMap<Condition, Option<usize>>,
     sampled_at: Millis,
+    /// What the clock last showed, and the time since boot then.
+    clocks: Option<(Millis, Millis)>,
     /// Since the sheets were last taken.
     samples: Millis,
     has_news: bool,
@@ -65,6 +67,7 @@ impl Tally {
             episodes: HashMap::new(),
             holding: BTreeMap::new(),
             sampled_at: now,
+            clocks: None,
             samples: 0,
             has_news: false,
             unsaved: Vec::new(),
@@ -147,6 +150,20 @@ impl Tally {
             is_served: false,
             served_bits: 0,
         });
+    }
+
+    /// Call with each sample. Nobody can set `since_boot`, and it runs on while the process is paused or the machine asleep.
+    pub fn compare_clocks(&mut self, now: Millis, since_boot: Millis) {
+        let Some((then, booted_then)) = self.clocks.replace((now, since_boot)) else { return };
+        let jump = Span { from: then + since_boot.saturating_sub(booted_then), until: now };
+        if jump.length() >= SAMPLE_EVERY {
+            self.turn_to(now);
+            self.has_news = true;
+            match self.sheet.jumps.len() < MAX_CONDITIONS {
+                true => self.sheet.jumps.push(jump),
+                false => self.sheet.left_out += 1,
+            }
+        }
     }
 
     /// All that holds now. What also held at the last sample has held since.
@@ -372,6 +389,19 @@ mod tests {
         let mut tally = Tally::new("west".into(), 1, 0);
         [0, HOUR, 0, HOUR].into_iter().for_each(|now| serve(&mut tally, now, false));
         assert_eq!(BTreeSet::from_iter(tally.sheets().iter().map(|(it, _)| (it.hour, it.run))).len(), 4);
+    }
+
+    /// W1262.
+    #[test]
+    fn a_jump_of_the_clock_is_noted_and_a_pause_is_not() {
+        let mut tally = Tally::new("west".into(), 1, 0);
+        for (now, since_boot) in
+            [(0, 50), (1010, 1050), (HOUR, HOUR + 40), (3 * HOUR, HOUR + 1040), (0, HOUR + 2040)]
+        {
+            tally.compare_clocks(now, since_boot);
+        }
+        let jumps = tally.sheets().into_iter().flat_map(|(_, sheet)| sheet.jumps);
+        assert_eq!(Vec::from_iter(jumps), [Span { from: HOUR + 1000, until: 3 * HOUR }]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_config::admin_api::StatusReport;
-use keybraid_history::{Answer, Book, SAMPLE_EVERY, Span, Tally};
+use keybraid_history::{Answer, Book, Millis, SAMPLE_EVERY, Span, Tally};
 use keybraid_store::free_bytes;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
@@ -66,6 +66,7 @@ impl History {
             let discards = unkept.news(&config, &report);
             let sample = move || {
                 let mut tally = this.tally();
+                tally.compare_clocks(unix_ms(), since_boot_ms());
                 let now = this.notes.count(&config, &mut tally);
                 if has_changed {
                     tally.describe_again(now, |names| describe(&config, &moves, names));
@@ -150,4 +151,17 @@ impl History {
         };
         spawn_blocking(work).await?.context(FILE)
     }
+}
+
+#[cfg(target_os = "linux")]
+fn since_boot_ms() -> Millis {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+    Duration::try_from(time).unwrap_or_default().as_millis() as Millis
+}
+
+/// It may stop while the machine sleeps, which then reads as a jump.
+#[cfg(not(target_os = "linux"))]
+fn since_boot_ms() -> Millis {
+    static START: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now);
+    START.elapsed().as_millis() as Millis
 }
