@@ -29,9 +29,7 @@ def from_a_snapshot_of_its_disk(control: bool) -> Faults:
 
 
 def start_on(data: str) -> Faults:
-    with bundle(
-        Shape({"a": ["alice"], "b": ["bob", "carol"]}, links("a-b", 100))
-    ) as net:
+    with bundle(Shape({"a": ["alice"], "b": ["bob", "carol"]}, links("a-b", 100))) as net:
         net.install_all()
         net.stop("b")
         folder, command, disk = net["b"].folder, list(net["b"].command), scratch()
@@ -39,15 +37,11 @@ def start_on(data: str) -> Faults:
         net["b"].command = [*command, "--data", str(disk / "data")]
         net.start("b")
         bob, carol = net.caller("bob", "b"), net.caller("carol", "b")
-        wait_for(
-            "it to know carol", lambda: carol.call("alice", "status").status == 200
-        )
+        wait_for("it to know carol", lambda: carol.call("alice", "status").status == 200)
         net.stop("b")
         shutil.copytree(disk / "data", disk / "copy")
         net.start("b")
-        wait_for(
-            "it to serve again", lambda: carol.call("alice", "status").status == 200
-        )
+        wait_for("it to serve again", lambda: carol.call("alice", "status").status == 200)
         net.must("revoke", "carol")
         net.kill("a", "b")
         if data == "snapshot":
@@ -58,10 +52,7 @@ def start_on(data: str) -> Faults:
         else:
             net["b"].command = [*command, "--data", str(disk / data)]
         net.start("b")
-        if within(
-            30 if data == "snapshot" else 6,
-            lambda: carol.call("alice", "status").status == 200,
-        ):
+        if within(30 if data == "snapshot" else 6, lambda: carol.call("alice", "status").status == 200):
             yield "the revoked carol is served"
         net.start("a")
         if within(3, lambda: carol.call("alice", "status").status == 200):
@@ -76,9 +67,7 @@ def with_no_witness() -> Faults:
         net.install_all()
         net.stop("b")
         config = net["b"].config
-        config.write_text(
-            re.sub(r"(?m)^witnesses = [^]]*]", "witnesses = []", config.read_text())
-        )
+        config.write_text(re.sub(r"(?m)^witnesses = [^]]*]", "witnesses = []", config.read_text()))
         must(run(*net["b"].command, "--check"))
         must(run("mount", "--bind", "-o", "ro", net["b"].folder, net["b"].folder))
         if "no witness" not in run(*net["b"].command, "--check").stderr:

@@ -10,4 +10,4 @@
 
 **Cost.** After a restart, `status` calls to a read-only machine wait for its witnesses, as its keys already did. A witness that greets with a later edition and then dies holds the machine up until any node brings that edition, or the witness is given up.
 
-**Tests.** `bugs/cases/a788_read_only_node_loses_its_disk.py`, and `crates/keybraid/tests/processes/editions/snapshots.rs`.
+**Tests.** `bugs/cases/a788_read_only_node_loses_its_disk.py`, and `a788_witnesses_know_of_a_revocation.py` beside it.
