@@ -373,12 +373,15 @@ impl Clients {
         } else if step == Step::Collect && self.rng.random_ratio(1, 3) && !self.are_moving_on {
             delivery = Delivery::Unconfirmed;
         }
-        // Two calls in three that show no reading end in an orderly close. A small quota may crowd out such a key.
+        // Two calls in three that show no reading end in an orderly close. The key is then promised for only a minute
+        // after a prompt one, which a slow slave would miss, and a small quota may crowd it out.
         let (is_late, closes) = (index % 3 == 2, step == Step::Collect && index % 3 > 0);
         let has_room = lab.safety.limits.quota_keys >= Limits::default().quota_keys;
         match delivery {
             Delivery::Unconfirmed if closes => delivery = Delivery::Closed { is_late },
-            Delivery::Unread if closes && has_room => delivery = Delivery::ClosedUnread { is_late },
+            Delivery::Unread if closes && has_room => {
+                delivery = Delivery::ClosedUnread { is_late: is_late || self.slowness > 1 }
+            }
             _ => {}
         }
         let mut echoes = Vec::new();
