@@ -6,7 +6,7 @@ It is a limit, which the [threat model](../../docs/threat-model.md#delivery) sta
 
 **Found by** a model testing the delivery of keys. **Open, and no node can fix it.**
 
-A slave's library or proxy takes the whole reply, and then sends another request or closes promptly and in order. The program never sees the key, and
+A slave's library or proxy takes the whole reply, and then sends another request. The program never sees the key, and
 asks again without an `Idempotency-Key`. It gets 400.
 
 The node sees exactly the bytes that it sees when a slave reads a key and someone later replays the request. One of the two must be refused, so both

@@ -2,8 +2,12 @@
 
 **Found by** a model reading the journal against the code.
 
-**Fixed in part.** Seeds with slow disks gave takeovers no deadline. A pair that misses a rekey there must now finish another within half a second and 15 syncs. With no allowance for syncs, 3 of the first 400 seeds fail, with 5 syncs one, and with 10 none.
+**Takeovers.** Seeds with slow disks gave takeovers no deadline. A pair that misses a rekey there must now finish another within half a second and 15 syncs. With no allowance for syncs, 3 of the first 400 seeds fail, with 5 syncs one, and with 10 none.
 
-**What remains.** The excuses are `ForgottenByBoth` and `Stranded`. The first was used in 15 of 150 seeds, so the nodes must change before the judge can.
+**Keys that stay on disk.** The search excused a collected key that waited to expire, if word of its collection may have been lost.
 
-**Test.** `three_hundred_seeds_with_one_bad_machine_…` in `crates/lab/sim/tests/search.rs` expects them to be used.
+- `Stranded` is gone. A moved slave's home already repeats each [visit](../../crates/site/core/src/stock/visits.rs) until every holder has stored it, so the nodes needed no change.
+- `ForgottenByBoth` needs the node that answered the slave to have failed before it could tell the master's, or both to have gone back. A token or a move used to be enough, with an old disk at any later time. What is left is the limit of [K726](K726.md), which 47 of the 300 seeds with one bad machine reach.
+- A moved slave's keys that were read under a token were not judged at all. They must now be gone after 93 s of newer keys.
+
+**Test.** `three_hundred_seeds_with_one_bad_machine_…` in `crates/lab/sim/tests/search.rs`, and `a_collection_is_undone_only_by_losing_the_record_of_it` in the checker's tests.

@@ -164,3 +164,31 @@ Once a request has overtaken a reply, nothing more on that connection is evidenc
 For `enc_keys`, a retry gets the same keys, not new ones, until 3 s after they are finished, also [after a lost disk](../../docs/keepers.md#deeds).
 Keys that were taken for a call which a slow disk then refused wait 10 s for the retry. Those, and keys at the end of their lifetime, are erased once a quorum of witnesses has noted that.
 A retry gets `catching_up` from 0.5 s before a lifetime ends until 3 s after the erasure, and then new keys.
+
+## A close is no evidence
+
+The 50 ms rule lost keys to stock Java clients ([L1490](../bugs/L1490.md)) and behind nginx ([L1482](../bugs/L1482.md)). Both take a reply, drop it and close in order. The guess that closing with a reply unread always draws a reset was wrong.
+
+| After an orderly close | Outcome |
+|---|---|
+| Nothing happens | Not built. It loses no key, but every slave that closes after each call would hold its master to 27 keys a second, and leave an hour of used keys on disk. |
+| The key lasts for a minute of newer ones, however late the close | Not built. It needs no clock. But a slave that times out has always had the key's whole lifetime to ask again, and would lose that. |
+| That for a prompt close. After a late one the key waits, and the oldest make room at the master's limit. | Kept. The 50 ms now only choose between two waits. |
+
+| Java 17, no token, 100 keys | Lost by 0.4.0 | Lost now |
+|---|---|---|
+| `HttpClient`, 2 ms timeout | 13, in 74 timeouts | 0, in 87 |
+| `HttpsURLConnection`, 2 ms | 4, in 54 | 0, in 30 |
+
+A close is stored and passed on as a reading under one of two tokens that no call has. So it reaches the source, standbys, recorders and a moved slave's homes by the ways that tokens already take, and no format changed.
+A close under a real token does not shut out other calls, since the slave that asks again may be a new process.
+Release 0.4.0 takes any token for a call's. So until `finalise` a late close is not reported, and a prompt one under a token is reported as that release did.
+
+The master's node chooses which late keys go, since only it knows the master's count. They go in the order of their closes, or of their IDs after a restart.
+
+The search's slaves now close in two of three calls that show no reading. Seed 500066 then lost a key: its slow slave dropped a reply, closed at once, and retried after 94 s of newer keys. That is the stated limit, so slow slaves close late.
+
+## Carrying the minute
+
+A move started a slave's minute again ([K795](../bugs/K795.md)). Its source cannot carry the count, since it never hears of a retry. So the home that he left tells the next, key by key.
+The danger is a count that is older than a retry at the new home. Storing each retry there would cost a write for every call of a moved slave. So the new home only remembers the oldest ID that he has asked for, and believes no count after a restart.

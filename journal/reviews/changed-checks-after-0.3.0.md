@@ -6,8 +6,6 @@ The checks that changed with them [have been reviewed](changed-checks-reviewed.m
 
 | Bug | What is left |
 |---|---|
-| K795 | A slave's own move starts his minute again |
-| K793 | A run of under 10 s adds nothing to a mask's age |
 | K1091 | A piece of a wider subnet outranks a later peer that the agent does not guard, until WireGuard's file is reloaded |
 | K1092 | If the other end narrows a nested tunnel to a port or a range, that part passes nothing |
 | L721 | A stock whose first `Bind` is lost on a full line answered no probe for 120 ms. The cause was not found, and the seed no longer shows it. |
