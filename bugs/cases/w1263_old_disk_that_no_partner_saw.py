@@ -9,7 +9,7 @@ def starts(net: Net) -> int:
     return sum(entry["node"] == NAME for entry in net.trail("--events", "started"))
 
 
-@bug("W1263", "open", "verify passes its trail", seconds=30)
+@bug("W1263", "fixed", seconds=30)
 def while_its_partner_is_off(control: bool) -> Faults:
     """The control keeps the disk."""
     with deploy(sites(200, standbys=["west"])) as net:

@@ -91,6 +91,25 @@ async fn an_export_that_crashes_in_the_middle_of_a_line_resumes_to_a_file_that_v
         verify().succeeds();
     }
 
+    // W1300. The next run may write a new file, or the first may be rotated within a part.
+    let (second_line, third_line) = (whole.find('\n').unwrap() + 1, in_third_line - (1 << 20) - 99);
+    let other = keybraid(&Vec::from_iter(export.replace("west", "east").split(' '))).stdout;
+    let check = |texts: &[&str]| {
+        let files = Vec::from_iter((0..texts.len()).map(|number| format!("{file}.{number}")));
+        files.iter().zip(texts).for_each(|(file, text)| fs::write(file, text).unwrap());
+        ["verify --allow-partial", "query --export"].map(|verb| {
+            let line = format!("audit {verb} {} --ca {}", files.join(" "), ca.display());
+            keybraid(&Vec::from_iter(line.split(' '))).code == Some(0)
+        })
+    };
+    for end in [50, second_line, third_line, third_line + 50] {
+        assert_eq!(check(&[&whole[..end], &whole]), [true; 2], "{end}");
+        assert_eq!(check(&[&whole[..end], &other, &whole[..second_line], &whole]), [true; 2], "{end}");
+        assert_eq!(check(&[&whole[..end], &other]), [false; 2], "nothing repeats the first {end} bytes");
+    }
+    assert_eq!(check(&[&whole[..third_line], &whole[third_line..]]), [true; 2]);
+    assert_eq!(check(&[&whole[..second_line], &whole[third_line..]]), [false; 2]);
+
     // A torn line that is not written again is still a gap.
     let tear = |(number, line): (usize, &str)| format!("{}\n", if number == 1 { &line[..100] } else { line });
     fs::write(&out, String::from_iter(whole.lines().enumerate().map(tear))).unwrap();

@@ -39,6 +39,7 @@ mod relay;
 mod skip;
 mod standbys;
 mod topology;
+mod trail_ends;
 mod tunnel;
 mod two_operators;
 mod up;

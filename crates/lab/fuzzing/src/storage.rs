@@ -30,7 +30,6 @@ pub const AUDIT_EXPORT: Target = Target {
             .iter()
             .flat_map(|block| verifier.check(block).into_iter().chain(signatures.check(block)))
             .collect();
-        findings.extend(signatures.end_file());
         findings.extend(signatures.finish().map(|(_, finding)| finding));
         let passes =
             !blocks.is_empty() && findings.iter().map(ToString::to_string).collect::<String>().is_empty();

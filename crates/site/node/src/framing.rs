@@ -17,6 +17,8 @@ pub const CATCH_UP_PROTOCOL: &[u8] = b"keybraid-catch-up/3";
 pub const TRAIL_PROTOCOL: &[u8] = b"keybraid-trail/1";
 /// Likewise, to copy its history.
 pub const HISTORY_PROTOCOL: &[u8] = b"keybraid-history/1";
+/// Likewise, to have a witness keep where the dialler's audit trail ends.
+pub const TIPS_PROTOCOL: &[u8] = b"keybraid-tips/1";
 
 const MAGIC: [u8; 4] = *b"KBRD";
 

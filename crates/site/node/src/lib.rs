@@ -30,6 +30,7 @@ mod refill;
 mod refused;
 mod relay;
 pub mod skip;
+mod tips;
 mod upgrade;
 mod upload;
 

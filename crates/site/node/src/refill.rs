@@ -25,6 +25,7 @@ use crate::framing::TRAIL_PROTOCOL;
 use crate::logging::explain;
 use crate::peers::{Stream, dial_for, receive, send, within};
 use crate::refused::Refused;
+use crate::tips::owner;
 
 /// Holds a [`Whole`]. It is in the data folder, so that it is as old as the
 /// trail is. If it lags or is lost, more is compared.
@@ -138,7 +139,8 @@ impl Refill {
             let (time_ms, from) = match question {
                 Question::Page(ask) => ask,
                 Question::Tip { earlier } => {
-                    send(&mut stream, &spawn_blocking(move || audit.tip(earlier)).await??).await?;
+                    send(&mut stream, &spawn_blocking(move || audit.tip(earlier, owner(&config))).await??)
+                        .await?;
                     continue;
                 }
             };
@@ -207,15 +209,15 @@ impl Refill {
         let exchange = async {
             let file = path.clone();
             let text = spawn_blocking(move || std::fs::read(file)).await?;
-            let earlier = text.ok().and_then(|text| serde_json::from_slice(&text).ok());
+            let earlier: Option<Tip> = text.ok().and_then(|text| serde_json::from_slice(&text).ok());
             let mut stream = match kept.take() {
                 Some(stream) => stream,
                 None => self.dial().await?,
             };
-            send(&mut stream, &Question::Tip { earlier }).await?;
+            send(&mut stream, &Question::Tip { earlier: earlier.clone() }).await?;
             let tip: Tip = within(NOTE_EVERY, receive(&mut stream, MAX_ASK_BYTES)).await?;
             *kept = Some(stream);
-            if Some(tip) != earlier {
+            if !tip.repeats(earlier.as_ref()) {
                 let (draft, text) = (path.with_extension("new"), serde_json::to_vec(&tip)?);
                 spawn_blocking(move || {
                     std::fs::write(&draft, text).and_then(|()| std::fs::rename(draft, path))

@@ -121,7 +121,7 @@ impl Store {
 
     /// Marks in the audit trail that this disk turned out to be an old copy, so entries are missing.
     pub fn note_rollback(&self) -> Result<(), StoreError> {
-        self.folder.commit(&[], vec![Stored::RolledBack(unix_ms())])
+        self.folder.note_rollback()
     }
 
     /// After a run's last commit. The next start then counts as no gap in the trail.

@@ -1,16 +1,17 @@
 //! The audit trail: queries, retention, and what an export shows.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
 use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, NodeId, ShortFingerprint};
-use keybraid_store::audit::{Block, Entry, Event, Finding, GapCause, Signatures, Verifier};
+use keybraid_store::audit::{Block, Entry, Event, Finding, GapCause, Owner, Signatures, Verifier};
 use keybraid_store::{AuditQuery, ExportQuery, Retention, Store};
 use keybraid_tls::{Authority, Credentials, Role, Trust};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tempfile::tempdir;
+use tempfile::{TempDir, tempdir};
 use uuid::Uuid;
 
 fn open(dir: &Path, retention: Retention) -> Store {
@@ -329,7 +330,7 @@ fn export_in_parts(
 fn forgeries(blocks: &[Block], trust: &Trust) -> Vec<Finding> {
     let mut signatures = Signatures::new(Some(trust), false);
     let found: Vec<_> = blocks.iter().filter_map(|block| signatures.check(block)).collect();
-    let ends = signatures.end_file().into_iter().chain(signatures.finish().map(|(_, finding)| finding));
+    let ends = signatures.finish().map(|(_, finding)| finding);
     let all = found.into_iter().chain(ends).chain(findings(&[blocks]));
     all.filter(Finding::is_forgery).collect()
 }
@@ -467,10 +468,10 @@ fn a_name_is_found_in_either_spelling() {
     }
 }
 
-/// W720.
+/// W720 and W1492.
 #[test]
-fn a_trail_that_has_lost_its_tip_says_so_unless_its_machine_was_replaced() {
-    let [dir, old, empty, replaced] = [(); 4].map(|()| tempdir().unwrap());
+fn a_trail_that_has_lost_its_tip_says_so_once_unless_its_machine_was_replaced() {
+    let [dir, old, empty, wiped, replaced] = [(); 5].map(|()| tempdir().unwrap());
     record(&open(dir.path(), Retention::default()), 0..10, now_ms());
     for file in fs::read_dir(dir.path()).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), old.path().join(file.file_name())).unwrap();
@@ -478,14 +479,20 @@ fn a_trail_that_has_lost_its_tip_says_so_unless_its_machine_was_replaced() {
     let store = open(dir.path(), Retention::default());
     record(&store, 10..20, now_ms());
     export(&store);
-    let tip = store.audit().tip(None).unwrap();
-    let has_lost = |store: Store| {
+    let (none, first) = (BTreeSet::new(), BTreeSet::from(["first".to_owned()]));
+    let tip = store.audit().tip(None, Owner { key_id: "first", revoked: &none }).unwrap();
+    let losses = |store: Store, revoked| {
         record(&store, 20..90, now_ms());
         export(&store);
-        store.audit().tip(Some(tip)).unwrap();
-        gaps(&store, AuditQuery::default()).contains(&GapCause::OldDisk)
+        store.audit().tip(Some(tip.clone()), Owner { key_id: "second", revoked }).unwrap();
+        gaps(&store, AuditQuery::default()).iter().filter(|it| **it == GapCause::OldDisk).count()
     };
-    let successor = Store::open(replaced.path(), &[8; 32], Retention::default()).unwrap().0;
-    let [old, empty] = [&old, &empty].map(|dir| open(dir.path(), Retention::default()));
-    assert_eq!([store, old, empty, successor].map(has_lost), [false, true, true, false]);
+    let same_key = |dir: &TempDir| open(dir.path(), Retention::default());
+    let new_key = |dir: &TempDir| Store::open(dir.path(), &[8; 32], Retention::default()).unwrap().0;
+    assert_eq!(losses(store, &none), 0);
+    assert_eq!(losses(same_key(&old), &none), 1);
+    assert_eq!(losses(same_key(&old), &none), 1, "a later run entered the same loss");
+    assert_eq!(losses(same_key(&empty), &first), 1, "only its certificate is new");
+    assert_eq!(losses(new_key(&wiped), &none), 1, "nobody replaced it");
+    assert_eq!(losses(new_key(&replaced), &first), 0);
 }

@@ -80,6 +80,17 @@ pub struct Export<'a> {
     file: File,
 }
 
+/// The last lines of files that a crash has cut short, each with why it cannot be read. The next run writes it again.
+#[derive(Default)]
+pub struct Torn(Vec<(Vec<u8>, anyhow::Error)>);
+
+impl Torn {
+    /// After the last file.
+    pub fn finish(self) -> Result<()> {
+        self.0.into_iter().next().map_or(Ok(()), |(_, cause)| Err(cause))
+    }
+}
+
 /// What a file's signatures show.
 pub struct Vouched {
     pub signed: Vec<Signed>,
@@ -99,9 +110,13 @@ impl<'a> Export<'a> {
     }
 
     /// `visit` also gets the block's place in the file.
-    pub fn for_each(&self, mut visit: impl FnMut(Block, &str) -> Result<()>) -> Result<()> {
+    pub fn for_each(
+        &self,
+        unmended: &mut Torn,
+        mut visit: impl FnMut(Block, &str) -> Result<()>,
+    ) -> Result<()> {
         let (mut file, mut is_empty) = (BufReader::new(&self.file), true);
-        let mut torn = Ok(());
+        let mut torn = None;
         for number in 1.. {
             let (place, mut line) = (format!("{}, line {number}", self.path.display()), Vec::new());
             match file.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line).context(place.clone())? {
@@ -113,18 +128,24 @@ impl<'a> Export<'a> {
                 _ if line.is_empty() => {}
                 // A crash of the export cuts a line short, and a power cut leaves zeros. The next run writes it again,
                 // and signatures show if it did not.
-                Err(cause) if cause.is_eof() || line.contains(&0) => torn = Err(cause).context(place),
+                Err(cause) if cause.is_eof() || line.contains(&0) => {
+                    let begun = line.split(|byte| *byte == 0).next().unwrap_or_default();
+                    torn = Some((begun.to_vec(), anyhow::Error::from(cause).context(place)));
+                }
                 block => {
                     let block: Block = block.context(place.clone())?;
-                    std::mem::replace(&mut torn, Ok(()))
-                        .or_else(|cause| block.node.as_ref().map(drop).ok_or(cause))?;
+                    if block.node.is_some() {
+                        torn = None;
+                        unmended.0.retain(|(begun, _)| !line.starts_with(begun));
+                    }
+                    torn.take().map_or(Ok(()), |(_, cause)| Err(cause))?;
                     visit(block, &place)?;
                     is_empty = false;
                 }
             }
         }
-        torn?;
-        ensure!(!is_empty, "{} is empty", self.path.display());
+        ensure!(!is_empty || torn.is_some(), "{} is empty", self.path.display());
+        unmended.0.extend(torn);
         Ok(())
     }
 
@@ -132,16 +153,16 @@ impl<'a> Export<'a> {
     pub fn check(
         &self,
         policy: &Policy,
-        signatures: &mut Signatures,
+        (signatures, torn): (&mut Signatures, &mut Torn),
         mut check_chain: impl FnMut(&Block) -> Vec<Finding>,
         mut report: impl FnMut(Finding, &str) -> Result<()>,
     ) -> Result<Vouched> {
-        self.for_each(|block, place| {
+        self.for_each(torn, |block, place| {
             let findings = check_chain(&block).into_iter().chain(signatures.check(&block));
             findings.into_iter().try_for_each(|finding| report(finding, place))
         })?;
         let name = self.path.display().to_string();
-        signatures.end_file().map(|finding| report(finding, &name)).transpose()?;
+        signatures.end_file();
         Ok(policy.vouch(&name, signatures))
     }
 }

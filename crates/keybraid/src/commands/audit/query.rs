@@ -16,7 +16,7 @@ use keybraid_store::audit::{Block, Entry, Event, Finding, GapCause, Verifier};
 use keybraid_store::{AuditPage, AuditQuery};
 
 use super::answer::Answer;
-use super::exports::{Export, Signers};
+use super::exports::{Export, Signers, Torn};
 use super::{Period, check_folder};
 
 /// Each may send a full page.
@@ -175,23 +175,25 @@ impl Query {
         let policy = self.signers.policy(operator)?;
         let mut exports = self.export.iter().map(|path| Export::open(path)).collect::<Result<Vec<_>>>()?;
         let (mut trails, mut is_whole) = (BTreeMap::<_, Verifier>::new(), policy.can_pass());
-        let (mut signed, mut signatures) = (Vec::new(), policy.signatures());
+        let (mut signed, mut signatures, mut torn) = (Vec::new(), policy.signatures(), Torn::default());
         for export in &mut exports {
             let check_chain = |block: &Block| trails.entry(block.trail).or_default().check(block);
-            let vouched = export.check(&policy, &mut signatures, check_chain, |finding, place| {
-                let text = printable(&format!("{place}: {finding}"));
-                ensure!(!finding.is_forgery(), "{text}");
-                // The search itself reports the gaps that a trail records.
-                if matches!(finding, Finding::Missing { .. } | Finding::Forked { .. }) {
-                    eprintln!("warning: {text}");
-                    is_whole = false;
-                }
-                Ok(())
-            })?;
+            let vouched =
+                export.check(&policy, (&mut signatures, &mut torn), check_chain, |finding, place| {
+                    let text = printable(&format!("{place}: {finding}"));
+                    ensure!(!finding.is_forgery(), "{text}");
+                    // The search itself reports the gaps that a trail records.
+                    if matches!(finding, Finding::Missing { .. } | Finding::Forked { .. }) {
+                        eprintln!("warning: {text}");
+                        is_whole = false;
+                    }
+                    Ok(())
+                })?;
             vouched.doubt.inspect(|doubt| eprintln!("warning: {doubt}"));
             signed.extend(vouched.signed);
             export.rewind()?;
         }
+        torn.finish()?;
         if let Some((machine, finding)) = signatures.finish().next() {
             anyhow::bail!("{machine:?}: {finding}");
         }
@@ -217,7 +219,7 @@ impl Query {
         let (filters, mut seen) = (self.filters(0), BTreeSet::new());
         for export in &exports {
             let mut previous_ms = 0;
-            export.for_each(|block, _| {
+            export.for_each(&mut Torn::default(), |block, _| {
                 let (mut page, latest_ms) = (AuditPage::default(), block.latest_ms());
                 let node = block.node.clone().unwrap_or_else(|| export.path.display().to_string());
                 let start = trails.get(&block.trail).and_then(Verifier::span).map(|(span, _)| span.start);
@@ -235,7 +237,7 @@ impl Query {
         if !answer.slaves_of_lost_keys().is_empty() {
             for export in &mut exports {
                 export.rewind()?;
-                export.for_each(|block, _| {
+                export.for_each(&mut Torn::default(), |block, _| {
                     for entry in &block.entries {
                         if let Entry::Key(key) = entry {
                             answer.weigh(key);

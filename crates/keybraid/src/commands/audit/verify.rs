@@ -15,7 +15,7 @@ use keybraid_store::audit::{
 };
 use uuid::Uuid;
 
-use super::exports::{Export, Policy, Signers, Vouched};
+use super::exports::{Export, Policy, Signers, Torn, Vouched};
 use super::{Period, check_folder, fetch_export, time_of};
 
 /// About 3 GB of memory.
@@ -36,6 +36,9 @@ pub struct Verify {
     /// Pass although the trails of some machines are left out
     #[arg(long)]
     allow_partial: bool,
+    /// Pass although a machine's witnesses have not checked its trail since it started, as at a node that has none
+    #[arg(long)]
+    allow_unwitnessed: bool,
     #[command(flatten)]
     signers: Signers,
     #[command(flatten)]
@@ -55,6 +58,12 @@ struct Trails {
     latest: Option<Attestation>,
 }
 
+impl Trails {
+    fn may_hide_entries(&self) -> bool {
+        self.breaks + self.unlisted_crashes > 0 || self.verifier.unwitnessed().is_some()
+    }
+}
+
 struct Audit<Out> {
     out: Out,
     machines: Vec<Trails>,
@@ -64,17 +73,19 @@ struct Audit<Out> {
 }
 
 impl Verify {
-    /// Returns whether every machine answered, every trail is unbroken and no ID went to two pairs.
+    /// Returns whether every machine answered, every trail is unbroken and witnessed, and no ID went to two pairs.
     pub async fn run(&self, out: &mut impl Write) -> Result<bool> {
         let operator = self.dir.as_deref().map(Operator::open).transpose()?;
         let policy = self.signers.policy(operator.as_ref())?;
         let period = self.period.since.unwrap_or(0)..self.period.until.unwrap_or(u64::MAX);
         let mut audit = Audit { out, machines: Vec::new(), current: 0, census: Census::new(period) };
-        let mut signatures = policy.signatures();
+        let (mut signatures, mut torn) = (policy.signatures(), Torn::default());
         for path in &self.exports {
-            Export::open(path)?.for_each(|block, place| audit.add(block, place, &mut signatures))?;
+            Export::open(path)?
+                .for_each(&mut torn, |block, place| audit.add(block, place, &mut signatures))?;
             audit.end_export(&path.display().to_string(), &mut signatures, &policy)?;
         }
+        torn.finish()?;
         audit.finish(signatures)?;
         let mut all_answered = true;
         if let Some(operator) = &operator {
@@ -86,8 +97,9 @@ impl Verify {
             }
         }
         // With a folder, every machine that is still there has been asked.
+        let is_witnessed = audit.machines.iter().all(|trails| trails.verifier.unwitnessed().is_none());
         let is_sound = audit.conclude(self.allow_partial || operator.is_some())?;
-        Ok(policy.can_pass() && is_sound && all_answered)
+        Ok(policy.can_pass() && is_sound && all_answered && (is_witnessed || self.allow_unwitnessed))
     }
 
     /// Returns why the machine's answer does not suffice.
@@ -160,7 +172,7 @@ impl<Out: Write> Audit<Out> {
     }
 
     fn end_export(&mut self, name: &str, signatures: &mut Signatures, policy: &Policy) -> Result<()> {
-        signatures.end_file().map(|finding| self.report(finding, name)).transpose()?;
+        signatures.end_file();
         let Vouched { signed, doubt } = policy.vouch(name, signatures);
         for Signed { by, attestation } in signed.into_iter().filter(|it| !it.attestation.more) {
             let claim = if policy.has_ca() { "signed" } else { "claims to be signed" };
@@ -191,6 +203,12 @@ impl<Out: Write> Audit<Out> {
                 (if *breaks == 0 { "Unbroken" } else { "Broken" }, span.end.saturating_sub(1));
             let whose = name.as_ref().map(|name| format!(" of {name:?}")).unwrap_or_default();
             self.say(format!("{verdict}: entries {} to {last}{whose}, ending in hash {hash}", span.start))?;
+            if let Some(number) = verifier.unwitnessed() {
+                self.say(format!(
+                    "Entry {number} records that its witnesses have not checked this trail since the machine started. \
+                     So its disk may be old or new, and entries lost."
+                ))?;
+            }
             if span.start > 0 {
                 self.say(format!(
                     "The {} entries before these were past retention or not exported.",
@@ -204,11 +222,8 @@ impl<Out: Write> Audit<Out> {
         // A node keeps its number and name for good, so the longest list is the latest.
         let names =
             attested().map(|said| &said.names[..]).max_by_key(|names| names.len()).unwrap_or_default();
-        let whole_until = |machine: &str| {
-            let trails =
-                by_name.get(machine).filter(|trails| trails.breaks + trails.unlisted_crashes == 0)?;
-            trails.latest.as_ref()
-        };
+        let whole_until =
+            |machine: &str| by_name.get(machine).filter(|trails| !trails.may_hide_entries())?.latest.as_ref();
         let whole_until_ms = |node: NodeId| {
             let first = whole_until(names.get(node.index())?)?;
             Some(first.partner.as_deref().map_or(Some(first), whole_until)?.unix_ms.min(first.unix_ms))
@@ -230,7 +245,7 @@ impl<Out: Write> Audit<Out> {
             0 => format!("No ID went to two pairs, of the {keys} that these trails record."),
             _ => format!("IDs that went to two pairs: {twice}, of the {keys} that these trails record."),
         })?;
-        let has_hidden = machines.iter().any(|trails| trails.breaks + trails.unlisted_crashes > 0);
+        let has_hidden = machines.iter().any(Trails::may_hide_entries);
         self.say(match (doubts.len(), has_hidden) {
             (0, false) => "No ID is in doubt.".into(),
             (count, false) => format!("IDs in doubt after a crash: {count}, listed above."),

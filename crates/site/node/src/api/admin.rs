@@ -206,7 +206,7 @@ impl Api {
         }
     }
 
-    /// The order is in the trail before it takes effect.
+    /// The order is in the trail before it takes effect, and no old disk can then lose it unseen.
     async fn obey(
         &self,
         caller: &impl Display,
@@ -215,6 +215,7 @@ impl Api {
     ) -> Result<Response, HttpError> {
         let (trail, order) = (self.audit.clone(), audit::Event::new(kind, caller));
         blocking(move || trail.record([order]).map_err(failed)).await?;
+        self.disk.tips.note_now().await;
         tracing::info!("{caller} ordered {kind}");
         act();
         Ok(response::json(StatusCode::OK, &()))
@@ -235,6 +236,7 @@ impl Api {
         request: HttpRequest,
         read: impl FnOnce(&AuditReader, &Query) -> anyhow::Result<Page> + Send + 'static,
     ) -> Result<Response, HttpError> {
+        self.disk.tips.before_reading().await.map_err(failed)?;
         let audit = self.audit.clone();
         blocking(move || {
             Ok(response::json(StatusCode::OK, &read(&audit, &json_body(&request)?).map_err(failed)?))

@@ -37,6 +37,7 @@ pub use monitor::serve_scrapers;
 pub struct Disk {
     pub is_new: bool,
     pub refill: Refill,
+    pub tips: crate::tips::Tips,
     pub history: crate::history::History,
 }
 

@@ -111,7 +111,7 @@ pub async fn accept_peers(
     handshakes: usize,
     config: Current,
     events: PeerEvents,
-    others: [Callers; 3],
+    others: [Callers; 4],
     audit: AuditReader,
 ) {
     let reception =
@@ -123,7 +123,7 @@ pub async fn accept_peers(
 struct Reception {
     config: Current,
     events: PeerEvents,
-    others: [Callers; 3],
+    others: [Callers; 4],
     audit: AuditReader,
     log: Arc<Throttle>,
     inside: Handle,

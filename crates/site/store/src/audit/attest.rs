@@ -4,7 +4,7 @@
 //! that has lost its last line is still known to have had one. Each page is signed, since the node may have dropped it by
 //! the time of the next. A hole in the trail is then a gap between two exports.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use keybraid_tls::{Credentials, Identity, Role, Signature, Trust};
 use serde::{Deserialize, Serialize};
@@ -90,6 +90,13 @@ struct Run {
     is_whole: bool,
 }
 
+/// A run that its file ended in.
+struct Unfinished {
+    run: Run,
+    /// The ends of its lines that no later signature has covered.
+    unsigned: HashSet<Point>,
+}
+
 /// Takes the lines of one file after another, since an export can go on in a later one.
 /// It leaves each block's own hash to a [`Verifier`](super::Verifier).
 #[derive(Default)]
@@ -98,6 +105,7 @@ pub struct Signatures<'a> {
     trust: Option<&'a Trust>,
     allow_unsigned: bool,
     run: Option<Run>,
+    unfinished: Vec<Unfinished>,
     /// By machine.
     last_signed: HashMap<String, Run>,
     /// The machines whose latest signature says that more follows, each with its end and its time.
@@ -117,7 +125,8 @@ impl<'a> Signatures<'a> {
         let Some(node) = &block.node else { return self.check_unsigned(block) };
         let follows = (node.clone(), block.trail, block.first, block.previous.0);
         let end = (node.clone(), block.trail, block.end(), block.hash.0);
-        let mut run = self.run.take().unwrap_or_else(|| {
+        let resume = || Some(self.unfinished.extract_if(.., |it| it.run.tip == follows).next()?.run);
+        let mut run = self.run.take().or_else(resume).unwrap_or_else(|| {
             let earlier = self.last_signed.get(node).filter(|earlier| earlier.passed.contains(&follows));
             let (earlier_start, tip) = (earlier.map(|earlier| earlier.start), follows.clone());
             let passed = HashSet::from_iter(earlier_start.map(|_| follows.clone()));
@@ -136,6 +145,10 @@ impl<'a> Signatures<'a> {
                 Some(Finding::NotAsSigned)
             }
             Ok(by) => {
+                self.unfinished.retain_mut(|Unfinished { unsigned, .. }| {
+                    unsigned.retain(|end| !run.passed.contains(end) && *end != run.tip);
+                    !unsigned.is_empty()
+                });
                 let (end, unix_ms) = (block.end(), attestation.unix_ms);
                 // A trail can lose its end, and a clock can go back.
                 self.continued.retain(|other, last| other != node || end < last.0 && unix_ms < last.1);
@@ -150,14 +163,18 @@ impl<'a> Signatures<'a> {
         }
     }
 
-    pub fn end_file(&mut self) -> Option<Finding> {
+    /// A later file may go on from its last line, or repeat the part that it ends in.
+    pub fn end_file(&mut self) {
         self.is_reported = false;
-        self.run.take().map(|_| Finding::CutShort)
+        self.unfinished.extend(self.run.take().map(|run| Unfinished { unsigned: run.passed.clone(), run }));
     }
 
     /// After the last file. Each finding comes with its machine.
-    pub fn finish(self) -> impl Iterator<Item = (String, Finding)> {
-        self.continued.into_keys().map(|machine| (machine, Finding::CutShort))
+    pub fn finish(mut self) -> impl Iterator<Item = (String, Finding)> {
+        self.end_file();
+        let unfinished = self.unfinished.into_iter().map(|it| it.run.tip.0);
+        let cut = BTreeSet::from_iter(self.continued.into_keys().chain(unfinished));
+        cut.into_iter().map(|machine| (machine, Finding::CutShort))
     }
 
     fn check_unsigned(&mut self, block: &Block) -> Option<Finding> {

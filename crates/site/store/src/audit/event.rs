@@ -46,12 +46,18 @@ impl Event {
         "voided",
         Self::STARTED,
         Self::STOPPED,
+        Self::UNWITNESSED,
+        Self::WITNESSED,
         "created",
         "restarted",
         "rolled-back",
     ];
     pub(crate) const STARTED: &str = "started";
     pub(crate) const STOPPED: &str = "stopped";
+    /// The trail was read before this run's witnesses had checked it, so it may lack its end or its beginning.
+    pub const UNWITNESSED: &str = "unwitnessed";
+    /// They have since.
+    pub const WITNESSED: &str = "witnessed";
 
     /// Dated now. Nothing in an event may be secret.
     pub fn new(kind: &str, by: impl Display) -> Self {

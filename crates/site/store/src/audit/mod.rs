@@ -31,7 +31,7 @@ pub(crate) use refusals::Refusals;
 pub use search::{AuditPage, AuditQuery, Gap, GapCause};
 pub(crate) use stored::Encoded;
 pub use stored::Stored;
-pub use tip::Tip;
+pub use tip::{Owner, Tip};
 pub use verify::{Finding, Verifier};
 
 /// The oldest entries are dropped as soon as either limit is passed.

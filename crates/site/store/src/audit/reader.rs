@@ -58,6 +58,11 @@ impl AuditReader {
         self.0.record(events)
     }
 
+    /// From now on, `hear` is called each time that events have become durable.
+    pub fn on_events(&self, hear: impl Fn() + Send + 'static) {
+        *self.0.hears_events.lock() = Some(Box::new(hear));
+    }
+
     /// Counts a caller that was refused access, for the trail. It does not wait for the disk.
     pub fn refused(&self, caller: Caller, reason: impl ToString) {
         self.0.refusals.lock().add(caller, reason.to_string());

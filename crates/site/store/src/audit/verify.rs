@@ -108,6 +108,8 @@ pub struct Verifier {
     trail: Option<Uuid>,
     /// The current history: each block's end and hash, by its first entry.
     blocks: BTreeMap<u64, (u64, Hash)>,
+    /// The last entry that says whether a run is witnessed, and whether it denies that.
+    last_word: Option<(u64, bool)>,
 }
 
 impl Verifier {
@@ -119,7 +121,7 @@ impl Verifier {
         }
         if self.trail.replace(trail).is_some_and(|last| last != trail) {
             findings.push(Finding::NewTrail { trail });
-            self.blocks.clear();
+            (self.blocks, self.last_word) = Default::default();
             if first > 0 {
                 findings.push(Finding::Missing { first: 0, end: first });
             }
@@ -140,6 +142,15 @@ impl Verifier {
             findings.push(Finding::Missing { first: block.end(), end: later });
         }
         self.blocks.insert(first, (block.end(), block.hash));
+        let words = (first..block.end()).zip(&block.entries).filter_map(|(number, entry)| match entry {
+            Entry::Event(Event { kind, .. }) if kind == Event::UNWITNESSED => Some((number, true)),
+            // Each run says so afresh before it is read.
+            Entry::Event(Event { kind, .. }) if kind == Event::WITNESSED || kind == Event::STARTED => {
+                Some((number, false))
+            }
+            _ => None,
+        });
+        self.last_word = self.last_word.max(words.last());
         let is_start = |entry: &Entry| matches!(entry, Entry::Event(event) if event.kind == Event::STARTED);
         let lists_doubt = |number| block.entries.get((number - first) as usize + 1).is_some_and(is_start);
         findings.extend((first..block.end()).zip(&block.entries).filter_map(|(number, entry)| match entry {
@@ -148,6 +159,11 @@ impl Verifier {
             Entry::Key(_) | Entry::Event(_) | Entry::Created { .. } => None,
         }));
         findings
+    }
+
+    /// The entry which says that no witnesses have checked the trail since its machine started, unless they have by its end.
+    pub fn unwitnessed(&self) -> Option<u64> {
+        self.last_word.and_then(|(number, is_denied)| is_denied.then_some(number))
     }
 
     /// The entry numbers that the latest trail spans, and its last hash.
