@@ -18,4 +18,4 @@
 **Tests.** `entries_that_a_blackout_left_uncopied_are_copied_by_the_next_run_and_no_later_one` and `what_a_node_served_while_cut_off_is_copied_after_it_restarts`, in `crates/lab/sim/tests/scripted/trail.rs`, and `bugs/cases/l1081_restart_forgets_uncopied_entries.py`.
 
 **Cost.** At a node that relies on a recorder, each commit with a key has one more record, and a later one erases it. No call waits for another sync. That was not timed alone.
-After a restart, the last second's entries can be copied twice. [L1260](L1260.md) has the two cases that are left.
+After a restart, the last second's entries can be copied twice. [L1260](L1260.md) has the two cases that were left.

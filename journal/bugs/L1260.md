@@ -1,14 +1,16 @@
 # L1260: a disk that is lost in a blackout takes its last audit entries with it
 
-**Known issue.** A recorder keeps its copies of `issued` and `delivered` entries in memory for up to 400 ms. If it crashes in that time, and the node loses its disk before it has sent them again, no trail says who got those keys. A node with no recorder at all keeps only its latest 100,000 entries for the next.
-
 **Found by** the model that found [L1081](L1081.md), by reading.
 
 **Promise broken.** The record of who got a key outlives one lost disk (`docs/storage.md#the-audit-trail`).
 
-**Cause.** A reply with no `Idempotency-Key` waits for the recorder's confirmation, and not for its sync (`core/src/machine/recorder/session.rs`). The limit is `MOST_WAITING` in `core/src/trail_copies.rs`, which bounds memory.
+**Cause.** A reply with no `Idempotency-Key` waited for the recorder's confirmation, and not for its sync, which came up to 400 ms later. A node with no recorder kept only its latest 100,000 entries for the next.
 
-**Test.** `a_recorder_has_who_got_a_key_although_it_crashes_as_the_disk_is_lost` expects the failure. The limit has no test.
+**Fix.** Every reply waits until a second disk has the entries about its keys (`are_entries_copied` in `core/src/service/replies.rs`). A backlog past 20,000 entries leaves memory, and is read back from the node's own trail.
+[The decision](../decisions/copying-the-trail.md) has the options and the cost: 1.7 more syncs and 0.7 ms for each of Tidewater's rekeys.
 
-**Tried.** [A patch](../unfinished/L1260-wait-for-the-sync.patch) holds each confirmation until the recorder has stored the entries before it. The test then holds.
-But every call then waits for the recorder's disk, as only those with a token do now. It was not run against the scenarios or the timed tests, so it is not in.
+**What is left.** A node that has no recorder in reach serves on, and copies afterwards. That is one that is cut off or between recorders, or whose recorder's round trip and sync together outlast a call. If it loses its disk first, those entries go with it, as its keys do in [L782](L782.md).
+A backlog is lost too if the trail's retention drops it first.
+
+**Tests,** in `crates/lab/sim/tests/scripted/trail.rs`: `a_recorder_has_who_got_a_key_although_it_crashes_as_the_disk_is_lost`, `a_reply_outlasts_a_recorder_whose_disk_hangs_and_waits_for_the_next`,
+`a_long_backlog_leaves_the_nodes_records_and_is_copied_whole` and `a_node_whose_recorder_is_too_far_to_sync_in_time_serves_on_and_copies_afterwards`.

@@ -26,7 +26,7 @@ A copy is dated by the recorder's clock, less its age. With the sender's date, o
 **Tests.** `a_recorder_has_who_got_a_key_however_soon_its_node_loses_its_disk`, `entries_that_a_recorder_lost_or_missed_are_copied_again`, and the script.
 
 **Cost.** The trails of a network without standbys fill twice as fast, and a hub's recorder fills as fast as the hub. A lying node can use up another's retention. A copy can name a key whose commit failed, so `verify` leaves copies out.
-A query of all nodes holds each match in memory. Nothing is copied before `finalise`. A node that serves with no quorum keeps its latest 100,000 entries for its next recorder ([L1260](L1260.md)).
+A query of all nodes holds each match in memory. Nothing is copied before `finalise`. A node that serves with no quorum kept only its latest 100,000 entries for its next recorder ([L1260](L1260.md)).
 
 **On slow lines.** With Tidewater on lines of 10 Mbit/s, the start's last refusal came at 2.0 to 2.3 s in four seeds, against 2.0 to 2.2 s without copies. Seed 41 also had one refusal at 3.49 s, which failed `tidewater_on_slow_lines_refuses_nobody_once_it_has_started`.
 Pacing the backlog was a wrong guess at its cause, and left that seed as it was. The trace shows a stock whose first `Bind` had not arrived. Its destination answered no probe until it had sent a `Hello`, 120 ms into the call.

@@ -1,6 +1,6 @@
 # W1262: a clock that is put right after a machine's first start counts as time down
 
-**Known issue.** If a machine first starts with its clock behind, and the clock is then put forward, `report` counts the step as time down. Set the clock before the first start.
+**What happened.** If a machine first starts with its clock behind, and the clock is then put forward, `report` counts the step as time down.
 
 **Found by** the model that fixed [W900](W900.md), by reading.
 
@@ -8,6 +8,9 @@
 
 **Cause.** The record begins with its oldest sheet, and nothing on a new disk shows that its date is wrong. `Tally::sample` (`crates/site/history/src/tally.rs`) has only the wall clock, so it takes the step for a pause.
 
-**Fix to try.** Compare with a clock that also runs while the machine is suspended, and store each step. The report would leave those times out. A paused virtual machine may look like such a step, though, and it was down.
+**Fix.** Each sample compares the clock with the time since boot, and the sheet stores each jump forward. A virtual machine that its host has paused looks the same, so the report calls that time unknown: it is neither up nor down, and the report names it and exits with 1.
+A jump counts for nothing once the clock has come back into it, or where the partner served.
 
-**Test.** `bugs/cases/w1262_clock_set_after_the_first_start.py` expects the failure.
+**What is left.** A clock that is put forward while the machine is stopped reads as time down. Nothing on the machine ran meanwhile to say otherwise.
+
+**Tests.** `a_jump_of_the_clock_is_noted_and_a_pause_is_not`, `a_jump_of_the_clock_is_in_the_answer_for_any_period_that_it_touches`, `time_that_a_clock_jumped_over_is_neither_up_nor_down_unless_the_clock_came_back`, and `bugs/cases/w1262_clock_set_after_the_first_start.py`.

@@ -1,13 +1,13 @@
 # W1263: an old disk goes unnoticed if its partner never saw the entries that it lacks
 
-**Known issue.** At a site with a standby, a restored disk can lose events with no gap in the trail, and `audit verify` exits with 0. That takes a copy from after the partner last noted the trail's end: in the last 4 s, or while the partner was off.
-
 **Found by** the model that fixed [W720](W720.md), by reading.
+
+**What happened.** A restored disk could lose events with no gap in the trail, and `audit verify` exited with 0. That took a copy from after the partner last noted the trail's end, or at a lone machine from after its last witnessed commit.
 
 **Promise broken.** `verify` exits with 1 for a trail that is rolled back (`docs/storage.md#verify`).
 
-**Cause.** Only the partner notes where a machine's trail ends. The witnesses know of the node's commits, and an event is in none. Entries about keys are, so they are not at stake.
+**Cause.** Only the partner noted where a machine's trail ends. The witnesses knew of the node's commits, and an event is in none.
 
-**Fix to try.** Have the witnesses note the trail's end too. That would leave only a machine that reaches nobody, which no other can tell from one that stayed off.
+**Fix.** The witnesses keep the trail's end too (`crates/site/node/src/tips.rs`), and `verify` fails a trail that they have not checked since its machine started. See [the decision](../decisions/witnessing-the-trail.md), which also says what no machine can know.
 
-**Test.** `bugs/cases/w1263_old_disk_that_no_partner_saw.py` expects the failure.
+**Tests.** `an_order_that_was_answered_is_not_lost_unseen` and `a_trail_passes_only_once_its_witnesses_have_checked_it` in `crates/keybraid/tests/processes/trail_ends.rs`, and `bugs/cases/w1263_old_disk_that_no_partner_saw.py`.

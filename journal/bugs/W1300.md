@@ -1,6 +1,6 @@
 # W1300: after a collector is killed, its files are refused unless they are joined
 
-**Known issue.** If `audit export` is killed within a part and resumes in a new file, `verify` and `query` refuse the two files. Join them with `cat`.
+**What happened.** If `audit export` is killed within a part and resumes in a new file, `verify` and `query` refuse the two files.
 
 **Found by** a model testing the fix of [W1215](W1215.md).
 
@@ -10,6 +10,7 @@
 
 **Cause.** It is a remainder of W1215. `Signatures::end_file` (`crates/site/store/src/audit/attest.rs`) reports the open part at each file's end. `Export::for_each` (`crates/keybraid/src/commands/audit/exports.rs`) does the same with a torn last line.
 
-**Fix to try.** Keep each machine's open part, and the torn line, until the last file. Report them only if no later signature has covered those very lines.
+**Fix.** An open part waits until the last file. It passes if a later file goes on from its last line, or if a later signature covers each of its lines. A torn last line passes if a later line begins with the same bytes.
+A file that was cut short is now reported under its machine's name.
 
-**Test.** `bugs/cases/w1300_killed_export_resumes_in_a_new_file.py`.
+**Test.** `an_export_that_crashes_in_the_middle_of_a_line_resumes_to_a_file_that_verifies` in `crates/keybraid/tests/processes/collectors.rs`.

@@ -17,10 +17,10 @@ A machine that returns as the standby just takes a copy (`core/src/machine/follo
 
 **Runs.** `restored` and `emptied` each showed in 2 of 2, and once more by hand at the standby. Both controls held.
 
-**Fix.** Every 2 s each machine asks for its partner's durable tip, and sends the last one that it had. A trail that lacks that tip records `rolled-back` before it answers. A tip names its storage key, so a replacement starts clean.
+**Fix.** Every 2 s each machine asks for its partner's durable tip, and sends the last one that it had. A trail that lacks that tip records `rolled-back` before it answers. A tip names its storage key, so a replacement starts clean ([W1492](W1492.md)).
 
-**Test.** `a_trail_that_has_lost_its_tip_says_so_unless_its_machine_was_replaced`, and the script.
+**Test.** `a_trail_that_has_lost_its_tip_says_so_once_unless_its_machine_was_replaced`, and the script.
 
 **Alarms.** An old disk raises `trail-gap`, which the script checks. An empty one raises none, and shows as `keybraid_new_disk`, as after a replacement. That breaks no promise: the manual gives that alarm for an old copy only, and `verify` exits with 1 for both.
 
-**Cost.** A message between partners every 2 s, which was not timed. Entries that the partner has not yet noted can go unseen, which is open as [W1263](W1263.md).
+**Cost.** A message between partners every 2 s, which was not timed. Entries that the partner has not yet noted could go unseen, which was [W1263](W1263.md).

@@ -11,4 +11,4 @@ After a day of such hours, the first clock is taken to have been the wrong one. 
 
 **Not taken.** The order of writing would say which sheet came first, but a machine on an empty disk writes its own before it copies its partner's older ones.
 
-**Cost.** One more query when a sheet is saved, which was not timed. A clock that is behind at a machine's very first start is open as [W1262](W1262.md).
+**Cost.** One more query when a sheet is saved, which was not timed. A clock that is behind at a machine's very first start was [W1262](W1262.md).
