@@ -197,6 +197,28 @@ fn it_starts_again_if_he_asks_his_new_home_for_the_key_even_before_a_restart() {
     }
 }
 
+/// K1520. The source fails before it has told the destination whose the key is.
+#[test]
+fn a_slave_that_is_back_moves_on_from_a_key_whose_owner_his_home_never_heard() {
+    for (away, disk) in
+        [(A, DiskFate::Kept), (R1, DiskFate::Kept), (A, DiskFate::Empty), (R1, DiskFate::Empty)]
+    {
+        let (mut net, pair, mut mover) = (Net::warm(), Pair::a_to_b(), Default::default());
+        let with_token = |home| Pair::new(0, A, home).with(|it| it.retry = Some([7; 16]));
+        let keys = net.ask(&with_token(B)).unwrap();
+        net.restart(&[A], disk);
+        net.wait(10 * SECOND);
+        crate::moves::relocate(&mut net, &mut mover, "slave-0", B, away);
+        net.collect_within(5 * SECOND, &with_token(away), &keys);
+        net.wait(3 * SECOND);
+        crate::moves::relocate(&mut net, &mut mover, "slave-0", away, B);
+        net.wait(3 * SECOND);
+        read_on(&mut net, &pair, &[75]);
+        let is_stored = EVERY_NODE.iter().any(|node| net.disk_holds(*node, keys.keys[0].1.expose()));
+        assert!(!is_stored, "the key is still stored");
+    }
+}
+
 #[test]
 fn another_slaves_return_does_not_start_it_again() {
     let (mut net, pair, mut mover) = (Net::warm(), Pair::a_to_b(), Default::default());

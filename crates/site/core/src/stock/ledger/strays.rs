@@ -2,15 +2,17 @@
 //!
 //! Its source keeps naming it to the slave's home. That applies the rule for [moving on](super::read), and finishes it
 //! by a [visit](crate::stock::visits). It stores each stray and its slave's progress, so that its runs add up.
+//!
+//! So is a key that he may have read while he was away from its destination, which may never have heard whose it is.
 
 use std::collections::BTreeMap;
 
 use super::read::ReadKeys;
-use super::{Ending, Issued, Ledger};
+use super::{Ending, HeldKey, Issued, Ledger, State};
 use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::wire::{KeyClaim, ReadOn, StockId};
-use crate::{KeyId, Micros, SECOND};
+use crate::{History, KeyId, Micros, SECOND};
 
 const NAMED_EVERY: Micros = 5 * SECOND;
 /// By then the key has ended, or its source is down and will name it afresh.
@@ -110,6 +112,16 @@ impl Ledger {
         self.strays.forget(env, |env, stray| earlier_stays(env, &stray.claim) != Some(stray.stays));
     }
 
+    /// If this is the key's source, it has not heard of that reading from the destination.
+    pub(super) fn on_read_away(&mut self, env: &Env, stock: StockId, untagged: KeyId) {
+        if stock.peer_of(env.me()) == Some(stock.destination) {
+            self.strays.next_look.get_or_insert(env.now);
+            if let Some(held) = self.get_mut(stock, untagged).filter(|held| held.state == State::Fresh) {
+                held.state = State::InDoubt;
+            }
+        }
+    }
+
     /// If it is time to name them, this source's strays and its [partings](super::partings), by its stocks with their slaves' homes.
     pub fn take_strays(&mut self, env: &Env) -> BTreeMap<StockId, ForHome> {
         let mut strays = BTreeMap::<_, ForHome>::new();
@@ -122,10 +134,16 @@ impl Ledger {
         let led =
             self.accounts.iter().filter(|(stock, _)| stock.source == env.me() && !stock.is_for_guests());
         for (&stock, account) in led {
-            for key in account.entries.values().map(|held| &held.stored) {
+            for HeldKey { stored: key, state, .. } in account.entries.values().map(Box::as_ref) {
                 let Some(Issued { id, master, slave, .. }) = &key.issued else { continue };
-                let home = env.config.moves.of(slave).map(|history| history.home);
-                let Some(home) = home.filter(|home| *home != stock.destination) else { continue };
+                let Some(history @ &History { home, .. }) = env.config.moves.of(slave) else { continue };
+                let may_be_read_away = key.stage.is_read()
+                    && *state != State::Fresh
+                    && home != env.me()
+                    && history.former_homes().any(|former| former == home);
+                if home == stock.destination && !may_be_read_away {
+                    continue;
+                }
                 self.strays.next_look = Some(env.now + NAMED_EVERY);
                 if key.stage.is_read() && !env.is_retired(home) {
                     let (id, master, slave, revoked) = (*id, master.clone(), slave.clone(), key.revoked);
