@@ -375,7 +375,7 @@ impl Clients {
         }
         // Two calls in three that show no reading end in an orderly close. The key is then promised for only a minute
         // after a prompt one, which a slow slave would miss, and a small quota may crowd it out.
-        let (is_late, closes) = (index % 3 == 2, step == Step::Collect && index % 3 > 0);
+        let (is_late, closes) = (index % 3 == 2, step == Step::Collect && !index.is_multiple_of(3));
         let has_room = lab.safety.limits.quota_keys >= Limits::default().quota_keys;
         match delivery {
             Delivery::Unconfirmed if closes => delivery = Delivery::Closed { is_late },
