@@ -20,7 +20,7 @@ for site in west east; do
     ip -n "$site" route add "10.${far_number[$site]}.0.0/16" dev "wg-$site"
 done
 
-tunnel() { echo "wireguard = { interface = \"wg-$1\", peer = \"$(<"${far[$1]}.pub")\", subnets = [\"10.${far_number[$1]}.0.0/16\"] }"; }
+tunnel() { echo "wireguard = { interface = \"wg-$1\", peer = \"$(<"${far[$1]}.pub")\", subnets = [\"10.${far_number[$1]}.0.0/16\"], file = \"/dev/null\" }"; }
 
 # A key that was only loaded would show with the handshake of the key before.
 session() {

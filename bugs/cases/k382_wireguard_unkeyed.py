@@ -21,8 +21,3 @@ def both_devices_restart_without_agents() -> Faults:
 @bug("K382", "fixed", seconds=35, root=True, programs=PROGRAMS)
 def both_peers_are_replaced_without_agents() -> Faults:
     yield from faults_of("restarted.sh", "peer")
-
-
-@bug("K490", "open", "no pre-shared key", seconds=25, root=True, programs=PROGRAMS)
-def both_peers_are_replaced_as_the_agents_stop() -> Faults:
-    yield from faults_of("restarted.sh", "peer-at-once")

@@ -11,7 +11,7 @@ from bugs.cases.s1280_slave_keeps_half_a_session import (
 from bugs.rig import Faults, bug, diamond, must, stage, up
 
 
-@bug("S1302", "open", "passes nothing", seconds=80, root=True, programs=PROGRAMS)
+@bug("S1302", "fixed", seconds=80, root=True, programs=PROGRAMS)
 def the_master_ends_between_two_children_twice(control: bool) -> Faults:
     """Two rekeys in a row lose their first packet, and the master's agent ends in each. In the control it finishes the second."""
     with up(diamond()) as net:

@@ -69,6 +69,9 @@ class Site:
         command = KEYBRAID, "tunnel", "--config", self.folder / "tunnel.toml"
         self.net.spawn(f"{self.name}-agent", *command, STATE_DIRECTORY=str(self.folder), PATH=f"{self.folder}:{os.environ['PATH']}")
 
+    def check(self) -> Done:
+        return run(KEYBRAID, "tunnel", "--check", "--config", self.folder / "tunnel.toml")
+
     def end(self, program: str) -> None:
         process = self.net.others[f"{self.name}-{program}"]
         process.terminate()
@@ -132,21 +135,21 @@ class Site:
         must(self.run("ip", "route", "add", f"10.{self.there}.0.0/16", "dev", self.interface))
 
     def wireguards_file(self) -> str:
-        """With a pre-shared key that differs at the two ends, as the manual advises."""
+        """With a pre-shared key that differs at the two ends, as the manual asks."""
         return f"""
             [Interface]
             PrivateKey = {private_key(self.here)}
             ListenPort = 51820
             [Peer]
             PublicKey = {public_key(self.there)}
-            PresharedKey = {b64encode(os.urandom(32)).decode()}
+            PresharedKey = {preshared_key(self.there)}
             Endpoint = 192.0.2.{self.there}:51820
             AllowedIPs = 10.{self.there}.0.0/16
             """
 
     def wireguard(self) -> str:
         peer, subnet = public_key(self.there), f"10.{self.there}.0.0/16"
-        return f'wireguard = {{ interface = "{self.interface}", peer = "{peer}", subnets = ["{subnet}"] }}'
+        return f'wireguard = {{ interface = "{self.interface}", peer = "{peer}", subnets = ["{subnet}"], file = "wg.conf" }}'
 
 
 def private_key(end: int) -> str:
@@ -155,6 +158,10 @@ def private_key(end: int) -> str:
 
 def public_key(end: int) -> str:
     return must(run("wg", "pubkey", input=private_key(end))).stdout.strip()
+
+
+def preshared_key(peer: int) -> str:
+    return public_key(peer)[:6] + b64encode(os.urandom(32)).decode()[6:]
 
 
 def faults_of(script: str, control: bool) -> Faults:

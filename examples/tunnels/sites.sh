@@ -90,12 +90,14 @@ start_wireguard() {
     at "$1" wireguard-go --foreground "$2" >>"$1-wireguard.txt" 2>&1 &
 }
 
+# ESP runs in user space, unless KERNEL_ESP is set.
 start_charon() {
     mkdir -p "/run/$1"
+    local esp=kernel-libipsec
+    [[ ! -v KERNEL_ESP ]] || esp=
     cat >"$1-strongswan.conf" <<END
 charon {
-    # With a kernel that has ESP, leave out kernel-libipsec.
-    load = random nonce pem pkcs1 pkcs8 x509 openssl hmac kdf kernel-libipsec kernel-netlink socket-default vici
+    load = random nonce pem pkcs1 pkcs8 x509 openssl hmac kdf $esp kernel-netlink socket-default vici
     filelog { stderr { default = ${2:-1} } }
 }
 swanctl { load = random pem pkcs1 pkcs8 x509 openssl }

@@ -1,7 +1,5 @@
 # K1282: a narrow `local_ts` takes a closer IPsec tunnel's traffic
 
-**Known issue.** If one IPsec tunnel's `remote_ts` holds another's, and its `local_ts` is narrower by as many bits or more, it can carry the other's packets from those senders while both are up.
-
 **Found by** a model testing the third fixes to the tunnels.
 
 **Promise.** A tunnel's traffic [takes no other tunnel](../../docs/tunnels.md#the-firewall), unless that names the destination as closely.
@@ -10,8 +8,10 @@
 
 **Cause.** strongSwan ranks policies by source and destination together. The firewall (`crates/tunnel/src/devices/nested.rs`) passes what this end's own file ranks so.
 
-**Fix to try.** Give each child a `priority` that follows its far subnets.
+**Fix.** `--check` [refuses](../decisions/unsafe-tunnel-layouts.md) IPsec tunnels that can match one packet if one names its destination more closely, and prints disjoint subnets. An agent ends a session from an earlier file that reaches into another tunnel.
+
+**Cost.** Nested layouts must be rewritten. Until then the agent logs the refusal, and they run as before, with this fault. The wider tunnel pauses once, for a new key.
 
 **What failed.** Dropping what strongSwan would give to the wider tunnel stopped a common layout that works ([S1301](S1301.md)), so that was undone.
 
-**Test.** `bugs/cases/k1282_narrow_source_outranks_the_destination.py`.
+**Test.** `bugs/cases/k1282_narrow_source_outranks_the_destination.py`, and those in `crates/tunnel/src/layout.rs`.

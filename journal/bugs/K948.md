@@ -1,7 +1,5 @@
 # K948: a WireGuard rekey hands a tunnel's packets to another peer
 
-**Known issue.** If one WireGuard peer's subnets hold another's, and the interface's settings are reloaded without the narrower peer, the wider one gets its packets until an agent looks, within 2 s if one runs. Give such peers an interface each.
-
 **Found by** a model testing the clients and connectors.
 
 **Promise.** A WireGuard tunnel's traffic [takes no other tunnel](../../docs/tunnels.md#the-firewall), unless that names the destination as closely.
@@ -14,9 +12,11 @@ With a rekey each second and no fault, the office decrypted one or two of those 
 
 **The same mistake elsewhere.** Read, not run: the wider peer may also send from the narrower one's addresses meanwhile.
 
-**Fixed in part.** At a rekey, the peer's `AllowedIPs` go to a stand-in peer and back, in the same `wg set`. `at_a_rekey` shows that.
-At each look the agent also takes the narrower tunnel's subnets out of the wider peer's `AllowedIPs`, so a missing peer's packets have nowhere to go. `while_its_peer_is_missing` shows that.
+**Fix.** `--check` [refuses](../decisions/unsafe-tunnel-layouts.md) nested subnets on one interface: in the agent's file, in WireGuard's, or on the live interface. It prints disjoint ones.
+An agent that runs such a layout all the same parks the peer's `AllowedIPs` with a stand-in during a rekey, and has the firewall drop what a look shows going to a wider peer.
 
-**Cost.** Once the narrower tunnel has left the agent's file, the wider peer gets its subnets back only when WireGuard's file is loaded again.
+**What lost.** The agent used to cut the narrower subnets out of the wider peer's `AllowedIPs`. A reload undid that, and the pieces caused [K1091](K1091.md), [S1110](S1110.md) and [K1285](K1285.md).
 
-**What is left.** A reload restores the wide entry, and the kernel's firewall cannot tell peers apart (`after_a_reload_with_no_agent`). Only refusing such a file would cover that, which would stop every tunnel of an agent that has one at its upgrade.
+**Cost.** Nested layouts must be rewritten. Until then, a peer that goes has its packets sent to the wider one until an agent looks.
+
+**Test.** `bugs/cases/k948_rekey_hands_traffic_to_another_peer.py`, and those in `layout.rs` and `devices/allowed_ips.rs`.

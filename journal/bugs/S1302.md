@@ -1,7 +1,5 @@
 # S1302: an IPsec slave keeps the second session in a row that lacks a child
 
-**Known issue.** If the master's agent ends between two IPsec children in two rekeys in a row, the second child stops until that agent is back.
-
 **Found by** a model testing the fix of [S1280](S1280.md).
 
 **Promise.** If an agent restarts or messages are lost, [the tunnel goes on](../../docs/tunnels.md#what-holds).
@@ -10,6 +8,6 @@
 
 **Cause.** It is a remainder of S1280. `settle` (`crates/tunnel/src/devices/ipsec.rs`) marks a withdrawn key's missing children as `refused`. So the slave keeps the next key once one child is up, and ends the whole session.
 
-**Fix to try.** Have the master tell the slave which children it kept, so that the slave need not guess.
+**Fix.** The master's offer names the key that it has in use. If that is the slave's too, the master has kept no session that lacks a child, so the slave waits for all of them. A master of release 0.4.0 names none, and is treated as before.
 
 **Test.** `bugs/cases/s1302_second_half_session_is_kept.py`.

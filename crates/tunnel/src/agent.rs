@@ -1,6 +1,6 @@
 //! Runs each tunnel's [`End`] in a task of its own.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,6 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::clock;
 use crate::config::{Config, Tunnel};
 use crate::devices::charon::Charon;
 use crate::devices::firewall::{Firewall, Keys};
@@ -26,10 +25,12 @@ use crate::devices::ipsec::{Children, Handshakes, Ipsec};
 use crate::devices::wireguard::{Interface, WireGuard};
 use crate::devices::{Absent, Device};
 use crate::last_good;
+use crate::layout::Layout;
 use crate::lines::{self, Delivery, Inboxes, PROTOCOL, QUEUE};
 use crate::metrics::Metrics;
-use crate::protocol::{End, Event, Job, Key, Message, Millis, Outcome, Step, Terms};
+use crate::protocol::{End, Event, Job, Key, Message, Millis, Outcome, Record, Step, Terms};
 use crate::records::{Records, WireGuardPeer};
+use crate::{check, clock};
 
 /// Calls to the node at a time, for one peer. Each needs a connection.
 const MAX_CALLS: usize = 8;
@@ -73,6 +74,12 @@ impl Agent {
         Ok(Self { config, own, peers_trust, client, firewall })
     }
 
+    /// Why the tunnels cannot be made safe as they are laid out, and what to use instead. An agent only warns of
+    /// these, since an upgrade restarts it, and no tunnel would outlast a refusal to start.
+    pub async fn refusals(&self) -> Result<Vec<String>> {
+        check::refusals(&self.config).await
+    }
+
     /// Has the kernel drop the tunnels' traffic until an agent runs. That matters most when none can start, so it
     /// does without the certificate, and goes by the last good file before it reports a bad one.
     pub async fn guard(file: &Path) -> Result<()> {
@@ -95,6 +102,7 @@ impl Agent {
     /// Returns only if it cannot start. Dropping it leaves the tunnels as they are, for the next run.
     pub async fn run(self) -> Result<std::convert::Infallible> {
         let Self { config, own, peers_trust, client, firewall } = self;
+        let (layout, config) = (Arc::new(Layout::new(&config)?), Arc::new(config));
         let shared = Arc::new(Shared {
             firewall,
             client,
@@ -108,38 +116,40 @@ impl Agent {
             (HashMap::new(), HashMap::<String, Inboxes>::new(), HashMap::new());
         let (mut tasks, mut handshakes) = (JoinSet::new(), HashMap::new());
         let record = |tunnel: &Tunnel| shared.records.read(&tunnel.name, &tunnel.peer);
-        let has_sessions = config.tunnels.iter().any(|it| it.ipsec.is_some() && record(it).held.is_some());
+        let has_sessions =
+            config.tunnels.iter().any(|it| it.ipsec.is_some() && record(it) != Record::default());
         let loaded = if has_sessions { charon.look().await.ok() } else { None };
         let keys_of = |name: &str| {
             let tunnel = config.tunnels.iter().find(|it| it.name == name).expect("it guards only these");
             let record = record(tunnel);
-            let children = (loaded.as_ref().zip(tunnel.ipsec.as_ref()).zip(record.held.as_ref()))
-                .map(|((loaded, settings), held)| loaded.children_up(name, settings, &held.key));
+            // The last run may have ended the old key's session, and not have saved that.
+            let keys = record.held.iter().chain(record.trial.iter().map(|trial| &trial.held));
+            let children = loaded.as_ref().zip(tunnel.ipsec.as_ref()).and_then(|(loaded, settings)| {
+                keys.map(|held| loaded.children_up(name, settings, &held.key)).find(|up| !up.is_empty())
+            });
             Keys { expiry: record.expiry(config.times(tunnel)[1]), children: children.unwrap_or_default() }
         };
+        let mut interface = |name: &str| {
+            let new = || Arc::new(Interface::new(name, shared.firewall.clone()));
+            interfaces.entry(name.to_owned()).or_insert_with(new).clone()
+        };
+        // The new table must go on dropping what would reach another tunnel's peer.
+        let names =
+            Vec::from_iter(config.tunnels.iter().filter_map(|it| Some(&it.wireguard.as_ref()?.interface)));
+        for name in BTreeSet::from_iter(&names) {
+            if names.iter().filter(|it| *it == name).count() > 1 {
+                let _ = interface(name).list_peers().await;
+            }
+        }
         shared.firewall.raise(keys_of).await?;
         tasks.spawn(shared.firewall.clone().keep_up());
         if let Err(cause) = last_good::keep(&config) {
             warn!("{cause:#}");
         }
-        let mut interface = |name: &str| {
-            let new = || Arc::new(Interface::new(name, shared.firewall.clone()));
-            interfaces.entry(name.to_owned()).or_insert_with(new).clone()
-        };
-        let enclaves = |it: &Tunnel| Some((it.wireguard_peer()?, shared.firewall.enclaves(&it.name)));
-        let enclaves = Arc::new(HashMap::from_iter(config.tunnels.iter().filter_map(enclaves)));
         for (place, keys) in shared.records.wireguard_keys()? {
             if config.tunnels.iter().all(|tunnel| tunnel.wireguard_peer().as_ref() != Some(&place)) {
                 let [name, peer] = place;
-                tasks.spawn(give_up(
-                    WireGuard {
-                        interface: interface(&name),
-                        peer,
-                        is_master: false,
-                        enclaves: Arc::default(),
-                    },
-                    keys,
-                ));
+                tasks.spawn(give_up(WireGuard { interface: interface(&name), peer, is_master: false }, keys));
             }
         }
         for host in config.called().into_iter().filter(|_| shared.firewall.guards_ipsec()) {
@@ -183,12 +193,13 @@ impl Agent {
                     children: Children { in_use: keys_of(&name).children, ..Children::default() }.into(),
                     name,
                     settings,
+                    layout: layout.clone(),
                     max_age,
                 };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             } else if let Some(settings) = &tunnel.wireguard {
-                let (interface, enclaves) = (interface(&settings.interface), enclaves.clone());
-                let device = WireGuard { interface, peer: settings.peer.clone(), is_master, enclaves };
+                let interface = interface(&settings.interface);
+                let device = WireGuard { interface, peer: settings.peer.clone(), is_master };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             }
         }
@@ -205,9 +216,18 @@ impl Agent {
         if let Some(monitor) = monitor {
             tasks.spawn(shared.metrics.clone().serve(monitor));
         }
+        tasks.spawn(warn_of_refusals(config.clone()));
         info!("keeping {} tunnels, as {}", config.tunnels.len(), own.identity.name);
         bail!("a task has ended: {:?}", tasks.join_next().await)
     }
+}
+
+async fn warn_of_refusals(config: Arc<Config>) {
+    match check::refusals(&config).await {
+        Ok(all) => all.iter().for_each(|why| warn!("`--check` refuses this: {why}")),
+        Err(cause) => warn!("cannot check the tunnels' layout: {cause:#}"),
+    }
+    std::future::pending().await
 }
 
 /// Stops a tunnel that the file no longer has, and again whenever saved settings bring its key back.

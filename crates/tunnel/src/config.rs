@@ -109,6 +109,12 @@ impl Config {
         let mut config: Self = toml::from_str(text.strip_prefix('\u{feff}').unwrap_or(text))?;
         let Self { ca, cert, key, peer_ca, state, vici, .. } = &mut config;
         [ca, cert, key, state, vici].into_iter().chain(peer_ca).for_each(|path| *path = folder.join(&path));
+        let files = config.tunnels.iter_mut().filter_map(|tunnel| tunnel.wireguard.as_mut()?.file.as_mut());
+        files.for_each(|path| *path = folder.join(&path));
+        let mut reqids = BTreeSet::new();
+        for Tunnel { name, ipsec, .. } in &mut config.tunnels {
+            ipsec.iter_mut().for_each(|settings| settings.number_children(name, &mut reqids));
+        }
         ensure!(!config.tunnels.is_empty(), "there is no [[tunnel]]");
         let (mut names, mut peers) = (BTreeSet::new(), BTreeSet::new());
         for tunnel in &config.tunnels {

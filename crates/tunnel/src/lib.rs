@@ -4,10 +4,12 @@
 //! [`devices`] and on the lines to other agents.
 
 mod agent;
+mod check;
 mod clock;
 pub mod config;
 pub mod devices;
 mod last_good;
+mod layout;
 mod lines;
 mod metrics;
 pub mod protocol;

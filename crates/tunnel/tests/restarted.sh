@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
 # Prints a line that begins with "fault:" if WireGuard passes traffic under a lease, once both devices have lost their
-# key with no agent running. They are made anew at once, or their peers are replaced after the agents' watch has ended,
-# or before.
-# Usage: crates/tunnel/tests/restarted.sh NEW_DIRECTORY device|peer|peer-at-once
+# key with no agent running. They are made anew at once, or their peers are replaced after the agents' watch has ended.
+# Usage: crates/tunnel/tests/restarted.sh NEW_DIRECTORY device|peer
 # shellcheck source-path=SCRIPTDIR source=../../../examples/wireguard.sh
 source "$(dirname "$0")/../../../examples/wireguard.sh"
 begin
@@ -25,7 +24,7 @@ if [[ $2 == device ]]; then
     done
     port=51821
 else
-    for site in west east; do [[ $2 == peer-at-once ]] || await is_unwatched "$site"; done
+    for site in west east; do await is_unwatched "$site"; done
     port=51820
 fi
 for site in west east; do

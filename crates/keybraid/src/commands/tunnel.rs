@@ -18,7 +18,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
 
-    /// Only check the configuration
+    /// Only check the configuration, and that the tunnels are laid out safely
     #[arg(long)]
     check: bool,
 
@@ -34,6 +34,13 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let agent = Agent::new(Config::read(&args.config)?)?;
     if args.check {
+        let refusals = agent.refusals().await?;
+        anyhow::ensure!(
+            refusals.is_empty(),
+            "{} is not safe:\n{}",
+            args.config.display(),
+            refusals.join("\n")
+        );
         println!("{} is valid", args.config.display());
         return Ok(ExitCode::SUCCESS);
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::harness::*;
 
-const PEER: &str = "wireguard = { interface = 'wg0', peer = 'AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=', subnets = ['10.2.0.0/16'] }";
+const PEER: &str = "wireguard = { interface = 'wg0', peer = 'AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=', subnets = ['10.2.0.0/16'], file = '/dev/null' }";
 
 /// Keeps a peer's key in a file, and shows a handshake under any key.
 const WG: &str = r#"#!/bin/sh
@@ -126,6 +126,11 @@ fn a_wrong_file_is_refused_with_its_cause() {
     let ipsec = format!(
         "{head}\nipsec.children.net = {{ local_ts = ['10.1.0.0/16'], remote_ts = ['10.2.0.0/16'] }}\n"
     );
+    let keyless = "[Peer]\nPublicKey = AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=";
+    std::fs::write(net.dir().join("keyless.conf"), keyless).unwrap();
+    let with_plant = |office: &str| {
+        office.replace("office", "plant").replace("10.2.0.0/16", "10.2.0.0/17").replace("'AA", "'BB") + office
+    };
     check(&wireguard).succeeds();
     check(&ipsec).succeeds();
     for (text, cause) in [
@@ -141,6 +146,10 @@ fn a_wrong_file_is_refused_with_its_cause() {
         (wireguard.replace("AA=", "="), "public key"),
         (wireguard.replace("'10.2.0.0/16'", ""), "needs `subnets`"),
         (wireguard.replace("10.2.0.0/16", "0.0.0.0/0"), "would cut this machine off"),
+        (wireguard.replace("/dev/null", "missing.conf"), "Name WireGuard's own file"),
+        (wireguard.replace("/dev/null", "keyless.conf"), "needs a `PresharedKey`"),
+        (with_plant(&wireguard), r#"subnets = ["10.2.128.0/17"]"#),
+        (with_plant(&ipsec), r#"and remote_ts = ["10.2.128.0/17"]"#),
         (format!("{ipsec}ipsec.ppk_required = false"), "sets `ppk_required` itself"),
         (ipsec.replace(" }", ", dpd_action = 'restart' }"), "`dpd_action` cannot be set"),
         (ipsec.replace("['10.2.0.0/16']", "'10.2.0.0/16'"), "needs `remote_ts`, a list"),

@@ -28,7 +28,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 53] = [
+pub const TARGETS: [Target; 54] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -82,6 +82,7 @@ pub const TARGETS: [Target; 53] = [
     tunnel::MESSAGE,
     tunnel::VICI,
     tunnel::WIREGUARD_DUMP,
+    tunnel::WIREGUARD_FILE,
 ];
 
 pub fn target(name: &str) -> &'static Target {

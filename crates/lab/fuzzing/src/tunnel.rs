@@ -4,7 +4,7 @@ use std::path::Path;
 
 use keybraid_tunnel::config::Config;
 use keybraid_tunnel::devices::selectors::Selectors;
-use keybraid_tunnel::devices::{vici, wireguard};
+use keybraid_tunnel::devices::{vici, wireguard, wireguard_file};
 use keybraid_tunnel::protocol::{End, Job, Message, Outcome, Record, SECOND, Step, Terms};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -61,6 +61,17 @@ pub const WIREGUARD_DUMP: Target = Target {
     run: |input| str::from_utf8(input).is_ok_and(|text| wireguard::parse_dump(text).is_ok()),
     examples: || {
         texts(&["a=\tb=\t51820\toff\nc=\t(none)\t192.0.2.2:51820\t10.2.0.0/16\t1799412187\t92\t180\t25\n"])
+    },
+    test_inputs: 5000,
+};
+
+pub const WIREGUARD_FILE: Target = Target {
+    name: "wireguard_file",
+    run: |input| str::from_utf8(input).is_ok_and(|text| wireguard_file::File::parse(text).is_ok()),
+    examples: || {
+        texts(&[
+            "[Interface]\nSaveConfig = true\n[Peer]\nPublicKey = c=\nPresharedKey = d= # e\nAllowedIPs = 10.2.0.0/16, ::1\n",
+        ])
     },
     test_inputs: 5000,
 };

@@ -1,5 +1,6 @@
 //! strongSwan's daemon, which all IPsec tunnels share.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use super::rules::{Flow, subnet};
 use super::selectors::Selectors;
 use super::vici::{self, Section};
 use super::{MAX_CALLS, SharedLook, TIMEOUT};
+use crate::protocol::Key;
 
 /// Each takes one of strongSwan's 16 threads.
 const MAX_HANDSHAKES: usize = 6;
@@ -21,6 +23,10 @@ pub(super) struct Child {
     pub id: String,
     pub is_working: bool,
     pub selectors: Selectors,
+}
+
+pub(super) fn reqid_of(child: &Section) -> u32 {
+    child.text("reqid").and_then(|text| text.parse().ok()).unwrap_or(0)
 }
 
 pub(super) struct Session {
@@ -79,6 +85,31 @@ impl Charon {
         self.loaded.get(self.list()).await
     }
 
+    /// The children of connections that are no agent's, if the firewall cannot tell their sessions from an agent's.
+    /// With ESP in user space, all share one interface. A strongSwan that is not running has none.
+    pub async fn unchecked_connections(&self) -> Result<Vec<(String, Selectors)>> {
+        if tokio::net::UnixStream::connect(&self.socket)
+            .await
+            .is_err_and(|cause| matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused))
+        {
+            return Ok(Vec::new());
+        }
+        let (_, stats) = self.ask("stats", Section::default(), None).await?;
+        if stats.list("plugins").all(|name| name != "kernel-libipsec") {
+            return Ok(Vec::new());
+        }
+        let (events, _) = self.ask("list-conns", Section::default(), Some("list-conn")).await?;
+        let is_an_agents =
+            |name: &str| name.split_once('@').is_some_and(|(_, it)| it == "guard" || Key::is_mark(it));
+        let mut found = Vec::new();
+        for (name, connection) in events.iter().flat_map(Section::sections).filter(|it| !is_an_agents(it.0)) {
+            let children = connection.section("children").into_iter().flat_map(Section::sections);
+            let encrypting = children.filter(|(_, it)| !matches!(it.text("mode"), Some("PASS" | "DROP")));
+            found.extend(encrypting.map(|(_, child)| (name.into(), Selectors::of_live(child))));
+        }
+        Ok(found)
+    }
+
     async fn list(&self) -> Result<Loaded> {
         let (_, connections) = self.ask("get-conns", Section::default(), None).await?;
         let (_, keys) = self.ask("get-shared", Section::default(), None).await?;
@@ -90,6 +121,7 @@ impl Charon {
                     child: child.text("name").unwrap_or_default().into(),
                     near: child.list("local-ts").flat_map(subnet).collect(),
                     far: child.list("remote-ts").flat_map(subnet).collect(),
+                    reqid: reqid_of(child),
                 },
                 id: child.text("uniqueid").unwrap_or_default().into(),
                 is_working: matches!(child.text("state"), Some("INSTALLED" | "REKEYING")),

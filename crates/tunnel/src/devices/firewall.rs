@@ -26,8 +26,8 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 use tracing::warn;
 
-use super::enclaves::{Enclave, enclaves};
-use super::rules::{Flow, Gate, Rules};
+use super::allowed_ips::AllowedIps;
+use super::rules::{Flow, Gate, Rules, listed};
 use super::table::{self, Moment};
 use super::{connections, run};
 use crate::clock;
@@ -65,6 +65,8 @@ struct Lease {
     until: Millis,
     /// Where a WireGuard device was last seen to listen.
     port: Option<u16>,
+    /// The tunnels' subnets that it then gave to a wider peer.
+    astray: Vec<IpNet>,
 }
 
 impl Lease {
@@ -92,6 +94,8 @@ pub(crate) struct Firewall {
     /// Release 0.3.0 named the table after the certificate.
     former_name: Option<String>,
     tunnels: BTreeMap<String, Rules>,
+    /// Each WireGuard tunnel's public key.
+    peers: HashMap<String, String>,
     /// The ports of the connections that the machine had opened before the table. It can open none in clear afterwards.
     dialled_from: Mutex<Option<BTreeSet<u16>>>,
     leases: Mutex<Leases>,
@@ -124,6 +128,12 @@ impl Firewall {
             dialled_from: Mutex::default(),
             former_name: name.map(|name| name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_")),
             tunnels,
+            peers: HashMap::from_iter(
+                config
+                    .tunnels
+                    .iter()
+                    .filter_map(|it| Some((it.name.clone(), it.wireguard.as_ref()?.peer.clone()))),
+            ),
             leases: Mutex::new(leases),
             called: watch::Sender::default(),
             needs_dns: is_agent && config.has_host_names(),
@@ -157,15 +167,29 @@ impl Firewall {
         self.renew(&mut leases).await
     }
 
-    /// It counts from the next renewal.
-    pub async fn note_port(&self, interface: &str, port: u16) {
-        if let Some(lease) = self.leases.lock().await.get_mut(&Gate::WireGuard(interface.into())) {
-            lease.port = Some(port);
+    /// Takes what a look at a WireGuard interface has shown. The port counts from the next renewal.
+    pub(super) async fn note(&self, interface: &str, port: u16, allowed: &AllowedIps<'_>) {
+        let gate = Gate::WireGuard(interface.into());
+        let tunnels = self.tunnels.iter().filter(|(_, rules)| rules.gate == gate);
+        let astray =
+            Vec::from_iter(tunnels.flat_map(|(name, rules)| allowed.astray(&self.peers[name], rules)));
+        let mut leases = self.leases.lock().await;
+        let Some(lease) = leases.get_mut(&gate) else { return };
+        let has_changed = lease.astray != astray;
+        (lease.port, lease.astray) = (Some(port), astray);
+        if has_changed && !lease.astray.is_empty() {
+            warn!(
+                "dropping what {interface} sends to {}, since a wider peer would get it",
+                listed(&lease.astray)
+            );
         }
-    }
-
-    pub fn enclaves(&self, tunnel: &str) -> Vec<Enclave> {
-        self.tunnels.get(tunnel).map(|own| enclaves(own, self.tunnels.values())).unwrap_or_default()
+        // With no lease nothing passes, or the table has yet to be raised.
+        if has_changed
+            && lease.until > 0
+            && let Err(cause) = self.renew(&mut leases).await
+        {
+            warn!("{cause:#}");
+        }
     }
 
     pub fn guards(&self, interface: &str) -> bool {
@@ -249,6 +273,10 @@ impl Firewall {
             called: BTreeSet::from_iter(self.called.borrow().values().flatten().copied()),
             needs_dns: self.needs_dns,
             dialled_from,
+            astray: Vec::from_iter(leases.iter().filter_map(|(gate, lease)| match gate {
+                Gate::WireGuard(interface) => Some((&**interface, &*lease.astray)),
+                Gate::Ipsec => None,
+            })),
             children_up: self
                 .tunnels
                 .iter()

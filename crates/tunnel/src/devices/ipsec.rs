@@ -13,16 +13,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ipnet::IpNet;
 use serde::Deserialize;
+use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tracing::warn;
 
 use super::Device;
-use super::charon::{Charon, Child, Loaded, Session};
-use super::rules::{Flow, Gate, Rules, subnets};
+use super::charon::{Charon, Child, Loaded, Session, reqid_of};
+use super::rules::{FIRST_REQID, Flow, Gate, Rules, subnets};
 use super::selectors::Selectors;
 use super::vici::{Section, Value};
 use crate::clock;
+use crate::layout::Layout;
 use crate::protocol::{Key, Millis, Trial};
 
 /// For packets that are still on their way under the old session.
@@ -107,6 +109,25 @@ impl Settings {
         read_files(&mut connection).map(|()| connection)
     }
 
+    /// Gives each child that has no `reqid` one that the firewall knows for an agent's, the same in every run. Two
+    /// children with one would share their sessions, so `taken` has those of the tunnels so far.
+    pub(crate) fn number_children(&mut self, tunnel: &str, taken: &mut BTreeSet<u32>) {
+        for (_, value) in self.connection.0.iter_mut().filter(|(name, _)| name == "children") {
+            let Value::Section(children) = value else { continue };
+            for (name, value) in &mut children.0 {
+                let Value::Section(child) = value else { continue };
+                if child.get("reqid").is_none() {
+                    let reqid = |nth: u32| {
+                        let digest = Sha256::digest(format!("{tunnel} {nth} {name}"));
+                        u32::from_le_bytes(std::array::from_fn(|at| digest[at])) | FIRST_REQID
+                    };
+                    let free = (0..u32::MAX).map(reqid).find(|it| taken.insert(*it)).expect("few are taken");
+                    *child = std::mem::take(child).with("reqid", free.to_string());
+                }
+            }
+        }
+    }
+
     pub(crate) fn check(&self) -> Result<()> {
         for name in FIXED.map(|(name, _)| name).into_iter().chain(["ppk_id", "reauth_time", "over_time"]) {
             ensure!(self.connection.get(name).is_none(), "the agent sets `{name}` itself");
@@ -139,9 +160,25 @@ impl Settings {
                     "child {name:?} has {all} at both ends, which would cut this machine off. Give it an `if_id_out`"
                 );
             }
-            flows.push(Flow { child: name.into(), near, far });
+            flows.push(Flow { child: name.into(), near, far, reqid: reqid_of(child) });
         }
         Ok(Rules::new(Gate::Ipsec, flows, self.except.clone()))
+    }
+
+    fn loses_to(&self, other: &Selectors) -> bool {
+        self.children().any(|(_, child)| self.selectors(child).loses_to(other, &self.except))
+    }
+
+    /// Each of these `foreign` connections whose session could take the tunnel's traffic.
+    pub(crate) fn refusals(&self, foreign: &[(String, Selectors)]) -> Vec<String> {
+        let rivals = foreign.iter().filter(|(_, child)| self.loses_to(child)).map(|(name, _)| name);
+        let why = |name| {
+            format!(
+                "strongSwan's connection {name:?} could take its traffic with no PPK, and with ESP in user space the \
+                 firewall would pass that. Take it out of swanctl.conf and load that again, or list its subnets in `except`"
+            )
+        };
+        BTreeSet::from_iter(rivals).into_iter().map(why).collect()
     }
 
     pub(crate) fn remote_addresses(&self) -> impl Iterator<Item = &str> {
@@ -190,6 +227,7 @@ pub(crate) struct Ipsec {
     pub settings: Settings,
     pub max_age: Millis,
     pub children: Mutex<Children>,
+    pub layout: Arc<Layout>,
 }
 
 #[derive(Default)]
@@ -216,7 +254,7 @@ impl Loaded {
         let flow = |Child { flow, selectors, .. }: &Child| {
             let in_file = settings.children().find(|(name, _)| *name == flow.child);
             if selectors.is_steered() || in_file.is_some_and(|(_, it)| settings.selectors(it).is_steered()) {
-                Flow { child: flow.child.clone(), ..Flow::default() }
+                Flow { child: flow.child.clone(), reqid: flow.reqid, ..Flow::default() }
             } else {
                 flow.clone()
             }
@@ -322,6 +360,18 @@ impl Ipsec {
         }
     }
 
+    /// Ends each session of this tunnel that began with wider subnets, if those are now another tunnel's.
+    async fn end_trespassers(&self, loaded: &Loaded) {
+        let trespasses =
+            |child: &Child| !child.selectors.is_steered() && self.layout.trespasses(&self.name, &child.flow);
+        let own = loaded.sessions.iter().filter(|it| self.is_a_keys(&it.connection));
+        for session in own.filter(|it| it.children.iter().any(trespasses)) {
+            warn!(tunnel = self.name, "ending its session, which takes another tunnel's traffic");
+            // One that is not gone is found again at the next look.
+            let _ = self.charon.terminate("ike-id", &session.id).await;
+        }
+    }
+
     fn guards_name(&self) -> String {
         format!("{}@guard", self.name)
     }
@@ -342,6 +392,10 @@ impl Device for Ipsec {
         let connection =
             FIXED.iter().fold(connection, |connection, (name, value)| connection.with(name, value));
         self.charon.change("load-conn", Section::default().with_section(&name, connection)).await?;
+        // Then the master has given up no child that the old session carries.
+        if trial.follows_common_key {
+            self.children().refused.clear();
+        }
         if trial.starts_session {
             self.start_children(&name).await?;
         }
@@ -364,6 +418,7 @@ impl Device for Ipsec {
         self.guard().await?;
         let loaded = self.charon.look().await?;
         self.end_rivals(&loaded).await;
+        self.end_trespassers(&loaded).await;
         for name in loaded.connections.iter().filter(|name| self.is_a_keys(name)) {
             self.charon.change("unload-conn", Section::default().with("name", name)).await?;
         }
@@ -415,6 +470,7 @@ impl Device for Ipsec {
         }
         let up = self.note_children(&loaded, keep);
         self.end_rivals(&loaded).await;
+        self.end_trespassers(&loaded).await;
         Ok(match keep {
             Some(_) => self.is_whole(&up, self.children_in_use().iter()),
             None => !loaded.sessions.iter().any(|session| self.is_a_keys(&session.connection)),

@@ -1,8 +1,8 @@
 //! The programs that encrypt.
 
+mod allowed_ips;
 pub(crate) mod charon;
 mod connections;
-mod enclaves;
 pub(crate) mod firewall;
 pub mod ipsec;
 mod nested;
@@ -11,6 +11,7 @@ pub mod selectors;
 mod table;
 pub mod vici;
 pub mod wireguard;
+pub mod wireguard_file;
 
 use std::collections::BTreeSet;
 use std::process::Stdio;

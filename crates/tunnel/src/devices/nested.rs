@@ -1,5 +1,6 @@
 //! strongSwan gives a packet to the live child whose two subnets together are smallest, and to a guard only if there is none.
 //! That can be a wider tunnel's child, so the firewall follows the same choice, and drops what would go astray.
+//! It cannot do so for every ranking, so `--check` refuses each [layout](crate::layout) that needs it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

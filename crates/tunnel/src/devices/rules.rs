@@ -1,9 +1,13 @@
 //! Which traffic is a tunnel's, as the [firewall](super::firewall) needs to know it.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use anyhow::{Context, Result};
 use ipnet::IpNet;
+
+/// An agent gives each child a `reqid` from here up. strongSwan counts its own from 1.
+pub(super) const FIRST_REQID: u32 = 1 << 31;
 
 /// A device, whose tunnels share one lease.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,10 +42,38 @@ impl Rules {
 /// An IPsec child's traffic, or a WireGuard peer's.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Flow {
+    /// WireGuard has none.
     pub child: String,
-    /// WireGuard has none. A packet's source says nothing there, since that follows the route.
+    /// Nor these. A packet's source says nothing there, since that follows the route.
     pub near: Vec<IpNet>,
     pub far: Vec<IpNet>,
+    /// What ties a child's policies to its sessions in the kernel, or 0 if that is not known.
+    pub reqid: u32,
+}
+
+impl Flow {
+    /// Whether some packet is in both.
+    pub fn meets(&self, other: &Self) -> bool {
+        let overlap = |ours: &[IpNet], theirs: &[IpNet]| {
+            ours.iter().any(|one| theirs.iter().any(|it| one.contains(it) || it.contains(one)))
+        };
+        overlap(&self.far, &other.far) && (self.child.is_empty() || overlap(&self.near, &other.near))
+    }
+
+    /// Whether each packet of the other is in this one.
+    pub fn covers(&self, other: &Self) -> bool {
+        let holds = |ours: &[IpNet], theirs: &[IpNet]| theirs.iter().all(|it| without(*it, ours).is_empty());
+        holds(&self.near, &other.near) && holds(&self.far, &other.far)
+    }
+}
+
+pub(crate) fn is_inside(inner: &IpNet, outer: &IpNet) -> bool {
+    inner != outer && outer.contains(inner)
+}
+
+/// As in TOML.
+pub(crate) fn listed(subnets: &[IpNet]) -> String {
+    format!("{:?}", Vec::from_iter(BTreeSet::from_iter(subnets).into_iter().map(IpNet::to_string)))
 }
 
 pub(super) fn subnet(text: &str) -> Result<IpNet> {
@@ -51,12 +83,12 @@ pub(super) fn subnet(text: &str) -> Result<IpNet> {
     })
 }
 
-pub(super) fn subnets<'a>(texts: impl Iterator<Item = &'a str>) -> Result<Vec<IpNet>> {
+pub(crate) fn subnets<'a>(texts: impl Iterator<Item = &'a str>) -> Result<Vec<IpNet>> {
     let advice = "For ports or ranges, set `firewall = false` and write your own rules";
     texts.map(|text| subnet(text).with_context(|| format!("{text:?} is no plain subnet. {advice}"))).collect()
 }
 
-pub(super) fn without(subnet: IpNet, holes: &[IpNet]) -> Vec<IpNet> {
+pub(crate) fn without(subnet: IpNet, holes: &[IpNet]) -> Vec<IpNet> {
     if holes.iter().any(|hole| hole.contains(&subnet)) {
         return Vec::new();
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ipnet::IpNet;
 
 use super::nested::{by_size, ways};
-use super::rules::{Flow, Gate, Rules};
+use super::rules::{FIRST_REQID, Flow, Gate, Rules};
 
 /// The group of the WireGuard interfaces that an agent has keyed.
 pub(super) const KEYED_GROUP: &str = "27490";
@@ -53,6 +53,8 @@ pub(super) struct Moment<'a> {
     pub dialled_from: BTreeSet<u16>,
     /// Each tunnel's, under its key in use.
     pub children_up: Vec<BTreeSet<Flow>>,
+    /// What each WireGuard interface would now give to the wrong peer.
+    pub astray: Vec<(&'a str, &'a [IpNet])>,
 }
 
 /// Replaces every rule and lease of the table. Its hooks stay, since a packet could pass between old ones and new.
@@ -77,7 +79,11 @@ pub(super) fn script(name: &str, tunnels: &[&Rules], moment: &Moment) -> String 
     }
     table.add("outward", format!("oifname \"lo\" accept\n{NEIGHBOURS} accept"));
     table.wireguard(tunnels);
+    for (interface, subnets) in &moment.astray {
+        table.add("outward", closest_first("daddr", &[(subnets, format!("oifname {interface:?} drop"))]));
+    }
     table.nested(tunnels, &moment.children_up);
+    table.foreign_sessions(tunnels, &moment.children_up);
     BY_IPSEC.iter().for_each(|taken| table.add("outward", format!("{taken} accept")));
     table.ipsec(tunnels, moment);
     for gate in moment.leases.keys() {
@@ -176,6 +182,23 @@ impl Table {
             self.add("nested", beneath_ipsec("oif", "saddr", "sport"));
             self.add("nested", jumps.concat());
             self.add("outward", "jump nested");
+        }
+    }
+
+    /// What the kernel gives to a session that is no agent's counts as in clear. ESP in user space has no `reqid`.
+    fn foreign_sessions(&mut self, tunnels: &[&Rules], children_up: &[BTreeSet<Flow>]) {
+        if tunnels.iter().all(|rules| rules.gate != Gate::Ipsec) {
+            return;
+        }
+        // The file may choose one, and a session may be from before the agent gave any.
+        let flows = tunnels.iter().flat_map(|rules| &rules.flows).chain(children_up.iter().flatten());
+        let others =
+            BTreeSet::from_iter(flows.map(|flow| flow.reqid).filter(|it| (1..FIRST_REQID).contains(it)));
+        for (chain, way) in [("outward", "out"), ("inward", "in")] {
+            let reqid = format!("ipsec {way} reqid");
+            let unless =
+                if others.is_empty() { String::new() } else { format!("{reqid} != {}", set(&others)) };
+            self.add(chain, format!("{reqid} & {FIRST_REQID} == 0 {unless} jump ipsec_{chain}"));
         }
     }
 

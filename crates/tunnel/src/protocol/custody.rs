@@ -28,6 +28,9 @@ pub struct Trial {
     pub began: Millis,
     /// Otherwise it waits for one, and leaves the present session alone.
     pub starts_session: bool,
+    /// The master has told this slave that it still has the key before in use.
+    #[serde(default)]
+    pub follows_common_key: bool,
 }
 
 /// A trial is saved before it is loaded, so the device never has a key of ours that is not in here.
@@ -111,8 +114,8 @@ impl Custody {
         self.record.expiry(self.max_age).unwrap_or(Millis::MAX)
     }
 
-    pub fn begin(&mut self, now: Millis, held: Held, starts_session: bool) {
-        self.record.trial = Some(Trial { held, began: now, starts_session });
+    pub fn begin(&mut self, now: Millis, held: Held, starts_session: bool, follows_common_key: bool) {
+        self.record.trial = Some(Trial { held, began: now, starts_session, follows_common_key });
         (self.loading, self.is_cut_short, self.is_saved, self.not_before) = (Loading::Due, false, false, 0);
     }
 

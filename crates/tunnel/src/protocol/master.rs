@@ -95,7 +95,11 @@ impl Master {
                 return Step::Do(Job::Fetch { id: None, until: self.until.min(custody.expiry()) });
             }
             Phase::Offering { nonce, derived, .. } => {
-                (Says::Offer { nonce: *nonce, id: derived.id, proof: derived.masters_proof }, REPEAT_EVERY)
+                let holds = custody.held().map(|held| held.key.mark());
+                (
+                    Says::Offer { nonce: *nonce, id: derived.id, proof: derived.masters_proof, holds },
+                    REPEAT_EVERY,
+                )
             }
             Phase::Trying(_) if custody.trial().is_some() => return Step::Wait(Millis::MAX),
             Phase::Trying(mark) => {
@@ -129,7 +133,7 @@ impl Master {
     pub fn wondered(&mut self, now: Millis, custody: &mut Custody, outcome: Outcome) {
         self.phase = Phase::Resting;
         if let (Outcome::Seen(true), true, Some(offered)) = (outcome, custody.is_idle(), &self.offered) {
-            custody.begin(now, offered.clone(), false);
+            custody.begin(now, offered.clone(), false, false);
         }
     }
 
@@ -144,7 +148,7 @@ impl Master {
             {
                 let (mark, since) = (derived.key.mark(), *since);
                 if custody.is_idle() && now < since + terms.max_age {
-                    custody.begin(now, Held { id: derived.id, key: derived.key.clone(), since }, true);
+                    custody.begin(now, Held { id: derived.id, key: derived.key.clone(), since }, true, false);
                     self.enter(Phase::Trying(mark), Millis::MAX);
                 }
             }

@@ -67,6 +67,9 @@ pub enum Says {
         nonce: Nonce,
         id: Uuid,
         proof: Proof,
+        /// The key that the master has in use, if it says.
+        #[serde(default)]
+        holds: Option<Mark>,
     },
     Loaded(Proof),
     Probe,

@@ -4,7 +4,7 @@ use keybraid_client::Uuid;
 use rand::rngs::StdRng;
 
 use super::keys::Derived;
-use super::{Custody, Held, Job, Millis, Nonce, Outcome, PATIENCE, Proof, Says, Step, Terms};
+use super::{Custody, Held, Job, Mark, Millis, Nonce, Outcome, PATIENCE, Proof, Says, Step, Terms};
 
 /// The master waits for an answer, for its node, and for another answer.
 const ROUND_LASTS: Millis = 3 * PATIENCE;
@@ -29,6 +29,8 @@ struct Round {
     nonce: Nonce,
     since: Millis,
     phase: Phase,
+    /// As of its offer.
+    master_holds: Option<Mark>,
 }
 
 #[derive(Default)]
@@ -47,6 +49,7 @@ impl Slave {
                     now,
                     Held { id: derived.id, key: derived.key.clone(), since: round.since },
                     false,
+                    custody.held().is_some_and(|held| Some(held.key.mark()) == round.master_holds),
                 );
                 round.phase = Phase::Loading(derived);
                 return Step::Wait(now);
@@ -104,17 +107,19 @@ impl Slave {
             }
             (Says::Ask, None) => {
                 let nonce = Nonce::random(rng);
-                self.0 = Some(Round { name, nonce, since: now, phase: Phase::Ready });
+                self.0 = Some(Round { name, nonce, since: now, phase: Phase::Ready, master_holds: None });
                 Some(Says::Ready(nonce))
             }
-            (Says::Offer { nonce, id, proof }, Some(round)) if nonce == round.nonce => match &round.phase {
-                Phase::Ready => {
-                    round.phase = Phase::Collecting { id, proof };
-                    None
+            (Says::Offer { nonce, id, proof, holds }, Some(round)) if nonce == round.nonce => {
+                match &round.phase {
+                    Phase::Ready => {
+                        (round.phase, round.master_holds) = (Phase::Collecting { id, proof }, holds);
+                        None
+                    }
+                    Phase::Answered(answer) => Some(answer.clone()),
+                    _ => None,
                 }
-                Phase::Answered(answer) => Some(answer.clone()),
-                _ => None,
-            },
+            }
             (Says::Offer { .. }, _) => Some(Says::Refused("it knows of no such round".into())),
             (Says::Probe, _) if custody.trial().is_none() => {
                 // This end may have been given shorter times than the master.

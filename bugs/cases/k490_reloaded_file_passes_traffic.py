@@ -1,0 +1,42 @@
+"""A tunnel passes traffic only under a key from the network (docs/tunnels.md)."""
+
+import re
+
+from bugs.cases.k948_rekey_hands_traffic_to_another_peer import PROGRAMS
+from bugs.rig import Faults, bug, diamond, must, run, up, wait_for, within
+from bugs.rig.tunnels import Site
+
+
+@bug("K490", "fixed", seconds=25, root=True, programs=PROGRAMS)
+def both_files_are_loaded_as_the_agents_stop() -> Faults:
+    """The two ends' files have no pre-shared key, then the same one, and then what `--check` asks for."""
+    with up(diamond()) as net:
+        west, east = Site.both(net)
+
+        def give(site: Site, line: str) -> str:
+            """Returns what `--check` has against it."""
+            (site.folder / "wg.conf").write_text(re.sub("PresharedKey.*", line, site.wireguards_file()))
+            return site.check().stderr
+
+        lines = []
+        for site in west, east:
+            site.start_wireguard(site.wireguards_file())
+            site.write_settings(site.wireguard())
+            commands = re.findall("Make one with: (.*)", give(site, ""))
+            if not commands:
+                yield "--check takes a file with no pre-shared key"
+                return
+            lines.append("PresharedKey = " + must(run("sh", "-c", commands[0])).stdout.strip())
+        if not all(give(west, line) + give(east, line) for line in lines):
+            yield "--check takes the same key at both ends"
+        for site, line in zip((west, east), lines, strict=True):
+            give(site, line)
+            must(site.check())
+            site.start_agent()
+        wait_for("the tunnel", lambda: west.metric("keyed") and east.metric("keyed") and west.reaches_far_end())
+        for site in west, east:
+            site.end("agent")
+        for site in west, east:
+            site.wg("setconf", site.folder / "wg.conf")
+        if within(7, west.reaches_far_end):
+            yield "traffic passes under no key of the network's"

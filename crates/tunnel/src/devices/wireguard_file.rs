@@ -1,0 +1,96 @@
+//! WireGuard's own file, as `wg`, `wg-quick` and `systemd-networkd` read it. Loading it replaces the agent's keys, and the
+//! kernel cannot see that. So it must be harmless by itself. No error quotes it, since it holds keys.
+
+use anyhow::{Context, Result};
+use ipnet::IpNet;
+use zeroize::Zeroizing;
+
+use super::rules::subnet;
+
+#[derive(Default)]
+pub struct File {
+    /// `wg-quick` then writes the agent's key into it.
+    saves_itself: bool,
+    pub(super) peers: Vec<FilePeer>,
+}
+
+#[derive(Default)]
+pub(super) struct FilePeer {
+    pub public_key: String,
+    preshared_key: Zeroizing<String>,
+    pub allowed_ips: Vec<IpNet>,
+}
+
+/// So many letters of base64 are 36 bits.
+const TAG_LETTERS: usize = 6;
+
+impl File {
+    pub fn parse(text: &str) -> Result<Self> {
+        let (mut file, mut is_in_peer) = (Self::default(), false);
+        for (number, line) in (1..).zip(text.lines()) {
+            let line = line.split('#').next().unwrap_or_default().trim();
+            if line.starts_with('[') {
+                is_in_peer = ["[peer]", "[wireguardpeer]"].iter().any(|it| line.eq_ignore_ascii_case(it));
+                file.peers.extend(is_in_peer.then(FilePeer::default));
+            }
+            let Some((name, value)) = line.split_once('=') else { continue };
+            let (name, value) = (name.trim().to_ascii_lowercase(), value.trim());
+            match (&*name, file.peers.last_mut().filter(|_| is_in_peer)) {
+                ("saveconfig", None) => file.saves_itself = value.eq_ignore_ascii_case("true"),
+                ("publickey", Some(peer)) => peer.public_key = value.into(),
+                ("presharedkey", Some(peer)) => peer.preshared_key = Zeroizing::new(value.into()),
+                ("allowedips", Some(peer)) => {
+                    for text in value.split([',', ' ', '\t']).filter(|it| !it.is_empty()) {
+                        let found = subnet(text).ok();
+                        peer.allowed_ips.push(found.with_context(|| format!("line {number} has no subnet"))?);
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(file)
+    }
+
+    /// Why loading it at both ends could pass traffic for this peer, if it could.
+    ///
+    /// A key that begins as the peer's public key does cannot be the one that the other end's file must have.
+    pub(super) fn refusal(&self, public_key: &str) -> Option<String> {
+        let tag = public_key.get(..TAG_LETTERS)?;
+        let mut entries = self.peers.iter().filter(|peer| peer.public_key == public_key);
+        if self.saves_itself {
+            Some("remove `SaveConfig`, which would save a key that both ends have".into())
+        } else {
+            entries.any(|peer| !peer.preshared_key.starts_with(tag)).then(|| {
+                format!(
+                    "its peer needs a `PresharedKey` that begins as its `PublicKey` does, so that the two ends' \
+                     files share none. Make one with: wg genpsk | sed 's|^.\\{{{TAG_LETTERS}\\}}|{tag}|'"
+                )
+            })
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EAST: &str = "EcmFI3jVwf0RnapgMD5598Ny6bJq+OvCK4Ck81+jB0w=";
+
+    /// K490
+    #[test]
+    fn a_file_is_refused_unless_loading_it_leaves_the_peer_a_key_of_this_ends_own() {
+        let own = "presharedkey=EcmFI3AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA= # Not the other end's.";
+        for (text, is_refused) in [
+            (format!("[Peer]\r\n{own}\r\nPublicKey = {EAST}"), false),
+            (format!("[WireGuardPeer]\nPublicKey={EAST}\n{own}\n[Peer]\nPublicKey = another"), false),
+            (String::new(), false),
+            (format!("[Peer]\nPublicKey = {EAST}"), true),
+            (format!("[Peer]\nPublicKey = {EAST}\n#{own}"), true),
+            (format!("[Peer]\nPublicKey = {EAST}\n{}", own.replace("Ecm", "Any")), true),
+            (format!("[Peer]\nPublicKey = {EAST}\n[Peer]\n{own}"), true),
+            (format!("[Interface]\nSaveConfig = true\n[Peer]\nPublicKey = {EAST}\n{own}"), true),
+        ] {
+            assert_eq!(File::parse(&text).unwrap().refusal(EAST).is_some(), is_refused, "{text}");
+        }
+    }
+}

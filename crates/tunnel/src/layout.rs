@@ -1,0 +1,265 @@
+//! Tunnels of one device whose subnets nest. The firewall cannot tell which of them takes a packet, so `--check`
+//! refuses them. An agent must start all the same, and keeps them apart as well as it can.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use ipnet::IpNet;
+use unicode_normalization::UnicodeNormalization;
+
+use crate::config::Config;
+use crate::devices::rules::{Flow, Gate, Rules, is_inside, listed, without};
+
+/// One flow of a tunnel that the firewall guards.
+#[derive(Clone)]
+struct Lane {
+    tunnel: String,
+    peer: String,
+    is_master: bool,
+    gate: Gate,
+    /// What it leaves to others. An IPsec policy has no such part.
+    except: Vec<IpNet>,
+    flow: Flow,
+}
+
+impl Lane {
+    fn meets(&self, other: &Self) -> bool {
+        self.flow.meets(&other.flow) && self.gate == other.gate && self.tunnel != other.tunnel
+    }
+
+    /// The other's far subnets that lie inside this one's.
+    fn encloses(&self, other: &Self) -> Vec<IpNet> {
+        let inner = nested(&other.flow.far, &self.flow.far).into_iter();
+        inner.filter(|it| !without(*it, &self.except).is_empty()).collect()
+    }
+
+    /// If two tunnels to one agent nest at both ends, each end would give their common packets to another, and neither
+    /// tunnel would have them. So the master of the first by name decides, and the other end mirrors it.
+    fn mirrors(&self, other: &Self) -> bool {
+        let nest =
+            |one: &[IpNet], two: &[IpNet]| !nested(one, two).is_empty() || !nested(two, one).is_empty();
+        let first = if self.tunnel < other.tunnel { self } else { other };
+        self.peer == other.peer
+            && !first.is_master
+            && nest(&self.flow.near, &other.flow.near)
+            && nest(&self.flow.far, &other.flow.far)
+    }
+}
+
+fn nested(inner: &[IpNet], outer: &[IpNet]) -> Vec<IpNet> {
+    inner.iter().copied().filter(|it| outer.iter().any(|outer| is_inside(it, outer))).collect()
+}
+
+/// A subnet keeps what it names as closely as a hole does.
+fn around(subnets: &[IpNet], holes: impl Iterator<Item = IpNet>) -> Vec<IpNet> {
+    let holes = Vec::from_iter(holes);
+    subnets.iter().flat_map(|it| without(*it, &nested(&holes, &[*it]))).collect()
+}
+
+pub(crate) struct Layout {
+    lanes: Vec<Lane>,
+}
+
+impl Layout {
+    pub fn new(config: &Config) -> Result<Self> {
+        let mut lanes = Vec::new();
+        for tunnel in &config.tunnels {
+            let Some(Rules { gate, flows, except, .. }) = tunnel.firewall_rules()? else { continue };
+            lanes.extend(flows.into_iter().map(|flow| Lane {
+                tunnel: tunnel.name.clone(),
+                peer: tunnel.peer.nfc().collect(),
+                is_master: tunnel.connect.is_some(),
+                gate: gate.clone(),
+                except: if gate == Gate::Ipsec { Vec::new() } else { except.clone() },
+                flow,
+            }));
+        }
+        Ok(Self { lanes })
+    }
+
+    /// The lanes, each less what another tunnel names more closely.
+    fn disjoint(&self) -> Vec<Lane> {
+        let lanes = &self.lanes;
+        let mut rest = lanes.clone();
+        for lane in &mut rest {
+            let rivals = lanes.iter().filter(|other| lane.meets(other) && lane.mirrors(other));
+            lane.flow.near = around(&lane.flow.near, rivals.flat_map(|other| other.flow.near.clone()));
+        }
+        // The pieces of one tunnel's subnet can lie inside the same subnet of another, which then gives them up.
+        loop {
+            let mut cut = rest.clone();
+            for lane in &mut cut {
+                let rivals = rest.iter().filter(|other| lane.meets(other));
+                lane.flow.far = around(&lane.flow.far, rivals.flat_map(|other| lane.encloses(other)));
+            }
+            if cut.iter().zip(&rest).all(|(now, before)| now.flow == before.flow) {
+                return cut;
+            }
+            rest = cut;
+        }
+    }
+
+    /// Whether a live IPsec child takes another tunnel's packets that its own does not list, as one from an earlier
+    /// file can.
+    pub fn trespasses(&self, tunnel: &str, live: &Flow) -> bool {
+        let ipsec = || self.lanes.iter().filter(|lane| lane.gate == Gate::Ipsec);
+        !ipsec().any(|lane| lane.tunnel == tunnel && lane.flow.covers(live))
+            && ipsec().any(|lane| lane.tunnel != tunnel && live.meets(&lane.flow))
+    }
+
+    /// What is wrong with each wider tunnel, and what to use instead.
+    pub fn refusals(&self) -> Vec<String> {
+        let changed = self.lanes.iter().zip(self.disjoint()).filter(|(lane, safe)| lane.flow != safe.flow);
+        changed.map(|(lane, safe)| self.refusal(lane, &safe.flow)).collect()
+    }
+
+    fn refusal(&self, lane: &Lane, Flow { child, near, far, .. }: &Flow) -> String {
+        let mut rivals = BTreeMap::<_, String>::new();
+        for other in self.lanes.iter().filter(|other| lane.meets(other)) {
+            let (name, inner) = (format!("{:?}", other.tunnel), lane.encloses(other));
+            let senders = Vec::from_iter(lane.flow.near.iter().flat_map(|it| without(*it, &other.flow.near)));
+            let advice = rivals.entry(name.clone()).or_default();
+            if !lane.mirrors(other) && !inner.is_empty() && !senders.is_empty() {
+                *advice += &format!(
+                    ". If the senders that {name} leaves out need its subnets, add a child with local_ts = {} and \
+                     remote_ts = {}, and its mirror at the other end",
+                    listed(&senders),
+                    listed(&inner)
+                );
+            }
+        }
+        let remedy = match &lane.gate {
+            Gate::WireGuard(_) if far.is_empty() => "Give it another interface".into(),
+            Gate::WireGuard(_) => format!(
+                "Give it another interface, or use these for its peer's `AllowedIPs` and for subnets = {}",
+                listed(far)
+            ),
+            Gate::Ipsec if near.is_empty() || far.is_empty() => format!("Remove its child {child:?}"),
+            Gate::Ipsec => {
+                format!(
+                    "In its child {child:?}, use local_ts = {} and remote_ts = {}",
+                    listed(near),
+                    listed(far)
+                )
+            }
+        };
+        let (names, advice): (Vec<_>, String) = rivals.into_iter().unzip();
+        format!(
+            "tunnel {:?} can match the same packets as {}. {remedy}{advice}",
+            lane.tunnel,
+            names.join(" and ")
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::devices::rules::subnets;
+
+    fn flow(near: &str, far: &str) -> Flow {
+        let [near, far] = [near, far].map(|text| subnets(text.split_whitespace()).unwrap());
+        Flow { child: if near.is_empty() { "" } else { "net" }.into(), near, far, reqid: 0 }
+    }
+
+    fn lanes(tunnels: impl IntoIterator<Item = (Gate, Flow)>, is_master: bool) -> Vec<Lane> {
+        let lane = |(name, (gate, flow)): (&str, _)| Lane {
+            tunnel: name.into(),
+            peer: "bob".into(),
+            is_master,
+            gate,
+            except: Vec::new(),
+            flow,
+        };
+        ["office", "plant", "lab"].into_iter().zip(tunnels).map(lane).collect()
+    }
+
+    fn layout(tunnels: impl IntoIterator<Item = (Gate, Flow)>) -> Layout {
+        Layout { lanes: lanes(tunnels, true) }
+    }
+
+    fn ipsec(flows: [Flow; 2]) -> Layout {
+        layout(flows.map(|flow| (Gate::Ipsec, flow)))
+    }
+
+    /// K1282
+    #[test]
+    fn ipsec_tunnels_are_refused_only_if_one_names_a_common_packet_more_closely() {
+        let beside_office =
+            |near, far| ipsec([flow("10.1.0.0/16", "10.2.0.0/16"), flow(near, far)]).refusals();
+        for (near, far) in
+            [("10.1.0.0/16", "10.3.0.0/16"), ("10.9.0.0/16", "10.2.7.0/24"), ("10.1.0.0/24", "10.2.0.0/16")]
+        {
+            assert_eq!(beside_office(near, far), [""; 0]);
+        }
+        assert_eq!(
+            beside_office("10.1.0.0/17", "10.2.0.0/18"),
+            [
+                r#"tunnel "office" can match the same packets as "plant". In its child "net", use local_ts = ["10.1.0.0/16"] and remote_ts = ["10.2.64.0/18", "10.2.128.0/17"]. If the senders that "plant" leaves out need its subnets, add a child with local_ts = ["10.1.128.0/17"] and remote_ts = ["10.2.0.0/18"], and its mirror at the other end"#
+            ]
+        );
+    }
+
+    /// K948
+    #[test]
+    fn wireguard_tunnels_may_nest_only_on_different_interfaces() {
+        let refusals = |interfaces: [&str; 2]| {
+            let gates = interfaces.map(|name| Gate::WireGuard(name.into()));
+            layout(gates.into_iter().zip([flow("", "fd00::/126"), flow("", "fd00::/127")])).refusals()
+        };
+        assert_eq!(refusals(["wg0", "wg1"]), [""; 0]);
+        assert!(refusals(["wg0", "wg0"])[0].ends_with(r#"subnets = ["fd00::2/127"]"#));
+    }
+
+    #[test]
+    fn the_subnets_to_use_give_each_address_to_a_tunnel_that_names_it_most_closely() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..300 {
+            let mut subnet =
+                || IpNet::new([10, 2, 0, rng.random_range(0..32)].into(), rng.random_range(27..=32));
+            let mut far = || format!("{} {}", subnet().unwrap().trunc(), subnet().unwrap().trunc());
+            let nested = layout([(); 3].map(|()| (Gate::Ipsec, flow("10.1.0.0/16", &far()))));
+            let cut = Vec::from_iter(nested.disjoint().iter().map(|lane| lane.flow.clone()));
+            for host in 0..32 {
+                let address = IpNet::new([10, 2, 0, host].into(), 32).unwrap();
+                let bits = |flow: &Flow| {
+                    flow.far.iter().filter(|it| it.contains(&address)).map(IpNet::prefix_len).max()
+                };
+                let named = Vec::from_iter(nested.lanes.iter().map(|lane| bits(&lane.flow)));
+                for (own, cut) in named.iter().zip(&cut) {
+                    assert!(bits(cut).is_none() || own.is_some() && Some(own) == named.iter().max());
+                }
+                assert_eq!(cut.iter().any(|it| bits(it).is_some()), named.iter().any(Option::is_some));
+            }
+            assert_eq!(layout(cut.into_iter().map(|flow| (Gate::Ipsec, flow))).refusals(), [""; 0]);
+        }
+    }
+
+    /// S1301
+    #[test]
+    fn both_ends_give_a_common_packet_to_the_same_tunnel() {
+        let at_west = [flow("10.1.0.0/16", "10.2.0.0/16"), flow("10.1.0.0/24", "0.0.0.0/0")];
+        let turned =
+            |Flow { child, near, far, reqid }| (Gate::Ipsec, Flow { child, near: far, far: near, reqid });
+        let (west, east) = (ipsec(at_west.clone()), Layout { lanes: lanes(at_west.map(turned), false) });
+        for (ours, theirs) in west.disjoint().iter().zip(&east.disjoint()) {
+            assert!(turned(ours.flow.clone()).1 == theirs.flow);
+        }
+        let packet = flow("10.1.0.1", "10.2.0.1");
+        assert_eq!(Vec::from_iter(west.disjoint().iter().map(|it| it.flow.covers(&packet))), [true, false]);
+        assert_eq!([west, east].map(|it| it.refusals().len()), [1, 1]);
+    }
+
+    #[test]
+    fn a_session_from_an_earlier_file_may_stay_unless_it_reaches_into_another_tunnel() {
+        let layout = ipsec([flow("10.1.0.0/16", "10.2.0.0/22"), flow("10.1.0.0/16", "10.2.7.0/24")]);
+        let trespasses = |far| layout.trespasses("office", &flow("10.1.0.0/16", far));
+        assert_eq!(
+            ["10.2.0.0/16", "10.2.7.0/25", "10.2.0.0/24", "10.9.0.0/16"].map(trespasses),
+            [true, true, false, false]
+        );
+    }
+}

@@ -1,0 +1,26 @@
+# Refusing tunnel layouts that cannot be made safe
+
+**Problem.** Four rounds of fixes for nested tunnels each left a narrower case: [K1282](../bugs/K1282.md), [K948](../bugs/K948.md), [K1091](../bugs/K1091.md) and more. [K490](../bugs/K490.md) and [K960](../bugs/K960.md) come from settings beside the agent's. In each, the firewall cannot see what it would have to judge.
+
+`--check` now refuses those layouts, and prints what to use. The hard part was what an agent does with one, since the package restarts it at an upgrade.
+
+## An agent that starts on a refused layout
+
+| Option | Verdict |
+|---|---|
+| Refuse to start | Every tunnel of that agent stops within `max_age_s`, at an upgrade. |
+| Drop the contested packets | The narrower tunnel stops at an upgrade. |
+| Give strongSwan the disjoint subnets, and delete `nested.rs` | Built, and [lost](../unfinished/K1282-narrow-at-start.patch) (the patch is against 0.4.0). 7 of 15 scripts could not bring their tunnels up. With ESP in user space, strongSwan refuses a child unless its gateway has an address in each local subnet, and a /16 less a /24 is eight subnets. It is the other end that refuses, so an agent cannot know beforehand. |
+| Log the refusal, and guard the layout as far as it can be | Chosen. `nested.rs` stays, and only a refused layout needs it. It can go with the first release that refuses to start on one. |
+
+For WireGuard the agent no longer edits `AllowedIPs`. That cut caused K1091, [S1110](../bugs/S1110.md) and [K1285](../bugs/K1285.md), and left a subnet with no peer in 3 of 36 random layouts. The firewall now drops what the last look showed going to a wider peer.
+So in a refused layout, a peer that is removed by hand leaks for up to 2 s, as one that a reload removed always did.
+
+## Wrong guesses
+
+- **That the stand-in peer could go.** It also holds a list of allowed IPs that is too long for one call, so that a crash cannot lose it ([S745](../bugs/S745.md)). And without it a refused layout would leak at each rekey.
+- **That each end can cut by its own `remote_ts`.** Where two tunnels nest at both ends, as in [S1301](../bugs/S1301.md), each end would give the common packets to a different tunnel, and then neither has them. So one end decides, and the other prints its mirror.
+- **That a disjoint file is enough.** The wider session from the file before lives on until the next key. The agent now ends it.
+- **That the agents must compare their files' keys.** A key that begins as the peer's public key does cannot pass the check at both ends, so no message is needed. That leaves it 220 secret bits.
+
+Tunnels with the same far subnet are not refused, since each names the destination as closely.
