@@ -129,6 +129,7 @@ mod tests {
             served(),
             &EngineHandle {
                 moves: Default::default(),
+                admission: Default::default(),
                 events: engine,
                 busy_nodes: Default::default(),
                 history: Default::default(),
