@@ -1,7 +1,5 @@
 # W786: a retry gets a second key after `move`, after a minute across a gateway, or after `evacuate --stopped`
 
-**Known issue.** A retry gets a second key after `--stopped` for a site that had no recorder, or whose recorder has been given up. So can one within a node whose disk and recorder's disk have both gone back unseen while its keepers are silent.
-
 **Found by** a model reading the journal against the code.
 
 **Cause.** Only a recovery node fetched a former home's tokens. And a node that has restarted with its recorder waits only a second for its keepers, unless the witnesses show its disk to be old.
@@ -17,6 +15,15 @@
 **A silent recorder.** `--stopped` counted only the recorders that answered the command, as fresh lost-site seeds 12094627920174 and 12094627920634 showed. Four more of those 11,400 seeds looked the same, and were not traced. It now counts those that the witnesses' latest view names too.
 So the master's calls with tokens get 503 until that recorder or the site is back, or either is given up.
 
-**What remains.** A site with a standby [has a recorder](L782.md) only from `finalise` on, and serves without it if it must. If both machines are off, nothing that runs knows those tokens. `no_retry_gets_new_keys_while_a_site_that_had_no_recorder_is_away` shows it. Until `finalise` no token follows a move, since release 0.3.0 gives none.
+**No recorder, or one that is given up.** Nothing that runs knows those tokens, and the new home took them for new. The stay is now in doubt (`stock/stays.rs`): the master's calls with tokens get `catching_up` until the former home answers or is retired, or `key_lifetime_s` has passed in one run of the new home. The end is stored. No command waits for it, since `retire-node` is the way out. A stay that was vouched for before `finalise` is taken as release 0.4.0 took it.
 
-**What failed.** [A patch](../decisions/tokens-follow-a-move.patch) had every run that was no member of the last view wait for its keepers with no limit, if its recorder had restarted too. It made `a_node_that_has_restarted_with_its_recorder_takes_no_token_for_new_while_a_keeper_is_silent` pass. But a recovery node next to its destroyed site then refused its own pairs' tokens for good after a plain blackout, in 2 of the search's 200 seeds that lose a site (21990232555536 and 21990232555697). So it was taken out, and that test is expected to fail.
+**Silent keepers.** A node that has restarted, and whose recorder has too, cannot tell that their disks are the last. Its calls with tokens for slaves at the same node now wait until each neighbour has answered or is retired, or for `key_lifetime_s`. Once all have answered, the next view says so.
+
+An earlier patch did only that, with no end. A recovery node next to its destroyed site then refused its own pairs' tokens for good after a plain blackout, in 2 of the 200 seeds that lose a site. With the end, seed 21990232555536 still failed, since an hour is too long.
+So a node now stores which neighbours are down, and gives one no deposit until the witnesses have noted that it is back (`idle_keepers.rs`). A neighbour that was down for 3 s before the blackout is not waited for, and all 200 seeds pass.
+
+**Cost.** Those calls are refused for up to `key_lifetime_s` if a neighbour fails in a blackout and stays down, or if a former neighbour is off and not retired. A master that leaves such a node waits as long for her tokens. A neighbour's return costs one view, and a blackout two. It was not timed.
+
+A retry gets new keys after the wait has ended, as it does once its keys have expired. A site with a standby that serves while cut off from its recorder has the only record of those tokens, which is [L782](L782.md).
+
+**Tests.** `no_retry_gets_new_keys_while_…` and the two after it in `crates/lab/sim/tests/scripted/moves/tokens.rs`, and the last five in `keepers/deposits.rs`.

@@ -23,7 +23,7 @@ A retry got new keys after `move`, `evacuate` and `evacuate --back` ([W786](../b
 | The new home asks the witnesses for the recorder | It cannot tell a home that was vouched for from one that it cannot reach |
 | **The command names the recorders that answer it** | Chosen. The stay has the list, which may be empty. The home itself is asked until it is back. |
 
-With an empty list a retry can get new keys. It looks exactly like a new call, so the only other answer is to refuse every token.
+With an empty list, or a recorder that is given up, a retry looks exactly like a new call. It first got new keys. Now every token of that master is refused until the home is back or retired, or for a key's lifetime ([W786](../bugs/W786.md)).
 
 ## Beside release 0.3.0
 

@@ -144,6 +144,13 @@ pub fn conclude<'a>(
         }
         .or_default()
         .push(stay);
+        if finding.ceiling.is_ok() && finding.recorders.as_ref().is_some_and(Vec::is_empty) {
+            let remark = format!(
+                "{old:?} had no recorder, so `enc_keys` with an Idempotency-Key gets catching_up until that node is \
+                 back or retired, or for key_lifetime_s."
+            );
+            remarks.entry(remark).or_default().push(stay);
+        }
         let remark = match finding.sole_copies {
             _ if stay.is_shut_out || stay.node == stay.next_home => continue,
             Some(0) => continue,

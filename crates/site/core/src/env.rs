@@ -6,6 +6,7 @@ use rand::{CryptoRng, RngCore};
 
 use crate::blind::Blind;
 use crate::hybrid::Mixer;
+use crate::idle_keepers::IdleKeepers;
 use crate::journal::Journal;
 use crate::tenure::Tenure;
 use crate::wire::Packet;
@@ -32,6 +33,7 @@ pub(crate) struct Env {
     pub slack: Micros,
     pub journal: Journal,
     pub blind: Blind,
+    pub idle_keepers: IdleKeepers,
     pub uncounted: crate::uncounted::Uncounted,
     pub out: Vec<Output>,
     pub alarms: BTreeSet<Alarm>,
@@ -58,6 +60,7 @@ impl Env {
             slack: 0,
             journal: Journal::default(),
             blind: Blind::default(),
+            idle_keepers: IdleKeepers::default(),
             uncounted: Default::default(),
             out: Vec::new(),
             alarms: BTreeSet::new(),

@@ -41,7 +41,7 @@ pub(crate) struct Keeping {
     pub is_whole: bool,
     pub guard: Option<u64>,
     pub lacks_mask: bool,
-    /// The active run has had a mask for longer than any key lasts.
+    /// No other node has a tie between a token and a live key that the members lack.
     pub has_outlived_memos: bool,
     /// The least that the view is to have.
     pub mask_epoch: Epoch,
@@ -73,18 +73,27 @@ impl Recovery {
     }
 }
 
+/// What is known of the disk that is to lead. Only a member's run knows that it has every commit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Disk {
+    Whole,
+    Unknown,
+    Behind,
+}
+
 impl Recorders {
-    fn successors(&self, keeping: Keeping, is_disk_behind: bool, witnesses: &[Witness]) -> Self {
+    fn successors(&self, keeping: Keeping, disk: Disk, witnesses: &[Witness]) -> Self {
         let Keeping { recorder, position, is_whole, .. } = keeping;
         let is_running = |it: Member| witnesses.contains(&Witness { machine: it.machine, run: Some(it.run) });
         let may_have_forgotten = !self.former.is_empty() || self.member.is_some_and(|it| !is_running(it));
+        let is_disk_behind = disk == Disk::Behind;
         let memos = match self.memos {
             _ if keeping.has_outlived_memos => Memos::Ended,
             Memos::Ended if keeping.lacks_mask && is_disk_behind => Memos::Needed,
             Memos::Ended if keeping.lacks_mask => Memos::Spare,
             Memos::Spare if is_disk_behind => Memos::Needed,
             Memos::EndedWithKeepersNeeded if keeping.lacks_mask => Memos::Needed,
-            Memos::Ended if is_disk_behind && may_have_forgotten => Memos::EndedWithKeepersNeeded,
+            Memos::Ended if disk != Disk::Whole && may_have_forgotten => Memos::EndedWithKeepersNeeded,
             same => same,
         };
         let former = self.former.iter().copied().chain(self.member.map(|it| (it.machine, position)));
@@ -125,11 +134,16 @@ impl View {
         assert!(base >= self.base, "invariant 4: a base never falls");
         assert!(serials.end >= self.serials.end, "invariant 6: serials never fall");
         let recorders = match draft.aim {
-            Aim::Renew { .. } => self.recorders.successors(draft.keeping, false, &draft.witnesses),
+            Aim::Renew { .. } => self.recorders.successors(draft.keeping, Disk::Whole, &draft.witnesses),
             Aim::Lead { disk, .. } => {
                 let position = Position { incarnation: Incarnation { nonce: 0, ..name }, commits: 0 };
                 let keeping = Keeping { position, is_whole: false, ..draft.keeping };
-                self.recorders.successors(keeping, disk.position < self.base, &draft.witnesses)
+                let disk = match disk.position < self.base {
+                    true => Disk::Behind,
+                    false if self.members().any(|it| it == draft.active) => Disk::Whole,
+                    false => Disk::Unknown,
+                };
+                self.recorders.successors(keeping, disk, &draft.witnesses)
             }
         };
         let mask_epoch = self.mask_epoch.max(draft.keeping.mask_epoch);

@@ -52,7 +52,7 @@ impl Node {
 
     /// After the loss of its disk and its recorder's, only keepers have some.
     pub(crate) fn has_every_deed(&self) -> bool {
-        self.stocks.common.ledger.reclaiming.is_done()
+        self.stocks.common.ledger.reclaiming.has_all(&self.env)
             || !matches!(self.env.tenure.memos(), Memos::Needed | Memos::EndedWithKeepersNeeded)
     }
 

@@ -61,6 +61,9 @@ impl Standing {
 
     fn admit(&mut self, env: &mut Env, ruling: Ruling) -> Vec<Ruling> {
         env.tenure.set_disk_may_be_old(ruling == Ruling::RolledBack);
+        if matches!(ruling, Ruling::RolledBack | Ruling::Abandoned) {
+            env.idle_keepers.admit_all(&mut env.journal, env.now);
+        }
         match ruling {
             Ruling::RolledBack if planted::has(Bug::TrustOldDisk) => vec![Ruling::Thaw],
             Ruling::RolledBack => {

@@ -107,8 +107,12 @@ impl Node {
         }
     }
 
-    pub(crate) fn on_tokens_given(&mut self, (master, node, reach): &Reached) {
-        self.stocks.common.stays.on_given(&mut self.env, master, *node, *reach);
+    pub(crate) fn on_tokens_given(&mut self, (master, node, reach): &Reached, is_partial: bool) {
+        let (stays, env) = (&mut self.stocks.common.stays, &mut self.env);
+        match is_partial {
+            true => stays.on_given_in_part(env, master, *node, *reach),
+            false => stays.on_given(env, master, *node, *reach),
+        }
         self.service.news.of_this_node = true;
         self.progress = true;
     }

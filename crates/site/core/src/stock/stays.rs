@@ -2,13 +2,16 @@
 //!
 //! The tokens themselves are deeds in the [estates](super::estates). A master's recovery node gathers them too, so that a
 //! recovery waits for no former home.
+//!
+//! Recorders stand in for a home that an operator has vouched for. If it had none, or one has been given up, the stay is
+//! **in doubt** until that home answers or is retired, or its keys have had their lifetime.
 
 use std::collections::BTreeMap;
 
 use crate::env::Env;
 use crate::journal::{self, Record, name_digest};
-use crate::wire::Reach;
-use crate::{AppName, MachineId, NodeId, Stay};
+use crate::wire::{AFTER_0_4, Reach};
+use crate::{AppName, MachineId, Micros, NodeId, SECOND, Stay};
 
 /// Who is asked for a master's tokens.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,15 +22,21 @@ pub(crate) enum Giver {
     Recorders(NodeId, Vec<MachineId>),
 }
 
-/// For each master, how far the tokens of each former home are here.
 #[derive(Default)]
-pub(crate) struct Stays(BTreeMap<AppName, BTreeMap<NodeId, Reach>>);
+pub(crate) struct Stays {
+    /// For each master, how far the tokens of each former home are here.
+    reached: BTreeMap<AppName, BTreeMap<NodeId, Reach>>,
+    /// By master and former home, the stays in doubt and since when. A new run asks their recorders again.
+    doubts: BTreeMap<(AppName, NodeId), (Reach, Micros)>,
+    /// The longest that this run has known keys to last.
+    lifetime: Micros,
+}
 
 impl Stays {
     /// Returns `None` if the record is damaged.
     pub fn load(&mut self, value: &[u8]) -> Option<()> {
         let (master, reached) = journal::decode(value)?;
-        self.0.insert(master, reached);
+        self.reached.insert(master, reached);
         Some(())
     }
 
@@ -36,19 +45,20 @@ impl Stays {
         self.awaited(env, master).next().is_some()
     }
 
-    /// The nodes of which that is so for any master.
+    /// The nodes of which that is so for any master, but for the stays in doubt. No command waits for those.
     pub fn awaited_homes(&self, env: &Env) -> Vec<NodeId> {
         let masters = env.config.moves.served_by(env.me());
-        let mut homes = Vec::from_iter(masters.flat_map(|(master, _)| self.awaited(env, master)));
+        let mut homes = Vec::from_iter(masters.flat_map(|(master, _)| {
+            let stays = self.awaited(env, master);
+            stays.filter(|(place, stay)| !self.is_in_doubt(master, *place, stay)).map(|(_, stay)| stay.node)
+        }));
         homes.sort();
         homes.dedup();
         homes
     }
 
-    fn awaited<'a>(&'a self, env: &'a Env, master: &'a str) -> impl Iterator<Item = NodeId> {
-        self.lacking(env, master)
-            .filter(move |(place, stay)| self.needs_recorders(master, *place, stay) != Some(false))
-            .map(|(_, stay)| stay.node)
+    fn awaited<'a>(&'a self, env: &'a Env, master: &'a str) -> impl Iterator<Item = (u32, &'a Stay)> {
+        self.lacking(env, master).filter(move |(place, stay)| !self.has_stand_in(master, *place, stay))
     }
 
     /// The masters to ask each giver about. A present home is asked since it may have those of a silent one.
@@ -57,7 +67,9 @@ impl Stays {
         for (master, history) in env.config.moves.served_by(env.me()) {
             for (place, stay) in self.lacking(env, master) {
                 let recorders = stay.recorders.clone();
-                let recorders = recorders.filter(|_| self.needs_recorders(master, place, stay) == Some(true));
+                let recorders = recorders.filter(|_| {
+                    !self.has_stand_in(master, place, stay) && !self.is_in_doubt(master, place, stay)
+                });
                 let present = Some(history.home).filter(|home| *home != env.me());
                 let homes =
                     present.into_iter().chain([stay.node]).filter(|it| !env.is_retired(*it)).map(Giver::Home);
@@ -80,7 +92,7 @@ impl Stays {
         let last = BTreeMap::from_iter(
             stays.filter(|(_, stay)| is_all_here(stay)).map(|(place, it)| (it.node, place)),
         );
-        let given = self.0.get(master).into_iter().flatten().map(|(node, reach)| (*node, *reach));
+        let given = self.reached.get(master).into_iter().flatten().map(|(node, reach)| (*node, *reach));
         given.chain(last.into_iter().map(|(node, place)| (node, Reach { place, is_from_home: true })))
     }
 
@@ -93,20 +105,40 @@ impl Stays {
     /// Call once the deeds have been written.
     pub fn on_given(&mut self, env: &mut Env, master: &AppName, node: NodeId, reach: Reach) {
         if self.is_news(env, master, node, reach) {
-            let reached = self.0.entry(master.clone()).or_default();
+            let reached = self.reached.entry(master.clone()).or_default();
             reached.insert(node, reach);
             env.journal.put(Record::Stays(name_digest(master)), &(master, &*reached));
         }
     }
 
-    fn reach(&self, master: &str, node: NodeId) -> Option<Reach> {
-        self.0.get(master)?.get(&node).copied()
+    /// The recorders have given what they have, which may not be all. Release 0.4.0 took that for all, and its masters
+    /// are served on through an upgrade.
+    pub fn on_given_in_part(&mut self, env: &mut Env, master: &AppName, node: NodeId, reach: Reach) {
+        match env.config.topology.allows(AFTER_0_4) {
+            true => _ = self.doubts.insert((master.clone(), node), (reach, env.now)),
+            false => self.on_given(env, master, node, reach),
+        }
     }
 
-    /// `None` unless an operator has vouched for that home.
-    fn needs_recorders(&self, master: &str, place: u32, stay: &Stay) -> Option<bool> {
-        let has_theirs = self.reach(master, stay.node).is_some_and(|it| it.place >= place);
-        Some(!stay.recorders.as_ref()?.is_empty() && !has_theirs)
+    pub fn expire(&mut self, env: &mut Env) {
+        self.lifetime = self.lifetime.max(env.config.limits.key_lifetime_s.saturating_mul(SECOND));
+        let over = self.doubts.extract_if(.., |_, (_, since)| env.now - *since > self.lifetime);
+        for ((master, node), (reach, _)) in Vec::from_iter(over) {
+            self.on_given(env, &master, node, reach);
+        }
+    }
+
+    fn reach(&self, master: &str, node: NodeId) -> Option<Reach> {
+        self.reached.get(master)?.get(&node).copied()
+    }
+
+    /// Whether an operator has vouched for that home, and all that can be had in its place is here.
+    fn has_stand_in(&self, master: &str, place: u32, stay: &Stay) -> bool {
+        stay.recorders.is_some() && self.reach(master, stay.node).is_some_and(|it| it.place >= place)
+    }
+
+    fn is_in_doubt(&self, master: &str, place: u32, stay: &Stay) -> bool {
+        self.doubts.get(&(master.into(), stay.node)).is_some_and(|(reach, _)| reach.place == place)
     }
 
     /// The last stay at each other node that has yet to give its tokens. A recovery brings its own.

@@ -169,12 +169,74 @@ fn a_node_that_has_restarted_with_its_recorder_takes_no_token_for_new_while_a_ke
     let down = KEEPERS.map(|node| net.kill(node, DiskFate::Kept));
     net.restart(&[A, recorder], disk);
     net.within(10 * SECOND, |net| net.try_rekey(&within_a()).is_ok());
-    keybraid_bugs::open_bug("W786", "it got other keys", || {
-        for _ in 0..10 {
-            assert!(refusal(&net.ask(&pair)).is_some(), "it got other keys");
-            net.wait(SECOND);
-        }
-        down.into_iter().for_each(|fault| net.end(fault));
-        assert_eq!(retry(&mut net, &pair).keys, keys.keys);
-    });
+    for _ in 0..10 {
+        assert!(refusal(&net.ask(&pair)).is_some(), "it got other keys");
+        net.wait(SECOND);
+    }
+    down.into_iter().for_each(|fault| net.end(fault));
+    assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+}
+
+#[test]
+fn a_keeper_that_stays_silent_after_a_blackout_holds_up_tokens_for_one_lifetime() {
+    let (mut net, pair) = (settled(), with_token(within_a()));
+    net.rekey(&pair.clone().with(|it| it.retry = Some([1; 16])));
+    crate::recovery::estates::set_lifetime(&mut net, &EVERY_NODE, 20);
+    net.kill(KEEPERS[0], DiskFate::Kept);
+    black_out_all_but(&mut net, KEEPERS[0]);
+    net.within(10 * SECOND, |net| net.try_rekey(&within_a()).is_ok());
+    net.wait(10 * SECOND);
+    assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
+    net.within(12 * SECOND, |net| net.try_rekey(&pair).is_ok());
+}
+
+fn black_out_all_but(net: &mut Net, down: NodeId) {
+    net.restart(&Vec::from_iter(EVERY_NODE.into_iter().filter(|node| *node != down)), DiskFate::Kept);
+}
+
+#[test]
+fn one_that_was_down_before_the_blackout_holds_up_none() {
+    let mut net = settled();
+    net.rekey(&within_a().with(|it| it.retry = Some([1; 16])));
+    net.kill(KEEPERS[0], DiskFate::Kept);
+    net.wait(5 * SECOND);
+    for number in [2, 3] {
+        black_out_all_but(&mut net, KEEPERS[0]);
+        net.within(10 * SECOND, |net| {
+            net.try_rekey(&within_a().with(|it| it.retry = Some([number; 16]))).is_ok()
+        });
+        net.wait(5 * SECOND);
+    }
+}
+
+/// The disks were copied while the keepers were down.
+#[test]
+fn unless_it_has_been_back_since_the_disks_time() {
+    let (mut net, pair) = (settled(), with_token(within_a()));
+    let down = KEEPERS.map(|node| net.kill(node, DiskFate::Kept));
+    net.wait(5 * SECOND);
+    let disk = net.back_up();
+    down.into_iter().for_each(|fault| net.end(fault));
+    net.wait(5 * SECOND);
+    let (keys, recorder) = (retry(&mut net, &pair), net.recorder(A).unwrap());
+    let down = KEEPERS.map(|node| net.kill(node, DiskFate::Kept));
+    net.restart(&[A, recorder], disk);
+    for _ in 0..10 {
+        net.wait(SECOND);
+        assert!(refusal(&net.ask(&pair)).is_some(), "it got other keys");
+    }
+    down.into_iter().for_each(|fault| net.end(fault));
+    assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+}
+
+#[test]
+fn one_that_has_answered_since_holds_up_none_after_a_later_restart() {
+    let (mut net, pair) = (settled(), with_token(within_a()));
+    net.rekey(&pair.clone().with(|it| it.retry = Some([1; 16])));
+    net.restart(&EVERY_NODE, DiskFate::Kept);
+    net.wait(20 * SECOND);
+    let recorder = net.recorder(A);
+    net.kill(KEEPERS.into_iter().find(|node| Some(*node) != recorder).unwrap(), DiskFate::Kept);
+    net.restart(&[A], DiskFate::Kept);
+    net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
 }

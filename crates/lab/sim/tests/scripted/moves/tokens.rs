@@ -1,11 +1,12 @@
 //! W786. A retry gets its first keys, or is refused, wherever its master has gone.
 
 use keybraid_bugs::open_bug;
+use keybraid_core::Micros;
 use keybraid_model::{Conditions, Place};
 use keybraid_sim::world::Crash;
 
 use super::*;
-use crate::recovery::estates::{is_retried, retry_within, set_lifetime};
+use crate::recovery::estates::{is_retried, retry_within, set_lifetime, set_protocol};
 
 fn with_token(number: u8, pair: Pair) -> Pair {
     pair.with(|it| (it.retry, it.count) = (Some([number; 16]), 2))
@@ -13,6 +14,15 @@ fn with_token(number: u8, pair: Pair) -> Pair {
 
 fn at(node: NodeId, pair: &Pair) -> Pair {
     Pair { node, ..pair.clone() }
+}
+
+#[track_caller]
+fn is_refused_for(net: &mut Net, time: Micros, pair: &Pair) {
+    let end = net.now() + time;
+    while net.now() < end {
+        assert_eq!(refusal(&net.ask(pair)), Some(Refusal::CatchingUp));
+        net.wait(SECOND / 4);
+    }
 }
 
 #[test]
@@ -85,8 +95,11 @@ fn its_recorder_is_waited_for_although_the_operator_did_not_reach_that() {
         net.wait(5 * SECOND);
         assert!(!is_retried(&mut net, &at(home, &pair), &first));
         if is_given_up {
+            set_lifetime(&mut net, &[home], 20);
+            net.restart(&[home], DiskFate::Kept);
             net.world().declare_gone(recorder);
-            net.within(5 * SECOND, |net| net.try_rekey(&with_token(8, Pair::new(0, home, B))).is_ok());
+            is_refused_for(&mut net, 18 * SECOND, &at(home, &pair));
+            net.within(10 * SECOND, |net| net.try_rekey(&with_token(8, Pair::new(0, home, B))).is_ok());
         } else {
             net.end(outage);
             retry_within(&mut net, 5 * SECOND, &at(home, &pair), &first);
@@ -112,24 +125,59 @@ fn leave_a_stopped_site_with_a_standby(
 }
 
 #[test]
-fn a_stopped_site_that_had_no_recorder_holds_up_no_token_and_gives_its_own_once_it_is_back() {
+fn no_retry_gets_new_keys_while_a_site_that_had_no_recorder_is_away() {
     let (mut net, pair, first, outage) = leave_a_stopped_site_with_a_standby(false);
-    net.rekey(&with_token(8, Pair::new(0, R3, B)));
+    net.rekey(&Pair::new(0, R3, B));
+    for disk in [DiskFate::Kept, DiskFate::Empty] {
+        is_refused_for(&mut net, 10 * SECOND, &pair);
+        assert_eq!(net.status(R3).awaited_tokens, [], "a command would wait for a site that is off");
+        net.restart(&[R3], disk);
+        net.wait(10 * SECOND);
+    }
     net.end(outage);
     net.wait(5 * SECOND);
     retry_within(&mut net, SECOND, &pair, &first);
+    net.rekey(&with_token(8, Pair::new(0, R3, B)));
+}
+
+#[test]
+fn such_a_site_holds_up_new_tokens_until_it_is_retired_or_once_for_a_lifetime() {
+    for is_retired in [true, false] {
+        let (mut net, ..) = leave_a_stopped_site_with_a_standby(false);
+        let [second, third] = [8, 9].map(|number| with_token(number, Pair::new(0, R3, B)));
+        set_lifetime(&mut net, &[R3], 20);
+        net.restart(&[R3], DiskFate::Kept);
+        net.wait(2 * SECOND);
+        is_refused_for(&mut net, if is_retired { SECOND } else { 17 * SECOND }, &second);
+        if is_retired {
+            retire(&mut net, A);
+        }
+        net.within(5 * SECOND, |net| net.try_rekey(&second).is_ok());
+        net.wait(SECOND);
+        net.restart(&[R3], DiskFate::Kept);
+        net.within(5 * SECOND, |net| net.try_rekey(&third).is_ok());
+    }
+}
+
+#[test]
+fn one_that_was_given_up_before_finalise_holds_up_none() {
+    let mut net = Net::warm();
+    set_protocol(&mut net, 5);
+    net.world().reconfigure(A, |config| config.witnesses.clear());
+    net.world().add_standby(A);
+    net.wait(5 * SECOND);
+    net.kill(A, DiskFate::Kept);
+    relocate(&mut net, &mut Mover::default(), "master-0", A, R3);
+    net.wait(SECOND);
+    set_protocol(&mut net, keybraid_core::wire::AFTER_0_4);
+    net.restart(&[R3], DiskFate::Kept);
+    net.within(5 * SECOND, |net| net.try_rekey(&with_token(8, Pair::new(0, R3, B))).is_ok());
 }
 
 #[test]
 fn a_stopped_site_with_a_standby_has_a_recorder_that_gives_its_tokens() {
     let (mut net, pair, first, _) = leave_a_stopped_site_with_a_standby(true);
     retry_within(&mut net, SECOND, &pair, &first);
-}
-
-#[test]
-fn no_retry_gets_new_keys_while_a_site_that_had_no_recorder_is_away() {
-    let (mut net, pair, first, _) = leave_a_stopped_site_with_a_standby(false);
-    open_bug("W786", "the retry lost its keys", || _ = is_retried(&mut net, &pair, &first));
 }
 
 #[test]

@@ -32,6 +32,8 @@ struct Fetch {
     reached: Option<Vec<Reached>>,
     /// Those that have yet to give all, the next last.
     recorders: Vec<MachineId>,
+    /// The home had no recorder, or one has been given up.
+    is_partial: bool,
     from: ByteBuf,
     /// When the question was first put, and when it is next due.
     asked: Option<(Micros, Micros)>,
@@ -82,12 +84,13 @@ impl Tokens {
             };
             while fetch.recorders.pop_if(|it| is_gone(&it.node)).is_some() {
                 (fetch.from, fetch.asked) = Default::default();
+                fetch.is_partial = true;
             }
             let (to, recorded) = match (giver, fetch.recorders.last()) {
                 (Giver::Home(home), _) => (*home, None),
                 (Giver::Recorders(home, _), Some(recorder)) => (recorder.node, Some(*home)),
                 (Giver::Recorders(..), None) => {
-                    fetch.covered().for_each(|it| node.on_tokens_given(it));
+                    fetch.covered().for_each(|it| node.on_tokens_given(it, fetch.is_partial));
                     (self.planned, port.wake) = (None, now);
                     continue;
                 }
@@ -140,7 +143,8 @@ impl Tokens {
             let is_same = |it: &Fetch| it.masters == masters && (reached.is_none() || it.reached == reached);
             let fetch = begun.remove(&giver).filter(is_same).unwrap_or_else(|| {
                 self.begun += 1;
-                Fetch { number: self.begun, masters, reached, recorders, ..Fetch::default() }
+                let is_partial = matches!(&giver, Giver::Recorders(_, all) if all.is_empty());
+                Fetch { number: self.begun, masters, reached, recorders, is_partial, ..Fetch::default() }
             });
             // The giver may just have heard the same news.
             self.fetches.insert(giver, Fetch { asked: None, ..fetch });
@@ -184,7 +188,7 @@ impl Tokens {
         if !is_last {
             fetch.put_off_any(&page, &mut self.shares);
         } else if fetch.recorders.pop().is_none() {
-            fetch.covered().for_each(|it| node.on_tokens_given(it));
+            fetch.covered().for_each(|it| node.on_tokens_given(it, fetch.is_partial));
             let giver = giver.clone();
             self.fetches.remove(&giver);
             self.planned = None;

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Ledger;
 use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::journal::Pending;
 use crate::repeating::repeat_page_at;
 use crate::view::register::Memos;
 use crate::wire::{Deed, Deposit, Packet, Place, ReclaimMessage};
@@ -14,8 +15,8 @@ use crate::{IssueRequest, KeyId, MILLISECOND, Micros, NodeId, SECOND, WaitingFor
 
 /// A question is repeated no sooner than the first if a call waits for it, and otherwise than the second.
 const REPEAT: [Micros; 2] = [20 * MILLISECOND, 2 * SECOND];
-/// A node that is silent for this long holds up no more tokens, unless it is [needed](Memos::Needed). Otherwise each
-/// restart would stop pairs for as long as any neighbour is down.
+/// A node that is silent for this long holds up no more tokens, if the recorder has kept running and so has them all.
+/// Otherwise it is [needed](Memos::EndedWithKeepersNeeded), and holds them up for as long as a key lasts.
 const PATIENCE: Micros = SECOND;
 /// An heir's calls are not excused, and its partner has asked before.
 const HEIRS_PATIENCE: Micros = 20 * MILLISECOND;
@@ -46,6 +47,8 @@ pub(crate) struct Reclaiming {
     heard: BTreeSet<NodeId>,
     /// The deeds that waited for every keeper's answer have been judged.
     has_judged: bool,
+    /// A commit that has all that the keepers gave, and whether the witnesses have noted it.
+    whole: Option<(Pending, bool)>,
     halves: BTreeMap<Place, Deed>,
     /// Since when this run has had a mask, and the longest lifetime that its keys have had.
     masked_since: Option<Micros>,
@@ -66,10 +69,23 @@ impl Reclaiming {
         self.first_serial.is_some() && self.keepers.is_empty()
     }
 
-    /// Whether every key from before this run, or from before its mask, has expired.
+    /// The same, but for those that are [idle](crate::idle_keepers), and have nothing that the disk lacks.
+    pub fn has_all(&self, env: &Env) -> bool {
+        self.first_serial.is_some() && self.keepers.iter().all(|node| env.idle_keepers.has(*node))
+    }
+
+    /// Whether every key from before this run, or from before its mask, has expired, or is known here.
     pub fn has_outlived_memos(&self, env: &Env) -> bool {
-        let lifetime = self.longest_s.saturating_mul(SECOND).saturating_add(UNISSUED_LIFETIME);
-        self.masked_since.is_some_and(|since| env.now - since > lifetime)
+        let lifetime = self.lifetime().saturating_add(UNISSUED_LIFETIME);
+        self.masked_since.is_some_and(|since| {
+            env.now - since > lifetime
+                || env.tenure.memos() == Memos::EndedWithKeepersNeeded
+                    && matches!(self.whole, Some((_, true)))
+        })
+    }
+
+    fn lifetime(&self) -> Micros {
+        self.longest_s.saturating_mul(SECOND)
     }
 
     pub fn tick(&mut self, env: &mut Env) {
@@ -78,6 +94,9 @@ impl Reclaiming {
         self.keepers.retain(|node| !env.is_retired(*node));
         self.open.retain(|node, _| !env.is_retired(*node));
         self.keepers.clone().into_iter().for_each(|node| _ = self.ask(env, node, REPEAT[1]));
+        if self.first_serial.is_some() {
+            env.review_idle_keepers(|node| !self.keepers.contains(&node));
+        }
     }
 
     /// Whether a key of this ID, between two applications here, may be known only to a keeper. They are asked.
@@ -98,17 +117,19 @@ impl Reclaiming {
         let has_lived_here = nodes.remove(&env.me());
         nodes.retain(|_| memos.may_exist());
         nodes.extend(self.keepers.iter().filter(|_| has_lived_here));
-        let patience = if self.is_heir { HEIRS_PATIENCE } else { PATIENCE };
         let mut obstacle = None;
         for node in nodes {
             let Some(silent_since) = self.ask(env, node, REPEAT[0]) else { continue };
+            let patience = match memos {
+                Memos::Needed => Micros::MAX,
+                Memos::EndedWithKeepersNeeded if !env.idle_keepers.has(node) => self.lifetime().max(PATIENCE),
+                _ if self.is_heir => HEIRS_PATIENCE,
+                _ => PATIENCE,
+            };
             let is_known = || self.halves.values().any(|half| half.call() == request.call());
             if node == request.slave_node {
                 obstacle = Some(WaitingFor::Peer);
-            } else if matches!(memos, Memos::Needed | Memos::EndedWithKeepersNeeded)
-                || !env.reached(silent_since + patience)
-                || is_known()
-            {
+            } else if !env.reached(silent_since.saturating_add(patience)) || is_known() {
                 obstacle = obstacle.or(Some(WaitingFor::Recovery));
             }
         }
@@ -164,6 +185,23 @@ impl Ledger {
     pub fn judge_deeds(&mut self, env: &mut Env) {
         if self.reclaiming.is_done() && !std::mem::replace(&mut self.reclaiming.has_judged, true) {
             self.review_deeds(env, None);
+        }
+    }
+
+    /// Has the view say that the keepers are needed no more, or a later takeover would wait for any that is silent then.
+    pub fn release_keepers(&mut self, env: &mut Env) {
+        if env.tenure.memos() != Memos::EndedWithKeepersNeeded
+            || self.reclaiming.masked_since.is_none()
+            || !self.reclaiming.has_all(env)
+            || self.parked.wrapped().next().is_some()
+        {
+            return;
+        }
+        let (commit, is_noted) =
+            self.reclaiming.whole.get_or_insert_with(|| (env.journal.once_witnessed(()), false));
+        *is_noted = env.journal.is_done(commit);
+        if *is_noted {
+            env.journal.witness_lazily(env.now);
         }
     }
 

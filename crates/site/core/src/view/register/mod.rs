@@ -63,7 +63,7 @@ pub enum Memos {
     Spare,
     /// It has led from a disk that is known to be old or empty.
     Needed,
-    /// There are none. But it has led from such a disk when its recorder had restarted too, perhaps from another.
+    /// There are none. But it has restarted, and so had its recorder, so both disks may have been old.
     EndedWithKeepersNeeded,
 }
 
