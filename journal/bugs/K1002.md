@@ -1,7 +1,5 @@
 # K1002: a key crosses one path for a moved master's retry, and is then served with no mark
 
-**Known issue.** If a moved master's retry fetches its key over one path while its former home is down, only the new home and the slave's node have the mark. If both then lose their disks, the slave can get the key with no mark. Nor do the master's later retries there show a crossing to another node since the first. A pair that refuses single paths is safe.
-
 **Found by** a model testing the core.
 
 **Promise broken.** Weaker material is never handed out silently: a reply in which a key took only one path has `keybraid_single_path` (`docs/api.md#extensions`).
@@ -12,16 +10,12 @@ East then lost its disk, and Bob's reply had no such mark. With no fault at all,
 **Cause.** `Salvage` is answered by the key's destination (`crates/site/core/src/stock/end/forwarding.rs`), and `ship_some` (`stock/restoring.rs`) marks only that copy. The source is never told, and sends its unmarked copy back. The new home has the mark only in memory.
 For a moved slave, `stock/forwarding.rs` has two nodes store the mark first. A recovery node's retries take the same path as these (read, not run).
 
-**Test.** `bugs/cases/k1002_retry_takes_one_path_unmarked.py`.
+**The first fix** had the new home store a visit with the mark and tell the source, and had the source ask each later home before it sent the key again. It left the loss of both marked disks, a home that the source had not heard of, and a master back at her source, and it gave rise to [L1310](L1310.md).
+It also left one that needs a single bad machine: a destination whose disk goes back has the key with no mark, and no comparison carries marks.
 
-**Fix.** The new home stores a visit with the mark before it replies, and repeats that to the source until it is stored there. A holder takes a mark from any home of the key's master. It costs one commit for such a retry.
+**Fix.** No node takes its own lack of a mark for proof (`crates/site/core/src/stock/late_marks.rs`). If a key's master has since lived at a third node, a copy is marked as it leaves, unless its pair refuses one path. Only a destination whose present run bound the key knows better, since a retry's fetch would have passed through it.
+Nobody is asked, so `later_homes.rs` is deleted, and so is the visit that a master's home told. [The decision](../decisions/late-marks.md) says why such retries are not refused instead.
 
-A source that was down could still send its copy back first. So it now sends no such key until each later home of its master has told its visits (`stock/later_homes.rs`). If one is silent for 2 s, the key goes only to a slave that waits and takes one path, and is marked.
-The visit is stored as the key arrives, even if no call waits any more. A destination that has dropped a key keeps its mark when the key is sent again.
+**Cost.** Some keys are marked that took two paths: those that wait across both their master's move and a restart or takeover of their destination, and a retry of a master who has been away and is back. No call is refused, and no commit or message is added.
 
-**Cost.** One question to each later home for each session. While one is silent, those keys have one copy, and a slave that takes no single path gets 503. It was not timed.
-
-**What remains.** The mark has two copies until the source is back, and both can be lost. Nor does a source ask a home that it has yet to hear of, or ask before it answers a master that has moved back.
-To wait for the source before the key crosses would refuse every retry after the loss of a site on a ring, which has only one path left.
-
-**Tests.** The three that call `is_marked_in_the_end` in `crates/lab/sim/tests/scripted/moves/tokens.rs`. The last shows the two lost disks.
+**Tests.** The five after `restart_destination` in `crates/lab/sim/tests/scripted/moves/tokens.rs`, and `bugs/cases/k1002_retry_takes_one_path_unmarked.py`.

@@ -16,8 +16,8 @@ The first two showed in 3 runs of 3. Neither shows if she has never moved, or be
 **Cause.** `LaterHomes::doubt` (`crates/site/core/src/stock/later_homes.rs`) asks every home since the master's first stay at this node. That includes homes that she left before the key was issued, which cannot have fetched it.
 It asks in a stock's session, which a node with no link key cannot open. So a node that runs and answers counts as silent.
 
-**Fix.** The source asks only the homes after the stay in which the key was issued, which the stays' ceilings tell.
+**The first fix** asked only the homes after the stay in which the key was issued. A later home that was silent, or had no link key, still held up the keys from before it.
 
-**Cost.** None: it asks fewer. A later home that is silent, or has no link key, still holds up the keys from before it. That is the cost of [K1002](K1002.md)'s fix.
+**Fix.** The source [asks no home](K1002.md), so nothing holds up such a key.
 
-**Test.** `bugs/cases/l1310_former_home_holds_up_lost_keys.py`.
+**Tests.** `a_masters_silent_new_home_holds_up_no_key_…` in `crates/lab/sim/tests/scripted/moves/tokens.rs`, and `bugs/cases/l1310_former_home_holds_up_lost_keys.py`.

@@ -6,7 +6,6 @@ use super::estates::Estates;
 use super::fetches::Salvage;
 use super::forwarding::Seeker;
 use super::keepers::{Keepers, Taken};
-use super::later_homes::LaterHomes;
 use super::ledger::{Ending, Ledger};
 use super::order::Order;
 use super::regulars::Regulars;
@@ -35,7 +34,6 @@ pub(crate) struct Common {
     pub estates: Estates,
     pub stays: Stays,
     pub(super) salvage: Salvage,
-    pub(super) later_homes: LaterHomes,
     pub(super) keepers: Keepers,
     pub(super) regulars: Regulars,
     pub events: VecDeque<StockEvent>,

@@ -202,7 +202,6 @@ impl End {
         self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
         (self.shared.unsent, self.shared.known_moves) = Default::default();
         self.earlier_keys = cx.common.ledger.account(self.shared.id).complete_to;
-        cx.common.later_homes.on_session(cx.env.now, self.shared.id);
         if self.source.is_some() {
             self.depositor.open_session(&cx.common.ledger);
         }

@@ -97,13 +97,12 @@ impl Salvage {
         self.fetches.remove(&(holder, untagged));
     }
 
-    /// Returns whether it has been asked for.
-    pub fn on_shipped(&mut self, from: NodeId, untagged: KeyId, key: &StoredKey) -> bool {
-        let Some(fetch) = self.fetches.get_mut(&(from, untagged)) else { return false };
-        if matches!(fetch.outcome, Salvaged::Awaited) {
+    pub fn on_shipped(&mut self, from: NodeId, untagged: KeyId, key: &StoredKey) {
+        if let Some(fetch) = self.fetches.get_mut(&(from, untagged))
+            && matches!(fetch.outcome, Salvaged::Awaited)
+        {
             (fetch.outcome, fetch.next_ask) = (copy_of(key), 0);
         }
-        true
     }
 
     pub fn ask_fate(&mut self, env: &Env, holder: NodeId, untagged: KeyId) {

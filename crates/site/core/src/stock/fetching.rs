@@ -46,6 +46,13 @@ impl Common {
             env.config.moves.of(&issued.master).filter(|history| history.home == asker.destination)?;
         history.former_homes().find(|home| *home == source && grade == asker.grade)?;
         self.ledger.on_sought(env, untagged);
+        if let Some(stock) = self.ledger.locate_own(env.me(), untagged)
+            && self.ledger.get(stock, untagged).is_some_and(|held| is_sealed(deed, untagged, &held.stored))
+            && deed.call().is_some()
+            && !deed.facts.refuses_single_path
+        {
+            self.ledger.mark_if_in_doubt(env, (stock, untagged), &issued.master);
+        }
         Some((untagged, self.offer(env, untagged, |key| is_sealed(deed, untagged, key))))
     }
 

@@ -98,7 +98,13 @@ impl Stocks {
             None if let Some(what) = self.common.ledger.reclaiming.obstacle(env, request) => {
                 Replay::Wait(what)
             }
-            _ => self.common.ledger.replay(env, call, request),
+            unfinished => {
+                for (stock, ids) in unfinished.iter().filter(|_| !request.refuse_single_path) {
+                    let ledger = &mut self.common.ledger;
+                    ids.iter().for_each(|id| ledger.mark_if_in_doubt(env, (*stock, *id), &request.master));
+                }
+                self.common.ledger.replay(env, call, request)
+            }
         }
     }
 

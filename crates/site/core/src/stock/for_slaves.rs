@@ -110,6 +110,8 @@ impl Stocks {
                 }
                 Word::Live { may_be_marked: false } => {}
             }
+        } else if !request.refuse_single_path {
+            self.common.ledger.mark_if_in_doubt(env, (place, untagged), &claim.master);
         }
         if is_unconfirmed { Finding::Unconfirmed } else { Finding::Ready }
     }

@@ -483,7 +483,11 @@ pub(super) fn sight(
     } else if ledger.may_be_stale(env, stock, untagged) {
         None
     } else {
-        let (is_marked, is_picky) = (held.stored.single_path, held.stored.refuses_single_path);
+        let is_picky = held.stored.refuses_single_path;
+        if !claim.refuse_single_path {
+            ledger.mark_if_in_doubt(env, (stock, untagged), &claim.master);
+        }
+        let is_marked = ledger.get(stock, untagged)?.stored.single_path;
         // No recount asks the new home.
         ledger.leave_quota(stock, untagged);
         Some(match is_marked {

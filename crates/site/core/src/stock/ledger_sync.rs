@@ -252,14 +252,8 @@ impl LedgerSync {
         }
     }
 
-    pub fn on_recounted(
-        &mut self,
-        env: &mut Env,
-        Common { ledger, later_homes, .. }: &mut Common,
-        shared: &Shared,
-    ) {
+    pub fn on_recounted(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &Shared) {
         self.recounted_as_of = self.recounting_since.take();
-        self.recounted_as_of.into_iter().for_each(|as_of| later_homes.on_heard(shared.id, as_of));
         take(&mut self.lost_by_both)
             .into_iter()
             .for_each(|id| ledger.finish(env, shared.id, id, Ending::Reported));

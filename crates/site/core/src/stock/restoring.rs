@@ -12,7 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::from_fn;
 
 use super::context::{Common, Context};
-use super::later_homes::Doubt;
 use super::ledger::{Ledger, Stage, StoredKey, TagKey};
 use super::payload;
 use super::shared::Shared;
@@ -61,7 +60,6 @@ struct Candidate {
     offset: u32,
     bytes: u32,
     takes_one_path: bool,
-    is_in_doubt: bool,
 }
 
 #[derive(Default)]
@@ -70,9 +68,6 @@ pub(super) struct Restoring {
     wanted: BTreeMap<KeyId, bool>,
     uncollected: BTreeSet<KeyId>,
     handed_over: BTreeSet<KeyId>,
-    /// Those that wait for their masters' [later homes](super::later_homes), and how many answers had come by then.
-    in_doubt: BTreeSet<KeyId>,
-    answers: u64,
     /// The keys that this node has asked for, and whether each would take one path.
     asked: BTreeMap<KeyId, bool>,
     /// Where the other node has the first parts of keys.
@@ -96,12 +91,11 @@ impl Restoring {
     }
 
     pub fn owes(&self, id: KeyId) -> bool {
-        self.wanted.contains_key(&id)
-            || [&self.uncollected, &self.handed_over, &self.in_doubt].iter().any(|ids| ids.contains(&id))
+        self.wanted.contains_key(&id) || self.uncollected.contains(&id) || self.handed_over.contains(&id)
     }
 
     pub fn owed(&self) -> impl Iterator<Item = KeyId> {
-        self.wanted.keys().chain(&self.uncollected).chain(&self.handed_over).chain(&self.in_doubt).copied()
+        self.wanted.keys().chain(&self.uncollected).chain(&self.handed_over).copied()
     }
 
     pub fn owes_any(&self) -> bool {
@@ -126,10 +120,7 @@ impl Restoring {
 
     /// Returns whether the key was owed.
     fn settle(&mut self, id: KeyId) -> bool {
-        self.wanted.remove(&id).is_some()
-            | self.uncollected.remove(&id)
-            | self.handed_over.remove(&id)
-            | self.in_doubt.remove(&id)
+        self.wanted.remove(&id).is_some() | self.uncollected.remove(&id) | self.handed_over.remove(&id)
     }
 
     pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared) {
@@ -210,7 +201,7 @@ impl Restoring {
     pub fn on_restore(
         &mut self,
         env: &mut Env,
-        Common { ledger, seeker, salvage, estates, .. }: &mut Common,
+        Common { ledger, seeker, salvage, .. }: &mut Common,
         shared: &mut Shared,
         binding: Binding,
         read_under: Vec<RetryToken>,
@@ -222,9 +213,7 @@ impl Restoring {
                 .map(|stored| StoredKey { stage: Stage::of(false, false, read_under.clone()), ..stored })
             {
                 Some(stored) if !is_awaited => {
-                    if salvage.on_shipped(shared.channel.peer, id, &stored) && stored.single_path {
-                        estates.get(id).inspect(|deed| _ = seeker.visits.mark_fetched(env, deed));
-                    }
+                    salvage.on_shipped(shared.channel.peer, id, &stored);
                     seeker.admit(env, ledger, shared.channel.peer, id, stored)
                 }
                 None if !is_awaited => {}
@@ -247,7 +236,7 @@ impl Restoring {
             Turn::Guests => Claim::Share { priority, bytes_per_s, is_doubtful: false },
             Turn::HandedOver(priority) => Claim::Share { priority, bytes_per_s: 0, is_doubtful: false },
         };
-        let mut keys = self.candidates(cx.env, cx.common, shared, turn);
+        let mut keys = self.candidates(cx.env.now, &cx.common.ledger, shared, turn);
         if turn == Turn::HandedOver(Priority::Normal) {
             let ledger = &cx.common.ledger;
             keys.retain(|key| ledger.get(key.stock, key.id).is_some_and(|it| !it.stored.stage.is_read()));
@@ -276,8 +265,14 @@ impl Restoring {
             Some((id, offset, &key.expose()[offset as usize..][..bytes as usize]))
         };
         let contents = load(keys.iter().filter_map(part));
-        for key in keys.iter().filter(|key| route.second.is_none() || key.is_in_doubt) {
-            ledger.mark_single_path(cx.env, key.stock, key.id);
+        for &Candidate { stock, id, .. } in &keys {
+            let issued = ledger.get(stock, id).and_then(|held| held.stored.issued.as_ref());
+            match issued.filter(|_| stock.source == cx.env.me()).map(|issued| issued.master.clone()) {
+                _ if route.second.is_none() => ledger.mark_single_path(cx.env, stock, id),
+                // A node that has lost its disk may have yet to hear that the master has gone.
+                Some(master) => ledger.mark_if_in_doubt(cx.env, (stock, id), &master),
+                None => {}
+            }
         }
         for key in keys.iter().filter(|key| turn == Turn::Urgent && key.stock != shared.id) {
             self.guests_paid_at =
@@ -293,11 +288,7 @@ impl Restoring {
     }
 
     /// The keys that slaves wait for come first, and then the newest.
-    fn candidates(&mut self, env: &Env, common: &mut Common, shared: &Shared, turn: Turn) -> Vec<Candidate> {
-        let (now, ledger, later_homes) = (env.now, &common.ledger, &mut common.later_homes);
-        if std::mem::replace(&mut self.answers, later_homes.answers) != later_homes.answers {
-            self.uncollected.append(&mut self.in_doubt);
-        }
+    fn candidates(&mut self, now: Micros, ledger: &Ledger, shared: &Shared, turn: Turn) -> Vec<Candidate> {
         let mut on_their_way = BTreeSet::new();
         for shipment in shared.shipping.live() {
             if let Purpose::Restore(keys) = &shipment.contents.purpose {
@@ -327,22 +318,13 @@ impl Restoring {
                 Some((_, stored)) if is_urgent && stored.stage.is_handed_over() && wish.is_none() => {
                     self.handed_over.extend(self.uncollected.take(&id))
                 }
-                Some((stock, stored @ StoredKey { key: Some(key), .. })) => {
-                    let doubt = later_homes.doubt(env, stock, stored);
-                    if doubt == Doubt::None || doubt == Doubt::Lasting && wish == Some(true) {
-                        candidates.push(Candidate {
-                            stock,
-                            id,
-                            offset: self.arrived_bytes(id),
-                            bytes: key.len() as u32 - self.arrived_bytes(id),
-                            takes_one_path: takes_one_path(stored, wish == Some(true)),
-                            is_in_doubt: doubt != Doubt::None,
-                        })
-                    } else if wish.is_none() {
-                        self.settle(id);
-                        self.in_doubt.insert(id);
-                    }
-                }
+                Some((stock, stored @ StoredKey { key: Some(key), .. })) => candidates.push(Candidate {
+                    stock,
+                    id,
+                    offset: self.arrived_bytes(id),
+                    bytes: key.len() as u32 - self.arrived_bytes(id),
+                    takes_one_path: takes_one_path(stored, wish == Some(true)),
+                }),
                 _ => _ = self.settle(id),
             }
         }

@@ -127,15 +127,7 @@ impl Stocks {
         }
         let one_path = one_path && !deed.facts.refuses_single_path;
         let Some(holder) = holder_in(env, stock) else { return Salvaged::Gone };
-        match self.fetch(env, (holder, untagged), deed, one_path) {
-            Salvaged::Here(key) => self.once_marked(env, deed, key),
-            other => other,
-        }
-    }
-
-    fn once_marked(&mut self, env: &mut Env, deed: &Deed, key: Box<StoredKey>) -> Salvaged {
-        let is_ready = !key.single_path || self.common.seeker.visits.mark_fetched(env, deed);
-        if is_ready { Salvaged::Here(key) } else { Salvaged::Awaited }
+        self.fetch(env, (holder, untagged), deed, one_path)
     }
 
     /// Fetches a wrap's pads, and opens it. Its slave must live here.
@@ -172,7 +164,8 @@ impl Stocks {
         };
         key.single_path |= facts.single_path;
         key.is_hybrid &= facts.is_hybrid;
-        self.once_marked(env, deed, key.into())
+        let is_ready = !key.single_path || self.common.seeker.visits.mark_fetched(env, deed);
+        if is_ready { Salvaged::Here(key.into()) } else { Salvaged::Awaited }
     }
 
     fn fetch(

@@ -11,7 +11,7 @@ use crate::{History, KeyId, NodeId};
 const MOST_EARLY: usize = 1 << 16;
 
 impl Common {
-    /// The sender knows of `stays`, and is believed if the slave has ever lived there. A home of the master's can only mark the key.
+    /// The sender knows of `stays`, and is believed if the slave has ever lived there.
     pub(super) fn on_visited(
         &mut self,
         env: &mut Env,
@@ -22,15 +22,8 @@ impl Common {
         if moves.of(&claim.slave).map_or(0, |history| history.earlier.len()) < stays as usize {
             return;
         }
-        let at_sender = |name| moves.of(name).filter(|history| has_lived_at(history, shared.id.destination));
-        if visit.single_path
-            && at_sender(&claim.master).is_some()
-            && !self.take_mark(env, &claim)
-            && at_sender(&claim.slave).is_none()
-        {
-            return;
-        }
-        if at_sender(&claim.slave).is_some_and(|history| !self.take_visit(env, history, &claim, &visit)) {
+        let history = moves.of(&claim.slave).filter(|history| has_lived_at(history, shared.id.destination));
+        if history.is_some_and(|history| !self.take_visit(env, history, &claim, &visit)) {
             let early = &mut self.seeker.visits.early;
             if early.len() < MOST_EARLY || early.contains_key(&(untagged, shared.id.destination)) {
                 early.insert((untagged, shared.id.destination), (claim, visit));
@@ -38,17 +31,6 @@ impl Common {
             return;
         }
         shared.unsent.push_back(env.journal.once_durable(ForwardingMessage::Noted(untagged, visit).into()));
-    }
-
-    /// Returns false if the key may yet come back to this source.
-    fn take_mark(&mut self, env: &mut Env, claim: &KeyClaim) -> bool {
-        let (ledger, untagged) = (&mut self.ledger, claim.id.untagged());
-        let Some(stock) = ledger.locate_own(env.me(), untagged) else { return true };
-        let is_whole = ledger.get(stock, untagged).is_some_and(|held| held.stored.key.is_some());
-        if is_whole && ledger.check_claim(env, stock, claim).is_ok() {
-            ledger.mark_single_path(env, stock, untagged);
-        }
-        is_whole
     }
 
     /// Call before this key is served or shipped. It may have come back since its visit was told of.

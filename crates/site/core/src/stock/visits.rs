@@ -103,7 +103,7 @@ impl Visits {
         env.journal.is_done(&self.entries[&claim.id.untagged()].stored)
     }
 
-    /// The same for a key that was fetched for its deed. Its source's copy may yet be given out, and has not travelled.
+    /// The same for a key that was rebuilt from its wrap. Its source's copy may yet be given out, and has not travelled.
     pub fn mark_fetched(&mut self, env: &mut Env, Deed { facts, .. }: &Deed) -> bool {
         let Some(Issued { id, master, slave, .. }) = facts.issued.clone().filter(|_| !facts.single_path)
         else {
@@ -152,12 +152,6 @@ impl Visits {
             let stays = env.config.moves.of(&entry.claim.slave).map_or(0, |it| it.earlier.len() as u32);
             shared.send(ForwardingMessage::Visited(entry.claim.clone(), stays, entry.visit.clone()));
         }
-    }
-
-    /// So that the answer to a recount follows every visit.
-    pub fn tell_all(&mut self, env: &mut Env, shared: &mut Shared) {
-        self.owed.entry(shared.id).and_modify(|owed| owed.unsent.clone_from(&owed.all));
-        self.tell(env, shared);
     }
 
     pub fn on_noted(&mut self, stock: StockId, untagged: KeyId, visit: &Visit) {

@@ -251,50 +251,104 @@ fn a_token_outlives_its_first_home_and_the_disk_of_its_next() {
     }
 }
 
-/// K1002. The master's new home is on a spur, and has `fault` as the destination loses its disk.
-fn is_marked_in_the_end(is_retried: bool, does_source_hear: bool, fault: Option<Fault>) -> bool {
+/// The master has a key that took two paths, and has moved to a spur. The disks were copied just before.
+fn move_to_a_spur() -> (Net, Mover, Pair, Served, DiskFate) {
     let mut net = Net::warm_with(&[&THREE_PATHS[..5], &[(R3, B), (R4, B)]].concat(), Default::default());
-    let pair = with_token(7, Pair::a_to_b());
+    let (pair, mut mover) = (with_token(7, Pair::a_to_b()), Mover::default());
     let first = net.ask(&pair).unwrap();
-    relocate(&mut net, &mut Mover::default(), "master-0", A, R4);
-    net.wait(2 * SECOND);
-    let outage = (!does_source_hear).then(|| net.kill(A, DiskFate::Kept));
-    if is_retried {
-        retry_within(&mut net, 5 * SECOND, &at(R4, &pair), &first);
-        assert!(!first.single_path && net.ask(&at(R4, &pair)).unwrap().single_path);
-    }
+    assert!(!first.single_path);
     net.wait(SECOND);
-    let fault = fault.map(|fault| (matches!(fault, Fault::Kill(..)), net.begin(fault)));
-    outage.into_iter().for_each(|outage| net.end(outage));
-    net.restart(&[B], DiskFate::Empty);
-    if let Some((true, kill)) = fault {
-        net.end(kill);
-    }
+    let copy = net.back_up();
+    relocate(&mut net, &mut mover, "master-0", A, R4);
+    net.wait(2 * SECOND);
+    (net, mover, pair, first, copy)
+}
+
+fn retry_over_one_path(net: &mut Net, pair: &Pair, first: &Served) {
+    retry_within(net, 5 * SECOND, &at(R4, pair), first);
+    assert!(net.ask(&at(R4, pair)).unwrap().single_path);
+    net.wait(SECOND);
+}
+
+fn restart_destination(net: &mut Net, disk: DiskFate) {
+    net.restart(&[B], disk);
     net.wait(10 * SECOND);
     net.world().take_over(B.into());
     net.wait(5 * SECOND);
-    net.collect_within(10 * SECOND, &pair, &first).single_path
 }
 
+/// K1002. The master's new home has `fault` as the destination's disk is lost or goes back.
 #[test]
-fn a_key_that_a_retry_has_fetched_over_one_path_is_marked_whether_or_not_its_source_has_heard() {
-    for does_source_hear in [true, false] {
-        for fault in [None, Some(Fault::Pause(R4)), Some(Fault::Kill(R4, Crash::default()))] {
-            assert!(is_marked_in_the_end(true, does_source_hear, fault));
+fn a_key_that_a_retry_has_fetched_over_one_path_is_marked_whatever_disks_are_lost() {
+    let kill = |disk| Some(Fault::Kill(R4, Crash { disk, ..Crash::default() }));
+    for fault in [None, Some(Fault::Pause(R4)), kill(DiskFate::Kept), kill(DiskFate::Empty)] {
+        for (is_source_down, goes_back) in [(false, false), (true, false), (false, true), (true, true)] {
+            let (mut net, _, pair, first, copy) = move_to_a_spur();
+            let outage = is_source_down.then(|| net.kill(A, DiskFate::Kept));
+            retry_over_one_path(&mut net, &pair, &first);
+            let begun = fault.clone().map(|it| (matches!(it, Fault::Kill(..)), net.begin(it)));
+            outage.into_iter().for_each(|outage| net.end(outage));
+            let loss = net.kill(B, if goes_back { copy } else { DiskFate::Empty });
+            net.wait(100 * MILLISECOND);
+            net.end(loss);
+            begun.into_iter().filter(|(is_kill, _)| *is_kill).for_each(|(_, kill)| net.end(kill));
+            net.wait(10 * SECOND);
+            net.world().take_over(B.into());
+            net.wait(5 * SECOND);
+            let is_marked = net.collect_within(10 * SECOND, &pair, &first).single_path;
+            assert!(is_marked, "no mark after {fault:?}, {is_source_down}, {goes_back}");
         }
     }
 }
 
 #[test]
-fn one_that_no_retry_has_fetched_is_not() {
-    assert!(!is_marked_in_the_end(false, false, None));
+fn so_it_is_for_its_master_back_at_a_source_that_never_heard_of_that() {
+    let (mut net, mut mover, pair, first, _) = move_to_a_spur();
+    let outage = net.kill(A, DiskFate::Kept);
+    retry_over_one_path(&mut net, &pair, &first);
+    net.restart(&[R4], DiskFate::Empty);
+    net.end(outage);
+    net.wait(10 * SECOND);
+    relocate(&mut net, &mut mover, "master-0", R4, A);
+    retry_within(&mut net, 5 * SECOND, &pair, &first);
+    assert!(net.ask(&pair).unwrap().single_path);
 }
 
 #[test]
-fn it_would_be_marked_although_both_disks_that_had_the_mark_are_lost() {
-    let loss = Fault::Kill(R4, Crash { disk: DiskFate::Empty, ..Crash::default() });
-    let is_marked = is_marked_in_the_end(true, false, Some(loss));
-    open_bug("K1002", "no mark", || assert!(is_marked, "it has no mark"));
+fn one_that_no_retry_has_fetched_is_not_while_its_destination_runs() {
+    let (mut net, _, pair, first, _) = move_to_a_spur();
+    net.restart(&[A, R4], DiskFate::Kept);
+    net.wait(5 * SECOND);
+    assert!(!net.collect_within(SECOND, &pair, &first).single_path);
+}
+
+#[test]
+fn nor_is_one_whose_pair_refuses_one_path_or_whose_master_had_moved_before() {
+    let (mut net, mut mover, ..) = move_to_a_spur();
+    let picky = with_token(8, Pair::new(1, A, B)).with(|it| it.refuse_single_path = true);
+    let pickys = net.ask(&picky).unwrap();
+    relocate(&mut net, &mut mover, "master-1", A, R4);
+    relocate(&mut net, &mut mover, "master-0", R4, A);
+    net.wait(2 * SECOND);
+    let later = with_token(9, Pair::a_to_b());
+    let laters = net.ask(&later).unwrap();
+    is_refused_for(&mut net, 2 * SECOND, &at(R4, &picky));
+    restart_destination(&mut net, DiskFate::Empty);
+    for (pair, keys) in [(picky, pickys), (later, laters)] {
+        assert!(!net.collect_within(10 * SECOND, &pair, &keys).single_path);
+    }
+}
+
+/// L1310.
+#[test]
+fn a_masters_silent_new_home_holds_up_no_key_that_its_destination_has_lost() {
+    let (mut net, _, pair, first, _) = move_to_a_spur();
+    net.kill(R4, DiskFate::Kept);
+    restart_destination(&mut net, DiskFate::Empty);
+    net.wait(5 * SECOND);
+    net.kill(A, DiskFate::Empty);
+    net.wait(5 * SECOND);
+    net.collect_within(10 * SECOND, &pair, &first);
 }
 
 /// P1001.

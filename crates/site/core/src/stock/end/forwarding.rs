@@ -5,7 +5,6 @@ use crate::env::Env;
 use crate::stock::context::Context;
 use crate::stock::fetches::Salvaged;
 use crate::stock::forwarding;
-use crate::stock::later_homes::Doubt;
 use crate::stock::ledger::ForHome;
 use crate::stock::restoring;
 use crate::wire::{ForwardingMessage, Heirloom, Sighting};
@@ -22,12 +21,7 @@ impl End {
                 common.take_early_visits(env, claim.id.untagged());
                 let at = forwarding::destination_of(env, &common.ledger, claim.id.untagged());
                 let untagged = claim.id.untagged();
-                let doubt = common.ledger.locate_own(env.me(), untagged).and_then(|stock| {
-                    Some(common.later_homes.doubt(env, stock, &common.ledger.get(stock, untagged)?.stored))
-                });
-                let has_one_path = |env: &Env| {
-                    doubt == Some(Doubt::Lasting) || restoring::has_one_path(env, cx.carrier, shared)
-                };
+                let has_one_path = |env: &Env| restoring::has_one_path(env, cx.carrier, shared);
                 // The node that made a wrap gets it back by itself.
                 let is_source = claim.id.origin().is_some_and(|(source, _)| source == shared.id.destination);
                 let heirloom = common.estates.heirloom(env, &claim).filter(|_| !is_source);

@@ -37,14 +37,11 @@ impl End {
             (ReadUnder(keys), _) => {
                 keys.into_iter().for_each(|(id, token)| _ = common.ledger.on_read_under(shared.id, id, token))
             }
-            (Recount, _) => {
-                common.seeker.visits.tell_all(env, shared);
-                self.ledger_sync.on_recount(env, &mut common.ledger, shared)
-            }
+            (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
             (Collected(ids), _) => {
                 ids.into_iter().for_each(|id| common.ledger.on_sent_elsewhere(shared.id, id))
             }
-            (Recounted, _) => self.ledger_sync.on_recounted(env, common, shared),
+            (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
             (Dropped(keys), Some(_)) => self.ledger_sync.on_dropped(env, &mut common.ledger, shared, keys),
             (Owners(keys), None) => {
                 keys.into_iter().for_each(|key| common.ledger.on_owner(env, shared.id, key))

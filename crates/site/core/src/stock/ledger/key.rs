@@ -246,7 +246,7 @@ pub(crate) struct HeldKey {
     /// Its lifetime may begin after `since`, without this run's knowing.
     pub(super) may_be_issued_later: bool,
     /// This run bound it, and so knows what it was promised.
-    pub(super) is_own: bool,
+    pub is_own: bool,
     /// Otherwise it is stored in a [page](super::pages).
     pub(super) has_own_record: bool,
     /// At its source: some key is [wrapped](super::wraps) under it.
