@@ -15,7 +15,7 @@ pub(super) fn has_called_0_4_by_skip(net: &mut Net, node: NodeId, name: &str) {
     net.wait(2 * SECOND);
     let outage = net.kill(node, DiskFate::Kept);
     let record = Secret::concat(&[&[name.len() as u8], name.as_bytes(), &[0, 1]]);
-    net.world().records_mut(node.into()).unwrap().insert(vec![BLIND_RECORD, 0], record.into());
+    net.world().records_mut(node.into()).unwrap().insert(vec![BLIND_RECORD, 0], record);
     net.end(outage);
     net.wait(5 * SECOND);
 }
