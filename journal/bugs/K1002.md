@@ -14,8 +14,9 @@ For a moved slave, `stock/forwarding.rs` has two nodes store the mark first. A r
 It also left one that needs a single bad machine: a destination whose disk goes back has the key with no mark, and no comparison carries marks.
 
 **Fix.** No node takes its own lack of a mark for proof (`crates/site/core/src/stock/late_marks.rs`). If a key's master has since lived at a third node, a copy is marked as it leaves, unless its pair refuses one path. Only a destination whose present run bound the key knows better, since a retry's fetch would have passed through it.
+A holder's word on a key, which renews the new home's copy each second, now has the mark too.
 Nobody is asked, so `later_homes.rs` is deleted, and so is the visit that a master's home told. [The decision](../decisions/late-marks.md) says why such retries are not refused instead.
 
 **Cost.** Some keys are marked that took two paths: those that wait across both their master's move and a restart or takeover of their destination, and a retry of a master who has been away and is back. No call is refused, and no commit or message is added.
 
-**Tests.** The five after `restart_destination` in `crates/lab/sim/tests/scripted/moves/tokens.rs`, and `bugs/cases/k1002_retry_takes_one_path_unmarked.py`.
+**Tests.** The six after `restart_destination` in `crates/lab/sim/tests/scripted/moves/tokens.rs`, and `bugs/cases/k1002_retry_takes_one_path_unmarked.py`.

@@ -9,7 +9,7 @@ Alice's later retries at east have none, for at least 16 s. It showed in 3 runs 
 
 **Cause.** `replay_inherited` (`crates/site/core/src/stock/salvage.rs`) takes the mark only from the copy that the first retry fetched, which is kept for up to an hour. It does not look at the node's own visit, which has the mark. By reading, a holder's `Fates` renew that copy without telling of a later mark either.
 
-**Fix.** The reply is marked if the node's own visit is. A later crossing to another node is left to [K1002](K1002.md), with no test.
+**Fix.** The reply is marked if the node's own visit is. A later crossing to another node is mended by [K1002](K1002.md).
 
 **Cost.** One lookup for each such key. It was not timed alone.
 

@@ -1,17 +1,25 @@
 //! What a recovery node makes of a holder's word on a key, and how a holder gives that word.
 
 use super::context::Common;
-use super::fetches::{ANSWER_LASTS, Salvaged, copy_of, is_sealed};
+use super::fetches::{ANSWER_LASTS, Fetch, Salvaged, copy_of, is_sealed};
 use super::ledger::{Presence, StoredKey};
 use crate::env::Env;
 use crate::wire::{Deed, Fates, StockId};
 use crate::{KeyId, Micros, NodeId};
 
 impl Common {
-    pub(super) fn on_fates(&mut self, env: &mut Env, from: NodeId, Fates { asked_at, held, gone }: Fates) {
+    pub(super) fn on_fates(&mut self, env: &mut Env, from: NodeId, fates: Fates) {
+        let Fates { asked_at, held, gone, marked } = fates;
         for untagged in held {
             if let Some(fetch) = self.salvage.fetches.get_mut(&(from, untagged)) {
                 fetch.good_until = fetch.good_until.max(asked_at.min(env.now) + ANSWER_LASTS);
+            }
+        }
+        for untagged in marked {
+            if let Some(Fetch { outcome: Salvaged::Here(key), .. }) =
+                self.salvage.fetches.get_mut(&(from, untagged))
+            {
+                key.single_path = true;
             }
         }
         gone.into_iter().for_each(|untagged| self.on_gone(env, from, untagged));
@@ -27,10 +35,13 @@ impl Common {
 
 impl Common {
     pub(super) fn fates(&mut self, env: &mut Env, asked_at: Micros, ids: Vec<KeyId>) -> Fates {
-        let mut fates = Fates { asked_at, held: Vec::new(), gone: Vec::new() };
+        let mut fates = Fates { asked_at, held: Vec::new(), gone: Vec::new(), marked: Vec::new() };
         for untagged in ids {
             match self.offer(env, untagged, |_| true) {
-                Salvaged::Here(_) => fates.held.push(untagged),
+                Salvaged::Here(key) => {
+                    fates.held.push(untagged);
+                    fates.marked.extend(key.single_path.then_some(untagged));
+                }
                 Salvaged::Gone => fates.gone.push(untagged),
                 Salvaged::Awaited => {}
             }

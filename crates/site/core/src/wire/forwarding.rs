@@ -55,6 +55,8 @@ pub struct Fates {
     pub asked_at: u64,
     pub held: Vec<KeyId>,
     pub gone: Vec<KeyId>,
+    /// Those that are held, and have taken one path by now.
+    pub marked: Vec<KeyId>,
 }
 
 impl Fates {

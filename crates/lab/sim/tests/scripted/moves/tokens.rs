@@ -315,6 +315,18 @@ fn so_it_is_for_its_master_back_at_a_source_that_never_heard_of_that() {
 }
 
 #[test]
+fn a_later_retry_shows_that_the_key_has_since_taken_one_path_to_its_slave() {
+    let (mut net, mut mover, pair, first, _) = move_to_a_spur();
+    relocate(&mut net, &mut mover, "master-0", R4, R1);
+    retry_within(&mut net, 5 * SECOND, &at(R1, &pair), &first);
+    assert!(!net.ask(&at(R1, &pair)).unwrap().single_path);
+    relocate(&mut net, &mut mover, "slave-0", B, R4);
+    let pair = at(R1, &pair).with(|it| it.slave_node = R4);
+    assert!(net.collect_within(5 * SECOND, &pair, &first).single_path);
+    net.within(3 * SECOND, |net| net.ask(&pair).is_ok_and(|again| again.single_path));
+}
+
+#[test]
 fn one_that_no_retry_has_fetched_is_not_while_its_destination_runs() {
     let (mut net, _, pair, first, _) = move_to_a_spur();
     net.restart(&[A, R4], DiskFate::Kept);
