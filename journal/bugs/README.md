@@ -43,7 +43,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K381](K381.md): the guard failed at boot whenever the agent could not start
 - [K382](K382.md): a lease covered a WireGuard device that had lost its key
 - [K420](K420.md): a collected key stayed at its master's node
-- [K490](K490.md) (**open**): WireGuard peers that are replaced as their agents stop pass traffic
+- [K490](K490.md): WireGuard peers that are replaced as their agents stop pass traffic
 - [K602](K602.md): a key that was read under a token is not finished, if its home learnt of that from another node
 - [K609](K609.md): a key within one node comes back over one path, and has no mark
 - [K611](K611.md): replacing a lost site brings its finished keys back to life
@@ -52,14 +52,14 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K643](K643.md): an IPsec session from before the agent goes on carrying the tunnel, with no PPK
 - [K654](K654.md): saved firewall rules bring an old table back, and neither the guard nor the agent replaces it
 - [K664](K664.md) (**open**): one ID, with its bytes, goes to two pairs through one gateway
-- [K677](K677.md) (**open**): a key that the peer sends again is delivered twice, with no mark
-- [K726](K726.md) (**open**): if the slave's node is stopped, finished keys stay on the master's disk, and are then recorded as expired
+- [K677](K677.md) (**limit**): a gateway takes a key that its peer sends again after two hours for a new one
+- [K726](K726.md) (**limit**): while a slave's node is silent, the keys that it last gave out stay on the master's disk
 - [K733](K733.md) (**open**): two nodes get the same `mask.key`
 - [K734](K734.md): a key that crossed a gateway stays on both of our disks, if its master sent an `Idempotency-Key`
 - [K740](K740.md): an IPsec session from before the agent carried the tunnel's traffic, with no PPK
 - [K741](K741.md): a saved ruleset brought back an old firewall table
 - [K744](K744.md): with over 40 local subnets, a valid tunnel.toml got no firewall
-- [K789](K789.md) (**open**): a keeper or a former home can choose the key for a token that it guesses
+- [K789](K789.md) (**limit**): a master's former home that lies can choose the key for an `Idempotency-Key` that it guesses
 - [K793](K793.md): a node that restarts within every 6 hours never renews its mask, with no alarm
 - [K794](K794.md): a tunnel is no longer guarded once its file is bad, or has dropped it
 - [K795](K795.md): a restart puts off the end of keys that were read under a token
@@ -70,10 +70,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K942](K942.md): two agents in containers overwrite each other's firewall
 - [K944](K944.md): an IPsec hub's own traffic to a part of a spoke leaves in clear
 - [K947](K947.md): an IPsec tunnel with no session sends its traffic to another tunnel's peer
-- [K948](K948.md) (**open**): a WireGuard rekey hands a tunnel's packets to another peer
+- [K948](K948.md): a WireGuard rekey hands a tunnel's packets to another peer
 - [K956](K956.md): two agents overwrite each other's firewall if each file is at the top of a volume
 - [K957](K957.md): a new IPsec child's traffic takes a wider tunnel
-- [K960](K960.md) (**open**): an IPsec session that starts between two looks carries a tunnel's traffic
+- [K960](K960.md): an IPsec session that starts between two looks carries a tunnel's traffic
 - [K961](K961.md): a WireGuard tunnel's traffic left by another tunnel
 - [K967](K967.md): a translated connection from before the guard goes on in clear
 - [K975](K975.md): a recovery node fetches a finished key again, and keeps it
@@ -85,11 +85,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1093](K1093.md) (**open**): a revoked pair's key goes to another pair, through another gateway
 - [K1114](K1114.md) (**open**): a gateway with an empty disk sends one key under two IDs
 - [K1281](K1281.md): a wider IPsec tunnel's other end can draw a narrower tunnel's traffic
-- [K1282](K1282.md) (**open**): a narrow `local_ts` takes a closer IPsec tunnel's traffic
+- [K1282](K1282.md): a narrow `local_ts` takes a closer IPsec tunnel's traffic
 - [K1285](K1285.md): a WireGuard peer keeps all its subnets if the cut would leave it none
 - [K1311](K1311.md): a moved master's retry has no mark, although the key has since reached her node over one path
 - [K1361](K1361.md): a key that crossed a gateway stays on its master's disks
-- [K1363](K1363.md) (**open**): a standby takes a used pad for a ready key
+- [K1363](K1363.md): a standby takes a used pad for a ready key
+- [K1481](K1481.md): keys that Apache HttpClient collects are never finished
+- [K1520](K1520.md): a key that a slave read while he was away is not finished once he is back
 
 ## Saved data is lost
 
@@ -107,13 +109,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L12](L12.md): One `apply` moved applications and retired their node
 - [L13](L13.md): `status` was clean while keys had one copy
 - [L14](L14.md): a journal that was cut to no bytes went unnoticed
-- [L15](L15.md) (**open**): two copies of one machine put IDs out of order
+- [L15](L15.md) (**limit**): IDs can fall if both of a pair's nodes have a second copy, or after a false `take-over`
 - [L16](L16.md): a key that a copy had loaded expired early
 - [L17](L17.md): `admin` signed edits that nodes refuse
 - [L18](L18.md): `remove-standby` after `replace` dropped audit entries
 - [L19](L19.md): a jump of the clock emptied a quiet audit trail
 - [L20](L20.md): A power cut left empty certificate and key files
-- [L21](L21.md) (**open**): a SKIP slave was refused its master's single-path key
+- [L21](L21.md): a SKIP slave was refused its master's single-path key
 - [L22](L22.md): a raised lifetime was ignored
 - [L23](L23.md): a stale disk outranked the current one by a clock
 - [L24](L24.md): the key that a slave asked for waited behind a backlog
@@ -236,7 +238,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L747](L747.md): the Python client lost a key when its retry was cancelled as it started
 - [L780](L780.md): a recovery node ends a lost site's wraps and tokens by its own `key_lifetime_s`
 - [L781](L781.md): `retire-node` of a stopped site destroys the keys within it, with exit 0 and no `--force`
-- [L782](L782.md) (**open**): a fire at a site with a standby loses its tokens and the keys within it, where a site with one machine loses nothing
+- [L782](L782.md) (**limit**): a site with no recovery node that serves while cut off, and then loses both disks, loses its tokens and the keys within it
 - [L783](L783.md): a raise of the lifetime is lost, and the slave gets 400
 - [L784](L784.md): a gateway ignores a raise of the lifetime, so a relayed key gets 400
 - [L785](L785.md): one lost disk erases the trail of keys within a node
@@ -254,13 +256,16 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1070](L1070.md): a book that has dropped a damaged row gives no warning for a second
 - [L1080](L1080.md): a hand-over hides a lost disk from `retire-node`
 - [L1081](L1081.md): a restart forgets which audit entries have no copy
-- [L1100](L1100.md) (**open**): a later wrap takes an unmarked key from its SKIP slave
-- [L1200](L1200.md) (**open**): a slave that pipelines under a token loses its key after a minute
+- [L1100](L1100.md): a later wrap takes an unmarked key from its SKIP slave
+- [L1200](L1200.md) (**limit**): a slave that drops a reply, and collects newer keys for a minute before it retries, loses that key
 - [L1214](L1214.md): a busy node never copies its backlog of trail entries
-- [L1260](L1260.md) (**open**): a disk that is lost in a blackout takes its last audit entries with it
+- [L1260](L1260.md): a disk that is lost in a blackout takes its last audit entries with it
 - [L1261](L1261.md) (**open**): one change names only its first 10,000 enrolments
 - [L1310](L1310.md): a master's former home stops her later keys from being sent to a node that lost them
-- [L1350](L1350.md) (**open**): a former recorder's old deed ends a key that both keepers still have
+- [L1350](L1350.md): a former recorder's old deed ends a key that both keepers still have
+- [L1482](L1482.md): behind nginx, a slave that closes with its reply unread loses the key
+- [L1490](L1490.md): a Java slave that times out and asks again gets 400
+- [L1491](L1491.md): an idle node empties a device, and discards the key
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -346,9 +351,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A706](A706.md): if the edition that turns approvals on loses a race, the machines that took it obey nobody again
 - [A746](A746.md): `trust-ca` silently drops a part of a joined file, so a revoked certificate gets keys
 - [A753](A753.md): after a CA changes its key, its CRL revokes nothing that the old key signed
-- [A787](A787.md) (**open**): any two nodes can feign a recovery, and choose an `up_to` that no true one outranks
-- [A788](A788.md) (**open**): with a read-only configuration, one lost disk undoes a node's revocations until it catches up (A58's remainder)
-- [A791](A791.md) (**open**): a CA that is constrained only by IP address or directory name can certify any application
+- [A787](A787.md): any two nodes can feign a recovery, and choose an `up_to` that no true one outranks
+- [A788](A788.md): with a read-only configuration, one lost disk undid a node's revocations until it caught up (A58's remainder)
+- [A791](A791.md): a CA that is constrained only by IP address or directory name could certify any application
 - [A792](A792.md): under approvals, one operator can crowd out another's revocation, and one is refused while a race is unsettled and a machine is down
 - [A920](A920.md): `apply` does not take a revoked name out of `peers`
 - [A934](A934.md): `revoke` before `pull` spares a name that was enrolled again
@@ -366,6 +371,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1241](A1241.md): the warning ends while a void has yet to reach the far slave's node
 - [A1242](A1242.md): retiring a gateway drops the voids that it owes, and their warning
 - [A1291](A1291.md) (**open**): a gateway is retired before it knows that it owes voids
+- [A1484](A1484.md): a bundle that is one change behind undoes `revoke-cert`, once all nodes restart
+- [A1580](A1580.md): a `pkcs11:` URI was read as a path, and printed with its PIN
 
 ## Wrong answers
 
@@ -501,7 +508,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W670](W670.md): an asynchronous void gets 202, and is then neither done nor acknowledged
 - [W671](W671.md): three answers differ from ETSI GS QKD 020 V1.1.1
 - [W676](W676.md): `audit query --id` finds nothing for a key that came from a peer
-- [W677](W677.md) (**open**): a master is given a ready key that the far Keybraid has already expired or erased
+- [W677](W677.md) (**limit**): a master can get a key that a revocation abroad has ended, until the peer's void arrives
 - [W678](W678.md): one changed bit in `crossings.db` gives the slave a different key, with 200
 - [W679](W679.md): `status` and the metrics show nothing while every call across a gateway is refused
 - [W681](W681.md): `evacuate --back` brings nobody back to a home that they reached by an earlier evacuation
@@ -525,7 +532,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W730](W730.md): two refusals at a standby that is cut off become one long episode, although the pair was served between them
 - [W732](W732.md): `audit query` finds nothing for a key that is in the trail, and exits with 0
 - [W751](W751.md): `admin batch` exits with 0 and does nothing, for a file whose lines end in CR
-- [W763](W763.md) (**open**): a guarantee ends when its slave is recovered
+- [W763](W763.md): a guarantee ends when its slave is recovered
 - [W764](W764.md): `plan` takes keys within a site for free, and reports ample supply in a shortage
 - [W765](W765.md): after a cut, `plan --dir` says that a guarantee "survives the loss of any link"
 - [W767](W767.md): while one site is down, no alert tells of a dead machine at any other
@@ -533,7 +540,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W783](W783.md): nineteen places in the manual contradicted each other
 - [W786](W786.md) (**open**): a retry gets a second key after `move`, after a minute across a gateway, or after `evacuate --stopped`
 - [W790](W790.md) (**open**): after a restart, an ID with other bytes is called `relayed`, so the two ends differ
-- [W799](W799.md) (**open**): five reports that claim too much
+- [W799](W799.md) (**limit**): a cut link raises no alarm while its reserve is full and its device's count stands still
 - [W900](W900.md): a clock that is behind for a moment makes the history seem to begin early
 - [W906](W906.md): a batch that was half collected under 0.3.0 gets a second set of keys
 - [W907](W907.md): after an old disk, a half-collected batch gets a second set of keys
@@ -566,19 +573,20 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1210](W1210.md): `report` counts keys for calls that a gateway refused
 - [W1212](W1212.md): `report` counts a retry again after a restart or a move
 - [W1215](W1215.md): an export that resumes in a new file is called a forgery
-- [W1262](W1262.md) (**open**): a clock that is put right after a machine's first start counts as time down
-- [W1263](W1263.md) (**open**): an old disk goes unnoticed if its partner never saw the entries that it lacks
+- [W1262](W1262.md): a clock that is put right after a machine's first start counts as time down
+- [W1263](W1263.md): an old disk goes unnoticed if its partner never saw the entries that it lacks
 - [W1264](W1264.md) (**open**): `report` can still miscount a retry across a gateway or a move
 - [W1292](W1292.md) (**open**): the warning of voids outlives a retired gateway that saw them through
-- [W1300](W1300.md) (**open**): after a collector is killed, its files are refused unless they are joined
+- [W1300](W1300.md): after a collector is killed, its files are refused unless they are joined
 - [W1321](W1321.md): a slow hand-over makes `report` count collections twice
 - [W1342](W1342.md): `report` miscounts a foreign slave's keys while a site's two machines run different releases
-- [W1353](W1353.md) (**open**): a disk that may be old forgets the token of a key that has just been finished
+- [W1353](W1353.md): a disk that may be old forgets the token of a key that has just been finished
+- [W1492](W1492.md): an empty folder with a new storage key passes for a new machine
 
-## Limits of the design
+## Replies that are lost
 
 - [C13](C13.md): a part of W11: both of a node's machines won the vote
-- [C17](C17.md) (**open**): a slave that takes a whole reply and drops it loses the key
+- [C17](C17.md) (**limit**): a slave that takes a whole reply, drops it and calls again on that connection loses the key, unless it sends an `Idempotency-Key`
 
 ## Something stops or hangs
 
@@ -591,7 +599,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S8](S8.md): a hung far device stalled the link's other devices
 - [S9](S9.md): a host name defeats the client's deadline
 - [S10](S10.md): the stunnel recipe does not start again after a kill
-- [S11](S11.md) (**open**): standbys on too few cores take over needlessly
+- [S11](S11.md) (**open**): standbys on too few cores take over needlessly, and calls can hang
 - [S12](S12.md): one empty `Shelve` kept a node from starting
 - [S13](S13.md): a false report or an altered secret did lasting harm
 - [S14](S14.md): a voter remembered an incarnation from a wrong clock
@@ -639,7 +647,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S57](S57.md): a busy site was never covered again by a machine with a slowish disk
 - [S58](S58.md): with a slowish standby, SIGTERM stopped the site
 - [S59](S59.md): SIGTERM within a second of one slow sync at the standby stopped the site
-- [S60](S60.md) (**open**): a pair gets no keys long after the last fault
+- [S60](S60.md) (**open**): large keys that follow a moved slave can fill a thin link
 - [S61](S61.md): a pair with no uncollected keys is refused for `quota`
 - [S63](S63.md): a removal dismissed a site's only machine, if the partner had stopped during the export
 - [S64](S64.md): after two calls overlap, a connection finishes no key
@@ -653,7 +661,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S72](S72.md): a late memo to a silent node had a retry refused
 - [S74](S74.md): a reserve of very many small pieces kept its link from opening again
 - [S75](S75.md): for an hour after a lost disk, a takeover left retries refused until the partner was back
-- [S76](S76.md) (**open**): after a lost disk, second copies of keys keep live calls from a thin link for over 30 s
+- [S76](S76.md) (**open**): after a lost disk, keys that are sent again can fill a thin link
 - [S77](S77.md): one hand-over set off others without end
 - [S78](S78.md): each probe sent the ledger again
 - [S79](S79.md): a lossy standby took the node from a healthy machine
@@ -665,9 +673,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S85](S85.md): a host with a final dot matched no certificate
 - [S86](S86.md): the reserve file held no space where zeros are free
 - [S87](S87.md): a device with old cipher suites gave no key, and nothing said why
-- [S88](S88.md) (**open**): a few far pairs never get a key
+- [S88](S88.md) (**open**): a shielded pair within a site can get no large batches if all other sites are far
 - [S89](S89.md): a node never starts serving on lines that break within each piece
-- [S90](S90.md) (**open**): restarting only the standby stops a site in a minority until the split ends
+- [S90](S90.md) (**open**): a site among a minority of its witnesses stops if its standby restarts
 - [S95](S95.md): a machine that had given way would not relieve its partner for a minute
 - [S100](S100.md): 
 - [S110](S110.md): two copies of a machine took turns for ever if their witnesses were far off
@@ -686,9 +694,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S350](S350.md): a key within a lost site did not follow its slave beyond the recovery node
 - [S351](S351.md): a retry waited for pads that no keeper would send
 - [S370](S370.md): an export that was killed and resumed left a file that could not be read
-- [S420](S420.md) (**open**): a pair gets no keys on poor lines
+- [S420](S420.md) (**open**): on far, lossy lines, a pair that asks for the largest batches gets none
 - [S421](S421.md): a recovered pair stopped when its recovery node lost its disk
-- [S460](S460.md) (**open**): on slow disks, a pair can go without keys
+- [S460](S460.md) (**open**): with slow syncs, a pair can be refused long after a fault
 - [S480](S480.md): a machine that missed a change of `approvals` took no later change
 - [S560](S560.md): a restarted node is slow to fetch a backlog from a far recorder
 - [S561](S561.md): a normal slave's backlog is slow to follow it
@@ -727,9 +735,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S749](S749.md): adding a child to an IPsec tunnel stops the children that were up
 - [S750](S750.md): a forked Python process's own client never connects, if its parent was waiting for DNS
 - [S766](S766.md): the runbook for a lost site stops the streams that were recovered
-- [S796](S796.md) (**open**): fourteen more seeds in `journal/reviews/last-check-seeds.md` fail and are untraced
-- [S797](S797.md) (**open**): takeovers are worse than in 0.2.0
-- [S798](S798.md) (**open**): a site that can serve nobody is not always recovered
+- [S796](S796.md) (**open**): three seeds of the fault search stall, with no proved cause
+- [S797](S797.md) (**open**): takeovers miss rekeys on machines that are short of CPU
+- [S798](S798.md) (**open**): a site is not recovered if its recorder is lost too, or its line loses 20% to 30%
 - [S905](S905.md): keys of refused calls stop a pair once the slow disk is replaced
 - [S911](S911.md): across a gateway, our client stays with a cut-off machine although its partner serves
 - [S916](S916.md): one odd member spoils a device's whole reply
@@ -764,20 +772,22 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1293](S1293.md): repeated voids spend a peer's rate, and healthy pairs are refused
 - [S1294](S1294.md): an upgraded gateway exports nothing while the master's node runs 0.3.0
 - [S1301](S1301.md): a default route for one subnet stops that subnet's site tunnel
-- [S1302](S1302.md) (**open**): an IPsec slave keeps the second session in a row that lacks a child
-- [S1320](S1320.md) (**open**): a first recovery node stops a master's keys while its site's standby is down
-- [S1352](S1352.md) (**open**): a source asks its keepers the same question at every answer
+- [S1302](S1302.md): an IPsec slave keeps the second session in a row that lacks a child
+- [S1320](S1320.md) (**open**): a first recovery node stops a master's keys while one of its site's machines is down
+- [S1352](S1352.md): a source asks its keepers the same question at every answer
+- [S1480](S1480.md): 600 trusted CAs ended every TLS handshake, and 300 shut out Java
+- [S1483](S1483.md): `set-balancer` after `add-ca` cut off a site's applications
 
 ## Not served in 200 ms, or not refused at once
 
 - [P1](P1.md): new connections are closed with no answer
 - [P2](P2.md): a call is held for a second as a node starts
-- [P3](P3.md) (**open**): `dec_keys` was refused as `overloaded`
-- [P4](P4.md) (**open**): large bulk calls made critical ones miss
+- [P3](P3.md) (**open**): a site that is starved of CPU refuses `dec_keys`
+- [P4](P4.md) (**open**): on a busy host, the largest calls can make critical ones miss
 - [P5](P5.md): a refused critical batch starved other pairs for 14 s
 - [P6](P6.md): `shortage` with ample supply, just after a fault
-- [P7](P7.md) (**open**): second lanes starved other pairs, and bulk is refused with ample supply
-- [P8](P8.md) (**open**): rekeys were missed in takeovers although a path had key
+- [P7](P7.md) (**open**): a hub can refuse shielded rekeys for minutes after a rush
+- [P8](P8.md) (**open**): a rekey can be missed when three machines fail silently in turn
 - [P9](P9.md) (**open**): an overload refuses flows that need no scarce link
 - [P10](P10.md): one relay's hung disk had calls refused while another path was full
 - [P11](P11.md): many uncollected keys slowed a takeover
@@ -785,7 +795,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P13](P13.md): a machine that had handed over went on emptying a small device
 - [P14](P14.md): A hung link simulator held up every change
 - [P15](P15.md): a slow link refused everything until it held 2.5 kB
-- [P16](P16.md) (**open**): young links that burst refused more than they did
+- [P16](P16.md) (**open**): young links with rare bursts refuse up to 0.16% of rekeys
 - [P17](P17.md): `demo` fails on two cores
 - [P18](P18.md): a moved slave's `dec_keys` was refused as `overloaded`
 - [P19](P19.md): a batch that was refused for lack of a second path starved other pairs
@@ -819,57 +829,57 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P48](P48.md): a pair that asked for far less than its share was refused
 - [P49](P49.md): a call's deadline started again after the queue
 - [P50](P50.md): `demo` had no slack
-- [P51](P51.md) (**open**): an active machine that loses some packets can keep the node
-- [P52](P52.md) (**open**): a lossy standby can cost its healthy partner a rekey
+- [P51](P51.md) (**open**): an active machine that loses packets can drop its healthy standby
+- [P52](P52.md) (**open**): a standby that loses packets can hold up the active machine
 - [P53](P53.md): longer check values cost capacity where key is thin
 - [P110](P110.md): bulk is refused on young links that have key to spare
 - [P111](P111.md): a survivor lost a tie to its dead heir's ballot
-- [P140](P140.md) (**open**): a backlog of shielded keys is sent again one by one
+- [P140](P140.md) (**open**): lost shielded keys go back slowly over a thin, dry link
 - [P193](P193.md): retiring one link suspends guarantees that would have survived its cut
-- [P194](P194.md) (**open**): a node takes about 1 GB during a whole edition of a million applications
-- [P195](P195.md) (**open**): some revocations wait for a whole edition
+- [P194](P194.md) (**open**): a whole edition of a million applications takes 1 GB at each node
+- [P195](P195.md) (**open**): with a million applications, a revocation can take 20 s
 - [P196](P196.md): guaranteed keys are refused in a cut that follows another link's repair
 - [P210](P210.md): greedy pairs took a modest far pair's keys
-- [P212](P212.md) (**open**): modest pairs are refused when links deliver in bursts
+- [P212](P212.md) (**open**): in a shortage on bursty links, modest pairs lose up to 7%
 - [P250](P250.md): key went by one path while its destination changed machines
-- [P260](P260.md) (**open**): links that a lost disk has left dry serve late
+- [P260](P260.md) (**open**): after a lost disk, pairs can get `shortage` for 1.3 s
 - [P300](P300.md): a mainland pair's second lane went overseas
 - [P301](P301.md): keys bound ahead drained the trunks that calls needed
 - [P302](P302.md): after a takeover, a stock's only key waited for another
-- [P303](P303.md) (**open**): slow far pairs cost much more trunk key than they get
+- [P303](P303.md) (**open**): slow pairs between cities are refused well below the bound
 - [P310](P310.md): in a stream, revocations waited for earlier moves and for handshakes
 - [P311](P311.md): being one delta behind cost a node as much as a new map
 - [P312](P312.md): each move made every stock in the network send a message
 - [P340](P340.md): refusals outlasted a repair by 6 s
 - [P370](P370.md): a long report named healthy machines as silent
 - [P380](P380.md): far pairs were refused while a map without areas spread
-- [P410](P410.md) (**open**): a lasting flood of large normal calls makes critical ones miss
+- [P410](P410.md) (**open**): on slow disks, a flood of large calls makes critical ones miss
 - [P420](P420.md): a restarted node's first refusals were late
-- [P460](P460.md) (**open**): past a machine's rate of handshakes, new callers hang
-- [P530](P530.md) (**open**): a gateway needs far quicker disks than a node
-- [P531](P531.md) (**open**): slow disks and long lines together use up a call's time
-- [P550](P550.md) (**open**): a narrower band for bulk lengthens everyone's paths
-- [P560](P560.md) (**open**): a backlog that comes back makes one long commit
+- [P460](P460.md) (**open**): past a machine's rate of handshakes, new callers wait with no refusal
+- [P530](P530.md) (**open**): a gateway refuses calls once syncs take over 10 ms
+- [P531](P531.md) (**open**): slow disks and lossy lines get some calls refused
+- [P550](P550.md) (**open**): at 97.5% of the bound, up to 0.17% of rekeys are missed
+- [P560](P560.md) (**open**): a restart with a backlog can make refusals 40 ms late
 - [P561](P561.md): a call is refused early when both of its sites change machine
 - [P667](P667.md): when one of a gateway's two machines stops, every pair misses a rekey
 - [P678](P678.md): on a 50 ms line to its gateway, a pair misses a rekey every minute
 - [P738](P738.md): over a line of 10 Mbit/s, `audit query` gets nothing from ten healthy nodes
 - [P752](P752.md): `recovery`, `behind` and a tunnel's `peer` take two Unicode spellings for two names
 - [P760](P760.md): a guarantee within one site is booked for less link key than it burns
-- [P761](P761.md) (**open**): guaranteed pairs that ask at the same moment are refused in a shortage
+- [P761](P761.md) (**open**): in a shortage, new guarantees that ask at one moment can be refused
 - [P762](P762.md): another pair's keys that are sent again take a guarantee's link key
 - [P769](P769.md): after a hand-over, bulk pairs get `shortage` although supply is nearly three times demand
-- [P799](P799.md) (**open**): p48 is not mended
+- [P799](P799.md) (**open**): in a lasting shortage, pairs that seldom ask lose rekeys
 - [P800](P800.md): very slow links elsewhere make an ample link refuse its only pair
 - [P913](P913.md): one revoked pair spoils a peer's whole acknowledgement
-- [P930](P930.md) (**open**): with two witnesses, a recovery node lets one other node stop the site
+- [P930](P930.md) (**open**): with a recovery node and two witnesses, one other node can stop a site
 - [P933](P933.md): a site that has lost its disk waits for its recovery node
 - [P973](P973.md): a repeat gets 503 while the slave's node runs release 0.3.0
 - [P1001](P1001.md): a moved master waits while its former home goes through every waiting key
 - [P1004](P1004.md): a moved master's old tokens are never freed while its former home counts as recovered
 - [P1006](P1006.md): after a lost disk, a moved caller's key waits behind the whole backlog
 - [P1031](P1031.md): a standby that wakes during a hand-over waits for the machine that is stopping
-- [P1221](P1221.md) (**open**): idle guarantees cause a shortage
+- [P1221](P1221.md) (**open**): unused guarantees can cause a shortage until links have saved key for them
 - [P1222](P1222.md): a far pair is restocked with keys that it refuses
 - [P1223](P1223.md): one short pause has batches refused for ten seconds
 - [P1224](P1224.md): a far pair that rekeys every ten minutes is refused
@@ -877,7 +887,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1265](P1265.md) (**open**): a restarted node's first turn can make a refusal late
 - [P1295](P1295.md): a void for a restricted pair is refused for good, and its key lives on
 - [P1330](P1330.md): a pause is taken for a flood of handshakes
-- [P1331](P1331.md) (**open**): a site with a far recorder refuses every new token once
+- [P1331](P1331.md) (**open**): a site with a far recorder refuses each new token once
 - [P1340](P1340.md): an acknowledgement for a moved pair is repeated for hours
 - [P1341](P1341.md) (**open**): a gateway with an empty book refuses a restricted pair's void for good
 
@@ -903,7 +913,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md) (**open**): the search takes two kinds of timely refusal for a hang
 - [T780](T780.md) (**open**): some known issues have only tests that pass whether or not the bug shows
-- [T781](T781.md) (**open**): the fault search excuses too much
+- [T781](T781.md): the fault search excuses too much
 - [T782](T782.md) (**open**): the judges skip retries after a move or two lost disks
 - [T1225](T1225.md): a SKIP drill reports every key as a mismatch
 - [T1351](T1351.md) (**open**): the search counts a key as kept by a second copy that no node has heard of

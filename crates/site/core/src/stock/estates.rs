@@ -127,7 +127,7 @@ impl Estates {
         let is_possible = issued.id.untagged() == id
             && StockId::holding(id, stock.destination) == Some(stock)
             && !stock.is_for_guests();
-        let has_ended = self.deeds.get(&id).is_some_and(|(_, known)| has_ended(known));
+        let has_ended = self.deeds.get(&id).is_some_and(|(_, known)| known.has_ended());
         (is_of_use && is_possible && !has_ended).then(|| self.store(env, (stock, id), deed))
     }
 
@@ -258,7 +258,7 @@ impl Estates {
     }
 
     pub fn end(&mut self, env: &mut Env, untagged: KeyId) {
-        if let Some((stock, deed)) = self.deeds.get(&untagged).filter(|(_, deed)| !has_ended(deed)) {
+        if let Some((stock, deed)) = self.deeds.get(&untagged).filter(|(_, deed)| !deed.has_ended()) {
             let (stock, deed) = (*stock, deed.ended());
             self.store(env, (stock, untagged), deed);
         }
@@ -275,7 +275,7 @@ impl Estates {
             return due;
         }
         let mut rest = self.deeds.range(from..);
-        let step = rest.by_ref().take(DEEDS_PER_STEP).filter(|(_, (_, deed))| !has_ended(deed));
+        let step = rest.by_ref().take(DEEDS_PER_STEP).filter(|(_, (_, deed))| !deed.has_ended());
         due.extend(step.map(|(id, _)| *id));
         self.review = rest.next().map_or((now + REVIEW_AFTER, KeyId::default()), |(id, _)| (now, *id));
         due
@@ -297,7 +297,7 @@ impl Estates {
                 continue;
             }
             let together = deed.call().map_or(vec![untagged], |call| self.ids_of(call).collect());
-            if together.iter().all(|id| has_ended(&self.deeds[id].1) && !self.lately_ended.contains(id)) {
+            if together.iter().all(|id| self.deeds[id].1.has_ended() && !self.lately_ended.contains(id)) {
                 for id in together {
                     let Some(stock) = self.remove(id) else { continue };
                     env.journal.delete(Record::Heirloom(stock, id));
@@ -326,7 +326,7 @@ impl Estates {
         self.remove(id);
         self.by_call.extend(deed.call().map(|call| (call, id)));
         self.by_pad.extend(heirs_pads(&deed).map(|(_, pad)| (pad, id)));
-        if has_ended(&deed) {
+        if deed.has_ended() {
             self.note_ended(env, id);
         }
         self.deeds.insert(id, (stock, deed));
@@ -338,11 +338,6 @@ impl Estates {
         heirs_pads(&deed).for_each(|(_, pad)| _ = self.by_pad.remove(&pad));
         Some(stock)
     }
-}
-
-/// Such a deed has no seal, whether its source has ended it or this node.
-pub(super) fn has_ended(deed: &Deed) -> bool {
-    deed.seal == Deed::default().seal
 }
 
 /// The node to ask for a key of this stock. That one end is retired says nothing of the other.

@@ -10,7 +10,7 @@
 
 use super::Stocks;
 use super::context::Common;
-use super::estates::{has_ended, holder_in};
+use super::estates::holder_in;
 use super::fetches::{ANSWER_LASTS, IDS_PER_MESSAGE, Salvaged, is_answering, is_sealed, session_with};
 use super::ledger::{Replay, Stage, StoredKey, TagKey, open_wrap};
 use crate::env::Env;
@@ -43,7 +43,7 @@ impl Stocks {
         let source = deeds.last()?.1.source;
         deeds.retain(|(_, stock, _)| stock.source == source);
         // The recorder may have an earlier attempt's too. A batch that it has only a part of was never answered.
-        let was_whole = deeds.iter().any(|(.., deed)| has_ended(deed) || planted::has(Bug::DenyHalfABatch));
+        let was_whole = deeds.iter().any(|(.., deed)| deed.has_ended() || planted::has(Bug::DenyHalfABatch));
         let shows_endings = deeds.iter().all(|(.., deed)| deed.rider.shows_endings);
         if deeds.len() < request.count as usize && !was_whole && !shows_endings {
             return Some(Replay::Wait(WaitingFor::Recovery));
@@ -51,7 +51,7 @@ impl Stocks {
         let earlier = deeds.len().checked_sub(request.count as usize).or(was_whole.then_some(0))?;
         let deeds = deeds.split_off(earlier);
         let (mut keys, mut is_awaited) = (Vec::new(), false);
-        for (issued, stock, deed) in deeds.iter().filter(|(.., deed)| !has_ended(deed)) {
+        for (issued, stock, deed) in deeds.iter().filter(|(.., deed)| !deed.has_ended()) {
             let untagged = issued.id.untagged();
             match self.salvage(env, (*stock, untagged), deed, !request.refuse_single_path) {
                 Salvaged::Here(stored) => keys.push((issued, stored)),

@@ -118,6 +118,11 @@ impl Wrap {
 }
 
 impl Deed {
+    /// Such a deed has no seal, whether its source has ended it or a node that inherited it.
+    pub(crate) fn has_ended(&self) -> bool {
+        self.seal == Self::default().seal
+    }
+
     pub(crate) fn new(seal: [u8; 16], facts: Facts) -> Self {
         Self { seal, facts, rider: Rider::default() }
     }
