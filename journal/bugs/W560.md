@@ -14,3 +14,4 @@
 **Cost.** At a site with a recorder, such a call takes one more round trip to that. Past about 90 ms, the first attempt is refused and its retry gets the keys.
 
 **Test.** `a_run_that_has_been_replaced_ties_no_key_to_a_token` in `crates/lab/sim/tests/scripted/mid_call.rs`, which also fails with the fix taken out. The seed is in `search.rs`.
+`one_second_copy_makes_no_id_fall_under_a_token` tries 64 cases: with a standby, a recovery node or both, for keys out of the site and within it. No ID falls in any, and one does with the fix taken out.

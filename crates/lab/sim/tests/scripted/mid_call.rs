@@ -1,6 +1,6 @@
 //! `A` fails between two steps of a call with a token. Its recovery node is `R4`.
 
-use keybraid_core::wire::{MachineMessage, Packet};
+use keybraid_core::wire::{MachineMessage, Packet, RecorderMessage};
 use keybraid_core::{AlarmKind, AlarmSubject, Denied, Limits, MILLISECOND, Micros, NodeId, SECOND, Served};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
@@ -407,4 +407,99 @@ fn a_run_that_has_been_replaced_ties_no_key_to_a_token() {
         keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::TakeUnconfirmed));
         assert!(!do_ids_rise(), "the test stages nothing");
     }
+}
+
+/// The same with a standby, a recovery node or both, and for keys within the site. Any machine may serve meanwhile.
+#[test]
+fn one_second_copy_makes_no_id_fall_under_a_token() {
+    assert_eq!((0..64).find(|case| !do_ids_rise_after_a_copy(*case)), None);
+    #[cfg(debug_assertions)]
+    {
+        keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::TakeUnconfirmed));
+        assert!(!(0..64).all(do_ids_rise_after_a_copy), "the test stages nothing");
+    }
+}
+
+fn do_ids_rise_after_a_copy(case: u8) -> bool {
+    let [has_standby, is_guarded, is_within, is_paused, is_copy_stopped, is_long] =
+        std::array::from_fn(|bit| case >> bit & 1 == 1);
+    let (mut net, pair) = (far(), pairs()[usize::from(is_within)].clone());
+    if has_standby {
+        net.world().add_standby(A);
+    }
+    let _mover = is_guarded.then(|| guard(&mut net));
+    net.wait(3 * SECOND);
+    net.rekey_for(2 * SECOND, &pair);
+    let original = net.world().resolve(A, Which::Active);
+    let at_original = |fault: Fault| fault.at(Which::Side(original.side));
+    let copy = net.begin(at_original(Fault::SecondCopy { node: A, copy_is_left: false }));
+    let cut = net.begin(at_original(Fault::Cut(A, Cut::OriginalFromEveryone)));
+    let pause = is_paused.then(|| net.begin(at_original(Fault::Pause(A))));
+    net.wait(if is_long { 2 * SECOND } else { SECOND / 2 });
+    let (mut token, mut highest) = (100, None);
+    net.within(5 * SECOND, |net| {
+        token += 1;
+        let other = pair.clone().with(|it| it.retry = Some([token; 16]));
+        let request = Request::Issue(other.request.clone());
+        let call = match has_standby && token % 2 == 0 {
+            true => net.world().call_machine(original.partner(), request, Delivery::Whole),
+            false => net.world().call_copy(A, request, Delivery::Whole),
+        };
+        highest = net.finish_asking(&other, call).and_then(Result::ok).map(|it| it.keys[0].0);
+        highest.is_some()
+    });
+    if is_copy_stopped {
+        net.end(copy);
+    }
+    net.world().call_machine(original, Request::Issue(with_token(&pair).request), Delivery::Whole);
+    net.wait(MILLISECOND);
+    [cut].into_iter().chain(pause).for_each(|fault| net.end(fault));
+    net.wait(2 * SECOND);
+    if !is_copy_stopped {
+        net.end(copy);
+    }
+    net.world().restart_replaced();
+    net.wait(3 * SECOND);
+    Some(retry(&mut net, &with_token(&pair)).unwrap().keys[0].0) > highest
+}
+
+/// S1501. A deed with no token goes to the recorder beside its commit. The heir lacks that, and fetches the deed since the
+/// recorder has just been replaced.
+#[test]
+fn an_heir_believes_no_deed_of_a_key_that_it_has_ready() {
+    let mut fetches = 0;
+    for after in [15, 20, 25, 30, 35].map(|ms| ms * MILLISECOND) {
+        let (mut net, pair, next) = (far(), Pair::a_to_b(), Pair::new(7, A, B));
+        net.world().add_standby(A);
+        guard(&mut net);
+        net.rekey_for(5 * SECOND, &pair);
+        net.rekey_for(SECOND, &next);
+        net.wait(SECOND);
+        let active = net.world().resolve(A, Which::Active);
+        let recorder = net.world().machine(active).unwrap().status().machine.recorder.unwrap();
+        let mute = net.begin(Fault::Cut(recorder, Cut::Outbound));
+        call_active_machine(&mut net, &pair);
+        net.wait(after);
+        let cut = net.begin(Fault::Cut(A, Cut::Partner));
+        (0..30).for_each(|_| call_active_machine(&mut net, &pair));
+        net.wait(35 * MILLISECOND);
+        let since = net.sent.len();
+        net.begin(power_cut().at(Which::Side(active.side)));
+        [cut, mute].into_iter().for_each(|fault| net.end(fault));
+        net.within(5 * SECOND, |net| {
+            let call = net.world().call_machine(
+                active.partner(),
+                Request::Issue(next.request.clone()),
+                Delivery::Whole,
+            );
+            net.finish_asking(&next, call).unwrap().is_ok_and(|keys| net.collect(&next, &keys).is_ok())
+        });
+        net.rekey_for(SECOND, &next);
+        let has_facts = |it: &&Sent| {
+            let Packet::Machine(MachineMessage::Recorder(message)) = &it.packet else { return false };
+            matches!(&**message, RecorderMessage::Sealed { facts, .. } if !facts.is_empty())
+        };
+        fetches += net.sent[since..].iter().filter(has_facts).count();
+    }
+    assert!(fetches > 0, "the test stages nothing");
 }
