@@ -4,7 +4,7 @@ from bugs.rig import Faults, bug, diamond, wait_for
 from bugs.rig.foreign import ZOE, beside_a_peer, new_keys
 
 
-@bug("P1341", "open", "a void got 401", seconds=15)
+@bug("P1341", "fixed", seconds=15)
 def is_refused_for_good(control: bool) -> Faults:
     """The gateway's book is replaced while Alice's node is down. In the control, the restriction still allows Zoe."""
     with beside_a_peer(diamond(200, ["alice", "bob"], [ZOE])) as (net, peer):
@@ -15,7 +15,9 @@ def is_refused_for_good(control: bool) -> Faults:
         for file in list(net["east"].data.rglob("crossings.db*")):
             file.unlink()
         net.start("east")
-        wait_for("the gateway to answer", lambda: peer.post("ext_keys", {}).status == 400)
+        wait_for(
+            "the gateway to answer", lambda: peer.post("ext_keys", {}).status == 400
+        )
         reply = peer.call("ext_keys/void", key_ids=[key["key_ID"]])
         net.start("west")
         net.settle()

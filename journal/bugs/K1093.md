@@ -1,6 +1,6 @@
 # K1093: a revoked pair's key goes to another pair, through another gateway
 
-**Known issue.** A peer can send a revoked pair's IDs and bytes again, and a second pair gets them with no mark, if the first gateway is silent and the foreign name no longer lists the slave, or if that gateway has since lost its disk or retired.
+**Closed.** IDs are in [registers](../decisions/gateway-register.md), which know nothing of the directory's pairs. A new disk copies them, and a retired gateway's lives on at its neighbours. The census below is gone.
 
 **Found by** a model testing the fix of [K664](K664.md).
 
@@ -17,6 +17,4 @@ A pair that has ever been revoked also keeps a district, made of every node wher
 
 **Cost.** A gateway with no pair, while it is down and not retired, has every peer's keys marked. So has a silent former home of a revoked pair's slave, while that pair's gateway is silent too. A foreign name that was enrolled elsewhere adds its former nodes to every census. That was not timed alone.
 
-**Fix to try.** The directory forgets a pair at `restrict`, at `apply` and when its foreign name is enrolled with other peers, and no new disk copies a revoked pair's rows. Books would have to tell every gateway which such pairs they hold.
-
-**Test.** `bugs/cases/k1093_id_of_a_revoked_pair.py`. The lost disk and the retirement are read, not run.
+**Tests.** `a_revoked_pairs_id_outlives_its_gateway`, `a_names_next_holder_gets_no_id_of_the_last` and `it_finds_k1093`, in `crates/site/gateway/src/search`. `bugs/cases/k1093_id_of_a_revoked_pair.py`.

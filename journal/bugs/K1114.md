@@ -1,6 +1,6 @@
 # K1114: a gateway with an empty disk sends one key under two IDs
 
-**Known issue.** If `version_4_ids` differs from the form that a pair has had, and every book with that form is lost or silent, at the gateway and at the master's node, the pair changes its form. A retry then sends the same bytes under a second ID.
+**Closed.** The form is in the foreign name's signed enrolment, and only a revocation changes it. No book or setting is read for it after `finalise`.
 
 **Found by** a model testing the second fixes to gateways and tunnels.
 
@@ -16,4 +16,8 @@
 
 **Cost.** At a gateway of two machines, or one that is catching up, an export under a token waits for one more errand, as does a pair's first in each run. That was not timed alone.
 
-**Tests.** `bugs/cases/k1114_empty_gateway_sends_a_second_id.py`. `a_pair_keeps_its_form_although_every_book_is_lost`, in `crates/site/gateway/src/search/stories.rs`, shows the remainder.
+**Fix.** `version_4_ids` is a term of the enrolment. `finalise` asks each gateway which form its pairs have, and signs that with the new formats. It refuses a name whose pairs differ, or whose gateway cannot say, even with `--force`. Until then release 0.4.0's rule holds, with this bug. Afterwards `--check` refuses a `gateway.toml` that asks for what an enrolment lacks. The errand under **Cost** goes.
+
+Two operators who enrol one name at once, with different forms, can still change it. An export under a token looks for its other ID in its own book, for that.
+
+**Tests.** `a_pair_keeps_its_form_although_every_book_is_lost` and `finalise_is_told_the_form_that_each_pair_has` (`crates/site/gateway/src/search/stories.rs`), `it_finds_k1114`, and `bugs/cases/k1114_empty_gateway_sends_a_second_id.py`.

@@ -1,6 +1,6 @@
 # K664: one ID, with its bytes, goes to two pairs through one gateway
 
-**Known issue.** If a peer sends one ID for two pairs, while the first pair's gateway and its slave's node each have a machine that is silent or catching up, the second pair can get the key, marked as a possible repeat. SKIP cannot show that mark.
+**Closed.** Each gateway has a [register](../decisions/gateway-register.md) of IDs at a few fixed nodes. A key gets 503 while too few of them can say that its ID is new. What follows is the history up to release 0.4.0, whose marks still apply until `finalise`.
 
 **Found by** a model testing gateways.
 
@@ -19,9 +19,8 @@ That missed two gateways with different homes, a machine that was cut off at the
 
 **Not covered.** [No design](../decisions/gateway-census.md#what-no-design-can-do) refuses the rest and still serves through a split. An ID that we exported is caught only while a machine that has it answers. `audit verify` does not compare `imported` and `exported` events.
 
-**Tried: 503 in place of the mark** ([patch](../unfinished/K664-refuse-in-doubt.patch)). The second pair is then refused. But so is every new key, once a gateway and a slave's node have each lost one of their two machines: `keys_cross_while_one_machine_of_each_site_is_dead` failed in 4 of 4 runs. That is an ordinary fault with an honest peer, so the patch was not kept.
+**Tried: 503 in place of the mark**. The second pair is then refused. But so is every new key, once a gateway and a slave's node have each lost one of their two machines: `keys_cross_while_one_machine_of_each_site_is_dead` failed in 4 of 4 runs. That is an ordinary fault with an honest peer, so the patch was not kept.
 
 **Cost.** One more index. With several gateway machines, two more errands to each for a peer's call. While a census falls short, every peer's keys are marked, and its first calls wait for up to 0.5 s.
 
-**Tests.** `an_id_that_one_pair_has_had_fails_for_any_other`, in `crates/keybraid/tests/processes/gateway/repeats.rs`. The test after it shows the remainder.
-`bugs/cases/k664_one_id_through_two_gateways.py`, and `crates/site/gateway/src/search/stories.rs`.
+**Tests.** `crates/site/gateway/src/search/repeats.rs`, `it_finds_k664` and `it_finds_k664_after_a_lost_disk`, whose judge no longer excuses a marked key. `crates/keybraid/tests/processes/gateway/repeats.rs`, and `bugs/cases/k664_one_id_through_two_gateways.py`.

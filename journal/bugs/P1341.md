@@ -1,6 +1,6 @@
 # P1341: a gateway with an empty book refuses a restricted pair's void for good
 
-**Known issue.** While `restrict` parts a pair, a gateway that has lost its `crossings.db` answers the peer's void with 401 until it has copied the pair's keys. After `unrestrict` the slave can collect that key, unless the peer has asked again.
+**Closed.** A void for a pair with no route asks the [registers](../decisions/gateway-register.md) whether that pair has had keys, and gets 503 while they cannot say.
 
 **Found by** a model testing the fix of [P1295](P1295.md), which names it as read, not run.
 
@@ -10,6 +10,8 @@
 
 **Cause.** `route_of_earlier_keys` (`crates/site/gateway/src/serve.rs`) takes a pair that is missing from this machine's book for one that has had no keys, although that book has not caught up.
 
-**Fix to try.** Answer 503 to a void with no route that names one of the peer's own applications, whatever the other name, until every machine that could have such keys has been heard. The peer then learns no more names.
-
 **Test.** `bugs/cases/p1341_void_for_a_restricted_pair_at_an_empty_book.py`.
+
+Also `a_void_for_a_parted_pair_is_not_refused_for_good_at_an_empty_book` and `it_finds_p1341`, in `crates/site/gateway/src/search`.
+
+**Cost.** They are asked whatever the names, so that the peer learns none. Each such void counts as one ID against its rate.

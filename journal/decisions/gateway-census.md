@@ -1,5 +1,7 @@
 # One pair for each of a peer's IDs
 
+A [register](gateway-register.md) has replaced this.
+
 **Problem.** A peer chooses its IDs, and a book knows only its own pairs' ([K664](../bugs/K664.md)). The [search](gateway-search.md) had to be kept from sending an ID twice while a gateway's machine was away.
 
 | Option | Verdict |

@@ -14,6 +14,8 @@ After the [census](gateway-census.md), 450 fresh seeds showed [L1070](../bugs/L1
 
 **What failed.** With the fix for A972 taken out, 200 seeds showed nothing. A revoked name is always enrolled again at its old node, where the gateway copies its book anyway.
 
+**Since the [register](gateway-register.md),** the judge allows no second pair, and no other bytes. There is a second gateway, and pairs are parted and rows forged. 200 seeds reached neither P1341 nor K664 after a lost disk, so half the seeds now begin with those faults together.
+
 **Chance.** At first a seed did not fix the order of tasks within a millisecond. `select!` and `watch` draw lots, and some work went in a hash map's order. A test now runs seeds twice, and compares every draw.
 
 **What it lacks.** Old disks, second copies, quotas, expiry, departures, and machines whose directories differ. The steps of a node's key service are repeated in the search, not shared with it.

@@ -42,6 +42,10 @@ pub const KEYS: Target = Target {
         assert!(
             !call.keys.is_empty() && call.keys.iter().all(|key| (16..=1024).contains(&key.0.value.len()))
         );
+        // They go into a slave's reply as they are.
+        for text in call.extensions().into_iter().flatten().filter(|text| !text.is_empty()) {
+            serde_json::from_str::<&serde_json::value::RawValue>(&text).unwrap();
+        }
         true
     },
     examples: || {

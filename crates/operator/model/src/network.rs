@@ -76,6 +76,8 @@ pub struct App {
     pub recovery: Option<String>,
     /// If it is another operator's, the peer of its node's gateway that it lives behind.
     pub behind: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub version_4_ids: bool,
 }
 
 /// `N` is how nodes are named: by number, or in a file by name.

@@ -198,7 +198,7 @@ pub struct StatusReport {
 pub struct GatewayReport {
     /// For each peer of its own, whether the last call to that failed.
     pub is_failing: BTreeMap<String, bool>,
-    /// Pairs whose foreign keys it has yet to copy from every other machine that may hold some.
+    /// Pairs whose foreign keys it has yet to copy from every other machine that may hold some, and registers of IDs.
     pub pairs_catching_up: usize,
     /// The machines that it has yet to copy those from.
     #[serde(default)]
@@ -206,6 +206,18 @@ pub struct GatewayReport {
     /// The peers that have yet to acknowledge a void, such as that of a revoked application's keys.
     #[serde(default)]
     pub peers_owing: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgrade: Option<GatewayUpgrade>,
+}
+
+/// What `admin finalise` must know after release 0.4.0.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GatewayUpgrade {
+    /// The machine has every ID of the registers that it keeps.
+    pub has_registers: bool,
+    /// For each foreign application at its node, the values of `version_4_ids` that its pairs have. `None` until the books
+    /// have been heard.
+    pub forms: BTreeMap<String, Option<BTreeSet<bool>>>,
 }
 
 /// The pairs that are going without. One counts from a 503 until it has been served and 15 s have

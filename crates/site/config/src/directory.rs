@@ -18,6 +18,14 @@ pub struct Application {
     /// If it is another operator's, the peer that it lives behind. `node` is then the gateway, and it never calls.
     #[serde(default, skip_serializing_if = "is_default")]
     pub behind: Option<String>,
+    /// Our IDs for it are labelled as version 4 UUIDs, which keeps their order. It is off since the applications' IDs then
+    /// differ by a digit from those in the nodes' trails. Turn it on behind a peer that refuses version 8.
+    /// See `journal/decisions/gateway.md`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub version_4_ids: bool,
+    /// An earlier holder of the name was another operator's, so its homes may have been gateways.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub was_foreign: bool,
     /// The node that takes it over if its home is lost.
     #[serde(default, skip_serializing_if = "is_default")]
     pub recovery: Option<String>,

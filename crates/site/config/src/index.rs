@@ -44,6 +44,7 @@ pub struct Enrolment {
     pub short_keys: bool,
     /// It is another operator's, and `node` is the gateway.
     pub is_foreign: bool,
+    pub version_4_ids: bool,
 }
 
 impl Enrolment {
@@ -76,6 +77,8 @@ struct Shard {
     times_revoked: HashMap<u32, u32>,
     /// Each foreign application's name, and its peer's.
     behind: HashMap<u32, [AppName; 2]>,
+    /// Every home of each name that is foreign, or has been.
+    gateways: HashMap<u32, Vec<NodeId>>,
     /// These three only for applications that may call this node. The first has the names of those that are restricted.
     naming: HashMap<u32, AppName>,
     only_certs: HashMap<u32, Arc<[Fingerprint]>>,
@@ -150,7 +153,7 @@ impl AppIndex {
                 recorders: home.recorders.clone(),
             })
         };
-        let (home, earlier) =
+        let (home, earlier): (_, Vec<Stay>) =
             (id_of(&application.node)?, application.moved_from.iter().map(stay).collect::<Result<_>>()?);
         let recovery = application.recovery.as_ref().map(id_of).transpose()?.filter(|node| *node != home);
         let refuge = recovery.map(|node| Refuge { home, node, stamp: application.recovery_since });
@@ -184,6 +187,7 @@ impl AppIndex {
             accept_single_path,
             short_keys,
             is_foreign: application.behind.is_some(),
+            version_4_ids: application.version_4_ids,
             ..*entry
         };
         let (shard, at) = entry.place();
@@ -192,6 +196,8 @@ impl AppIndex {
         set(&mut shard.peers, at, has_peers.then(|| peers.into()));
         let is_naming = home == self.here && state == State::Restricted;
         set(&mut shard.naming, at, is_naming.then(|| application.name.as_str().into()));
+        let homes = || earlier.iter().map(|stay| stay.node).chain([home]).collect();
+        set(&mut shard.gateways, at, (application.behind.is_some() || application.was_foreign).then(homes));
         set(&mut shard.times_revoked, at, (times > 0).then_some(times));
         set(&mut shard.only_certs, at, application.only_certs.filter(|_| is_here).map(Into::into));
         set(
@@ -242,6 +248,7 @@ impl AppIndex {
                 accept_single_path,
                 short_keys,
                 is_foreign: false,
+                version_4_ids: false,
             }
         };
         Ok(entry.or_insert_with(new).into_mut())
@@ -325,12 +332,16 @@ impl AppIndex {
         self.shard(application.shard).behind.get(&application.name_at).map(|[_, peer]| peer.as_str())
     }
 
-    /// The nodes of foreign applications, revoked ones too.
+    /// The nodes where a foreign application has ever lived, retired ones too.
     pub fn gateways(&self) -> impl Iterator<Item = NodeId> {
-        self.shards
-            .iter()
-            .flat_map(|shard| shard.behind.values())
-            .filter_map(|[name, _]| self.last_home(name))
+        self.shards.iter().flat_map(|shard| shard.gateways.values()).flatten().copied()
+    }
+
+    /// Each foreign application at this node, with its peer.
+    pub fn foreign_here(&self) -> impl Iterator<Item = (&str, Enrolment, &str)> {
+        self.shards.iter().flat_map(|shard| shard.behind.values()).filter_map(|[name, peer]| {
+            Some((name.as_str(), self.find(name).filter(|it| it.node == self.here)?, peer.as_str()))
+        })
     }
 
     /// Each foreign application, with each of those that it may pair with.
@@ -338,13 +349,6 @@ impl AppIndex {
         self.shards.iter().flat_map(|shard| shard.behind.values()).flat_map(|[name, _]| {
             let peers = self.find(name).and_then(|own| self.peers(own)).unwrap_or_default();
             peers.into_iter().map(|peer| [name.to_string(), peer])
-        })
-    }
-
-    /// Each foreign name, with each that it names, whether or not they are revoked.
-    pub fn named_foreign_pairs(&self) -> impl Iterator<Item = [&str; 2]> {
-        self.shards.iter().flat_map(|shard| shard.behind.values()).flat_map(|[name, _]| {
-            self.entry(name).into_iter().flat_map(|it| self.named_by(it)).map(|own| [name.as_str(), own])
         })
     }
 

@@ -51,13 +51,15 @@ pub enum Action {
 }
 
 /// A key request within the limits, with defaults filled in.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct KeyRequest {
     pub count: u32,
     pub key_bytes: u32,
     /// The known extensions that were set to `true`, in `extension_mandatory` and `extension_optional`.
     pub mandatory: Vec<&'static str>,
     pub optional: Vec<&'static str>,
+    /// The other members of `extension_optional`.
+    pub unknown: Members,
 }
 
 type Members = Map<String, Value>;
@@ -145,7 +147,7 @@ fn key_request(members: &Members, limits: &KeyLimits) -> Result<KeyRequest, ApiE
     }
 
     let known = |name: &str| limits.extensions.iter().copied().find(|known| *known == name);
-    let mut request = KeyRequest { count, key_bytes: bits / 8, mandatory: Vec::new(), optional: Vec::new() };
+    let mut request = KeyRequest { count, key_bytes: bits / 8, ..KeyRequest::default() };
     for (name, value) in extensions(members, "extension_mandatory")? {
         let name = known(name).ok_or(ApiError::EXTENSION_UNSUPPORTED)?;
         if value.as_bool().ok_or(ApiError::EXTENSION_UNMET)? {
@@ -153,7 +155,10 @@ fn key_request(members: &Members, limits: &KeyLimits) -> Result<KeyRequest, ApiE
         }
     }
     for (name, value) in items(members, "extension_optional").iter().filter_map(Value::as_object).flatten() {
-        request.optional.extend(known(name).filter(|_| *value == Value::Bool(true)));
+        match known(name) {
+            Some(name) => request.optional.extend((*value == Value::Bool(true)).then_some(name)),
+            None => _ = request.unknown.insert(name.clone(), value.clone()),
+        }
     }
     Ok(request)
 }

@@ -1,5 +1,7 @@
 //! The JSON bodies of successful replies.
 
+use std::collections::BTreeMap;
+
 use base64::Engine;
 use base64::engine::{DecodePaddingMode, GeneralPurpose, general_purpose};
 use keybraid_types::Secret;
@@ -154,7 +156,12 @@ pub fn decode_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Secret, 
 }
 
 /// Written by hand into one buffer that never grows, so that no copy of a key is left behind.
-pub(crate) fn encode_container(keys: &[(Uuid, &[u8])], extension: ContainerExtension) -> Zeroizing<Vec<u8>> {
+pub(crate) fn encode_container(
+    keys: &[(Uuid, &[u8])],
+    extension: ContainerExtension,
+    of_keys: &BTreeMap<Uuid, String>,
+) -> Zeroizing<Vec<u8>> {
+    const KEY_EXTENSION: &str = r#","key_extension":"#;
     const BYTES_AROUND_A_KEY: usize = r#"{"key_ID":"","key":""},"#.len() + uuid::fmt::Hyphenated::LENGTH;
     let text_len = |key: &[u8]| key.len().div_ceil(3) * 4;
 
@@ -165,7 +172,9 @@ pub(crate) fn encode_container(keys: &[(Uuid, &[u8])], extension: ContainerExten
     }
     tail.push(b'}');
 
-    let keys_len: usize = keys.iter().map(|(_, key)| BYTES_AROUND_A_KEY + text_len(key)).sum();
+    let extension_len = |id| of_keys.get(id).map_or(0, |text| KEY_EXTENSION.len() + text.len());
+    let keys_len: usize =
+        keys.iter().map(|(id, key)| BYTES_AROUND_A_KEY + text_len(key) + extension_len(id)).sum();
     let mut json = Zeroizing::new(Vec::with_capacity(head.len() + keys_len + tail.len()));
     json.extend(head);
     for (index, (id, key)) in keys.iter().enumerate() {
@@ -178,7 +187,11 @@ pub(crate) fn encode_container(keys: &[(Uuid, &[u8])], extension: ContainerExten
         let start = json.len();
         json.resize(start + text_len(key), 0);
         BASE64.encode_slice(key, &mut json[start..]).expect("room was made for the text");
-        json.extend(br#""}"#);
+        json.push(b'"');
+        if let Some(text) = of_keys.get(id) {
+            json.extend(KEY_EXTENSION.bytes().chain(text.bytes()));
+        }
+        json.push(b'}');
     }
     json.extend(tail);
     json

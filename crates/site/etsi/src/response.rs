@@ -1,6 +1,7 @@
 //! Builds a key manager's replies.
 
 use std::borrow::{Borrow, Cow};
+use std::collections::BTreeMap;
 
 use http::StatusCode;
 use keybraid_https::Response;
@@ -17,9 +18,18 @@ pub fn keys<K: Borrow<Secret>>(
     keys: impl IntoIterator<Item = (Uuid, K)>,
     extension: ContainerExtension,
 ) -> Response {
+    extended_keys(keys, extension, &BTreeMap::new())
+}
+
+/// `of_keys` has the `key_extension` of some, which must be the text of a JSON object.
+pub fn extended_keys<K: Borrow<Secret>>(
+    keys: impl IntoIterator<Item = (Uuid, K)>,
+    extension: ContainerExtension,
+    of_keys: &BTreeMap<Uuid, String>,
+) -> Response {
     let keys: Vec<_> = keys.into_iter().collect();
     let exposed: Vec<_> = keys.iter().map(|(id, key)| (*id, key.borrow().expose())).collect();
-    secret_json(encode_container(&exposed, extension))
+    secret_json(encode_container(&exposed, extension, of_keys))
 }
 
 /// Brings the counts within what every known client accepts.

@@ -1,14 +1,16 @@
 //! What must stay the same for a master, although the core has forgotten it or a setting has changed. Every holder's book
 //! has it, so it outlives a move or a lost disk.
 
-use std::collections::HashMap;
-use std::sync::Mutex;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tokio::time::sleep;
 use uuid::{Builder, Uuid, Version};
 
 use crate::book::{Change, Row};
+use crate::chores::LOOK_EVERY;
 use crate::peer::Peer;
 use crate::planted::{self, Bug};
 use crate::{Failure, Gateway, Pair, Route, lock};
@@ -21,15 +23,23 @@ pub struct Token {
     pub keep_s: u32,
 }
 
-/// How a pair's IDs are shown to the peer and to its master.
+/// How a pair's IDs are shown to the peer and to its master. The foreign application's enrolment says. Until `finalise`
+/// puts it there, a pair has that of its first key, as in release 0.4.0.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Label {
     is_version_4: bool,
 }
 
-/// Those that are known to be stored, by their rows' names.
+/// Until `finalise`. The maps go by the pair and its row's name.
 #[derive(Default)]
-pub struct Labels(Mutex<HashMap<(Pair, Uuid), Label>>);
+pub struct Labels {
+    /// Those that are known to be stored.
+    bound: Mutex<HashMap<(Pair, Uuid), Label>>,
+    /// What the books said of each pair, for `finalise`.
+    read: Mutex<HashMap<(Pair, Uuid), Option<Label>>>,
+    /// Those that this book had rows of at the start.
+    pairs: OnceLock<Vec<Pair>>,
+}
 
 impl Label {
     /// If the books differ, the higher IDs may have been given out.
@@ -61,14 +71,59 @@ impl Gateway {
             .ok_or(Failure::NotFound)
     }
 
-    /// The one that the books have for the pair, or else the peer's.
+    /// For `finalise`. Whether the pairs of a foreign application at this gateway have version 4 IDs: both values if they
+    /// differ, neither if nothing here says, and `None` until the books have been heard.
+    pub fn forms_in_use(&self, name: &str, peer: &str) -> Option<BTreeSet<bool>> {
+        let set = self.state.peers.get(peer).map(|peer| peer.settings.version_4_ids);
+        let mut forms = BTreeSet::new();
+        for route in self.outward_routes()?.into_iter().filter(|route| route.pair.slave == name) {
+            let stored = *lock(&self.state.labels.read).get(&key(&route))?;
+            forms.extend(stored.map(|it| it.is_version_4).or(set));
+        }
+        Some(if forms.is_empty() { set.into_iter().collect() } else { forms })
+    }
+
+    pub(crate) async fn keep_reading_labels(self) {
+        let labels = &self.state.labels;
+        while !self.host.is_finalised() {
+            if labels.pairs.get().is_none()
+                && let Ok(pairs) = self.state.book.run(|table| table.pairs()).await
+            {
+                _ = labels.pairs.set(pairs);
+            }
+            for route in self.outward_routes().unwrap_or_default() {
+                let is_known = lock(&labels.read).contains_key(&key(&route));
+                if !is_known && let Ok(stored) = self.stored_label(&route).await {
+                    lock(&labels.read).insert(key(&route), stored);
+                }
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Those through this gateway, and those that a restriction has parted. `None` until the book has been read.
+    fn outward_routes(&self) -> Option<Vec<Route>> {
+        let pairs = self.state.labels.pairs.get()?.iter().cloned().chain(self.state.copies.outward());
+        let routes = pairs.filter_map(|pair| self.host.whereabouts(pair));
+        Some(routes.filter(|route| !route.is_inward && route.is_served_here()).collect())
+    }
+
+    fn is_form_enrolled(&self) -> bool {
+        self.host.is_finalised() && !planted::has(Bug::FormFromBooks)
+    }
+
+    /// Until `finalise`, the one that the books have for the pair, or else the peer's.
     pub(crate) async fn label(&self, route: &Route, peer: &Peer) -> Result<Label, Failure> {
-        let (id, set) = (name(route, b"label"), Label { is_version_4: peer.settings.version_4_ids });
-        if let Some(label) = lock(&self.state.labels.0).get(&(route.pair.clone(), id)) {
+        if self.is_form_enrolled() {
+            // `route` may be from just before `finalise`.
+            let route = self.host.route(route.pair.clone()).ok().filter(|now| now.terms == route.terms);
+            return Ok(Label { is_version_4: route.ok_or(Failure::UNSURE)?.version_4_ids });
+        }
+        if let Some(label) = lock(&self.state.labels.bound).get(&key(route)) {
             return Ok(*label);
         }
-        let rows = self.recall(route, vec![id]).await?;
-        let label = if rows.is_empty() { set } else { Label::stored_in(&rows) };
+        let set = Label { is_version_4: peer.settings.version_4_ids };
+        let label = self.stored_label(route).await?.unwrap_or(set);
         if label != set {
             let is_on = label.is_version_4;
             tracing::warn!("{:?} has had keys with version_4_ids = {is_on}, so it keeps that", route.pair);
@@ -76,12 +131,19 @@ impl Gateway {
         Ok(label)
     }
 
+    async fn stored_label(&self, route: &Route) -> Result<Option<Label>, Failure> {
+        let rows = self.recall(route, vec![key(route).1]).await?;
+        Ok((!rows.is_empty()).then(|| Label::stored_in(&rows)))
+    }
+
     /// Before a master gets a key with this label. Another than its earlier keys had could make its IDs fall.
     pub(crate) async fn bind_label(&self, route: &Route, label: Label) -> Result<(), Failure> {
-        let (id, labels) = (name(route, b"label"), &self.state.labels.0);
-        let key = (route.pair.clone(), id);
+        if self.is_form_enrolled() {
+            return Ok(());
+        }
+        let (key, labels) = (key(route), &self.state.labels.bound);
         if !lock(labels).contains_key(&key) {
-            let rows = self.bind(route, id, label.of(Uuid::nil()), u32::MAX).await?;
+            let rows = self.bind(route, key.1, label.of(Uuid::nil()), u32::MAX).await?;
             lock(labels).insert(key.clone(), Label::stored_in(&rows));
         }
         (lock(labels)[&key] == label).then_some(()).ok_or(Failure::UNSURE)
@@ -92,9 +154,9 @@ impl Gateway {
         self.consult(route, Change::Bind { id, pad, keep_s }).await
     }
 
-    /// The rows with these IDs, also those that an earlier disk or the gateway's other machine has stored.
+    /// The rows with these IDs. Until `finalise`, also those that an earlier disk or the gateway's other machine has stored.
     pub(crate) async fn recall(&self, route: &Route, ids: Vec<Uuid>) -> Result<Vec<Row>, Failure> {
-        match route.gateway.len() == 1 && self.has_caught_up(route) {
+        match self.is_form_enrolled() || route.gateway.len() == 1 && self.has_caught_up(route) {
             true => self.state.book.apply(route, Change::Look(ids), true).await,
             false => self.consult(route, Change::Look(ids)).await,
         }
@@ -110,6 +172,10 @@ impl Gateway {
             (_, Err(failure)) => Err(failure),
         }
     }
+}
+
+fn key(route: &Route) -> (Pair, Uuid) {
+    (route.pair.clone(), name(route, b"label"))
 }
 
 /// A name's next holder begins afresh.

@@ -12,7 +12,6 @@ use tokio::task::JoinHandle;
 use uuid::Uuid;
 
 use crate::book::{Change, Losses, ROWS_IN_A_PAGE, Tenant};
-use crate::census::Districts;
 use crate::errand::Task;
 use crate::peer::Backoff;
 use crate::{Failure, Gateway, Machine, Pair, Route, lock};
@@ -86,16 +85,13 @@ impl Gateway {
         lock(&self.state.copies.listed).clone_from(&pairs);
         let mut all = BTreeSet::from_iter(pairs);
         all.extend(lock(&self.state.copies.pairs).keys().cloned());
-        let mut routes = Vec::new();
         for pair in all {
-            let route = self.host.whereabouts(pair.clone());
-            match route.as_ref().filter(|route| route.is_held_here()) {
-                Some(route) => _ = self.has_caught_up(route),
+            match self.host.whereabouts(pair.clone()).filter(Route::is_held_here) {
+                Some(route) => _ = self.has_caught_up(&route),
                 None => drop(lock(&self.state.copies.pairs).remove(&pair)),
             }
-            routes.extend(route);
         }
-        *lock(&self.state.districts) = Arc::new(Districts::new(&*self.host, routes));
+        self.state.registers.set(self.host.registers());
         self.state.news.notify_one();
     }
 

@@ -19,7 +19,9 @@ const MOVE_ON_EVERY: Duration = Duration::from_secs(2);
 
 impl Gateway {
     pub(crate) async fn do_chores(self) {
+        tokio::spawn(self.clone().keep_registers());
         self.state.book.exists().await;
+        tokio::spawn(self.clone().keep_reading_labels());
         tokio::spawn(self.clone().keep_sweeping());
         tokio::spawn(self.clone().keep_moving_on());
         let mut workers = HashMap::<Queue, JoinHandle<()>>::new();

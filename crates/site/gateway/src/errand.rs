@@ -10,14 +10,19 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::book::{Change, Fate, Row, Tenant};
+use crate::export::Parcel;
 use crate::lines::{Lines, Post};
 use crate::messages::{self, MAX_IDS};
 use crate::ready::Mark;
+use crate::register::{Inquiry, Query, Reading};
 use crate::trail::CROSSINGS_IN_AN_ERRAND;
 use crate::{Crossing, Failure, Gateway, Machine, Pads, Pair, Revoked, Route, Token, lock};
 
 /// On a machine's `api_listen`, for other machines' certificates.
 pub const PATH: &str = "/gateway/v1/errand";
+
+/// Room for as many rows as a call may name, with the longest keys and extensions.
+const MAX_REPORT_BYTES: usize = 8 << 20;
 
 pub(crate) type Answers = FuturesUnordered<BoxFuture<'static, (Machine, Result<Report, Failure>)>>;
 
@@ -36,6 +41,9 @@ pub(crate) enum Task {
         may_repeat: bool,
         #[serde(default)]
         token: Option<Token>,
+        /// The master's optional extensions, as a JSON object.
+        #[serde(default, skip_serializing_if = "String::is_empty")]
+        extension: String,
     },
     /// For this machine's trail.
     Record(Vec<Crossing>),
@@ -58,6 +66,7 @@ pub(crate) enum Task {
         revoked: Revoked,
         ids: Vec<Uuid>,
     },
+    Register(Inquiry),
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -85,6 +94,8 @@ pub struct Report {
     /// It is just now taking in one of those IDs for another pair.
     #[serde(default)]
     pub(crate) is_contested: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) reading: Option<Reading>,
 }
 
 impl Errand {
@@ -105,6 +116,7 @@ impl Errand {
             | Task::Unshelve(ids)
             | Task::Bar(ids)
             | Task::Evict { ids, .. }
+            | Task::Register(Inquiry { query: Query::Find { ids, .. }, .. })
                 if ids.len() > MAX_IDS =>
             {
                 Err(Failure::Invalid(format!("an errand may name {MAX_IDS} keys")))
@@ -129,6 +141,10 @@ impl Gateway {
                 return self.serve_eviction(caller, Tenant { pair, peer, revoked }, ids).await;
             }
             Task::Bar(ids) => return self.serve_bar(caller, pair, ids).await,
+            Task::Register(inquiry) => {
+                let reading = Some(self.serve_register(caller, pair, inquiry).await?);
+                return Ok(Report { reading, ..Report::default() });
+            }
             Task::Export { .. } => self.host.route(pair)?,
             _ => self.host.whereabouts(pair).ok_or(Failure::UNSURE)?,
         };
@@ -138,7 +154,7 @@ impl Gateway {
         let may_ask = match task {
             Task::Export { .. } | Task::Mark => is_home && !route.is_inward,
             Task::ClearShelf | Task::Unshelve(_) => is_gateway && !route.is_inward,
-            Task::Evict { .. } | Task::Bar(_) => false,
+            Task::Evict { .. } | Task::Bar(_) | Task::Register(_) => false,
             Task::Pads(_) => has_book && route.is_inward,
             Task::GiveUp(_) | Task::Taken(_) => is_gateway && route.is_inward,
             Task::Book(Change::Page { .. }) => has_book,
@@ -156,15 +172,18 @@ impl Gateway {
         if !may_ask {
             return Err(Failure::Forbidden(format!("{caller:?} has no such errand for this pair")));
         }
-        let mut report = Report::default();
+        let (mut report, is_within_gateway) = (Report::default(), is_gateway && route.is_served_here());
         match task {
-            Task::Book(change) => return self.serve_book(&route, change).await,
-            Task::Export { ids, may_repeat, token } => {
-                return self.pass_on(route, ids, may_repeat, token).await;
+            Task::Book(change) => {
+                report = self.serve_book(&route, change).await?;
+                report.rows.iter_mut().filter(|_| !is_within_gateway).for_each(Row::drop_print);
+            }
+            Task::Export { ids, may_repeat, token, extension } => {
+                return self.pass_on(route, Parcel::new(ids, may_repeat, &extension)?, token).await;
             }
             Task::Taken(ids) => return self.serve_census(route.pair, ids).await,
             Task::Record(crossings) => self.host.record(&route, crossings).await?,
-            Task::Evict { .. } | Task::Bar(_) => {}
+            Task::Evict { .. } | Task::Bar(_) | Task::Register(_) => {}
             Task::Mark => {
                 report.mark = self.state.shelves.mark(&route.pair, self.host.company().map(|it| it.run))
             }
@@ -172,7 +191,7 @@ impl Gateway {
             Task::Unshelve(ids) => self.state.shelves.void(&route.pair, ids),
             Task::Pads(ids) => {
                 report.pads = self.host.clone().pads(route.pair.clone(), ids).await;
-                if !(is_gateway && route.gateway.iter().any(|machine| machine.is_this_one)) {
+                if !is_within_gateway {
                     let pads = report.pads.iter_mut().flat_map(|pads| &mut pads.unfinished);
                     pads.for_each(|pad| pad.bytes = Default::default());
                 }
@@ -215,8 +234,13 @@ impl Gateway {
         &self,
         machine: &Machine,
         route: &Route,
-        task: Task,
+        mut task: Task,
     ) -> impl Future<Output = Result<Report, Failure>> + use<> {
+        if let Task::Book(change) = &mut task
+            && !(route.is_served_here() && route.gateway.contains(machine))
+        {
+            change.drop_prints();
+        }
         self.ask_first_running(vec![machine.clone()], route.names(), task)
     }
 
@@ -272,7 +296,7 @@ impl Gateway {
     }
 
     pub(crate) fn lines_to(&self, machine: &Machine, peer: &str) -> Arc<Lines> {
-        let new = || Arc::new(Lines::new(&machine.url, self.state.wire.clone()));
+        let new = || Arc::new(Lines::new(&machine.url, MAX_REPORT_BYTES, self.state.wire.clone()));
         lock(&self.state.lines).entry((machine.clone(), peer.into())).or_insert_with(new).clone()
     }
 

@@ -15,7 +15,7 @@ use crate::bindings::{Label, Token};
 use crate::book::{Change, Duty, Entry};
 use crate::errand::{Report, Task};
 use crate::lines::{Answer, PATIENCE, Post};
-use crate::messages::{Ack, KEYS_PATH, Keys, Status, VOID_PATH, Void};
+use crate::messages::{Ack, Extension, KEYS_PATH, Keys, Status, VOID_PATH, Void};
 use crate::peer::{Backoff, PERSISTENCE, Peer, is_final};
 use crate::{Crossing, Failure, Gateway, Kind, Pair, Route, lock};
 
@@ -30,6 +30,19 @@ pub struct Exports {
     batches: Mutex<BTreeMap<Uuid, Arc<Batch>>>,
     /// The pairs whose last batch failed.
     failing: Mutex<HashSet<Pair>>,
+}
+
+/// What a master's node asks to have sent.
+pub struct Parcel {
+    own_ids: Vec<Uuid>,
+    may_repeat: bool,
+    extension: Extension,
+}
+
+impl Parcel {
+    pub fn new(own_ids: Vec<Uuid>, may_repeat: bool, extension: &str) -> Result<Self, Failure> {
+        Ok(Self { own_ids, may_repeat, extension: Extension::parse(extension)? })
+    }
 }
 
 /// The keys of one call of the master's.
@@ -104,14 +117,13 @@ impl Gateway {
     pub(crate) async fn pass_on(
         &self,
         route: Route,
-        own_ids: Vec<Uuid>,
-        may_repeat: bool,
+        parcel: Parcel,
         token: Option<Token>,
     ) -> Result<Report, Failure> {
-        let first = own_ids.iter().copied().min().unwrap_or_default();
+        let first = parcel.own_ids.iter().copied().min().unwrap_or_default();
         let peer = self.state.peers.get(&route.peer).ok_or(Failure::UNREACHABLE)?;
         let label = self.label(&route, peer).await?;
-        let (batch, is_new) = self.batch_of(&route, (peer.clone(), label), own_ids, may_repeat)?;
+        let (batch, is_new) = self.batch_of(&route, (peer.clone(), label), parcel)?;
         let binding = OptionFuture::from(token.map(|token| self.bind_token(&route, token, first)));
         let relaying = async {
             batch.outcome().await?;
@@ -139,8 +151,7 @@ impl Gateway {
         &self,
         route: &Route,
         (peer, label): (Arc<Peer>, Label),
-        own_ids: Vec<Uuid>,
-        may_repeat: bool,
+        Parcel { own_ids, may_repeat, extension }: Parcel,
     ) -> Result<(Arc<Batch>, bool), Failure> {
         let exports = &self.state.exports;
         let ids = Vec::from_iter(own_ids.iter().map(|id| label.of(*id)));
@@ -163,13 +174,20 @@ impl Gateway {
         batches.extend(batch.ids.iter().map(|id| (*id, batch.clone())));
         let (gateway, route, own) = (self.clone(), route.clone(), batch.clone());
         tokio::spawn(async move {
-            gateway.see_through(&route, &peer, &own, own_ids).await;
+            gateway.see_through(&route, &peer, &own, own_ids, extension).await;
             drop(room);
         });
         Ok((batch, true))
     }
 
-    async fn see_through(&self, route: &Route, peer: &Peer, batch: &Batch, own_ids: Vec<Uuid>) {
+    async fn see_through(
+        &self,
+        route: &Route,
+        peer: &Peer,
+        batch: &Batch,
+        own_ids: Vec<Uuid>,
+        extension: Extension,
+    ) {
         let (exports, began, mut may_be_kept) = (&self.state.exports, Instant::now(), false);
         let sending = async {
             let keys =
@@ -183,7 +201,8 @@ impl Gateway {
                 self.check_no_alias(route, batch, &own_ids)
             )?;
             let keys = keys.into_iter().map(|(id, key)| (batch.label.of(id), key)).collect();
-            let request = Post::new(KEYS_PATH, Keys::encode(&route.pair, keys, peer.own_callback()));
+            let request =
+                Post::new(KEYS_PATH, Keys::encode(&route.pair, keys, extension, peer.own_callback()));
             self.send(peer, batch, &request, &mut may_be_kept).await
         };
         let outcome = timeout(PERSISTENCE, sending).await.unwrap_or(Err(Failure::UNREACHABLE));
@@ -211,7 +230,8 @@ impl Gateway {
         batch.ids.iter().for_each(|id| drop(lock(&exports.batches).remove(id)));
     }
 
-    /// Fails with [`Failure::NotFound`] if an earlier try has sent these keys under their other IDs.
+    /// Fails with [`Failure::NotFound`] if an earlier try has sent these keys under their other IDs. Once the form is in
+    /// the enrolment, that takes two operators who enrol one name differently at once.
     async fn check_no_alias(&self, route: &Route, batch: &Batch, own_ids: &[Uuid]) -> Result<(), Failure> {
         if !batch.may_repeat {
             return Ok(());
@@ -220,8 +240,8 @@ impl Gateway {
         rows.iter().all(|row| row.pad.is_none()).then_some(()).ok_or(Failure::NotFound)
     }
 
-    /// No key leaves before its ID is stored here, and at a second machine if one answers. Fails with
-    /// [`Failure::NotFound`] if the peer has voided any.
+    /// No key leaves before its ID is in the register, and its row is stored here and at a second machine if one answers.
+    /// Fails with [`Failure::NotFound`] if the peer has voided any.
     async fn enter(&self, route: &Route, ids: &[Uuid], own_ids: &[Uuid], keep_s: u32) -> Result<(), Failure> {
         let entry = |(id, own): (&Uuid, &Uuid)| Entry {
             id: *id,
@@ -231,7 +251,10 @@ impl Gateway {
         };
         let put = Change::Put { entries: ids.iter().zip(own_ids).map(entry).collect(), keep_s };
         let copy = self.tell_another(route, Task::Book(put.clone()));
-        let rows = tokio::join!(self.state.book.apply(route, put, false), copy).0?;
+        let registering = self.once_finalised(self.register_own(route, ids.to_vec(), keep_s));
+        let (rows, (), registered) =
+            tokio::join!(self.state.book.apply(route, put, false), copy, registering);
+        let rows = registered.and(rows)?;
         if self.host.is_revoked(&route.pair, route.revoked) {
             return Err(Failure::UNSURE);
         }

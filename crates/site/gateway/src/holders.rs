@@ -11,7 +11,7 @@ use uuid::Uuid;
 
 use crate::book::{Change, Entry, Fate, Row};
 use crate::errand::{Answers, Task};
-use crate::import::ENTRIES_IN_AN_ERRAND;
+use crate::import::in_errands;
 use crate::planted::{self, Bug};
 use crate::{Failure, Gateway, Machine, Pair, Route};
 
@@ -31,6 +31,11 @@ impl Route {
     /// Its pair, and its peer.
     pub(crate) fn names(&self) -> (&Pair, &str) {
         (&self.pair, &self.peer)
+    }
+
+    /// This machine is one of its gateway's.
+    pub(crate) fn is_served_here(&self) -> bool {
+        self.gateway.iter().any(|machine| machine.is_this_one)
     }
 
     pub(crate) fn is_held_here(&self) -> bool {
@@ -108,7 +113,7 @@ impl Gateway {
         let ids = Vec::from_iter(entries.iter().map(|entry| entry.id));
         let claimed = self.claim(route, &ids, false).await?;
         // So that a later void leaves it for a retry at whichever machine then serves.
-        for some in entries.chunks(ENTRIES_IN_AN_ERRAND) {
+        for some in in_errands(entries) {
             let row = |entry: &Entry| Row {
                 id: entry.id,
                 fate: Fate::Claimed,
@@ -128,7 +133,7 @@ impl Gateway {
     async fn claim(&self, route: &Route, ids: &[Uuid], is_trial: bool) -> Result<Vec<Entry>, Failure> {
         let has_caught_up = self.has_caught_up(route);
         let mut entries = self.claim_anywhere(route, ids, has_caught_up, is_trial).await?;
-        if route.gateway.iter().any(|machine| machine.is_this_one) {
+        if route.is_served_here() {
             self.claim_elsewhere(route, ids, is_trial).await?;
         }
         entries.iter_mut().for_each(|entry| entry.has_twin |= !has_caught_up);

@@ -9,12 +9,12 @@ use keybraid_types::{Refusal, Secret};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{Crossing, District, Pads};
+use crate::{Crossing, Pads, Register};
 
 /// How often the master's name has been revoked, and the slave's.
 pub type Revoked = [u32; 2];
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Pair {
     pub master: String,
     pub slave: String,
@@ -47,6 +47,8 @@ pub struct Route {
     pub terms: u64,
     pub revoked: Revoked,
     pub key_lifetime_s: u64,
+    /// The foreign application is enrolled to have our IDs labelled as version 4 UUIDs.
+    pub version_4_ids: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -76,6 +78,10 @@ pub struct Company {
     pub partner: Option<u64>,
     /// The node has given no key to any other run since then.
     pub since: std::time::Instant,
+    /// It serves with no partner, which cannot take over before the two have had a new session.
+    pub is_alone: bool,
+    /// It rises whenever the node may have gone on without this machine.
+    pub absences: u64,
 }
 
 pub trait Host: Send + Sync {
@@ -88,11 +94,8 @@ pub trait Host: Send + Sync {
     /// Every machine that may have had a book of these two names, under any of their holders.
     fn haunts(&self, pair: &Pair) -> Vec<Machine>;
 
-    /// The machines of every gateway, even one whose pairs have all been revoked.
-    fn gateways(&self) -> Vec<Machine>;
-
-    /// Those of the inward pairs that the directory names, and of which either name has ever been revoked.
-    fn revoked_districts(&self) -> Vec<(Pair, District)>;
+    /// One for each node that has ever been a gateway, in the same order at every machine.
+    fn registers(&self) -> Vec<Register>;
 
     /// The peer whose pair this was, if either name is revoked now.
     fn peer_of_revoked(&self, pair: &Pair) -> Option<String>;

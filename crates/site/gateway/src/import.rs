@@ -1,8 +1,8 @@
 //! Keys that a peer's master has made for a slave of ours.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::hash::{BuildHasher, RandomState};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -13,14 +13,15 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
-use crate::book::{Change, Entry, Fate, Row};
+use crate::book::{Change, Entry, Fate, Findings, Print, Row};
 use crate::errand::Task;
 use crate::messages::Status;
 use crate::planted::{self, Bug};
+use crate::repeats::Prints;
 use crate::{Crossing, Failure, Gateway, Kind, Machine, Pair, Route, lock};
 
-/// As many of the longest keys as fit in a request to a node.
-pub const ENTRIES_IN_AN_ERRAND: usize = 32;
+/// As many of the longest keys as fit in a request to a node, and as many with the longest extensions.
+const ENTRIES_IN_AN_ERRAND: [usize; 2] = [32, 8];
 /// Once a key is safe, the other holders have this long.
 pub const GRACE: Duration = Duration::from_millis(20);
 /// A key is not called `relayed` with less of its life left, or than a quarter of it.
@@ -33,9 +34,34 @@ pub struct Imports {
     /// The IDs that are being given pads.
     busy: Mutex<HashMap<Uuid, Pair>>,
     freed: Notify,
-    /// Its key is never stored, so a print says nothing once the run has ended.
-    printer: RandomState,
+    /// The last IDs could not be vetted.
+    is_in_doubt: AtomicBool,
     relieved: Mutex<HashMap<Pair, Instant>>,
+}
+
+/// A key as the peer has sent it.
+pub struct Offer {
+    pub id: Uuid,
+    pub key: Secret,
+    pub extension: String,
+}
+
+/// The keys of one call, once they are stored here.
+pub struct Intake {
+    pub rows: Vec<Row>,
+    /// Of the bytes that this call had.
+    prints: Prints,
+}
+
+/// What is known of IDs that this book lacks.
+#[derive(Default)]
+struct Vetting {
+    /// Another pair has had these.
+    taken: BTreeSet<Uuid>,
+    /// The keys that other books have for this pair.
+    known: Vec<Row>,
+    /// These may have been given out under another pad.
+    twins: HashSet<Uuid>,
 }
 
 struct Turn<'a>(&'a Imports, &'a [Uuid]);
@@ -66,38 +92,26 @@ impl Imports {
         let busy = lock(&self.busy);
         ids.iter().any(|id| busy.get(id).is_some_and(|pair| pair != own))
     }
-
-    /// Its first half stands for the run.
-    fn print(&self, key: &Secret) -> [u8; 16] {
-        (u128::from(self.printer.hash_one(())) << 64 | u128::from(self.printer.hash_one(key.expose())))
-            .to_be_bytes()
-    }
 }
 
 impl Gateway {
     /// Stores each new key here, under a pad. A repeat takes no pad, so the retry of a call that was refused half way
     /// goes on from there.
-    pub(crate) async fn take_in(
-        &self,
-        route: &Route,
-        keys: Vec<(Uuid, Secret)>,
-    ) -> Result<Vec<Row>, Failure> {
-        let ids = Vec::from_iter(keys.iter().map(|(id, _)| *id));
+    pub(crate) async fn take_in(&self, route: &Route, mut offers: Vec<Offer>) -> Result<Intake, Failure> {
+        let ids = Vec::from_iter(offers.iter().map(|offer| offer.id));
+        let prints = Prints::from_iter(offers.iter().map(|it| (it.id, Print::of(it.id, &it.key))));
         let _turn = self.state.imports.turn(&route.pair, &ids).await;
         let look = self.state.book.apply(route, Change::Look(ids.clone()), false);
         let (mut rows, ()) = tokio::try_join!(look, self.check_slave_can_collect(route))?;
-        let known = HashMap::<Uuid, &Row>::from_iter(rows.iter().map(|row| (row.id, row)));
-        let (repeats, mut new): (Vec<_>, Vec<_>) =
-            keys.into_iter().partition(|(id, _)| known.contains_key(id));
-        let repeats =
-            repeats.into_iter().filter_map(|(id, key)| Some((known[&id].entry.clone()?, key))).collect();
-        self.check_same_bytes(route, repeats).await?;
-        new.sort_by_key(|(_, key)| key.len());
-        let sizes = new.chunk_by(|a, b| a.1.len() == b.1.len());
+        self.compare(route, &rows, &prints).await?;
+        let known = HashSet::<Uuid>::from_iter(rows.iter().map(|row| row.id));
+        offers.retain(|offer| !known.contains(&offer.id));
+        offers.sort_by_key(|offer| offer.key.len());
+        let sizes = offers.chunk_by(|a, b| a.key.len() == b.key.len());
         for alike in Vec::from_iter(sizes.flat_map(|alike| alike.chunks(MAX_KEYS_PER_REQUEST as usize))) {
-            rows.extend(self.hide(route, alike).await?);
+            rows.extend(self.hide(route, alike, &prints).await?);
         }
-        Ok(rows)
+        Ok(Intake { rows, prints })
     }
 
     /// Every key that crosses is marked as single-path, whatever paths its pad took. A slave that is enrolled to refuse
@@ -112,74 +126,84 @@ impl Gateway {
         Ok(())
     }
 
-    /// By the print if this run made it, and otherwise by the pad. Once that has ended, the bytes reach nobody.
-    async fn check_same_bytes(&self, route: &Route, repeats: Vec<(Entry, Secret)>) -> Result<(), Failure> {
-        let imports = &self.state.imports;
-        let is_printed = |(first, key): &(Entry, Secret)| first.print[..8] == imports.print(key)[..8];
-        let mut unprinted =
-            Vec::from_iter(repeats.iter().filter(|it| !is_printed(it)).map(|(first, _)| first));
-        let find =
-            async |entries: &[&Entry]| self.find_pads(route, entries.iter().map(|it| it.pad).collect()).await;
-        let pads = match find(&unprinted).await {
-            Ok(pads) => pads,
-            // No node need say whether it still has a pad that the slave has had.
-            Err(_) => {
-                let (rows, _) =
-                    self.ask_enough(route, Change::Look(unprinted.iter().map(|it| it.id).collect())).await?;
-                unprinted.retain(|it| !rows.iter().any(|row| row.id == it.id && row.fate == Fate::Claimed));
-                find(&unprinted).await?
-            }
-        };
-        for repeat @ (first, key) in &repeats {
-            let is_same = match pads.get(&first.pad) {
-                _ if key.len() != first.hidden.len() => false,
-                None => !is_printed(repeat) || first.print == imports.print(key),
-                Some(pad) if pad.bytes.len() != key.len() => return Err(Failure::UNSURE),
-                Some(pad) => under(key, pad.bytes.clone()) == first.hidden,
-            };
-            if !is_same {
-                return Err(Failure::Invalid(format!("key {} came before with another value", first.id)));
-            }
-        }
-        Ok(())
-    }
-
     /// For one call to the core.
-    async fn hide(&self, route: &Route, keys: &[(Uuid, Secret)]) -> Result<Vec<Row>, Failure> {
+    async fn hide(&self, route: &Route, offers: &[Offer], prints: &Prints) -> Result<Vec<Row>, Failure> {
         let expires_unix_s = now_unix_s().saturating_add_unsigned(route.key_lifetime_s);
-        let ids = Vec::from_iter(keys.iter().map(|(id, _)| *id));
-        let pads = self.host.clone().issue(route.pair.clone(), keys.len() as u32, keys[0].1.len() as u32);
-        let (twins, census, pads) =
-            tokio::join!(self.possible_twins(route, ids.clone()), self.census(route, ids), pads);
+        let (count, key_bytes) = (offers.len() as u32, offers[0].key.len() as u32);
+        let (vetting, issue) = (self.vet(route, offers, prints), || {
+            self.host.clone().issue(route.pair.clone(), count, key_bytes)
+        });
+        // Side by side is quicker by a commit, but a peer's retries must not use up key for as long as a doubt lasts.
+        let (vetting, pads) = match self.state.imports.is_in_doubt.load(Relaxed) {
+            true => (Ok(vetting.await?), issue().await),
+            false => tokio::join!(vetting, issue()),
+        };
+        self.state.imports.is_in_doubt.store(vetting.is_err(), Relaxed);
         if let Err(Failure::Refused(Refusal::Quota)) = pads {
             self.relieve(route).await?;
         }
-        let mut entries = Vec::from_iter(keys.iter().zip(pads?).map(|((id, key), (pad, bytes))| Entry {
-            id: *id,
+        let pads = pads?;
+        let pad_ids = Vec::from_iter(pads.iter().map(|(id, _)| *id));
+        let Vetting { taken, known, twins } =
+            vetting.inspect_err(|_| self.give_up(route, pad_ids.clone()))?;
+        let mut entries = Vec::from_iter(offers.iter().zip(pads).map(|(offer, (pad, bytes))| Entry {
+            id: offer.id,
             pad,
-            hidden: under(key, bytes),
+            hidden: under(&offer.key, bytes),
             expires_unix_s,
-            has_twin: twins.contains(id) || !census.as_ref().is_ok_and(|it| it.is_whole),
+            has_twin: twins.contains(&offer.id),
             revoked: Some(route.revoked),
-            print: self.state.imports.print(key),
+            print: Some(prints[&offer.id]),
+            // A book of release 0.4.0 would drop it.
+            extension: if self.host.is_finalised() { offer.extension.clone() } else { String::new() },
         }));
-        let pads = Vec::from_iter(entries.iter().map(|entry| entry.pad));
-        let taken = census.inspect_err(|_| self.give_up(route, pads.clone()))?.taken;
-        let (barred, spare): (Vec<_>, _) =
-            entries.extract_if(.., |entry| taken.contains(&entry.id)).map(|it| (it.id, it.pad)).unzip();
+        let is_known = |id: &Uuid| known.iter().any(|row| row.id == *id);
+        let (old, spare): (Vec<_>, _) = entries
+            .extract_if(.., |entry| taken.contains(&entry.id) || is_known(&entry.id))
+            .map(|it| (it.id, it.pad))
+            .unzip();
         let storing = async {
-            let (mut rows, keep_s) = (Vec::new(), route.keep_s());
-            if !barred.is_empty() {
+            let (book, mut rows, keep_s) = (&self.state.book, Vec::new(), route.keep_s());
+            if !old.is_empty() {
                 self.give_up(route, spare);
-                rows = self.state.book.apply(route, Change::Void { ids: barred, keep_s }, false).await?;
+                let (repeats, barred) = old.into_iter().partition(is_known);
+                book.apply(route, Change::Merge(known.clone()), false).await?;
+                rows = book.apply(route, Change::Look(repeats), false).await?;
+                rows.extend(book.apply(route, Change::Void { ids: barred, keep_s }, false).await?);
             }
             let crossing =
                 |entry: &Entry| Crossing { kind: Kind::Imported, id: entry.id, own_id: Some(entry.pad) };
             self.record(route, entries.iter().map(crossing).collect()).await?;
-            rows.extend(self.state.book.apply(route, Change::Put { entries, keep_s }, false).await?);
+            rows.extend(book.apply(route, Change::Put { entries, keep_s }, false).await?);
             Ok(rows)
         };
-        storing.await.inspect_err(|_| self.host.pass(pads))
+        storing.await.inspect_err(|_| self.host.pass(pad_ids))
+    }
+
+    /// Enters their IDs in the register. It fails rather than take a key for new that may not be.
+    async fn vet(&self, route: &Route, offers: &[Offer], prints: &Prints) -> Result<Vetting, Failure> {
+        let ids = Vec::from_iter(offers.iter().map(|offer| offer.id));
+        let Some(Findings { taken, seen, .. }) =
+            self.once_finalised(self.register(route, ids.clone())).await?
+        else {
+            let (twins, census) =
+                tokio::join!(self.possible_twins(route, ids.clone()), self.census(route, ids.clone()));
+            let census = census?;
+            let twins = if census.is_whole { twins } else { HashSet::from_iter(ids) };
+            return Ok(Vetting { taken: census.taken, twins, ..Vetting::default() });
+        };
+        if seen.is_empty() {
+            return Ok(Vetting { taken, ..Vetting::default() });
+        }
+        // An earlier try has been refused, or has been taken in by another machine or disk.
+        let (mut known, is_whole) =
+            self.ask_enough(route, Change::Look(Vec::from_iter(seen.clone()))).await?;
+        if !is_whole && !seen.iter().all(|id| known.iter().any(|row| row.id == *id)) {
+            return Err(Failure::UNSURE);
+        }
+        known.retain(|row| row.entry.is_some());
+        self.compare(route, &known, prints).await?;
+        Ok(Vetting { taken, known, ..Vetting::default() })
     }
 
     /// Pads that hide nothing.
@@ -201,39 +225,36 @@ impl Gateway {
     }
 
     /// Brings keys that are stored here to the slave's node. A key has `failed` only once no book can give it out.
-    pub(crate) async fn relay(&self, route: &Route, rows: &[Row]) -> Result<Vec<(Uuid, Status)>, Failure> {
+    pub(crate) async fn relay(&self, route: &Route, intake: &Intake) -> Result<Vec<(Uuid, Status)>, Failure> {
+        let Intake { rows, prints } = intake;
         let entries = Vec::from_iter(rows.iter().filter_map(|row| row.entry.clone()));
-        let spreading = Vec::from_iter(
-            entries.chunks(ENTRIES_IN_AN_ERRAND).map(|entries| self.spread(route, entries.to_vec())),
-        );
-        let mut relayed = HashSet::<Uuid>::from_iter(try_join_all(spreading).await?.concat());
-        let ids = Vec::from_iter(rows.iter().map(|row| row.id).filter(|id| !relayed.contains(id)));
+        let spreading =
+            Vec::from_iter(in_errands(&entries).map(|entries| self.spread(route, entries.to_vec())));
+        let mut copies = try_join_all(spreading).await?.concat();
+        let alive = HashSet::<Uuid>::from_iter(copies.iter().map(|row| row.id));
+        let ids = Vec::from_iter(rows.iter().map(|row| row.id).filter(|id| !alive.contains(id)));
         if !ids.is_empty() {
             let is_collected = |row: &Row| {
                 row.fate == Fate::Claimed && row.entry.as_ref().is_some_and(|it| !self.is_revoked(route, it))
             };
-            let ended = self.end(route, ids).await?;
-            relayed.extend(
-                ended.into_iter().filter(|(_, rows)| rows.iter().any(is_collected)).map(|(id, _)| id),
-            );
+            copies.extend(self.end(route, ids).await?.into_values().flatten().filter(is_collected));
+        }
+        let relayed = HashSet::<Uuid>::from_iter(copies.iter().map(|row| row.id));
+        copies.extend(rows.iter().filter(|row| relayed.contains(&row.id)).cloned());
+        if !self.compare(route, &copies, prints).await? && !planted::has(Bug::TrustUncompared) {
+            return Err(Failure::UNSURE);
         }
         let status = |id: &Uuid| if relayed.contains(id) { Status::Relayed } else { Status::Failed };
         Ok(rows.iter().map(|row| (row.id, status(&row.id))).collect())
     }
 
-    /// Returns the IDs that a machine of the slave's and one more have, and that are alive in every book.
-    async fn spread(&self, route: &Route, mut entries: Vec<Entry>) -> Result<Vec<Uuid>, Failure> {
+    /// Returns the rows of the keys that a machine of the slave's and one more have, and that are alive in every book.
+    async fn spread(&self, route: &Route, mut entries: Vec<Entry>) -> Result<Vec<Row>, Failure> {
         loop {
             let put = Change::Put { entries: entries.clone(), keep_s: route.keep_s() };
-            let (rows, mut is_whole) = self.ask_enough(route, put).await?;
+            let (mut rows, is_whole) = self.ask_enough(route, put).await?;
             let dead = self.dead_among(route, &rows).await?;
             entries.retain(|entry| !dead.contains(&entry.id));
-            // Until now they may have been in this book alone, which another pair's census can do without.
-            let unmarked = Vec::from_iter(entries.iter().filter(|it| !it.has_twin).map(|it| it.id));
-            if is_whole && !unmarked.is_empty() {
-                let census = self.census(route, unmarked).await?;
-                is_whole = census.is_whole && census.taken.is_empty();
-            }
             let twins = Vec::from_iter(
                 rows.iter()
                     .filter_map(|row| row.entry.as_ref())
@@ -241,7 +262,8 @@ impl Gateway {
                     .map(|it| it.id),
             );
             if entries.iter().all(|entry| entry.has_twin || !twins.contains(&entry.id)) {
-                return Ok(entries.iter().map(|entry| entry.id).collect());
+                rows.retain(|row| !dead.contains(&row.id));
+                return Ok(rows);
             }
             entries.iter_mut().for_each(|entry| entry.has_twin |= twins.contains(&entry.id));
         }
@@ -307,7 +329,7 @@ impl Gateway {
         }
     }
 
-    /// Those of these new IDs that the gateway's other machine may have taken in.
+    /// Until `finalise`: those of these new IDs that the gateway's other machine may have taken in.
     async fn possible_twins(&self, route: &Route, ids: Vec<Uuid>) -> HashSet<Uuid> {
         if route.gateway.len() == 1 {
             return HashSet::new();
@@ -319,7 +341,11 @@ impl Gateway {
     }
 }
 
-fn under(key: &Secret, mut pad: Secret) -> Secret {
+pub fn in_errands(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
+    entries.chunks(ENTRIES_IN_AN_ERRAND[usize::from(entries.iter().any(|entry| !entry.extension.is_empty()))])
+}
+
+pub fn under(key: &Secret, mut pad: Secret) -> Secret {
     pad.xor(key.expose());
     pad
 }

@@ -6,7 +6,7 @@
 //!   says `relayed`. For a slow peer, keys are kept `ready`.
 //! - Inward (`import`): the gateway takes a key of the pair as a pad, and hides the peer's key under it. The result is
 //!   no secret. It goes in the `book` of each of the `holders`, and the slave's node collects the pad to open it.
-//!   A `census` shows that no other pair has had its ID.
+//!   The `register` shows that no other pair has had its ID.
 //! - Ending: a key lives as long as its pad (`pads`). A peer's `voids` end both. What is owed to the peer or to a
 //!   silent machine is stored, and retried by the `chores`.
 
@@ -26,6 +26,8 @@ mod pads;
 mod peer;
 mod planted;
 mod ready;
+mod register;
+mod repeats;
 mod revocations;
 #[cfg(test)]
 mod search;
@@ -45,11 +47,11 @@ use anyhow::Context;
 use keybraid_tls::Credentials;
 
 pub use bindings::Token;
-pub use book::Entry;
-pub use census::District;
+pub use book::{Entry, Sealing};
 pub use host::{Company, Failure, Host, Machine, Pair, Revoked, Route};
 pub use pads::{Pad, Pads};
 pub use ready::Order;
+pub use register::Register;
 pub use settings::Settings;
 pub use trail::{Crossing, Kind};
 
@@ -59,7 +61,7 @@ pub struct State {
     book: book::Book,
     wire: Option<Arc<dyn lines::Wire>>,
     copies: catch_up::Copies,
-    districts: Mutex<Arc<census::Districts>>,
+    registers: register::Registers,
     imports: import::Imports,
     exports: export::Exports,
     labels: bindings::Labels,
@@ -76,7 +78,12 @@ pub struct State {
 
 impl State {
     /// `node` is shown to each peer that has no `cert` of its own.
-    pub fn new(settings: Settings, node: &Credentials, data: &Path) -> anyhow::Result<Self> {
+    pub fn new(
+        settings: Settings,
+        node: &Credentials,
+        data: &Path,
+        sealing: Sealing,
+    ) -> anyhow::Result<Self> {
         let mut peers = BTreeMap::new();
         for settings in settings.peers {
             let name = settings.name.clone();
@@ -84,7 +91,7 @@ impl State {
             let peer = peer.with_context(|| format!("the gateway's peer {name:?}"))?;
             peers.insert(name, Arc::new(peer));
         }
-        Ok(Self::with(peers, book::Book::new(data), None))
+        Ok(Self::with(peers, book::Book::new(data, sealing), None))
     }
 
     fn with(
@@ -92,14 +99,14 @@ impl State {
         book: book::Book,
         wire: Option<Arc<dyn lines::Wire>>,
     ) -> Self {
-        let (copies, districts, imports, exports, labels, shelves, lines, owing, stranded, news) =
+        let (copies, registers, imports, exports, labels, shelves, lines, owing, stranded, news) =
             Default::default();
         Self {
             peers,
             book,
             wire,
             copies,
-            districts,
+            registers,
             imports,
             exports,
             labels,
@@ -122,14 +129,14 @@ impl State {
         lock(&self.owing).iter().map(|queue| queue.peer.clone()).chain(stranded).collect()
     }
 
-    /// The machines from which this one has yet to copy some of a peer's keys.
-    pub fn awaited_books(&self) -> BTreeSet<String> {
-        self.copies.awaited()
+    /// Whether `gateway.toml` has `version_4_ids` for this peer.
+    pub fn is_set_to_version_4(&self, peer: &str) -> bool {
+        self.peers.get(peer).is_some_and(|peer| peer.settings.version_4_ids)
     }
 
-    /// How many pairs' books this machine has yet to copy.
-    pub fn pairs_catching_up(&self) -> usize {
-        self.copies.unfinished()
+    /// After each change of this machine's [`Company`].
+    pub fn review_registers(&self) {
+        self.registers.review();
     }
 
     /// After a change of the map. A relay or a device that saw them may have been replaced, or a machine that has given out
@@ -158,6 +165,20 @@ impl State {
 pub struct Gateway {
     pub state: Arc<State>,
     pub host: Arc<dyn Host>,
+}
+
+impl Gateway {
+    /// How many pairs' books and gateways' registers this machine has yet to copy. Release 0.4.0 keeps no register.
+    pub fn catching_up(&self) -> usize {
+        self.state.copies.unfinished()
+            + if self.host.is_finalised() { self.registers_catching_up() } else { 0 }
+    }
+
+    /// The machines from which this one has yet to copy them.
+    pub fn awaited_books(&self) -> BTreeSet<String> {
+        let registers = self.host.is_finalised().then(|| self.awaited_registers());
+        self.state.copies.awaited().into_iter().chain(registers.unwrap_or_default()).collect()
+    }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

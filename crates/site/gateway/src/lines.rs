@@ -14,7 +14,6 @@ use tokio::time::{Instant, timeout};
 use crate::lock;
 
 const MAX_CONNECTIONS: usize = 256;
-const MAX_REPLY_BYTES: usize = 512 << 10;
 /// A spare connection is closed once it has had no call for this long.
 const MAX_IDLE: Duration = Duration::from_secs(60);
 /// A longer silence means a dead connection.
@@ -40,6 +39,7 @@ pub trait Wire: Send + Sync {
 
 pub struct Lines {
     url: String,
+    max_reply_bytes: usize,
     wire: Option<Arc<dyn Wire>>,
     idle: Mutex<Vec<Line>>,
     room: Semaphore,
@@ -59,9 +59,16 @@ impl Post {
 }
 
 impl Lines {
-    pub fn new(url: &str, wire: Option<Arc<dyn Wire>>) -> Self {
+    pub fn new(url: &str, max_reply_bytes: usize, wire: Option<Arc<dyn Wire>>) -> Self {
         let (idle, failed_at) = Default::default();
-        Self { url: url.into(), wire, idle, room: Semaphore::new(MAX_CONNECTIONS), failed_at }
+        Self {
+            url: url.into(),
+            max_reply_bytes,
+            wire,
+            idle,
+            room: Semaphore::new(MAX_CONNECTIONS),
+            failed_at,
+        }
     }
 
     /// Nothing is sent to a server, or believed from it, unless it `is_expected` at that moment. If a kept connection
@@ -84,7 +91,7 @@ impl Lines {
                     outcome => return outcome,
                 }
             }
-            let connection = endpoint()?.with_reply_limit(MAX_REPLY_BYTES).connect().await?;
+            let connection = endpoint()?.with_reply_limit(self.max_reply_bytes).connect().await?;
             let server = connection.peer().map_err(io::Error::other)?;
             self.send_on(Line { connection, server, used: Instant::now() }, &is_expected, request).await
         };
@@ -147,7 +154,7 @@ mod tests {
         let server = Server::new(api_server(&own, &trust).unwrap(), ServeLimits::default());
         tokio::spawn(server.serve(listener, async |_, _| response::json(StatusCode::OK, &())));
 
-        let (lines, opened) = (Lines::new(&url, None), Cell::new(0));
+        let (lines, opened) = (Lines::new(&url, 1024, None), Cell::new(0));
         let endpoint = || {
             opened.update(|count| count + 1);
             Endpoint::new(&url, api_client(&own, &trust, Role::Node).unwrap())

@@ -1,10 +1,14 @@
 //! ETSI GS QKD 020's messages, as V1.1.1 has them.
 
+use std::collections::BTreeMap;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use keybraid_types::{MAX_KEY_BYTES, Secret};
-use serde::de::{DeserializeOwned, Error, IgnoredAny, MapAccess, Visitor, value::MapAccessDeserializer};
+use serde::de::{DeserializeOwned, Error, MapAccess, Visitor, value::MapAccessDeserializer};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+use serde_json::{Map, Value};
 use uuid::Uuid;
 
 use crate::{Failure, Pair};
@@ -17,6 +21,8 @@ pub const VOID_PATH: &str = "/kmapi/v1/ext_keys/void";
 /// In one call, or one acknowledgement.
 pub const MAX_IDS: usize = 1024;
 pub const MIN_KEY_BYTES: u32 = 16;
+/// For one key, its call's included. It bounds what a peer can have stored.
+pub const MAX_EXTENSION_BYTES: usize = 2048;
 /// The standard says nothing of how long a peer keeps a key. A Keybraid that keeps it for any other time says so.
 pub(crate) const USUAL_LIFETIME_S: u64 = 3600;
 const LIFETIME: &str = "keybraid_key_lifetime_s=";
@@ -33,7 +39,7 @@ pub struct Keys {
     pub ack_callback_url: Option<String>,
     #[serde(default, skip_serializing)]
     pub extension_mandatory: Extension,
-    #[serde(default, skip_serializing)]
+    #[serde(default, skip_serializing_if = "Extension::is_empty")]
     pub extension_optional: Extension,
 }
 
@@ -89,18 +95,48 @@ pub enum Status {
     NotPresent,
 }
 
-/// The names of its members. None is known, and their values are dropped.
-#[derive(Debug, Default)]
-pub struct Extension(pub Vec<String>);
+/// None of its members is known. Their values stay as they were written.
+#[derive(Debug, Default, Serialize)]
+pub struct Extension(pub BTreeMap<String, Box<RawValue>>);
 
 impl<'de> Deserialize<'de> for Extension {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let members = std::collections::BTreeMap::<String, IgnoredAny>::deserialize(deserializer)?;
+        let members = BTreeMap::deserialize(deserializer)?;
         match members.len() {
-            1..=1024 => Ok(Self(members.into_keys().collect())),
+            1..=1024 => Ok(Self(members)),
             _ => Err(D::Error::custom("an extension needs 1 to 1024 members")),
         }
     }
+}
+
+impl Extension {
+    /// No text is no extension.
+    pub(crate) fn parse(text: &str) -> Result<Self, Failure> {
+        if text.is_empty() { Ok(Self::default()) } else { parse(text.as_bytes()) }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+/// Of a master's optional extensions, those whose names the standard allows: `E`, an enterprise number and `_`, and
+/// then any. A peer may refuse the call for another.
+pub fn to_pass_on(mut members: Map<String, Value>) -> Result<String, Failure> {
+    let is_number = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    members.retain(|name, _| {
+        name.strip_prefix('E')
+            .and_then(|rest| rest.split_once('_'))
+            .is_some_and(|(number, _)| is_number(number))
+    });
+    text_of(&members)
+}
+
+fn text_of(extensions: &impl Serialize) -> Result<String, Failure> {
+    let text = serde_json::to_string(extensions).expect("they are plain data");
+    let rule = format_args!("a key's extensions may take {MAX_EXTENSION_BYTES} bytes across a gateway");
+    require(text.len() <= MAX_EXTENSION_BYTES, rule)?;
+    Ok(if text == "{}" { String::new() } else { text })
 }
 
 /// Read only from a JSON object. Serde would also take its members' values in an array.
@@ -172,10 +208,20 @@ impl Keys {
         Ok(call)
     }
 
+    /// What each key's slave is to get with it: the key's own `extension`, and the call's `extension_optional`.
+    pub fn extensions(&self) -> Result<Vec<String>, Failure> {
+        let of_key = |Object(key): &Object<Key>| {
+            let both = [("extension", &key.extension), ("extension_optional", &self.extension_optional)];
+            text_of(&BTreeMap::from_iter(both.into_iter().filter(|(_, it)| !it.is_empty())))
+        };
+        self.keys.iter().map(of_key).collect()
+    }
+
     /// In one buffer that never grows, so that no copy of a key is left behind.
     pub(crate) fn encode(
         pair: &Pair,
         keys: Vec<(Uuid, Secret)>,
+        extension_optional: Extension,
         ack_callback_url: Option<String>,
     ) -> Vec<u8> {
         let room: usize = keys.iter().map(|(_, key)| 64 + 2 * key.len()).sum();
@@ -186,9 +232,9 @@ impl Keys {
             target_sae_ids: vec![pair.slave.clone()],
             ack_callback_url,
             extension_mandatory: Extension::default(),
-            extension_optional: Extension::default(),
+            extension_optional,
         };
-        let mut body = Vec::with_capacity(room + 2048);
+        let mut body = Vec::with_capacity(room + 2048 + MAX_EXTENSION_BYTES);
         serde_json::to_writer(&mut body, &call).expect("a call is plain data");
         body
     }

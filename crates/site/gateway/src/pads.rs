@@ -38,13 +38,8 @@ impl Gateway {
         route: &Route,
         ids: Vec<Uuid>,
     ) -> Result<HashMap<Uuid, Pad>, Failure> {
-        let mut found = HashMap::new();
-        if ids.is_empty() {
-            return Ok(found);
-        }
-        let own = self.ask_node(route, &route.gateway, Task::Pads(ids.clone())).await;
-        let has_heard_gateway =
-            own.map(|own| found.extend(own.unfinished.into_iter().map(|pad| (pad.id, pad)))).is_ok();
+        let own = self.own_pads(route, ids.clone()).await;
+        let (has_heard_gateway, mut found) = (own.is_ok(), own.unwrap_or_default());
         let (missing, mut has_heard_home) =
             (Vec::from_iter(ids.into_iter().filter(|id| !found.contains_key(id))), false);
         let others = route.home.iter().chain(&route.former).filter(|_| !missing.is_empty());
@@ -60,6 +55,19 @@ impl Gateway {
             }
         }
         Ok(found)
+    }
+
+    /// Those that the gateway holds. Only its own machines are told their bytes.
+    pub(crate) async fn own_pads(
+        &self,
+        route: &Route,
+        ids: Vec<Uuid>,
+    ) -> Result<HashMap<Uuid, Pad>, Failure> {
+        if ids.is_empty() {
+            return Ok(HashMap::new());
+        }
+        let own = self.ask_node(route, &route.gateway, Task::Pads(ids)).await?;
+        Ok(own.unfinished.into_iter().map(|pad| (pad.id, pad)).collect())
     }
 
     /// The answer of whichever of a node's machines is active. If that is this one, no other is asked.

@@ -29,6 +29,7 @@ const MAX_VOIDS_REMEMBERED: usize = 1 << 16;
 const MAX_CONNECTIONS: usize = 512;
 const MAX_CALLBACK_BYTES: usize = 2048;
 const MAX_BODY_BYTES: usize = 256 << 10;
+const MAX_REPLY_BYTES: usize = 512 << 10;
 /// How long a key, a void or an acknowledgement is tried for.
 pub const PERSISTENCE: Duration = Duration::from_secs(10);
 /// Stored voids leave at a quarter of a Keybraid's usual `max_keys_per_s`, so that they starve no pair.
@@ -86,7 +87,7 @@ impl Peer {
         Ok(Self {
             server: Server::new(server, limits),
             tls: Mutex::new((client, trust)),
-            lines: settings.urls.iter().map(|url| Lines::new(url, wire.clone())).collect(),
+            lines: settings.urls.iter().map(|url| Lines::new(url, MAX_REPLY_BYTES, wire.clone())).collect(),
             preferred: 0.into(),
             is_failing: false.into(),
             inward: Arc::new(Semaphore::new(MAX_KEYS_IN_FLIGHT)),

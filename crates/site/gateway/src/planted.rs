@@ -14,6 +14,18 @@ pub enum Bug {
     ClaimFirst,
     /// W678: believe a row whatever its checksum.
     NoChecksum,
+    /// K664: hear a register through a machine that has yet to copy it.
+    TrustEmptyRegister,
+    /// K1093: hear no other gateway's register.
+    OwnRegisterOnly,
+    /// K1114: take the form of a pair's IDs from the books and the settings.
+    FormFromBooks,
+    /// P1341: take a pair that this book lacks for one that has had no keys.
+    DenyUnknownPair,
+    /// W790: believe a row that has no seal.
+    TrustUnsealed,
+    /// W790: call a repeat `relayed` whose bytes cannot be compared.
+    TrustUncompared,
     /// W786: let a token have other keys once its first are finished.
     ForgetToken,
 }

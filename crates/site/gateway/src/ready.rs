@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use keybraid_types::Secret;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 use uuid::Uuid;
@@ -38,6 +39,8 @@ pub struct Order {
     pub keys: Keys,
     /// Its retry gets the same keys, so it can neither take another call's nor leave its own.
     pub token: Option<Token>,
+    /// Its optional extensions, as a JSON object, or nothing.
+    pub extension: String,
     pub came: Instant,
     pub deadline: Instant,
     /// It is dropped unused if the master will never get the keys.
@@ -84,8 +87,8 @@ struct Left {
     _on_shelf: oneshot::Sender<()>,
 }
 
-/// The terms, and the number and size of the keys.
-type Kind = (u64, usize, usize);
+/// The terms, the number and size of the keys, and a digest of the extensions that went with them.
+type Kind = (u64, usize, usize, [u8; 32]);
 
 impl Default for Shelves {
     fn default() -> Self {
@@ -190,7 +193,8 @@ impl Gateway {
         let (shelf, deadline, may_repeat) =
             (self.state.shelves.of(&route.pair), order.deadline, order.token.is_some());
         let (last, key) = order.keys.iter().max_by_key(|(id, _)| *id).ok_or(Failure::UNSURE)?;
-        let (last, kind) = (*last, (route.terms, order.keys.len(), key.len()));
+        let (last, kind) =
+            (*last, (route.terms, order.keys.len(), key.len(), Sha256::digest(&order.extension).into()));
         let (machine, highest) = {
             let shelf = lock(&shelf.0);
             (shelf.machine % route.gateway.len(), shelf.highest)
@@ -255,14 +259,18 @@ impl Gateway {
         order: Order,
         ([first, last], kind): ([Uuid; 2], Kind),
     ) -> oneshot::Receiver<Result<Keys, Failure>> {
-        let Order { keys, token, came, on_relayed, .. } = order;
+        let Order { keys, token, extension, came, on_relayed, .. } = order;
         let may_repeat = token.is_some();
         let (ids, keys): (Vec<Uuid>, Vec<Secret>) = keys.into_iter().unzip();
         let (shelf, mut machines) = (self.state.shelves.of(&route.pair), route.gateway.clone());
         machines.rotate_left(machine);
         machines.sort_by_key(|machine| self.lines_to(machine, &route.peer).is_silent());
         let machine = route.gateway.iter().position(|it| *it == machines[0]).unwrap_or(machine);
-        let asking = self.ask_first_running(machines, route.names(), Task::Export { ids, may_repeat, token });
+        let asking = self.ask_first_running(
+            machines,
+            route.names(),
+            Task::Export { ids, may_repeat, token, extension },
+        );
         let ((caller, own), own_lifetime_s) = (oneshot::channel(), route.key_lifetime_s);
         lock(&shelf.0).in_flight += 1;
         tokio::spawn(async move {

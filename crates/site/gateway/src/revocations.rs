@@ -91,7 +91,7 @@ impl Gateway {
         ids: Vec<Uuid>,
     ) -> Result<Report, Failure> {
         let is_among = |machines: Vec<Machine>| machines.iter().any(|machine| machine.name == caller);
-        if !is_among(self.host.gateways()) || !is_among(self.host.haunts(&pair)) {
+        if !is_among(self.state.registers.gateways()) || !is_among(self.host.haunts(&pair)) {
             return Err(Failure::Forbidden(format!("{caller:?} was not that pair's gateway")));
         }
         let peer = self.host.peer_of_revoked(&pair).ok_or(Failure::UNSURE)?;

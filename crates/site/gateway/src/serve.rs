@@ -12,12 +12,14 @@ use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
-use crate::book::{Duty, Row, Tenant};
+use crate::book::{Duty, Tenant};
+use crate::import::{Intake, Offer};
 use crate::lines::Post;
 use crate::messages::{
-    ACK_PATH, Ack, KEYS_PATH, Keys, MAX_IDS, Status, UNCONFIRMED, VERSIONS_PATH, VOID_PATH, Void,
+    ACK_PATH, Ack, KEYS_PATH, Key, Keys, MAX_IDS, Object, Status, UNCONFIRMED, VERSIONS_PATH, VOID_PATH, Void,
 };
 use crate::peer::{Backoff, PERSISTENCE, Peer};
+use crate::planted::{self, Bug};
 use crate::{Failure, Gateway, Pair, Route};
 
 /// A call that takes longer gets 503, and goes on. Another Keybraid waits a little longer than this.
@@ -158,17 +160,17 @@ impl Gateway {
             return Err(Failure::Forbidden(format!("{:?} is not this peer's", route.pair.master)).into());
         }
         call.ack_callback_url.iter().try_for_each(|url| peer.machine_at(url).map(drop))?;
-        if let Some(name) = call.extension_mandatory.0.first() {
+        if let Some(name) = call.extension_mandatory.0.keys().next() {
             let cause = format!("{name:?} is not supported");
             return Err(Problem(StatusCode::SERVICE_UNAVAILABLE, UNSUPPORTED_EXTENSION, cause));
         }
-        let room = peer.admit(call.keys.len())?;
-        let rows = self
-            .take_in(&route, call.keys.into_iter().map(|key| (key.0.key_id, key.0.value)).collect())
-            .await?;
-        peer.charge(rows.len());
+        let (extensions, room) = (call.extensions()?, peer.admit(call.keys.len())?);
+        let offer =
+            |(Object(key), extension): (Object<Key>, _)| Offer { id: key.key_id, key: key.value, extension };
+        let intake = self.take_in(&route, call.keys.into_iter().zip(extensions).map(offer).collect()).await?;
+        peer.charge(intake.rows.len());
         let Some(callback) = call.ack_callback_url else {
-            return Ok(json(StatusCode::OK, &self.try_relay(&route, &rows).await?));
+            return Ok(json(StatusCode::OK, &self.try_relay(&route, &intake).await?));
         };
         // If every try fails, nothing is acknowledged, and the standard has the peer try again or void.
         let (gateway, peer) = (self.clone(), peer.clone());
@@ -176,7 +178,7 @@ impl Gateway {
             let (_room, mut backoff) = (room, Backoff::FIRST);
             // Each try finds the outcome afresh, so that no `relayed` is sent after a void or a revocation.
             let attempt =
-                async || peer.acknowledge(&callback, &gateway.try_relay(&route, &rows).await?).await;
+                async || peer.acknowledge(&callback, &gateway.try_relay(&route, &intake).await?).await;
             while attempt().await.is_err() {
                 backoff.pause().await;
             }
@@ -184,8 +186,8 @@ impl Gateway {
         Ok(empty(StatusCode::ACCEPTED))
     }
 
-    async fn try_relay(&self, route: &Route, rows: &[Row]) -> Result<Vec<Ack>, Failure> {
-        let acks = Ack::group(&route.pair, self.relay(route, rows).await?);
+    async fn try_relay(&self, route: &Route, intake: &Intake) -> Result<Vec<Ack>, Failure> {
+        let acks = Ack::group(&route.pair, self.relay(route, intake).await?);
         Ok(acks.into_iter().map(|ack| ack.stating(route.key_lifetime_s)).collect())
     }
 
@@ -219,14 +221,24 @@ impl Gateway {
         Ok(empty(StatusCode::ACCEPTED))
     }
 
-    /// Keys outlive a restriction that parts their pair. Only a peer that has shared some learns that the pair exists.
+    /// Keys outlive a restriction that parts their pair. Only a peer that has shared some learns that the pair exists, so
+    /// the registers are asked whatever the names, and their silence gets 503 for any.
     async fn route_of_earlier_keys(&self, peer: &Peer, call: &Void) -> Result<Option<Route>, Failure> {
         let [slave] = &call.target_sae_ids[..] else { return Ok(None) };
-        let pair = Pair { master: call.initiator_sae_id.clone(), slave: slave.clone() };
-        let route = self.host.whereabouts(pair.clone()).filter(|route| route.peer == peer.settings.name);
-        let Some(route) = route else { return Ok(None) };
-        let tenant = Tenant { pair, peer: route.peer.clone(), revoked: route.revoked };
-        Ok(self.state.book.run(|table| table.tenants()).await?.contains(&tenant).then_some(route))
+        let (pair, name) =
+            (Pair { master: call.initiator_sae_id.clone(), slave: slave.clone() }, &peer.settings.name);
+        if self.host.peer_of_revoked(&pair).as_ref() == Some(name) {
+            return Ok(None);
+        }
+        let route = self.host.whereabouts(pair.clone()).filter(|route| route.peer == *name);
+        let revoked = route.as_ref().map(|route| route.revoked).unwrap_or_default();
+        let tenant = Tenant { pair, peer: name.clone(), revoked };
+        let has_had_keys = self.state.book.run(|table| table.tenants()).await?.contains(&tenant)
+            || !planted::has(Bug::DenyUnknownPair) && {
+                let _room = peer.admit_void(&tenant, 1)?;
+                self.has_had_keys((&tenant.pair, name), revoked).await?
+            };
+        Ok(route.filter(|_| has_had_keys))
     }
 
     /// A pair's keys have ended with its revocation. The peer must hear that, or it would go on asking and warning.
@@ -266,7 +278,7 @@ impl Gateway {
 }
 
 fn served_here(route: Route) -> Result<Route, Failure> {
-    route.gateway.iter().any(|machine| machine.is_this_one).then_some(route).ok_or(Failure::UNREACHABLE)
+    route.is_served_here().then_some(route).ok_or(Failure::UNREACHABLE)
 }
 
 fn admit_void(peer: &Peer, call: &Void) -> Result<OwnedSemaphorePermit, Failure> {

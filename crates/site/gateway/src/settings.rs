@@ -38,9 +38,8 @@ pub struct PeerSettings {
     /// What to show it. Default: the machine's own certificate and key.
     pub cert: Option<PathBuf>,
     pub key: Option<PathBuf>,
-    /// Labels our IDs as version 4 UUIDs, which keeps their order. It is off since the applications' IDs then differ
-    /// by a digit from those in the nodes' trails. Turn it on for a peer that refuses version 8.
-    /// See `journal/decisions/gateway.md`.
+    /// As release 0.4.0 has it. `admin finalise` moves it into each foreign application's enrolment, and it then has
+    /// no effect.
     #[serde(default)]
     pub version_4_ids: bool,
     /// Sends no callback address, which saves a request for each call; the gain was not measured. It is off since the

@@ -31,6 +31,7 @@ impl Host for Core {
             terms,
             revoked,
             key_lifetime_s: 1,
+            version_4_ids: false,
         })
     }
 
@@ -47,11 +48,7 @@ impl Host for Core {
         })
     }
 
-    fn gateways(&self) -> Vec<Machine> {
-        Vec::new()
-    }
-
-    fn revoked_districts(&self) -> Vec<(Pair, crate::District)> {
+    fn registers(&self) -> Vec<Register> {
         Vec::new()
     }
 
@@ -107,7 +104,12 @@ async fn a_row_outlives_its_time_unless_its_pad_is_known_to_have_ended() {
     for (held, expected) in [(Some(vec![first]), vec![first]), (None, vec![first, second])] {
         let folder = tempfile::tempdir().unwrap();
         let gateway = Gateway {
-            state: State::with(BTreeMap::new(), book::Book::new(folder.path()), None).into(),
+            state: State::with(
+                BTreeMap::new(),
+                book::Book::new(folder.path(), Sealing::new(b"", true)),
+                None,
+            )
+            .into(),
             host: Arc::new(Core(held)),
         };
         let route = gateway.host.route(Pair { master: "zoe".into(), slave: "alice".into() }).unwrap();

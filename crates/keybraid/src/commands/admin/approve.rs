@@ -68,6 +68,11 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
                     "nothing was changed, since {name:?} could no longer call by SKIP. Propose `finalise` again"
                 );
             }
+            if finalises && let Some(name) = deployment.forms_to_enrol().await?.first() {
+                bail!(
+                    "nothing was changed, since {name:?} would lose its version 4 IDs. Propose `finalise` again"
+                );
+            }
             if finalises
                 && let Some(stay) = Stopped::left_out(&deployment, &survey)?.lost_homes(&deployment)?.first()
             {

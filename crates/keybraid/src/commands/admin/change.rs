@@ -45,6 +45,9 @@ pub enum Change {
         /// It is another operator's, and lives behind this peer in the node's gateway.toml
         #[arg(long, value_name = "PEER", requires = "peers", conflicts_with_all = ["shielded", "refuse_single_path", "recovery"])]
         behind: Option<String>,
+        /// That peer takes only version 4 UUIDs as key IDs
+        #[arg(long, requires = "behind")]
+        version_4_ids: bool,
         /// The most key that it may ask for, over all of its pairs [default: no limit]
         #[arg(long, value_name = "BITS")]
         max_bits_per_s: Option<NonZeroU32>,
@@ -301,6 +304,7 @@ pub(super) fn edit(
             accept_single_path,
             short_keys,
             behind,
+            version_4_ids,
             recovery,
             max_bits_per_s,
             peers,
@@ -314,6 +318,7 @@ pub(super) fn edit(
                 accept_single_path,
                 short_keys,
                 behind,
+                version_4_ids,
                 recovery,
                 max_bits_per_s,
                 peers,

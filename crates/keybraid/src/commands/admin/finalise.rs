@@ -128,13 +128,21 @@ async fn put_in_force(dir: &Path, manner: Manner, formats: Formats) -> Result<bo
         if manner.force {
             publication.stopped = Stopped::left_out(&deployment, &survey)?;
         }
-        let routers = match formats.allows(AFTER_0_4) && !Operator::open(dir)?.map.formats.allows(AFTER_0_4) {
-            true => deployment.enrol_skip_callers(&survey, manner.force)?,
-            false => Vec::new(),
+        let (routers, foreign) = match formats.allows(AFTER_0_4)
+            && !Operator::open(dir)?.map.formats.allows(AFTER_0_4)
+        {
+            true => {
+                (deployment.enrol_skip_callers(&survey, manner.force)?, deployment.forms_to_enrol().await?)
+            }
+            false => Default::default(),
         };
+        deployment.enrol_forms(&foreign)?;
         let announce = |_: &Deployment| {
             routers.iter().for_each(|name| {
                 println!("{name:?} has called by SKIP, so it is now enrolled with refuse_single_path.")
+            });
+            foreign.iter().for_each(|name| {
+                println!("{name:?} is now enrolled with version_4_ids. Move that from gateway.toml to the network's file.")
             });
             Ok(())
         };

@@ -116,6 +116,12 @@ impl Awkward {
         self.send_as(&self.credentials("border"), 0, &Request::post(path, call.to_string())).await.unwrap()
     }
 
+    /// That of the first answer, once the gateway listens.
+    pub async fn first_status(&self, path: &str, call: &Value) -> StatusCode {
+        let (own, request) = (self.credentials("border"), Request::post(path, call.to_string()));
+        eventually(async || self.send_as(&own, 0, &request).await).await.status
+    }
+
     /// Tries again after a 503 or no answer, as the standard says.
     pub async fn insist_at(&self, machine: u16, path: &str, call: &Value) -> Reply {
         let (own, request) = (self.credentials("border"), Request::post(path, call.to_string()));

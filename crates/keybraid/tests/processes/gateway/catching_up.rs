@@ -83,7 +83,9 @@ async fn a_key_that_only_a_silent_machine_remembers_is_neither_denied_nor_repeat
     let (alice, request) = (peer.net.app("alice"), Request::dec_keys("zoe", &[waiting.id]));
     assert_eq!(once_listening(async || alice.send(&request).await).await.unwrap().status, 503);
     peer.net.restart("city");
-    assert_eq!(peer.outcome(KEYS, &sending([&taken])).await, "relayed");
+    peer.settle().await;
+    // Its pad has ended and its print is lost, so nothing says whether these are the same bytes.
+    assert_eq!(peer.first_status(KEYS, &sending([&taken])).await, 503);
     if let Ok(again) = once_recovered(async || alice.dec_keys("zoe", &taken).await).await {
         assert!(again.extension.possible_repeat, "it came twice with no mark");
     }

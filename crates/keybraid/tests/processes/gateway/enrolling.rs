@@ -19,8 +19,9 @@ fn terms_that_a_gateway_cannot_keep_are_refused() {
     let net = operator("alice", "zoe", false);
     net.run("admin --offline unrestrict zoe").fails(2, "must name its peers");
     type Edit = fn(&mut keybraid_model::App);
-    let changes: [(Edit, &str); 3] = [
+    let changes: [(Edit, &str); 4] = [
         (|zoe| zoe.behind = None, "revoke it first"),
+        (|zoe| zoe.version_4_ids = true, "a change would give its keys other IDs"),
         (|zoe| zoe.peers = None, "must name its peers"),
         (|zoe| zoe.recovery = Some("north".into()), "is behind a gateway, so it cannot have"),
     ];

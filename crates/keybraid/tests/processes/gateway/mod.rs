@@ -5,6 +5,7 @@ mod catching_up;
 mod drill;
 mod ending;
 mod enrolling;
+mod extensions;
 mod inward;
 mod outward;
 mod repeats;

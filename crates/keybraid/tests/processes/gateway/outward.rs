@@ -60,7 +60,9 @@ async fn a_master_gets_only_keys_that_the_peer_has_relayed() {
 
 #[tokio::test]
 async fn a_synchronous_peer_can_have_version_4_ids() {
-    let peer = Awkward::start(false, "synchronous = true\nversion_4_ids = true").await;
+    let peer = Awkward::start(false, "synchronous = true").await;
+    peer.net.run("admin revoke zoe").succeeds();
+    peer.net.run("admin enrol zoe --node border --behind abroad --peer alice --version-4-ids").succeeds();
     let mut pair = alice_and_zoe(&peer);
     for _ in 0..5 {
         let (key, _) = pair.issue().await;
@@ -76,6 +78,9 @@ async fn a_late_change_to_version_4_ids_lets_no_id_fall() {
     let (first, _) = pair.issue().await;
     let file = peer.net.layout().node("border").config().with_file_name("gateway.toml");
     std::fs::write(&file, std::fs::read_to_string(&file).unwrap().replace("= false", "= true")).unwrap();
+    let config = file.with_file_name("node.toml");
+    crate::harness::keybraid(&["node", "--check", "--config", config.to_str().unwrap()])
+        .fails(2, "enrolled without it");
     super::replace_disk(&mut peer.net, "border");
     let (later, _) = pair.issue().await;
     assert!(later.id > first.id && later.id.get_version_num() == 8 && peer.was_sent(&later));

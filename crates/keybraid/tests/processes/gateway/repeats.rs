@@ -27,23 +27,20 @@ async fn an_id_that_one_pair_has_had_fails_for_any_other() {
     assert_eq!(peer.outcome(KEYS, &sending(&exported)).await, "failed");
 }
 
+/// K664.
 #[tokio::test]
-async fn an_id_fails_for_another_pair_although_no_running_machine_remembers_it() {
-    let test = async {
-        let (mut peer, key) = (Awkward::start(false, "").await, random_key(32));
-        peer.net.run("admin enrol bob --node north").succeeds();
-        peer.net.run("admin restrict zoe alice bob").succeeds();
-        let first = with(sending([&key]), json!({ "target_sae_ids": ["bob"] }));
-        assert_eq!(peer.outcome(KEYS, &first).await, "relayed");
-        peer.net.kill("north");
-        super::catching_up::lose_books(&mut peer.net, ["border"]);
-        let (outcome, alice) = (peer.outcome(KEYS, &sending([&key])).await, peer.net.app("alice"));
-        if let Ok(got) = once_recovered(async || alice.dec_keys("zoe", &key).await).await {
-            assert!(got.extension.possible_repeat, "it had no mark");
-        }
-        assert_eq!(outcome, "failed", "one ID went to two pairs");
-    };
-    keybraid_bugs::open_bug_async("K664", "one ID went to two pairs", test).await;
+async fn an_id_is_refused_to_another_pair_while_no_running_machine_is_sure_of_it() {
+    let (mut peer, key) = (Awkward::start(false, "").await, random_key(32));
+    peer.net.run("admin enrol bob --node north").succeeds();
+    peer.net.run("admin restrict zoe alice bob").succeeds();
+    let first = with(sending([&key]), json!({ "target_sae_ids": ["bob"] }));
+    assert_eq!(peer.outcome(KEYS, &first).await, "relayed");
+    peer.net.kill("north");
+    super::catching_up::lose_books(&mut peer.net, ["border"]);
+    assert_eq!(peer.first_status(KEYS, &sending([&key])).await, 503, "one ID went to two pairs");
+    peer.net.restart("north");
+    assert_eq!(peer.outcome(KEYS, &sending([&key])).await, "failed", "one ID went to two pairs");
+    assert_gone(&peer, &key).await;
 }
 
 /// W663.

@@ -10,6 +10,7 @@ mod custody;
 mod find;
 mod lost_disks;
 mod only_copies;
+mod registers;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -308,6 +309,7 @@ impl Departure {
         }
         if self.survivor.is_none() {
             self.check_no_site_needs_its_vote(deployment).await?;
+            self.check_a_keeper_of_its_ids_stays(deployment)?;
             if self.kind == Kind::Retired && all.last_machine_of(self.machine.node).is_none() {
                 self.check_its_disk_is_not_needed(deployment, all).await?;
             }

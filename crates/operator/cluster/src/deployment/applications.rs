@@ -1,11 +1,13 @@
 //! Enrolling and revoking applications, and who may pair with whom.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use keybraid_config::Application;
 use keybraid_core::NodeId;
+use keybraid_core::wire::AFTER_0_4;
 use keybraid_model::{App, check_name, normal_name};
 
 use super::Deployment;
@@ -53,7 +55,7 @@ impl Deployment {
         if let Some(other) = other.map(|other| &self.applications[other]).filter(|other| !other.revoked) {
             bail!("{name:?} reads the same as {:?}, which is already enrolled", other.name);
         }
-        let stamp = self.next_stamp();
+        let (stamp, is_finalised) = (self.next_stamp(), self.map.formats.allows(AFTER_0_4));
         let entry = with_terms(Application { node, ..Default::default() }, app, stamp);
         if place != next && !self.saves_deltas() {
             self.end_guarantees_of_the_revoked();
@@ -79,6 +81,8 @@ impl Deployment {
                     recovery_since: old.recovery_since,
                     only_certs: Some(Vec::new()),
                     revoked_before: old.times_revoked(),
+                    was_foreign: old.was_foreign
+                        || is_finalised && old.behind.is_some() && entry.behind.is_none(),
                     ..entry
                 };
             }
@@ -100,6 +104,7 @@ impl Deployment {
             accept_single_path,
             short_keys,
             behind,
+            version_4_ids,
             recovery,
             max_bits_per_s,
             mut peers,
@@ -115,10 +120,21 @@ impl Deployment {
             accept_single_path,
             short_keys,
             behind,
+            version_4_ids,
             recovery,
             max_bits_per_s,
             peers,
         }
+    }
+
+    /// The nodes where a foreign application has ever lived.
+    pub(crate) fn all_gateways(&self) -> BTreeSet<NodeId> {
+        let foreign = self.applications.iter().filter(|app| app.behind.is_some() || app.was_foreign);
+        let homes = foreign.flat_map(|app| app.moved_from.iter().map(|stay| &stay.node).chain([&app.node]));
+        homes
+            .filter_map(|home| (0..).map(NodeId).zip(&self.map.nodes).find(|(_, it)| it.name == *home))
+            .map(|it| it.0)
+            .collect()
     }
 
     pub(super) fn is_enrolled(&self, name: &str) -> bool {
@@ -167,6 +183,7 @@ impl Deployment {
                 app.name
             );
         }
+        self.check_form(app)?;
         let Some(recovery) = &app.recovery else { return Ok(()) };
         ensure!(recovery != home, "{:?} needs a recovery site other than its own node, {home:?}", app.name);
         self.check_may_recover(&app.name, recovery)
@@ -196,6 +213,7 @@ fn with_terms(mut entry: Application, app: App, stamp: u64) -> Application {
         accept_single_path,
         short_keys,
         behind,
+        version_4_ids,
         recovery,
         max_bits_per_s,
         peers,
@@ -209,6 +227,7 @@ fn with_terms(mut entry: Application, app: App, stamp: u64) -> Application {
         accept_single_path,
         short_keys,
         behind,
+        version_4_ids,
         max_bits_per_s,
         peers,
         ..entry

@@ -15,6 +15,7 @@ pub(crate) mod guarantees;
 mod hand_edits;
 mod history;
 mod holder;
+mod id_forms;
 mod in_use;
 mod keys;
 mod links;

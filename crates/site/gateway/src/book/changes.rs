@@ -97,7 +97,7 @@ impl Chapter<'_> {
         match entry.hidden.is_empty() {
             // No pad of ours says how long an exported key lives.
             true => self.keep(row, keep_s),
-            false if row.notes_twin(&entry) => self.keep(row, 0),
+            false if row.learns_from(&entry) => self.keep(row, 0),
             false => Ok(row),
         }
     }
@@ -154,7 +154,7 @@ impl Chapter<'_> {
                 tracing::error!("two machines' crossings.db differ about key {}, so it is dropped", row.id);
                 return self.keep(Stored { fate: Fate::Dropped, ..row }, 0).map(drop);
             }
-            Some(entry) => row.notes_twin(entry),
+            Some(entry) => row.learns_from(entry),
             None => row.entry.take_if(|_| row.fate != Fate::Claimed).is_some(),
         };
         let fate = match (row.fate, fate) {
@@ -186,9 +186,12 @@ impl Stored {
         self.pair != *pair && self.fate != Fate::Barred && !planted::has(Bug::IdsByPair)
     }
 
-    /// Returns whether `other` is the first sign of a twin.
-    fn notes_twin(&mut self, other: &Entry) -> bool {
-        let own = self.entry.as_mut().filter(|own| other.has_twin || other.pad != own.pad);
-        own.is_some_and(|own| !std::mem::replace(&mut own.has_twin, true))
+    /// Returns whether `other` is the first sign of a twin, or has the print that this lacks.
+    fn learns_from(&mut self, other: &Entry) -> bool {
+        let Some(own) = &mut self.entry else { return false };
+        let before = (own.has_twin, own.print);
+        own.has_twin |= other.has_twin || other.pad != own.pad;
+        own.print = own.print.or(other.print.filter(|_| other.pad == own.pad));
+        before != (own.has_twin, own.print)
     }
 }

@@ -36,6 +36,14 @@ impl Table<'_> {
         select.query_map([], |row| Ok(tenant(row)))?.filter_map(Result::transpose).collect()
     }
 
+    /// All that have rows.
+    pub fn pairs(&self) -> Result<Vec<Pair>> {
+        let pair =
+            |row: &rusqlite::Row| Ok(row.try_into().ok().map(|(master, slave)| Pair { master, slave }));
+        let mut select = self.database.prepare("SELECT DISTINCT master, slave FROM keys")?;
+        select.query_map([], pair)?.filter_map(Result::transpose).collect()
+    }
+
     /// The next of the pair's keys after this place that have no counts, as release 0.3.0 stored them.
     pub fn uncounted(&self, pair: &Pair, after: i64) -> Result<Vec<Row>> {
         let rows = self.select(

@@ -1,9 +1,11 @@
-//! `crossings.db`: what this machine knows of each key that has crossed, and what it owes. Nothing in it is secret.
+//! `crossings.db`: what this machine knows of each key that has crossed, and what it owes. It holds no key.
 
 mod changes;
 mod duties;
 mod endings;
+mod ids;
 mod rows;
+mod seal;
 #[cfg(test)]
 mod simulated;
 mod table;
@@ -23,7 +25,10 @@ use crate::host::{Failure, Route};
 use changes::Chapter;
 pub use duties::{Duty, Queue};
 pub use endings::Tenant;
-pub use rows::{Change, Entry, Fate, ROWS_IN_A_PAGE, Row};
+pub use ids::{Findings, IDS_IN_A_PAGE, Listing, Owner};
+pub use rows::{Change, Entry, Fate, Print, ROWS_IN_A_PAGE, Row};
+use seal::Seal;
+pub use seal::Sealing;
 use table::Table;
 
 const MAX_WAITING_JOBS: usize = 4096;
@@ -39,6 +44,7 @@ type Submit = Box<dyn Fn(Job) -> bool + Send + Sync>;
 /// It has no file or thread until it is needed.
 pub struct Book {
     path: PathBuf,
+    sealing: Sealing,
     jobs: OnceLock<Submit>,
     opened: Notify,
     losses: Arc<AtomicU64>,
@@ -58,9 +64,9 @@ impl Losses {
 }
 
 impl Book {
-    pub fn new(data: &Path) -> Self {
+    pub fn new(data: &Path, sealing: Sealing) -> Self {
         let (jobs, opened, losses, failure) = Default::default();
-        Self { path: data.join("crossings.db"), jobs, opened, losses, failure }
+        Self { path: data.join("crossings.db"), sealing, jobs, opened, losses, failure }
     }
 
     /// Ends once it has a file. Only one task may wait.
@@ -72,7 +78,11 @@ impl Book {
 
     /// Counts those from now on.
     pub fn losses(&self) -> Losses {
-        Losses { before: self.losses.load(SeqCst), all: self.losses.clone() }
+        Losses { before: self.losses_so_far(), all: self.losses.clone() }
+    }
+
+    pub fn losses_so_far(&self) -> u64 {
+        self.losses.load(SeqCst)
     }
 
     /// A failed write or sync is never tried again, since the kernel may have dropped its pages.
@@ -115,9 +125,9 @@ impl Book {
         self.jobs.get_or_init(|| {
             let (sender, jobs) = sync_channel(MAX_WAITING_JOBS);
             let (path, losses, mut is_damaged) = (self.path.clone(), self.losses.clone(), false);
-            let failure = self.failure.clone();
+            let (failure, sealing) = (self.failure.clone(), self.sealing.clone());
             std::thread::spawn(move || {
-                while let Err(cause) = keep(&path, is_damaged, &jobs, &losses) {
+                while let Err(cause) = keep(&path, &sealing, is_damaged, &jobs, &losses) {
                     tracing::error!("{}: {cause}", path.display());
                     if let Some(ErrorCode::SystemIoFailure | ErrorCode::DiskFull) = cause.sqlite_error_code()
                     {
@@ -140,12 +150,18 @@ impl Book {
 }
 
 /// One commit serves all the jobs that are waiting.
-fn keep(path: &Path, is_damaged: bool, jobs: &Receiver<Job>, losses: &AtomicU64) -> rusqlite::Result<()> {
+fn keep(
+    path: &Path,
+    sealing: &Sealing,
+    is_damaged: bool,
+    jobs: &Receiver<Job>,
+    losses: &AtomicU64,
+) -> rusqlite::Result<()> {
     let (mut database, mut ticked) = (Connection::open(path)?, Instant::now());
     if is_damaged {
         database.execute_batch("REINDEX")?;
     }
-    Table::prepare(&database)?;
+    let seal = Table::prepare(&database, sealing)?;
     loop {
         let first = match jobs.recv_timeout(TICK.saturating_sub(ticked.elapsed())) {
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -157,19 +173,20 @@ fn keep(path: &Path, is_damaged: bool, jobs: &Receiver<Job>, losses: &AtomicU64)
             ticked = Instant::now();
         }
         let waiting = first.into_iter().chain(jobs.try_iter().take(256));
-        commit(&mut database, waiting, has_ticked, losses)?.into_iter().for_each(|answer| answer());
+        commit(&mut database, &seal, waiting, has_ticked, losses)?.into_iter().for_each(|answer| answer());
     }
 }
 
 /// A job that meets a damaged row gets no answer.
 fn commit(
     database: &mut Connection,
+    seal: &Seal,
     jobs: impl Iterator<Item = Job>,
     has_ticked: bool,
     losses: &AtomicU64,
 ) -> rusqlite::Result<Vec<Answer>> {
     let (transaction, mut answers) = (database.transaction()?, Vec::new());
-    let table = Table::of(&transaction)?;
+    let table = Table::of(&transaction, seal)?;
     for job in jobs {
         let answer = job(&table)?;
         match table.has_lost_a_row.take() {

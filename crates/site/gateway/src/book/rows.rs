@@ -2,13 +2,25 @@
 
 use keybraid_types::Secret;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
 use crate::host::Revoked;
 use crate::messages::encode_key;
 
-/// As many of the longest keys as fit in a reply.
 pub const ROWS_IN_A_PAGE: usize = 256;
+
+/// 32 bits of a digest of a peer's key, which tell whether a repeat has the same bytes once the pad has ended. It is
+/// computed from key, so only the gateway's own machines have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Print(pub(super) u32);
+
+impl Print {
+    pub fn of(id: Uuid, key: &Secret) -> Self {
+        let digest = Sha256::new().chain_update(id).chain_update(key.expose()).finalize();
+        Self(u32::from_le_bytes(*digest.first_chunk().expect("a digest is longer")))
+    }
+}
 
 /// A key that has crossed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,9 +39,11 @@ pub struct Entry {
     /// When its pad was issued.
     #[serde(default)]
     pub revoked: Option<Revoked>,
-    /// Tells the run that took the key whether a repeat has the same bytes. It never leaves the machine.
-    #[serde(skip)]
-    pub print: [u8; 16],
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub print: Option<Print>,
+    /// What the peer sent with the key, as the slave gets it: a JSON object, or nothing.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub extension: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,4 +115,26 @@ pub enum Change {
     },
     /// Takes in another book's rows, and is answered with none. A claim outranks a void that knew nothing of it.
     Merge(Vec<Row>),
+}
+
+impl Change {
+    /// For a machine that is not the gateway's.
+    pub fn drop_prints(&mut self) {
+        match self {
+            Self::Put { entries, .. } => entries.iter_mut().for_each(|entry| entry.print = None),
+            Self::Merge(rows) => rows.iter_mut().for_each(Row::drop_print),
+            Self::Look(_)
+            | Self::Claim { .. }
+            | Self::Void { .. }
+            | Self::Unvoided { .. }
+            | Self::Bind { .. }
+            | Self::Page { .. } => {}
+        }
+    }
+}
+
+impl Row {
+    pub fn drop_print(&mut self) {
+        self.entry.iter_mut().for_each(|entry| entry.print = None);
+    }
 }

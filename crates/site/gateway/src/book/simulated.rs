@@ -7,18 +7,20 @@ use std::time::Duration;
 use rusqlite::Connection;
 use tokio::time::{Instant, sleep};
 
-use super::{Book, TICK, Table, commit};
+use super::{Book, Sealing, TICK, Table, commit};
 use crate::lock;
 
 impl Book {
     /// `sync_time` gives none once the machine has been killed. The chores wake the book often enough for its clock.
     pub fn simulated(
         disk: Arc<Mutex<Connection>>,
+        sealing: Sealing,
         sync_time: impl Fn() -> Option<Duration> + Send + 'static,
     ) -> Self {
-        let (book, (sender, mut jobs)) = (Self::new(Path::new("")), tokio::sync::mpsc::unbounded_channel());
+        let (book, (sender, mut jobs)) =
+            (Self::new(Path::new(""), sealing), tokio::sync::mpsc::unbounded_channel());
         _ = book.jobs.set(Box::new(move |job| sender.send(job).is_ok()));
-        Table::prepare(&lock(&disk)).unwrap();
+        let seal = Table::prepare(&lock(&disk), &book.sealing).unwrap();
         let (losses, mut ticked, mut waiting) = (book.losses.clone(), Instant::now(), Vec::new());
         tokio::spawn(async move {
             while jobs.recv_many(&mut waiting, 256).await > 0
@@ -28,7 +30,8 @@ impl Book {
                 if has_ticked {
                     ticked = Instant::now();
                 }
-                let answers = commit(&mut lock(&disk), waiting.drain(..), has_ticked, &losses).unwrap();
+                let answers =
+                    commit(&mut lock(&disk), &seal, waiting.drain(..), has_ticked, &losses).unwrap();
                 if lock(&disk).total_changes() != changes {
                     sleep(time).await;
                 }

@@ -1,4 +1,4 @@
-//! The rows on disk. SQLite checks nothing outside its log, so each has a checksum.
+//! The rows on disk. SQLite checks nothing outside its log, so each has a [seal](super::seal).
 
 use std::cell::Cell;
 
@@ -7,15 +7,17 @@ use rusqlite::{Connection, Error, OptionalExtension, Params, Result, ffi, params
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
+use super::ids::{Listing, Owner};
 use super::rows::{Entry, Fate, Row};
+use super::seal::{Seal, Sealing, feed};
 use crate::host::Pair;
 use crate::planted::{self, Bug};
 
 /// Rows go by `clock`, which counts the seconds that the book has been open with anything in it, so no jump of the
 /// machine's clock can end one early.
 ///
-/// Release 0.3.0 must be able to take the file back, so `keys` cannot grow, and a row's further columns are in
-/// `notes`, which that release does not keep up. A row with no note is unchecked.
+/// The release before must be able to take the file back, so no table can grow. A row's further columns are in `notes`,
+/// which release 0.3.0 did not keep up, and in `seals`, which release 0.4.0 does not. That one goes by a note's `sum`.
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
@@ -40,15 +42,22 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS duties_by_end ON duties (until);
     CREATE TABLE IF NOT EXISTS clock AS SELECT 0 AS now, 0 AS run;
     CREATE TABLE IF NOT EXISTS noted AS SELECT 0 AS run;
+    CREATE TABLE IF NOT EXISTS sealing (wrapped, run);
+    CREATE TABLE IF NOT EXISTS seals (place INTEGER PRIMARY KEY, extension, seal);
+    CREATE TABLE IF NOT EXISTS ids (place INTEGER PRIMARY KEY AUTOINCREMENT, id, owner, until, seal, UNIQUE (id, owner));
+    CREATE INDEX IF NOT EXISTS ids_by_owner ON ids (owner);
+    CREATE INDEX IF NOT EXISTS ids_by_end ON ids (until);
     COMMIT;";
 
 /// By their numbers on disk.
 const FATES: [Fate; 5] = [Fate::Held, Fate::Claimed, Fate::Voided, Fate::Barred, Fate::Dropped];
-/// Those of `keys`, and then the two counts in `notes`.
-const COLUMNS: usize = 14;
+/// Those of `keys`, the two counts in `notes`, and the extension.
+const COLUMNS: usize = 15;
 const FATE: usize = 3;
 const HAS_TWIN: usize = 8;
 const WAS_COPIED: usize = 11;
+/// A checksum covers those before it.
+const EXTENSION: usize = 14;
 
 pub(super) struct Stored {
     pub place: Option<i64>,
@@ -66,7 +75,7 @@ pub(super) struct Stored {
 }
 
 impl Stored {
-    fn values(&self) -> [Value; COLUMNS] {
+    fn values(&self, seal: &Seal) -> [Value; COLUMNS] {
         let (blob, entry) = (|bytes: &[u8]| bytes.to_vec(), self.entry.as_ref());
         let revoked = |which: usize| entry.and_then(|entry| Some(entry.revoked?[which])).into();
         [
@@ -79,15 +88,16 @@ impl Stored {
             entry.map(|entry| blob(entry.hidden.expose())).into(),
             entry.map(|entry| entry.expires_unix_s).into(),
             entry.map(|entry| entry.has_twin).into(),
-            entry.map(|entry| blob(&entry.print)).into(),
+            entry.map(|entry| blob(&seal.hide(self.id, entry.print))).into(),
             self.run.into(),
             self.was_copied.into(),
             revoked(0),
             revoked(1),
+            entry.map(|entry| entry.extension.clone()).filter(|it| !it.is_empty()).into(),
         ]
     }
 
-    fn of(place: i64, values: &[Value]) -> Option<Self> {
+    fn of(place: i64, values: &[Value], seal: &Seal) -> Option<Self> {
         fn get<T: FromSql>(values: &[Value], column: usize) -> Option<T> {
             T::column_result((&values[column]).into()).ok()
         }
@@ -101,7 +111,8 @@ impl Stored {
                 hidden: hidden.into(),
                 expires_unix_s: get(values, 7)?,
                 has_twin: get(values, HAS_TWIN)?,
-                print: get(values, 9)?,
+                print: seal.reveal(id, get(values, 9)?),
+                extension: get(values, EXTENSION).unwrap_or_default(),
                 revoked: get(values, 12).zip(get(values, 13)).map(Into::into),
             }),
         };
@@ -121,23 +132,14 @@ impl Stored {
 
 pub(super) fn checksum(values: &[Value]) -> Value {
     let mut digest = Sha256::new();
-    for value in values {
-        let (kind, bytes): (u8, &[u8]) = match value {
-            Value::Null => (0, &[]),
-            Value::Integer(number) => (1, &number.to_le_bytes()),
-            Value::Real(number) => (2, &number.to_le_bytes()),
-            Value::Text(text) => (3, text.as_bytes()),
-            Value::Blob(bytes) => (4, bytes),
-        };
-        digest =
-            digest.chain_update([kind]).chain_update((bytes.len() as u64).to_le_bytes()).chain_update(bytes);
-    }
+    feed(values, |bytes| digest.update(bytes));
     digest.finalize()[..8].to_vec().into()
 }
 
 /// The book, within one transaction.
 pub struct Table<'a> {
     pub(super) database: &'a Connection,
+    pub(super) seal: &'a Seal,
     pub(super) now: i64,
     pub(super) run: i64,
     /// A damaged row has been dropped, so what was just read may lack something.
@@ -146,17 +148,53 @@ pub struct Table<'a> {
 
 impl<'a> Table<'a> {
     /// Begins a run.
-    pub(super) fn prepare(database: &Connection) -> Result<()> {
-        database.set_prepared_statement_cache_capacity(32);
+    pub(super) fn prepare(database: &Connection, sealing: &Sealing) -> Result<Seal> {
+        database.set_prepared_statement_cache_capacity(64);
         database.execute_batch(SCHEMA)?;
         let transaction = database.unchecked_transaction()?;
-        if database.query_row("SELECT noted.run != clock.run FROM noted, clock", [], |row| row.get(0))? {
-            Table::of(database)?.review_notes()?;
+        let (seal, is_new) = match sealing.unwrap(database)? {
+            Some(seal) => (seal, false),
+            None => (sealing.renew(database)?, true),
+        };
+        let (table, lags) = (Table::of(database, &seal)?, |name: &str| {
+            database.query_row(&format!("SELECT {name}.run IS NOT clock.run FROM {name}, clock"), [], |row| {
+                row.get(0)
+            })
+        });
+        if sealing.trusts_unsealed {
+            if lags("noted")? {
+                table.review_notes()?;
+            }
+            if lags("sealing")? {
+                table.seal_all()?;
+            }
+        } else if is_new && database.execute("DELETE FROM keys", [])? > 0 {
+            tracing::error!(
+                "crossings.db is not sealed under this storage key, and will be copied from other machines"
+            );
+            table.execute("DELETE FROM notes", [])?;
         }
         database.execute_batch(
-            "UPDATE clock SET run = run + 1; UPDATE noted SET run = (SELECT run FROM clock)",
+            "UPDATE clock SET run = run + 1; UPDATE noted SET run = (SELECT run FROM clock);
+             UPDATE sealing SET run = (SELECT run FROM clock)",
         )?;
-        transaction.commit()
+        transaction.commit().map(|()| seal)
+    }
+
+    /// After a run of an earlier release, which also kept no register. A row of release 0.3.0 has no checksum.
+    fn seal_all(&self) -> Result<()> {
+        self.execute("DELETE FROM seals", [])?;
+        for place in self.places("", [])? {
+            let (values, [sum, _]) = self.values_at(place)?;
+            let is_sound = sum == Value::Null || sum == checksum(&values[..EXTENSION]);
+            let Some(mut row) = self.admit(place, &values, is_sound)? else { continue };
+            self.write(&mut row)?;
+            if row.fate != Fate::Barred {
+                let owner = Owner::of(&row.pair, row.entry.and_then(|entry| entry.revoked));
+                self.list_id(Listing(row.id, owner, self.time_left_s(row.until)))?;
+            }
+        }
+        Ok(())
     }
 
     /// After a run of release 0.3.0. It may have claimed a row, marked it as a twin or as copied, or put another in its place.
@@ -164,7 +202,8 @@ impl<'a> Table<'a> {
         self.execute("DELETE FROM notes WHERE place NOT IN (SELECT rowid FROM keys)", [])?;
         let mut select = self.database.prepare("SELECT place FROM notes")?;
         for place in select.query_map([], |row| row.get(0))?.collect::<Result<Vec<i64>>>()? {
-            let (values, sum) = self.values_at(place)?;
+            let (mut values, [sum, _]) = self.values_at(place)?;
+            values.truncate(EXTENSION);
             let was = |changes: u8| {
                 let mut earlier = values.clone();
                 let changed = [FATE, HAS_TWIN, WAS_COPIED]
@@ -184,16 +223,18 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
-    pub(super) fn of(database: &'a Connection) -> Result<Self> {
+    pub(super) fn of(database: &'a Connection, seal: &'a Seal) -> Result<Self> {
         let (now, run) =
             database.prepare_cached("SELECT now, run FROM clock")?.query_row([], |row| row.try_into())?;
-        Ok(Self { database, now, run, has_lost_a_row: false.into() })
+        Ok(Self { database, seal, now, run, has_lost_a_row: false.into() })
     }
 
     /// Counts a second.
     pub(super) fn tick(&self) -> Result<()> {
-        let has_any = "EXISTS (SELECT 1 FROM keys) OR EXISTS (SELECT 1 FROM duties)";
+        let has_any =
+            "EXISTS (SELECT 1 FROM keys) OR EXISTS (SELECT 1 FROM duties) OR EXISTS (SELECT 1 FROM ids)";
         self.execute(&format!("UPDATE clock SET now = now + 1 WHERE {has_any}"), [])?;
+        self.execute("DELETE FROM ids WHERE until < ?", [self.now])?;
         self.execute("DELETE FROM duties WHERE until < ?", [self.now])
     }
 
@@ -208,40 +249,57 @@ impl<'a> Table<'a> {
         values: impl Params,
         expected: impl Fn(&Stored) -> bool,
     ) -> Result<Vec<Stored>> {
-        let mut select = self.database.prepare_cached(&format!("SELECT keys.rowid FROM keys {condition}"))?;
-        let places: Vec<i64> = select.query_map(values, |row| row.get(0))?.collect::<Result<_>>()?;
-        let rows: Vec<Stored> =
-            places.into_iter().filter_map(|place| self.read(place).transpose()).collect::<Result<_>>()?;
-        Some(rows).filter(|rows| rows.iter().all(expected)).ok_or_else(damaged_index)
+        let rows =
+            self.places(condition, values)?.into_iter().filter_map(|place| self.read(place).transpose());
+        Some(rows.collect::<Result<Vec<_>>>()?)
+            .filter(|rows| rows.iter().all(expected))
+            .ok_or_else(damaged_index)
     }
 
-    /// With the checksum in its note.
-    fn values_at(&self, place: i64) -> Result<(Vec<Value>, Value)> {
+    fn places(&self, condition: &str, values: impl Params) -> Result<Vec<i64>> {
+        let mut select = self.database.prepare_cached(&format!("SELECT keys.rowid FROM keys {condition}"))?;
+        select.query_map(values, |row| row.get(0))?.collect()
+    }
+
+    /// With its checksum and its seal.
+    fn values_at(&self, place: i64) -> Result<(Vec<Value>, [Value; 2])> {
         let mut select = self.database.prepare_cached(
-            "SELECT keys.*, master_revoked, slave_revoked, sum
-             FROM keys LEFT JOIN notes ON place = keys.rowid WHERE keys.rowid = ?",
+            "SELECT keys.*, master_revoked, slave_revoked, extension, sum, seal FROM keys
+             LEFT JOIN notes ON notes.place = keys.rowid LEFT JOIN seals ON seals.place = keys.rowid
+             WHERE keys.rowid = ?",
         )?;
-        let values = select.query_row([place], |row| Ok(values_of(row, COLUMNS + 1))).optional()?;
+        let values = select.query_row([place], |row| Ok(values_of(row, COLUMNS + 2))).optional()?;
         let mut values = values.ok_or_else(damaged_index)?;
-        let sum = values.remove(COLUMNS);
-        Ok((values, sum))
+        let checks = [(); 2].map(|()| values.remove(COLUMNS));
+        Ok((values, checks))
     }
 
     fn read(&self, place: i64) -> Result<Option<Stored>> {
-        let (values, sum) = self.values_at(place)?;
-        let is_sound = sum == Value::Null || sum == checksum(&values) || planted::has(Bug::NoChecksum);
-        let stored = Stored::of(place, &values).filter(|_| is_sound);
+        let (values, [_, seal]) = self.values_at(place)?;
+        let is_sound = seal == self.seal.of("keys", &values).to_vec().into()
+            || planted::has(Bug::NoChecksum)
+            || planted::has(Bug::TrustUnsealed) && seal == Value::Null;
+        self.admit(place, &values, is_sound)
+    }
+
+    /// Drops one that is not sound.
+    fn admit(&self, place: i64, values: &[Value], is_sound: bool) -> Result<Option<Stored>> {
+        let stored = Stored::of(place, values, self.seal).filter(|_| is_sound);
         if stored.is_none() {
-            tracing::error!("a row of crossings.db is damaged, and will be copied from other machines");
-            self.has_lost_a_row.set(true);
+            self.note_damage();
             self.delete(place)?;
         }
         Ok(stored)
     }
 
+    pub(super) fn note_damage(&self) {
+        tracing::error!("a row of crossings.db is damaged, and will be copied from other machines");
+        self.has_lost_a_row.set(true);
+    }
+
     pub(super) fn write(&self, stored: &mut Stored) -> Result<()> {
-        let values = stored.values();
-        let [own @ .., master_revoked, slave_revoked] = &values;
+        let values = stored.values(self.seal);
+        let [own @ .., master_revoked, slave_revoked, extension] = &values;
         let statement = match stored.place {
             None => "INSERT INTO keys VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
             Some(_) => {
@@ -253,13 +311,19 @@ impl<'a> Table<'a> {
         let place = *stored.place.get_or_insert(self.database.last_insert_rowid());
         self.execute(
             "REPLACE INTO notes VALUES (?, ?, ?, ?)",
-            (place, master_revoked, slave_revoked, checksum(&values)),
-        )
+            (place, master_revoked, slave_revoked, checksum(&values[..EXTENSION])),
+        )?;
+        self.execute("REPLACE INTO seals VALUES (?, ?, ?)", (place, extension, self.seal.of("keys", &values)))
     }
 
     pub(super) fn delete(&self, place: i64) -> Result<()> {
         self.execute("DELETE FROM keys WHERE rowid = ?", [place])?;
-        self.execute("DELETE FROM notes WHERE place = ?", [place])
+        self.execute("DELETE FROM notes WHERE place = ?", [place])?;
+        self.execute("DELETE FROM seals WHERE place = ?", [place])
+    }
+
+    pub(super) fn time_left_s(&self, until: i64) -> u32 {
+        until.saturating_sub(self.now).clamp(0, u32::MAX.into()) as u32
     }
 
     pub(super) fn row(&self, stored: Stored) -> Row {
@@ -268,7 +332,7 @@ impl<'a> Table<'a> {
             (Fate::Held, Some(run)) if run != self.run => Fate::Stale,
             (fate, _) => fate,
         };
-        let keep_s = stored.until.saturating_sub(self.now).clamp(0, u32::MAX.into()) as u32;
+        let keep_s = self.time_left_s(stored.until);
         let Stored { id, entry, pad, place, .. } = stored;
         Row { id, fate, entry, pad, place: place.unwrap_or_default(), keep_s }
     }

@@ -18,15 +18,30 @@ fn put(entry: Entry) -> Change {
     Change::Put { entries: vec![entry], keep_s: 60 }
 }
 
-fn new_book() -> Connection {
-    let database = Connection::open_in_memory().unwrap();
-    Table::prepare(&database).unwrap();
-    database
+struct Opened(Connection, Seal);
+
+impl Opened {
+    fn table(&self) -> Table<'_> {
+        Table::of(&self.0, &self.1).unwrap()
+    }
+
+    fn execute_batch(&self, statements: &str) -> rusqlite::Result<()> {
+        self.0.execute_batch(statements)
+    }
+}
+
+fn open(database: Connection, storage_key: &str, is_finalised: bool) -> Opened {
+    let seal = Table::prepare(&database, &Sealing::new(storage_key.as_bytes(), is_finalised)).unwrap();
+    Opened(database, seal)
+}
+
+fn new_book() -> Opened {
+    open(Connection::open_in_memory().unwrap(), "own", true)
 }
 
 /// `None` if it met a damaged row.
-fn apply(database: &Connection, slave: &str, change: Change) -> Option<Vec<Row>> {
-    let table = Table::of(database).unwrap();
+fn apply(database: &Opened, slave: &str, change: Change) -> Option<Vec<Row>> {
+    let table = database.table();
     let rows =
         Chapter { table: &table, pair: &pair(slave), peer: "abroad", has_caught_up: true }.apply(change);
     Some(rows.unwrap()).filter(|_| !table.has_lost_a_row.get())
@@ -50,7 +65,9 @@ fn a_row_with_any_column_changed_is_dropped() {
         "keys SET run = 0",
         "keys SET was_copied = 1",
         "notes SET slave_revoked = 1",
-        "notes SET sum = zeroblob(8)",
+        "seals SET seal = zeroblob(16)",
+        "seals SET seal = NULL",
+        "seals SET extension = '{}'",
     ] {
         let database = new_book();
         apply(&database, "alice", put(entry(1))).unwrap();
@@ -85,8 +102,8 @@ fn release_0_3_0_can_take_the_book_back_and_return_it() {
     let old = "INSERT INTO keys VALUES ('zoe', 'alice', ?, 0, (SELECT now FROM clock) + 60, ?, ?, 0, 0, zeroblob(16),
                (SELECT run FROM clock), 0) ON CONFLICT DO UPDATE SET has_twin = 1 WHERE excluded.pad != pad";
     let Entry { id, pad, hidden, .. } = entry(2);
-    database.execute(old, (id.as_bytes(), pad.as_bytes(), hidden.expose())).unwrap();
-    Table::prepare(&database).unwrap();
+    database.0.execute(old, (id.as_bytes(), pad.as_bytes(), hidden.expose())).unwrap();
+    let database = open(database.0, "own", false);
     let rows = apply(&database, "alice", Change::Look(vec![ID, id])).unwrap();
     let found = Vec::from_iter(rows.into_iter().map(|row| (row.fate, row.entry.unwrap())));
     assert_eq!(found, [(Fate::Claimed, entry(1)), (Fate::Stale, Entry { revoked: None, ..entry(2) })]);
@@ -98,7 +115,7 @@ fn a_revocation_owes_a_void_for_each_of_the_earlier_holders_keys() {
     let database = new_book();
     let entries = (1..=1500).map(entry).chain([Entry { revoked: Some([0, 1]), ..entry(1501) }]).collect();
     apply(&database, "alice", Change::Put { entries, keep_s: 60 }).unwrap();
-    let table = Table::of(&database).unwrap();
+    let table = database.table();
     let earlier = table.tenants().unwrap().remove(0);
     while let ids @ [_, ..] = &table.keys_of(&earlier).unwrap()[..] {
         assert!(table.evict_abroad(&earlier, ids, 60).unwrap());
@@ -117,7 +134,7 @@ fn a_revocation_owes_a_void_for_each_of_the_earlier_holders_keys() {
 #[test]
 fn an_acknowledgement_settles_only_the_keys_that_it_names() {
     let (database, ids) = (new_book(), [3, 2, 1].map(Uuid::from_u128));
-    let table = Table::of(&database).unwrap();
+    let table = database.table();
     table.owe(&pair("alice"), "abroad", &Duty::Void(ids.into()), 60).unwrap();
     assert!(table.settle_voids(&pair("alice"), "abroad", &ids[..2]).unwrap());
     let queue = Queue { pair: pair("alice"), peer: "abroad".into(), calls_peer: true };
@@ -129,7 +146,7 @@ fn an_acknowledgement_settles_only_the_keys_that_it_names() {
 #[tokio::test]
 async fn the_clock_does_not_race_after_a_pause() {
     let folder = tempfile::tempdir().unwrap();
-    let (book, now) = (Book::new(folder.path()), |table: &Table| Ok(table.now));
+    let (book, now) = (Book::new(folder.path(), Sealing::new(b"own", true)), |table: &Table| Ok(table.now));
     book.run(|table| table.owe(&pair("alice"), "abroad", &Duty::End(vec![ID]), 600)).await.unwrap();
     book.run(|_| {
         std::thread::sleep(5 * TICK);
@@ -163,7 +180,7 @@ fn a_repeat_of_a_forgotten_key_is_marked() {
         let database = new_book();
         let rows = apply(&database, "alice", put(entry(1))).unwrap();
         database.execute_batch("UPDATE clock SET now = now + 61").unwrap();
-        Table::of(&database).unwrap().forget(&pair("alice"), &rows).unwrap();
+        database.table().forget(&pair("alice"), &rows).unwrap();
         let again = apply(&database, "alice", put(Entry { pad: Uuid::max(), ..entry(1) })).unwrap();
         assert!(again[0].entry.as_ref().is_none_or(|entry| entry.has_twin), "it was taken for a new key");
     });
@@ -172,7 +189,63 @@ fn a_repeat_of_a_forgotten_key_is_marked() {
 #[test]
 fn a_void_that_is_repeated_is_stored_once() {
     let (database, duty) = (new_book(), Duty::End(vec![ID]));
-    let table = Table::of(&database).unwrap();
+    let table = database.table();
     let [_, last] = [(); 2].map(|()| table.owe(&pair("alice"), "abroad", &duty, 60).unwrap());
     assert_eq!(table.duties(&table.queues().unwrap()[0], 0).unwrap(), [(last, Some(duty))]);
+}
+
+/// W790. The forger makes it look as release 0.3.0 or 0.4.0 would have left it.
+#[test]
+fn after_finalise_no_row_is_believed_without_the_storage_key() {
+    for (forgery, storage_key) in [
+        ("UPDATE clock SET run = run + 1; DELETE FROM notes; DELETE FROM seals", "own"),
+        ("DROP TABLE notes; DROP TABLE seals; DROP TABLE sealing", "own"),
+        ("UPDATE sealing SET wrapped = zeroblob(40)", "own"),
+        ("", "another"),
+    ] {
+        let database = new_book();
+        apply(&database, "alice", put(entry(1))).unwrap();
+        database.execute_batch(forgery).unwrap();
+        let rows = apply(&open(database.0, storage_key, true), "alice", Change::Look(vec![ID]));
+        assert_eq!(rows.unwrap_or_default(), [], "{forgery}");
+    }
+}
+
+/// W790 and K664.
+#[test]
+fn the_rows_of_release_0_4_0_are_sealed_and_registered_unless_their_checksums_fail() {
+    let (database, ids) = (new_book(), [1, 2, 3].map(Uuid::from_u128));
+    apply(&database, "alice", Change::Put { entries: [1, 2, 3].map(entry).into(), keep_s: 60 }).unwrap();
+    apply(&database, "alice", Change::Void { ids: vec![ids[1]], keep_s: 60 }).unwrap();
+    database.execute_batch("DROP TABLE seals; DROP TABLE sealing; DROP TABLE ids").unwrap();
+    database.execute_batch("UPDATE keys SET hidden = zeroblob(32) WHERE rowid = 3").unwrap();
+    let database = open(open(database.0, "own", false).0, "own", true);
+    let rows = apply(&database, "alice", Change::Look(ids.into())).unwrap();
+    assert_eq!(Vec::from_iter(rows.into_iter().map(|row| row.entry)), [Some(entry(1)), None]);
+    let find = |slave| database.table().find_ids(&pair(slave), [0, 0], &ids).unwrap();
+    let (own, other, both) = (find("alice"), find("bob"), [ids[0], ids[1]].into());
+    assert!(own.seen == both && own.taken.is_empty() && other.taken == both && !other.has_any);
+}
+
+/// W790.
+#[test]
+fn a_print_is_stored_hidden() {
+    let (database, print) = (new_book(), Print::of(ID, &vec![1; 32].into()));
+    apply(&database, "alice", put(Entry { print: Some(print), ..entry(1) })).unwrap();
+    let stored: [u8; 16] = database.0.query_row("SELECT print FROM keys", [], |row| row.get(0)).unwrap();
+    assert!(!stored.ends_with(&print.0.to_be_bytes()));
+    let rows = apply(&open(database.0, "own", true), "alice", Change::Look(vec![ID])).unwrap();
+    assert_eq!(rows[0].entry.as_ref().unwrap().print, Some(print));
+}
+
+#[test]
+fn a_register_drops_a_damaged_id_and_forgets_an_old_one() {
+    for (change, is_damage) in [("ids SET owner = zeroblob(16)", true), ("clock SET now = 61", false)] {
+        let database = new_book();
+        database.table().list_id(Listing(ID, Owner::of(&pair("alice"), Some([0, 0])), 60)).unwrap();
+        database.execute_batch(&format!("UPDATE {change}")).unwrap();
+        let table = database.table();
+        table.tick().unwrap();
+        assert_eq!((table.page_of_ids(0).unwrap().len(), table.has_lost_a_row.get()), (0, is_damage));
+    }
 }

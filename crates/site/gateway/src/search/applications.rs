@@ -7,8 +7,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
-use super::core::Keys;
+use super::core::{Keys, unlabelled};
 use super::node::Run;
+use super::stranger::extension_of;
 use super::world::{World, ms};
 use crate::{Failure, Gateway, Order, Pair, Route, Token};
 
@@ -42,7 +43,14 @@ pub async fn enc_keys(
     }
     let token =
         token.map(|it| Token { digest: u128::from(it).to_le_bytes(), keep_s: route.key_lifetime_s as u32 });
-    let order = Order { keys, token, came, deadline: came + ms(DEADLINE_MS), on_relayed: Box::new(|| ()) };
+    let order = Order {
+        keys,
+        token,
+        extension: String::new(),
+        came,
+        deadline: came + ms(DEADLINE_MS),
+        on_relayed: Box::new(|| ()),
+    };
     let keys = gateway.export(&route, order).await?;
     run.can_serve().then_some(keys).ok_or(Failure::UNREACHABLE)
 }
@@ -65,6 +73,9 @@ pub async fn dec_keys(
     let has_twin = opening.await.or(Err(Failure::UNSURE))??;
     run.can_serve().then_some(()).ok_or(Failure::UNREACHABLE)?;
     world.network(number).core.on_read(&pads, token);
+    if gateway.host.is_finalised() && entries.iter().any(|it| it.extension != extension_of(pair, it.id)) {
+        world.judge().accuse(format!("{ids:?} came with other extensions"));
+    }
     Ok((keys, is_repeat || has_twin))
 }
 
@@ -113,7 +124,10 @@ pub async fn rekey(world: Arc<World>, number: usize, pair: Pair) {
                 sleep(ms(rng.random_range(0..600))).await;
                 continue;
             };
-            let born = world.network(number).core.births[&ids[0]];
+            let born = world.network(number).core.births[&unlabelled(ids[0])];
+            if (ids[0].get_version_num() == 4) != world.network(number).version_4_ids {
+                world.judge().accuse(format!("{} has another form than its enrolment says", ids[0]));
+            }
             world.judge().on_issued((number, &pair), keys, token, [born, asked]);
             answered.extend(token.map(|token| (token, ids.clone(), born)));
             let (world, pair, token) =

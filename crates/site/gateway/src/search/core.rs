@@ -35,8 +35,13 @@ pub struct Core {
     pub births: HashMap<Uuid, Instant>,
 }
 
+/// As the core has it.
+pub fn unlabelled(id: Uuid) -> Uuid {
+    Builder::from_u128(id.as_u128()).with_version(Version::Custom).into_uuid()
+}
+
 pub fn bytes_of(id: Uuid) -> Secret {
-    Sha256::digest(id).to_vec().into()
+    Sha256::digest(unlabelled(id)).to_vec().into()
 }
 
 impl Core {
@@ -63,7 +68,7 @@ impl Core {
         let ids = ids.unwrap_or_else(|| {
             Vec::from_iter((0..count).map(|_| {
                 let serial = (self.births.len() as u128 + 1) << 80 | self.number as u128;
-                let id = Builder::from_u128(serial).with_version(Version::Custom).into_uuid();
+                let id = unlabelled(Uuid::from_u128(serial));
                 self.births.insert(id, issued);
                 let key = Key { pair: pair.clone(), revoked, issued, was_in_reply: false, read_under: None };
                 self.unfinished.insert(id, key);

@@ -31,8 +31,8 @@ pub struct Judge {
     began: Instant,
     stories: HashMap<(Pair, Uuid), Story>,
     handed_over: HashSet<Uuid>,
-    /// The pair that has had each with no mark.
-    unmarked: HashMap<Uuid, Pair>,
+    /// The first pair for which each was called `relayed`, or delivered.
+    owners: HashMap<Uuid, Pair>,
     /// Each with its network.
     revocations: Vec<(usize, String, Instant)>,
     voids_of_all: HashMap<Pair, Instant>,
@@ -41,14 +41,14 @@ pub struct Judge {
 
 impl Default for Judge {
     fn default() -> Self {
-        let (violations, stories, handed_over, unmarked, revocations, voids_of_all, last_issued) =
+        let (violations, stories, handed_over, owners, revocations, voids_of_all, last_issued) =
             Default::default();
         Self {
             violations,
             began: Instant::now(),
             stories,
             handed_over,
-            unmarked,
+            owners,
             revocations,
             voids_of_all,
             last_issued,
@@ -71,7 +71,10 @@ impl Judge {
             .revocations
             .iter()
             .filter(|(_, name, when)| *when >= since && [&pair.master, &pair.slave].contains(&name));
-        later.map(|(network, ..)| *network).filter(|network| pair.master != "max" || *network == 0).collect()
+        later
+            .map(|(network, ..)| *network)
+            .filter(|network| !["max", "moe"].contains(&&*pair.master) || *network == 0)
+            .collect()
     }
 
     pub fn on_revoked(&mut self, network: usize, name: &str) {
@@ -108,12 +111,29 @@ impl Judge {
         }
     }
 
-    pub fn on_relayed(&mut self, pair: &Pair, (id, _): &(Uuid, Secret), asked: Instant) {
+    pub fn on_relayed(&mut self, pair: &Pair, (id, bytes): &(Uuid, Secret), asked: Instant) {
+        self.check_owner(pair, *id);
+        if *bytes != bytes_of(*id) {
+            self.accuse(format!("{id} was called relayed with a second value"));
+        }
         let was_handed_over = self.handed_over.contains(id);
         let story = self.story(pair, *id);
         story.promised = Some(asked);
         if let Some((status, _)) = story.verdict.filter(|_| !was_handed_over) {
             self.accuse(format!("{id} was called relayed after a void, which was {status:?}"));
+        }
+    }
+
+    fn check_owner(&mut self, pair: &Pair, id: Uuid) {
+        if self.owners.entry(id).or_insert(pair.clone()) != pair {
+            self.accuse(format!("{id} went to two pairs"));
+        }
+    }
+
+    /// With 400 or 401, after which the peer need not ask again.
+    pub fn on_void_refused(&mut self, pair: &Pair, id: Uuid) {
+        if self.story(pair, id).promised.is_some_and(|promised| self.revokers(pair, promised).is_empty()) {
+            self.accuse(format!("a void of {id} was refused for good"));
         }
     }
 
@@ -150,7 +170,7 @@ impl Judge {
         asked: Instant,
     ) {
         for (id, bytes) in keys {
-            let is_anothers = !is_marked && self.unmarked.entry(*id).or_insert(pair.clone()) != pair;
+            self.check_owner(pair, *id);
             let was_handed_over = self.handed_over.contains(id);
             let story = self.story(pair, *id);
             let is_first = story.delivered.is_none();
@@ -160,7 +180,7 @@ impl Judge {
             if *bytes != bytes_of(*id) {
                 self.accuse(format!("{id} came with other bytes"));
             }
-            if is_anothers || !is_first && !is_marked && !is_retry {
+            if !is_first && !is_marked && !is_retry {
                 self.accuse(format!("{id} was delivered twice, with no mark"));
             }
             match verdict {

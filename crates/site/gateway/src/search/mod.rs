@@ -1,7 +1,8 @@
 //! A seeded search for broken promises across two gateways, on paused time.
 //!
 //! The gateway's own code runs at every machine of two networks, with SQLite in memory. The [`core`] is a model that
-//! never errs. [`Faults`](faults) kill, cut and slow machines, lose and damage disks, and move and revoke applications.
+//! never errs. [`Faults`](faults) kill, cut and slow machines, lose, damage and forge disks, and move, revoke and part
+//! applications.
 //! Besides the [`applications`], a [`stranger`] sends keys again, to other pairs and with other bytes, and voids them.
 //!
 //! `KEYBRAID_GATEWAY_SEEDS=1000..3000` searches those seeds. A seed fixes the whole run, so the gateway's order of work
@@ -12,11 +13,13 @@ mod core;
 mod faults;
 mod judge;
 mod node;
+mod repeats;
 mod stories;
 mod stranger;
 mod world;
 
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,8 +56,21 @@ fn with_a_gate_of(machines: usize, story: impl AsyncFn(&Arc<World>)) {
 
 /// With the first seed whose world fits.
 fn where_first(fits: impl Fn(&World) -> bool, story: impl AsyncFn(&Arc<World>)) {
+    tell(None, fits, story);
+}
+
+/// The story holds, and does not with this fix taken out.
+fn shows(bug: Bug, fits: impl Fn(&World) -> bool, story: impl AsyncFn(&Arc<World>)) {
+    tell(None, &fits, &story);
+    assert!(
+        catch_unwind(AssertUnwindSafe(|| tell(Some(bug), fits, story))).is_err(),
+        "it holds with {bug:?}"
+    );
+}
+
+fn tell(bug: Option<Bug>, fits: impl Fn(&World) -> bool, story: impl AsyncFn(&Arc<World>)) {
     let has_run = |seed| {
-        simulate(seed, None, async |world| {
+        simulate(seed, bug, async |world| {
             let fits = fits(world);
             if fits {
                 story(world).await;
@@ -69,6 +85,7 @@ fn where_first(fits: impl Fn(&World) -> bool, story: impl AsyncFn(&Arc<World>)) 
 fn run(seed: u64, bug: Option<Bug>) -> (Vec<String>, u64) {
     simulate(seed, bug, async |world| {
         let mut users = JoinSet::new();
+        world.network(0).version_4_ids = seed.is_multiple_of(3);
         for (network, pair) in world::pairs() {
             users.spawn(applications::rekey(world.clone(), network, pair));
         }
@@ -120,7 +137,37 @@ fn it_finds_a662() {
 
 #[test]
 fn it_finds_k664() {
-    finds(Bug::IdsByPair, "twice");
+    finds(Bug::IdsByPair, "two pairs");
+}
+
+#[test]
+fn it_finds_k664_after_a_lost_disk() {
+    finds(Bug::TrustEmptyRegister, "two pairs");
+}
+
+#[test]
+fn it_finds_k1093() {
+    finds(Bug::OwnRegisterOnly, "two pairs");
+}
+
+#[test]
+fn it_finds_k1114() {
+    finds(Bug::FormFromBooks, "another form");
+}
+
+#[test]
+fn it_finds_p1341() {
+    finds(Bug::DenyUnknownPair, "refused for good");
+}
+
+#[test]
+fn it_finds_w790_in_a_forged_row() {
+    finds(Bug::TrustUnsealed, "other bytes");
+}
+
+#[test]
+fn it_finds_w790_in_a_repeat() {
+    finds(Bug::TrustUncompared, "second value");
 }
 
 #[test]

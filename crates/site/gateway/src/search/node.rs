@@ -16,7 +16,7 @@ use super::core::{Core, Keys};
 use super::world::{NODES, PEER, World, ms, node_of};
 use crate::errand::Errand;
 use crate::lines::{Answer, Post, Wire};
-use crate::{Company, Crossing, District, Failure, Host, Machine, Pads, Pair, Revoked, Route, lock};
+use crate::{Company, Crossing, Failure, Host, Machine, Pads, Pair, Register, Revoked, Route, lock};
 
 pub struct Run {
     pub world: Arc<World>,
@@ -136,32 +136,27 @@ impl Wire for Run {
 
 impl Host for Run {
     fn route(&self, pair: Pair) -> Result<Route, Failure> {
-        self.whereabouts(pair).ok_or(Failure::Invalid("a name is not enrolled".into()))
+        let route = self.world.network(self.number).route(pair, &self.name);
+        route.ok_or(Failure::Invalid("the two are no pair".into()))
     }
 
     fn whereabouts(&self, pair: Pair) -> Option<Route> {
-        self.world.network(self.number).route(pair, &self.name)
+        self.world.network(self.number).whereabouts(pair, &self.name)
     }
 
-    fn haunts(&self, _: &Pair) -> Vec<Machine> {
-        NODES
-            .into_iter()
-            .flat_map(|node| self.world.network(self.number).machines(node, &self.name))
-            .collect()
-    }
-
-    fn gateways(&self) -> Vec<Machine> {
-        self.world.network(self.number).machines("gate", &self.name)
-    }
-
-    /// A name is enrolled again where it was, so only a vacant one's differs from a route.
-    fn revoked_districts(&self) -> Vec<(Pair, District)> {
+    fn haunts(&self, pair: &Pair) -> Vec<Machine> {
         let network = self.world.network(self.number);
-        let district = |pair: Pair| {
-            let route = network.last_route(pair, &self.name).filter(|route| route.is_inward)?;
-            Some(District::of(route))
-        };
-        network.named().filter(|pair| network.is_vacant(pair)).filter_map(district).collect()
+        let has_lived_at =
+            |node| [&pair.master, &pair.slave].iter().any(|name| network.homes[*name].contains(&node));
+        let has_shared_a_node =
+            network.homes[&pair.slave].iter().any(|it| network.homes[&pair.master].contains(it));
+        let nodes =
+            NODES.into_iter().filter(|node| *node != "gate" || has_lived_at("gate") || has_shared_a_node);
+        nodes.flat_map(|node| network.machines(node, &self.name)).collect()
+    }
+
+    fn registers(&self) -> Vec<Register> {
+        self.world.network(self.number).registers(&self.name)
     }
 
     fn peer_of_revoked(&self, pair: &Pair) -> Option<String> {
@@ -173,14 +168,15 @@ impl Host for Run {
     }
 
     fn is_finalised(&self) -> bool {
-        true
+        self.world.network(self.number).is_finalised
     }
 
     fn company(&self) -> Option<Company> {
         let (node, can_serve) = (node_of(&self.name), self.can_serve());
         let network = self.world.network(self.number);
         let partner = network.serving(node).iter().map(|run| run.id).find(|id| *id != self.id);
-        can_serve.then(|| Company { run: self.id, partner, since: network.regrouped[node].into_std() })
+        let (since, absences) = (network.regrouped[node].into_std(), network.servers[&self.name].absences);
+        can_serve.then(|| Company { run: self.id, partner, since, is_alone: partner.is_none(), absences })
     }
 
     fn endpoint(&self, _: &Machine) -> Result<Endpoint, ClientError> {
@@ -221,7 +217,7 @@ impl Host for Run {
     }
 
     fn give_up(&self, pair: Pair, pads: Vec<Uuid>) {
-        if self.is_active() && node_of(&self.name) == "gate" {
+        if self.is_active() && node_of(&self.name) == self.world.network(self.number).home(&pair.master) {
             self.world.network(self.number).core.give_up(&pair, &pads);
         }
     }

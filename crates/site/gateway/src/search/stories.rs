@@ -1,57 +1,16 @@
 //! Faults that the search seldom brings together.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::time::sleep;
 use uuid::{Builder, Uuid, Version};
 
-use super::applications::{collect, dec_keys, enc_keys};
+use super::applications::{dec_keys, enc_keys};
 use super::stranger::{new_key, pair, send};
-use super::world::{World, empty_disk, ms, pairs};
-use super::{CALM, SETTLING, where_first, with_a_gate_of};
-use crate::messages::Status;
-
-/// So that no book of Alice's node has his keys.
-async fn move_bob(world: &Arc<World>) {
-    world.amend(0, |network| *network.homes.get_mut("bob").unwrap() = vec!["north"]);
-    sleep(SETTLING).await;
-}
-
-/// K664.
-#[test]
-fn a_machine_that_missed_a_key_gives_its_id_to_no_other_pair() {
-    with_a_gate_of(2, async |world| {
-        move_bob(world).await;
-        let (keys, cut) = ([new_key(1)], |name, is_cut| world.regroup(0, name, |it| it.is_cut = is_cut));
-        let (ids, relayed) = ([keys[0].0], Some(vec![(keys[0].0, Status::Relayed)]));
-        cut("gate.standby", true);
-        assert_eq!(send(world, 0, &pair("alice"), &keys).await, relayed);
-        cut("gate", true);
-        cut("gate.standby", false);
-        assert_ne!(send(world, 1, &pair("bob"), &keys).await, relayed);
-        assert!(dec_keys(world, 0, &pair("bob"), &ids, None).await.is_err());
-        cut("gate", false);
-        assert_eq!(send(world, 1, &pair("bob"), &keys).await, Some(vec![(ids[0], Status::Failed)]));
-        collect(world, 0, &pair("alice"), &ids, None).await.unwrap();
-    });
-}
-
-/// K664.
-#[test]
-fn an_id_that_comes_to_two_machines_at_once_reaches_one_pair_at_most() {
-    with_a_gate_of(2, async |world| {
-        move_bob(world).await;
-        for lag_ms in 0..30 {
-            let keys = [new_key(u128::from(lag_ms) + 1)];
-            let reaches = async |machine, slave, lag| {
-                sleep(lag).await;
-                while send(world, machine, &pair(slave), &keys).await.is_none() {}
-                collect(world, 0, &pair(slave), &[keys[0].0], None).await.is_ok()
-            };
-            assert_ne!(tokio::join!(reaches(0, "alice", ms(0)), reaches(1, "bob", ms(lag_ms))), (true, true));
-        }
-    });
-}
+use super::world::{PEER, World, empty_disk, ms, pairs};
+use super::{CALM, SETTLING, shows, where_first, with_a_gate_of};
+use crate::planted::Bug;
 
 /// L1070.
 #[test]
@@ -59,16 +18,17 @@ fn a_book_warns_as_soon_as_it_has_dropped_a_row() {
     with_a_gate_of(1, async |world| {
         sleep(SETTLING).await;
         send(world, 0, &pair("alice"), &[new_key(1)]).await.unwrap();
-        super::faults::damage_rows(world, 0, "city").await;
+        super::faults::damage_rows(world, 0, "city", false).await;
         assert!(!super::faults::has_every_copy(world, 0));
     });
 }
 
-/// K1012.
+/// K1012, before `finalise`.
 #[test]
 fn a_first_call_that_is_retried_at_a_machine_with_another_setting_sends_no_second_id() {
     with_a_gate_of(2, async |world| {
         let (pair, cut) = (&pairs()[0].1, |name, is_cut| world.regroup(0, name, |it| it.is_cut = is_cut));
+        world.network(0).is_finalised = false;
         world.kill(0, "gate.standby");
         world.regroup(0, "gate.standby", |it| it.version_4_ids = true);
         world.boot(0, "gate.standby");
@@ -86,6 +46,7 @@ fn a_first_call_that_is_retried_at_a_machine_with_another_setting_sends_no_secon
     });
 }
 
+/// K1114.
 #[test]
 fn a_pair_keeps_its_form_although_every_book_is_lost() {
     let story = async |world: &Arc<World>| {
@@ -98,7 +59,32 @@ fn a_pair_keeps_its_form_although_every_book_is_lost() {
         }
         assert_one_id_after_retries(world).await;
     };
-    keybraid_bugs::open_bug("K1114", "a second ID", || with_a_gate_of(1, story));
+    shows(Bug::FormFromBooks, |_| true, story);
+}
+
+/// K1114.
+#[test]
+fn finalise_is_told_the_form_that_each_pair_has() {
+    with_a_gate_of(1, async |world| {
+        let restart = async |version_4_ids| {
+            world.kill(0, "gate");
+            world.regroup(0, "gate", |it| it.version_4_ids = version_4_ids);
+            world.boot(0, "gate");
+            assert_eq!(forms(world), None);
+            sleep(SETTLING).await;
+        };
+        world.network(0).is_finalised = false;
+        restart(true).await;
+        enc_keys(world, 0, &pairs()[0].1, None).await.unwrap();
+        world.amend(0, |network| _ = network.parted.insert(pairs()[0].1.clone()));
+        restart(false).await;
+        assert_eq!(forms(world), Some([true].into()));
+    });
+}
+
+fn forms(world: &World) -> Option<BTreeSet<bool>> {
+    let (_, gateway) = world.network(0).servers["gate"].run.clone().unwrap();
+    gateway.forms_in_use("zoe", PEER)
 }
 
 async fn assert_one_id_after_retries(world: &World) {

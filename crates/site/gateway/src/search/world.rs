@@ -1,4 +1,5 @@
-//! Two networks. Each has a `gate`, a `city` where its applications begin, and two nodes that they may move to.
+//! Two networks. Each has a `gate`, a `city` where its applications begin, and two nodes between them that they may move
+//! to. The first has a second gateway, at `south`.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
@@ -17,13 +18,14 @@ use tokio::time::Instant;
 use super::core::{Core, LIFETIME};
 use super::judge::Judge;
 use super::node::Run;
+use super::stranger::{pair, second_pair};
 use crate::book::Book;
 use crate::peer::Peer;
-use crate::{Gateway, Machine, Pair, Route, Settings, State, lock};
+use crate::{Gateway, Machine, Pair, Register, Route, Sealing, Settings, State, lock};
 
 pub const PEER: &str = "abroad";
 pub const NODES: [&str; 4] = ["gate", "city", "north", "south"];
-/// By network. The first also has the [stranger's](super::stranger) `max` behind its gate.
+/// By network. The first also has the [stranger's](super::stranger) `max` behind its gate, and `moe` behind `south`.
 pub const OWN: [&[&str]; 2] = [&["alice", "bob"], &["zoe"]];
 
 /// A peer needs them, although no call goes by TLS.
@@ -45,6 +47,7 @@ pub struct Server {
     pub is_cut: bool,
     /// From its next start.
     pub version_4_ids: bool,
+    pub absences: u64,
 }
 
 pub struct Network {
@@ -54,6 +57,12 @@ pub struct Network {
     pub homes: BTreeMap<String, Vec<&'static str>>,
     /// The names that have been revoked, and not enrolled again.
     pub vacant: BTreeSet<String>,
+    /// The pairs that a restriction has parted.
+    pub parted: BTreeSet<Pair>,
+    pub retired: BTreeSet<&'static str>,
+    pub is_finalised: bool,
+    /// Its foreign applications are enrolled so.
+    pub version_4_ids: bool,
     /// When a machine of each node last came or went.
     pub regrouped: BTreeMap<&'static str, Instant>,
     pub sync_ms: u64,
@@ -92,17 +101,34 @@ impl World {
         let network = |number: usize| {
             let has_standby = |node: &&str| draw((seed, number, node), 2) == 0;
             let standbys =
-                NODES[..2].iter().copied().filter(has_standby).map(|node| format!("{node}.standby"));
-            let server =
-                |name| (name, Server { disk: empty_disk(), run: None, is_cut: false, version_4_ids: false });
-            let home = |name: &str| vec![if OWN[number].contains(&name) { "city" } else { "gate" }];
+                NODES[..3].iter().copied().filter(has_standby).map(|node| format!("{node}.standby"));
+            let server = |name| {
+                (
+                    name,
+                    Server {
+                        disk: empty_disk(),
+                        run: None,
+                        is_cut: false,
+                        version_4_ids: false,
+                        absences: 0,
+                    },
+                )
+            };
+            let home = |name: &str| match (number, name) {
+                (0, "moe") => vec!["south"],
+                _ => vec![if OWN[number].contains(&name) { "city" } else { "gate" }],
+            };
             let mut core = Core::default();
             core.number = number;
             Mutex::new(Network {
                 core,
                 servers: NODES.map(String::from).into_iter().chain(standbys).map(server).collect(),
-                homes: ["alice", "bob", "zoe", "max"].map(|name| (name.into(), home(name))).into(),
+                homes: ["alice", "bob", "zoe", "max", "moe"].map(|name| (name.into(), home(name))).into(),
                 vacant: BTreeSet::new(),
+                parted: BTreeSet::new(),
+                retired: BTreeSet::new(),
+                is_finalised: true,
+                version_4_ids: false,
                 regrouped: BTreeMap::new(),
                 sync_ms: 2,
             })
@@ -185,9 +211,14 @@ impl World {
         let settings = Settings::parse(&settings, self.folder.path()).unwrap().peers;
         let peer =
             |it| (PEER.to_string(), Arc::new(Peer::new(it, &CERTIFICATES.1, Some(run.clone())).unwrap()));
-        let peers = settings.into_iter().filter(|_| node_of(name) == "gate").map(peer).collect();
+        let is_gateway = self.network(number).gateways().contains(node_of(name));
+        let peers = settings.into_iter().filter(|_| is_gateway).map(peer).collect();
         let (disk, own) = (self.network(number).servers[name].disk.clone(), run.clone());
-        let book = Book::simulated(disk, move || own.sync_time());
+        let book = Book::simulated(
+            disk,
+            Sealing::new(name.as_bytes(), self.network(number).is_finalised),
+            move || own.sync_time(),
+        );
         let gateway =
             Gateway { state: Arc::new(State::with(peers, book, Some(run.clone()))), host: run.clone() };
         self.regroup(number, name, |server| server.run = Some((run, gateway.clone())));
@@ -204,7 +235,11 @@ impl World {
 
     pub fn regroup(&self, number: usize, name: &str, change: impl FnOnce(&mut Server)) {
         let mut network = self.network(number);
-        change(network.servers.get_mut(name).unwrap());
+        let has_partner = network.machines(node_of(name), "").len() == 2;
+        let server = network.servers.get_mut(name).unwrap();
+        change(server);
+        server.absences += u64::from(has_partner);
+        server.run.iter().for_each(|(_, gateway)| gateway.state.review_registers());
         network.regrouped.insert(node_of(name), Instant::now());
     }
 
@@ -220,6 +255,10 @@ impl World {
     }
 }
 
+fn neighbours(node: &str) -> [&'static str; 2] {
+    if ["gate", "city"].contains(&node) { ["north", "south"] } else { ["city", "gate"] }
+}
+
 fn draw(what: impl Hash, limit: u64) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(what) % limit
 }
@@ -228,7 +267,8 @@ impl Network {
     pub fn machines(&self, node: &str, asker: &str) -> Vec<Machine> {
         let machine =
             |name: &String| Machine { name: name.clone(), url: name.clone(), is_this_one: name == asker };
-        self.servers.keys().filter(|name| node_of(name) == node).map(machine).collect()
+        let own = self.servers.keys().filter(|name| node_of(name) == node && !self.retired.contains(node));
+        own.map(machine).collect()
     }
 
     /// The runs of a node that can serve. The first is active.
@@ -241,45 +281,64 @@ impl Network {
         self.homes[name].last().unwrap()
     }
 
-    pub fn named(&self) -> impl Iterator<Item = Pair> {
-        let strangers =
-            ["alice", "bob"].map(super::stranger::pair).into_iter().filter(|_| self.core.number == 0);
+    pub fn gateways(&self) -> BTreeSet<&'static str> {
+        ["max", "moe"].map(|name| self.home(name)).into()
+    }
+
+    pub fn registers(&self, asker: &str) -> Vec<Register> {
+        let gateways = self.gateways();
+        let register = |&gateway: &&'static str| {
+            let keepers =
+                Register::keepers(gateway, neighbours(gateway), &gateways, |it| self.retired.contains(it));
+            let nodes = keepers.into_iter().map(|node| (node.into(), self.machines(node, asker))).collect();
+            Register { gateway: gateway.into(), nodes }
+        };
+        gateways.iter().map(register).collect()
+    }
+
+    fn named(&self) -> impl Iterator<Item = Pair> {
+        let strangers = ["alice", "bob"].into_iter().flat_map(|slave| [pair(slave), second_pair(slave)]);
+        let strangers = strangers.filter(|_| self.core.number == 0);
         pairs().map(|(_, pair)| pair).into_iter().chain(strangers)
     }
 
     fn listed(&self) -> HashSet<Pair> {
-        self.named().filter(|pair| !self.is_vacant(pair)).collect()
+        self.named().filter(|pair| !self.is_vacant(pair) && !self.parted.contains(pair)).collect()
     }
 
     pub fn is_vacant(&self, pair: &Pair) -> bool {
         self.vacant.contains(&pair.master) || self.vacant.contains(&pair.slave)
     }
 
-    /// As a node makes it. `north` and `south` are the gate's neighbours.
     pub fn route(&self, pair: Pair, asker: &str) -> Option<Route> {
-        self.last_route(pair, asker).filter(|route| !self.is_vacant(&route.pair))
+        self.whereabouts(pair, asker).filter(|route| !self.parted.contains(&route.pair))
     }
 
-    pub fn last_route(&self, pair: Pair, asker: &str) -> Option<Route> {
+    /// As a node makes it.
+    pub fn whereabouts(&self, pair: Pair, asker: &str) -> Option<Route> {
+        (!self.is_vacant(&pair)).then_some(())?;
         let is_inward = !OWN[self.core.number].contains(&&*pair.master);
-        let homes = &self.homes[if is_inward { &pair.slave } else { &pair.master }];
-        let (home, neighbours) = (*homes.last()?, ["north", "south"]);
-        let keepers = Vec::from_iter(neighbours.into_iter().filter(|_| home == "gate"));
+        let (own, foreign) =
+            if is_inward { (&pair.slave, &pair.master) } else { (&pair.master, &pair.slave) };
+        let (homes, gateway) = (&self.homes[own], self.home(foreign));
+        let (home, neighbours) = (*homes.last()?, neighbours(gateway));
+        let keepers = Vec::from_iter(neighbours.into_iter().filter(|_| home == gateway));
         let mut former = BTreeSet::from_iter(homes.iter().copied());
-        former.extend(neighbours.into_iter().filter(|_| homes.contains(&"gate")));
-        former.retain(|node| ![home, "gate"].contains(node) && !keepers.contains(node));
+        former.extend(neighbours.into_iter().filter(|_| homes.contains(&gateway)));
+        former.retain(|node| ![home, gateway].contains(node) && !keepers.contains(node));
         let revoked = self.core.counts(&pair);
         Some(Route {
             terms: draw((revoked, homes), u64::MAX),
             pair,
             peer: PEER.into(),
             is_inward,
-            gateway: self.machines("gate", asker),
+            gateway: self.machines(gateway, asker),
             home: self.machines(home, asker),
             keepers: keepers.into_iter().flat_map(|node| self.machines(node, asker)).collect(),
             former: former.into_iter().flat_map(|node| self.machines(node, asker)).collect(),
             revoked,
             key_lifetime_s: LIFETIME.as_secs(),
+            version_4_ids: self.version_4_ids,
         })
     }
 }

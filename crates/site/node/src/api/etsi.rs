@@ -27,13 +27,14 @@ async fn answer(
     request: HttpRequest,
 ) -> Result<Response, ApiError> {
     let keybraid_etsi::Call { peer, action } = keybraid_etsi::Call::of(&request, &LIMITS)?;
+    let mut extensions = Default::default();
     let ask = match action {
         Action::Status => Ask::Supply,
-        Action::EncKeys(wanted) => Ask::NewKeys {
-            count: wanted.count,
-            key_bytes: wanted.key_bytes,
-            shielded: wanted.mandatory.contains(&extension::SHIELDED),
-        },
+        Action::EncKeys(wanted) => {
+            extensions = wanted.unknown;
+            let shielded = wanted.mandatory.contains(&extension::SHIELDED);
+            Ask::NewKeys { count: wanted.count, key_bytes: wanted.key_bytes, shielded }
+        }
         Action::DecKeys(ids) => Ask::Collect(ids.into_iter().map(KeyId).collect()),
     };
     let call = Call {
@@ -44,22 +45,23 @@ async fn answer(
         turn: request.turn.clone(),
         retry: retry_name(request),
         shows_marks: true,
+        extensions,
     };
     let (answer, receipt) = keys.answer(call).await.map_err(api_error)?;
-    let gateway = matches!(answer, Answer::Crossed(_));
-    Ok(match answer {
-        Answer::Supply(supply) => response::status(status(supply, caller.to_string(), peer)),
-        Answer::Keys(served) | Answer::Crossed(served) => {
-            let is_shielded = |id: &KeyId| id.origin().is_some_and(|(_, grade)| grade.shielded);
-            let extension = ContainerExtension {
-                single_path: served.single_path,
-                possible_repeat: served.possible_repeat,
-                shielded: !gateway && served.keys.iter().all(|(id, _)| is_shielded(id)),
-                gateway,
-            };
-            with_receipt(response::keys(served.keys.iter().map(|(id, key)| (id.0, key)), extension), receipt)
-        }
-    })
+    let (served, gateway, of_keys) = match answer {
+        Answer::Supply(supply) => return Ok(response::status(status(supply, caller.to_string(), peer))),
+        Answer::Keys(served) => (served, false, Default::default()),
+        Answer::Crossed(served, of_keys) => (served, true, of_keys),
+    };
+    let is_shielded = |id: &KeyId| id.origin().is_some_and(|(_, grade)| grade.shielded);
+    let extension = ContainerExtension {
+        single_path: served.single_path,
+        possible_repeat: served.possible_repeat,
+        shielded: !gateway && served.keys.iter().all(|(id, _)| is_shielded(id)),
+        gateway,
+    };
+    let keys = served.keys.iter().map(|(id, key)| (id.0, key));
+    Ok(with_receipt(response::extended_keys(keys, extension, &of_keys), receipt))
 }
 
 fn status(supply: Supply, master_sae_id: String, slave_sae_id: String) -> Status {

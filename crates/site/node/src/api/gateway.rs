@@ -4,9 +4,11 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use keybraid_config::Loaded;
-use keybraid_config::admin_api::GatewayReport;
+use keybraid_config::admin_api::{GatewayReport, GatewayUpgrade};
+use keybraid_core::wire::AFTER_0_4;
 use keybraid_gateway::Pair;
 use keybraid_gateway::errand::{Errand, PATH};
+use keybraid_gateway::settings::one_spelling;
 use keybraid_https::response::json;
 use keybraid_https::{HttpError, HttpRequest, Response, StatusCode};
 use keybraid_store::StoreError;
@@ -21,8 +23,17 @@ impl Api {
     pub fn start_gateway(&self) -> anyhow::Result<()> {
         let (gateway, mut current, mut last) = (self.keys.gateway(), self.config.clone(), self.config());
         let mut moves = self.engine.moves.subscribe();
+        if let Err(cause) = check_forms(&last, &gateway.state) {
+            tracing::warn!("{cause}");
+        }
         gateway.start()?;
         gateway.catch_up(crossing_pairs(&self.config()));
+        let (state, mut company) = (gateway.state.clone(), self.engine.company.subscribe());
+        tokio::spawn(async move {
+            while company.changed().await.is_ok() {
+                state.review_registers();
+            }
+        });
         tokio::spawn(async move {
             while tokio::select! { it = current.changed() => it, it = moves.changed() => it }.is_ok() {
                 let config = current.borrow().clone();
@@ -45,12 +56,19 @@ impl Api {
     }
 
     pub(super) fn gateway_report(&self) -> GatewayReport {
-        let state = self.keys.gateway().state;
+        let (gateway, config) = (self.keys.gateway(), self.config());
+        let forms =
+            |(name, _, peer): (&str, _, &str)| (name.into(), gateway.forms_in_use(name, &one_spelling(peer)));
+        let upgrade = || GatewayUpgrade {
+            has_registers: gateway.registers_catching_up() == 0,
+            forms: config.directory.foreign_here().map(forms).collect(),
+        };
         GatewayReport {
-            is_failing: state.failing_peers(),
-            pairs_catching_up: state.pairs_catching_up(),
-            awaited_books: state.awaited_books(),
-            peers_owing: state.peers_owing(),
+            is_failing: gateway.state.failing_peers(),
+            pairs_catching_up: gateway.catching_up(),
+            awaited_books: gateway.awaited_books(),
+            peers_owing: gateway.state.peers_owing(),
+            upgrade: (!gateway.host.is_finalised()).then(upgrade),
         }
     }
 
@@ -67,6 +85,20 @@ impl Api {
             Errand::parse(request.body()).map_err(|cause| HttpError::bad_request(cause.to_string()))?;
         Ok(json(StatusCode::OK, &self.keys.gateway().serve_machine(&caller.name, errand).await))
     }
+}
+
+/// After `finalise`, only an enrolment gives version 4 IDs. An operator who has asked for them elsewhere must hear that.
+pub fn check_forms(config: &Loaded, state: &keybraid_gateway::State) -> anyhow::Result<()> {
+    for (name, enrolment, peer) in
+        config.directory.foreign_here().filter(|_| config.formats.allows(AFTER_0_4))
+    {
+        anyhow::ensure!(
+            enrolment.version_4_ids || !state.is_set_to_version_4(&one_spelling(peer)),
+            "`version_4_ids` in gateway.toml no longer has any effect, and {name:?} is enrolled without it. Delete that \
+             line. If {peer:?} needs such IDs, revoke {name:?} and enrol it again with --version-4-ids"
+        );
+    }
+    Ok(())
 }
 
 fn crossing_pairs(config: &Loaded) -> HashSet<Pair> {

@@ -3,7 +3,7 @@
 mod adapter;
 mod admin;
 mod etsi;
-mod gateway;
+pub(crate) mod gateway;
 mod monitor;
 mod skip;
 

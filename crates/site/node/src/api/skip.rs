@@ -52,8 +52,9 @@ async fn answer(
         turn,
         retry: retry_name(request),
         shows_marks: false,
+        extensions: Default::default(),
     };
-    let (Answer::Keys(served) | Answer::Crossed(served), receipt) =
+    let (Answer::Keys(served) | Answer::Crossed(served, _), receipt) =
         keys.answer(call).await.map_err(api_error)?
     else {
         unreachable!("keys were asked for");

@@ -1,9 +1,12 @@
 //! A call and its answer. All of it is plain data, so that one machine can answer for another.
 
+use std::collections::BTreeMap;
+
 use keybraid_core::{AppName, KeyId, Refusal, RetryToken, Served, ShortFingerprint, Topology, slaves_token};
 use keybraid_https::Turn;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use uuid::Uuid;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
@@ -18,6 +21,8 @@ pub struct Call {
     pub retry: Option<Vec<u8>>,
     /// Whether the reply can say that a key took one path.
     pub shows_marks: bool,
+    /// The optional ones that no node knows. A gateway passes them on.
+    pub extensions: serde_json::Map<String, serde_json::Value>,
     /// What it met at this machine before it was read.
     #[serde(skip)]
     pub turn: Turn,
@@ -40,8 +45,8 @@ pub enum Ask {
 pub enum Answer {
     Supply(Supply),
     Keys(Served),
-    /// They have crossed a gateway, so their IDs say nothing.
-    Crossed(Served),
+    /// They have crossed a gateway, so their IDs say nothing. With the JSON text of each extension that came with one.
+    Crossed(Served, BTreeMap<Uuid, String>),
 }
 
 /// What the caller could have, as master of this pair.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keybraid_config::Loaded;
 use keybraid_core::{KeyId, Refusal};
-use keybraid_gateway::messages::MIN_KEY_BYTES;
+use keybraid_gateway::messages::{MIN_KEY_BYTES, to_pass_on};
 use keybraid_gateway::{Failure, Gateway, Host, Order, Pair, Token};
 use tokio::time::{Instant, timeout_at};
 
@@ -51,7 +51,7 @@ impl KeyService {
         {
             return Err(Rejection::Forbidden(UNMARKED.into()));
         }
-        let mut entries = Vec::new();
+        let (extension, mut entries) = (to_pass_on(std::mem::take(&mut call.extensions))?, Vec::new());
         match &mut call.ask {
             Ask::Supply => {}
             Ask::NewKeys { shielded: true, .. } => {
@@ -97,6 +97,7 @@ impl KeyService {
             let order = Order {
                 keys: served.keys.into_iter().map(|(id, key)| (id.0, key)).collect(),
                 token: retry.map(|digest| Token { digest, keep_s }),
+                extension,
                 came,
                 deadline: came + DEADLINE,
                 on_relayed: Box::new(move || receipt.iter_mut().for_each(Receipt::written)),
@@ -108,7 +109,9 @@ impl KeyService {
         self.refused.note_service(&asker);
         // Both gateways have seen all of it.
         served.single_path = true;
-        Ok((Answer::Crossed(served), receipt))
+        let extensions =
+            entries.into_iter().map(|it| (it.id, it.extension)).filter(|(_, text)| !text.is_empty());
+        Ok((Answer::Crossed(served, extensions.collect()), receipt))
     }
 }
 

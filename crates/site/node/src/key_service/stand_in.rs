@@ -13,7 +13,7 @@ use keybraid_etsi::{ClientError, Endpoint};
 use keybraid_gateway::messages::is_sae_id;
 use keybraid_gateway::settings::one_spelling;
 use keybraid_gateway::{
-    Company, Crossing, District, Failure, Host, Kind, Machine, Pad, Pads, Pair, Revoked, Route,
+    Company, Crossing, Failure, Host, Kind, Machine, Pad, Pads, Pair, Register, Revoked, Route,
 };
 use keybraid_store::AuditReader;
 use keybraid_store::audit::{Caller, Event};
@@ -78,6 +78,7 @@ impl KeyService {
             former,
             revoked,
             key_lifetime_s: config.core.limits.key_lifetime_s,
+            version_4_ids: foreign.version_4_ids,
         })
     }
 
@@ -90,6 +91,7 @@ impl KeyService {
             retry,
             certificate: None,
             shows_marks: true,
+            extensions: Default::default(),
             turn: Default::default(),
         };
         match self.decide(&config, call).await {
@@ -120,22 +122,17 @@ impl Host for KeyService {
         machines_in_service(&config, nodes_with_books(&config, pair, true))
     }
 
-    fn gateways(&self) -> Vec<Machine> {
+    fn registers(&self) -> Vec<Register> {
         let config: Arc<Loaded> = self.config.borrow().clone();
-        machines_in_service(&config, config.directory.gateways().collect())
-    }
-
-    fn revoked_districts(&self) -> Vec<(Pair, District)> {
-        let config: Arc<Loaded> = self.config.borrow().clone();
-        let machines = |nodes| machines_in_service(&config, nodes);
-        let district = |names @ [master, slave]: [&str; 2]| {
-            let pair = Pair { master: master.into(), slave: slave.into() };
-            let [gateway, home] = names.map(|name| machines(homes_of(&config, name, true)));
-            let holders = machines(nodes_with_books(&config, &pair, true));
-            (pair, District { gateway, home, holders })
+        let (gateways, topology) = (BTreeSet::from_iter(config.directory.gateways()), &config.core.topology);
+        let register = |&gateway: &NodeId| {
+            let is_retired = |node: &NodeId| topology.retired.contains(node);
+            let keepers = Register::keepers(gateway, topology.ever_linked_to(gateway), &gateways, is_retired);
+            let nodes =
+                keepers.into_iter().map(|node| (config.name(node).into(), machines_of(&config, node)));
+            Register { gateway: config.name(gateway).into(), nodes: nodes.collect() }
         };
-        let was_revoked = |[master, slave]: &[&str; 2]| config.core.revocations.since(master, slave, [0; 2]);
-        config.directory.named_foreign_pairs().filter(was_revoked).map(district).collect()
+        gateways.iter().map(register).collect()
     }
 
     fn peer_of_revoked(&self, Pair { master, slave }: &Pair) -> Option<String> {
@@ -204,7 +201,8 @@ impl Host for KeyService {
 
     fn company(&self) -> Option<Company> {
         let (company, since) = (*self.engine.company.borrow())?;
-        Some(Company { run: company.run, partner: company.partner, since })
+        let keybraid_core::Company { run, partner, is_alone, absences, .. } = company;
+        Some(Company { run, partner, since, is_alone, absences })
     }
 
     fn pass(&self, pads: Vec<Uuid>) {

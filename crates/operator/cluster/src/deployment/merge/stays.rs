@@ -13,6 +13,8 @@ pub(super) fn nodes_named_by(app: &mut Application) -> impl Iterator<Item = &mut
         moved_from,
         name: _,
         behind: _,
+        version_4_ids: _,
+        was_foreign: _,
         recovery_since: _,
         priority: _,
         shielded: _,
@@ -85,6 +87,7 @@ pub(super) fn merged(
     if ours.recovery.is_none() {
         ours.recovery_since = ours.recovery_since.max(theirs.recovery_since);
     }
+    ours.was_foreign |= theirs.was_foreign;
     if !is_enrolled_again {
         return ours;
     }
@@ -95,7 +98,13 @@ pub(super) fn merged(
     };
     ours.moved_from.iter_mut().for_each(|stay| stay.revoked |= !is_new_holders(&stay.node));
     let recovery_since = if theirs.recovery.is_some() { stamp } else { ours.recovery_since };
-    Application { node: ours.node, moved_from: ours.moved_from, recovery_since, ..theirs }
+    Application {
+        node: ours.node,
+        moved_from: ours.moved_from,
+        recovery_since,
+        was_foreign: ours.was_foreign,
+        ..theirs
+    }
 }
 
 /// Oldest first.

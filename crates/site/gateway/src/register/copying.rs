@@ -1,0 +1,195 @@
+//! A machine's copy of a register is **whole** once it has what the others know.
+//!
+//! It copies from them in each run, since its disk may be old or empty, after it has dropped a damaged row, whenever its
+//! node may have gone on without it, and when the register's nodes change.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Mutex;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::{Heard, Layout, Query, Reading, Register, Standing};
+use crate::book::IDS_IN_A_PAGE;
+use crate::chores::LOOK_EVERY;
+use crate::peer::Backoff;
+use crate::{Failure, Gateway, Machine, Pair, lock};
+
+/// How far another machine's book has been copied.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    /// Places say nothing after a restart or a loss, which change this.
+    book: u64,
+    after: i64,
+}
+
+/// What a copy rests on.
+#[derive(Clone, PartialEq, Eq)]
+struct Basis {
+    nodes: Vec<String>,
+    absences: u64,
+    losses: u64,
+}
+
+/// By gateway, but for the cursors.
+#[derive(Default)]
+pub(super) struct Copies {
+    made: Mutex<HashMap<String, Basis>>,
+    /// The machines that did not answer the last try.
+    awaited: Mutex<BTreeMap<String, BTreeSet<String>>>,
+    /// By the machine that is copied, and how many losses this book had had.
+    cursors: Mutex<HashMap<String, (u64, Cursor)>>,
+    /// It differs in each run.
+    hasher: RandomState,
+    pub news: Notify,
+}
+
+impl Copies {
+    pub fn retain(&self, registers: &[Register]) {
+        let is_kept =
+            |gateway: &String| registers.iter().any(|it| it.gateway == *gateway && it.is_kept_here());
+        lock(&self.made).retain(|gateway, _| is_kept(gateway));
+        lock(&self.awaited).retain(|gateway, _| is_kept(gateway));
+    }
+}
+
+impl Gateway {
+    /// How many of the registers that this machine keeps are not whole here.
+    pub fn registers_catching_up(&self) -> usize {
+        self.unfinished(&self.state.registers.layout()).len()
+    }
+
+    /// The machines from which it has yet to copy one of those.
+    pub(crate) fn awaited_registers(&self) -> BTreeSet<String> {
+        let layout = self.state.registers.layout();
+        let awaited = |register: &Register| {
+            let others = register.machines().filter(|it| !it.is_this_one).map(|it| it.name.clone());
+            lock(&self.state.registers.copies.awaited)
+                .get(&register.gateway)
+                .cloned()
+                .unwrap_or(others.collect())
+        };
+        self.unfinished(&layout).into_iter().flat_map(awaited).collect()
+    }
+
+    fn unfinished<'a>(&self, layout: &'a Layout) -> Vec<&'a Register> {
+        let is_whole = |register: &Register| self.standing(register).is_some_and(|it| it.is_whole);
+        layout.registers.iter().filter(|it| it.is_kept_here() && !is_whole(it)).collect()
+    }
+
+    fn basis(&self, register: &Register) -> Option<Basis> {
+        let (nodes, losses) = (register.nodes.keys().cloned().collect(), self.state.book.losses_so_far());
+        Some(Basis { nodes, absences: self.host.company()?.absences, losses })
+    }
+
+    pub(super) fn standing(&self, register: &Register) -> Option<Standing> {
+        let (company, now) = (self.host.company()?, self.basis(register)?);
+        let made = lock(&self.state.registers.copies.made).get(&register.gateway).cloned();
+        let made = made.filter(|it| (it.absences, it.losses) == (company.absences, now.losses));
+        Some(Standing {
+            run: company.run,
+            partner: company.partner,
+            is_alone: company.is_alone,
+            is_intact: made.is_some(),
+            is_whole: made == Some(now),
+        })
+    }
+
+    pub(crate) async fn keep_registers(self) {
+        let (registers, mut backoff) = (&self.state.registers, Backoff::FIRST);
+        loop {
+            let layout = registers.layout();
+            let copies =
+                Vec::from_iter(self.unfinished(&layout).into_iter().map(|it| self.copy(&layout, it)));
+            let has_failed = join_all(copies).await.iter().any(Result::is_err);
+            let pause = async {
+                match has_failed {
+                    true => backoff.pause().await,
+                    false => sleep(LOOK_EVERY).await,
+                }
+            };
+            let is_news = tokio::select! {
+                biased;
+                () = registers.copies.news.notified() => true,
+                () = pause, if layout.registers.iter().any(Register::is_kept_here) => false,
+            };
+            if is_news || !has_failed {
+                backoff = Backoff::FIRST;
+            }
+        }
+    }
+
+    async fn copy(&self, layout: &Layout, register: &Register) -> Result<(), Failure> {
+        let (copies, basis) = (&self.state.registers.copies, self.basis(register).ok_or(Failure::UNSURE)?);
+        let has_new_nodes =
+            lock(&copies.made).get(&register.gateway).is_some_and(|it| it.nodes != basis.nodes);
+        let (own, others): (Vec<_>, Vec<_>) = register.machines().partition(|it| it.is_this_one);
+        let mut heard = Heard(own.into_iter().map(|it| (it.clone(), self.standing(register))).collect());
+        let mut awaited = BTreeSet::from_iter(others.iter().map(|it| it.name.clone()));
+        let pull = async |machine: &Machine| (machine.clone(), self.pull(layout, register, machine).await);
+        let mut pulls = FuturesUnordered::from_iter(Vec::from_iter(others.into_iter().map(pull)));
+        while !has_copied_enough(&heard, register, has_new_nodes) {
+            let Some((machine, outcome)) = pulls.next().await else {
+                lock(&copies.awaited).insert(register.gateway.clone(), awaited);
+                return Err(Failure::UNSURE);
+            };
+            if let Ok(standing) = outcome {
+                awaited.remove(&machine.name);
+                heard.0.push((machine, standing));
+            }
+        }
+        lock(&copies.awaited).remove(&register.gateway);
+        lock(&copies.made).insert(register.gateway.clone(), basis);
+        Ok(())
+    }
+
+    /// Takes in all that one machine has. Returns its standing at the last page.
+    async fn pull(
+        &self,
+        layout: &Layout,
+        register: &Register,
+        from: &Machine,
+    ) -> Result<Option<Standing>, Failure> {
+        let (cursors, losses) = (&self.state.registers.copies.cursors, self.state.book.losses_so_far());
+        let known = lock(cursors).get(&from.name).copied().filter(|(then, _)| *then == losses);
+        let (mut cursor, no_pair) = (known.unwrap_or_default().1, Pair::default());
+        loop {
+            let Reading { standing, page, next, .. } =
+                self.inquire(layout, register, from, (&no_pair, ""), Query::Page(cursor)).await?;
+            let is_last = page.len() < IDS_IN_A_PAGE;
+            self.state.book.run(|table| page.into_iter().try_for_each(|it| table.list_id(it))).await?;
+            cursor = next;
+            lock(cursors).insert(from.name.clone(), (losses, cursor));
+            if is_last {
+                return Ok(standing);
+            }
+        }
+    }
+
+    pub(super) async fn serve_page(&self, cursor: Cursor) -> Result<Reading, Failure> {
+        let book = self.state.registers.copies.hasher.hash_one(self.state.book.losses_so_far());
+        let after = if cursor.book == book { cursor.after } else { 0 };
+        let (places, page): (Vec<i64>, _) =
+            self.state.book.run(move |table| table.page_of_ids(after)).await?.into_iter().unzip();
+        let next = Cursor { book, after: places.last().copied().unwrap_or(after) };
+        Ok(Reading { page, next, ..Reading::default() })
+    }
+}
+
+/// A whole partner will do, and so will as many whole nodes as an intake hears. Failing those, as after a blackout, it
+/// takes one node more, since one disk may be bad. After a change of the nodes it takes all, since fewer have each ID.
+fn has_copied_enough(heard: &Heard, register: &Register, has_new_nodes: bool) -> bool {
+    let is_own = |node: &&Vec<Machine>| node.iter().any(|it| it.is_this_one);
+    let is_covered =
+        |node: &&Vec<Machine>| node.iter().all(|it| heard.has(it)) || heard.counts(node, |it| it.is_intact);
+    let (nodes, all) = (|| register.nodes.values(), register.nodes.len());
+    nodes().filter(is_own).any(|node| heard.counts(node, |it| it.is_whole))
+        || heard.count(register, |it| it.is_whole) >= register.to_hear()
+        || nodes().filter(is_covered).count()
+            >= if has_new_nodes { all } else { all.min(register.to_hear() + 1) }
+}
