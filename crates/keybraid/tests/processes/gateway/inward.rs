@@ -201,8 +201,9 @@ async fn a_peer_speaks_only_for_its_own_applications() {
     let relay = peer.net.layout().node("north").identity().read().unwrap().credentials().unwrap();
     let relay =
         crate::harness::App::calling(&peer.net.app("alice").endpoint.to_string(), peer.net.layout(), relay);
+    let void = json!({ "Void": { "ids": [key.id], "keep_s": 60 } });
     let errand =
-        json!({ "pair": { "master": "zoe", "slave": "alice" }, "task": { "Book": "VoidAll" } }).to_string();
+        json!({ "pair": { "master": "zoe", "slave": "alice" }, "task": { "Book": void } }).to_string();
     let report: Value =
         eventually(async || relay.send(&Request::post("/gateway/v1/errand", &*errand)).await?.json()).await;
     assert!(report["Err"]["Forbidden"].is_string(), "{report}");
