@@ -9,6 +9,8 @@ use crate::hybrid::Mixer;
 use crate::idle_keepers::IdleKeepers;
 use crate::journal::Journal;
 use crate::tenure::Tenure;
+use crate::view::register::Memos;
+use crate::wire::AFTER_0_4;
 use crate::wire::Packet;
 use crate::{
     Alarm, AlarmKind, AlarmSubject, Config, Counters, Denied, MILLISECOND, Micros, NodeId, Now, Output,
@@ -142,6 +144,22 @@ impl Env {
     pub fn refuse(&mut self, request: RequestId, refusal: Refusal) {
         *self.counters.refusals.entry(refusal).or_default() += 1;
         self.out.push(Output::Reply(request, Err(Denied::Refused(refusal))));
+    }
+
+    /// `has_answered` says whether a neighbour has given this run its deposits.
+    pub fn review_idle_keepers(&mut self, has_answered: impl Fn(NodeId) -> bool) {
+        let Self { idle_keepers: idle, journal, config, alarms, tenure, now, .. } = self;
+        idle.age(journal, *now);
+        for &(node, _) in config.topology.neighbours(config.id) {
+            let is_down =
+                alarms.contains(&Alarm { kind: AlarmKind::PeerDown, about: AlarmSubject::Node(node) });
+            let has_all = has_answered(node) || tenure.memos() == Memos::Ended;
+            if !is_down && has_answered(node) {
+                idle.admit(journal, *now, node);
+            } else if is_down && has_all && config.topology.allows(AFTER_0_4) {
+                idle.rest(journal, node);
+            }
+        }
     }
 
     pub fn set_alarm(&mut self, kind: AlarmKind, about: AlarmSubject, raised: bool) {

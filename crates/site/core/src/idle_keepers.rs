@@ -4,13 +4,10 @@
 //! token. An idle one has none that the disk lacks, and is not waited for. That holds since a keeper gets its next deposit
 //! only once the witnesses would notice a disk that still calls it idle.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 
-use crate::env::Env;
 use crate::journal::{self, Journal, Pending, Record};
-use crate::view::register::Memos;
-use crate::wire::AFTER_0_4;
-use crate::{Alarm, AlarmKind, AlarmSubject, Micros, NodeId, SECOND};
+use crate::{Micros, NodeId, SECOND};
 
 /// A keeper that has been wanted is not idle again any sooner, so that a doubtful one costs few views.
 const USED_FOR: Micros = 2 * SECOND;
@@ -53,29 +50,23 @@ impl IdleKeepers {
             .for_each(|node| _ = self.admit(journal, now, node));
     }
 
+    /// Lets each keeper that was wanted be idle again, once it has been used for long enough.
+    pub fn age(&mut self, journal: &Journal, now: Micros) {
+        self.0.retain(|_, state| match state {
+            State::Idle => true,
+            State::Wanted(since, commit) => now < *since + USED_FOR || !journal.is_done(commit),
+        });
+    }
+
+    /// Makes this keeper idle, unless it has lately been wanted.
+    pub fn rest(&mut self, journal: &mut Journal, node: NodeId) {
+        if let Entry::Vacant(entry) = self.0.entry(node) {
+            entry.insert(State::Idle);
+            self.store(journal);
+        }
+    }
+
     fn store(&self, journal: &mut Journal) {
         journal.put(Record::IdleKeepers, &Vec::from_iter(self.0.keys().filter(|node| self.has(**node))));
-    }
-}
-
-impl Env {
-    /// `has_answered` says whether a neighbour has given this run its deposits.
-    pub fn review_idle_keepers(&mut self, has_answered: impl Fn(NodeId) -> bool) {
-        let Self { idle_keepers: idle, journal, config, alarms, tenure, now, .. } = self;
-        idle.0.retain(|_, state| match state {
-            State::Idle => true,
-            State::Wanted(since, commit) => *now < *since + USED_FOR || !journal.is_done(commit),
-        });
-        for &(node, _) in config.topology.neighbours(config.id) {
-            let is_down =
-                alarms.contains(&Alarm { kind: AlarmKind::PeerDown, about: AlarmSubject::Node(node) });
-            let has_all = has_answered(node) || tenure.memos() == Memos::Ended;
-            if !is_down && has_answered(node) {
-                idle.admit(journal, *now, node);
-            } else if is_down && has_all && !idle.0.contains_key(&node) && config.topology.allows(AFTER_0_4) {
-                idle.0.insert(node, State::Idle);
-                idle.store(journal);
-            }
-        }
     }
 }
