@@ -13,4 +13,4 @@
 A backlog is lost too if the trail's retention drops it first.
 
 **Tests,** in `crates/lab/sim/tests/scripted/trail.rs`: `a_recorder_has_who_got_a_key_although_it_crashes_as_the_disk_is_lost`, `a_reply_outlasts_a_recorder_whose_disk_hangs_and_waits_for_the_next`,
-`a_long_backlog_leaves_the_nodes_records_and_is_copied_whole` and `a_node_whose_recorder_is_too_far_to_sync_in_time_serves_on_and_copies_afterwards`.
+`a_long_backlog_leaves_the_nodes_records_and_is_copied_whole` and `a_node_whose_recorder_is_too_far_to_sync_in_time_serves_on_and_copies_afterwards`. `bugs/cases/l1260_backlog_that_leaves_memory.py` has the daemon read a backlog back.
