@@ -19,6 +19,8 @@ pub const TRAIL_PROTOCOL: &[u8] = b"keybraid-trail/1";
 pub const HISTORY_PROTOCOL: &[u8] = b"keybraid-history/1";
 /// Likewise, to have a witness keep where the dialler's audit trail ends.
 pub const TIPS_PROTOCOL: &[u8] = b"keybraid-tips/1";
+/// A TLS application protocol that release 0.4.0 lacks. Nothing follows the handshake.
+pub const UPGRADED_PROTOCOL: &[u8] = b"keybraid-upgraded/1";
 
 const MAGIC: [u8; 4] = *b"KBRD";
 

@@ -18,11 +18,9 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
 use crate::api::serve_scrapers;
+use crate::framing::UPGRADED_PROTOCOL;
 use crate::peers::{Found, probe};
 use crate::ports::Ports;
-
-/// A TLS application protocol that release 0.4.0 lacks. Nothing follows the handshake.
-pub const UPGRADED_PROTOCOL: &[u8] = b"keybraid-upgraded/1";
 
 const WAITS: &str = "upgraded, and waiting for `keybraid admin finalise`";
 const PROBES_AT_ONCE: usize = 16;

@@ -21,9 +21,8 @@ use super::connection::{self, Drain};
 use super::names::Names;
 use super::{PeerEvent, PeerEvents};
 use crate::current::Current;
-use crate::framing::agree_within;
+use crate::framing::{UPGRADED_PROTOCOL, agree_within};
 use crate::logging::{Throttle, explain};
-use crate::upgrade::UPGRADED_PROTOCOL;
 
 /// The kernel drops a connection whose data goes unacknowledged this long. Left alone it would back
 /// off for minutes, and notice late that a peer is back. A paused peer's kernel still acknowledges.
