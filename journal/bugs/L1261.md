@@ -1,15 +1,15 @@
 # L1261: one change names only its first 10,000 enrolments
 
-**Known issue.** If one `apply` or `sync` enrols over 10,000 applications, the trail only counts the rest. It has any certificates that the command made for them, but not their nodes or terms. `admin batch` names them all.
-
 **Found by** a model reading the fix of [L736](L736.md).
 
-**Promise broken.** The trail has each change with "each old and new value" (`docs/storage.md#the-audit-trail`).
+**Promise broken.** The trail has each change with "each old and new value" (`docs/storage.md#the-audit-trail`). If one `apply` or `sync` enrolled over 10,000 applications, the trail only counted the rest.
 
-**Cause.** Nodes enter what an edition says of its change, and `ENROLMENTS_NAMED` (`crates/operator/cluster/src/deployment/save.rs`) bounds that. `batch` signs an edition for each 1,000 lines, so it never gets there.
+**Cause.** Nodes enter what an edition says of its change, and `crates/operator/cluster/src/deployment/save.rs` bounded that.
 
-**Not taken.** Without the bound, a million enrolments would put over 40 MB in the edition, near the 64 MiB that a node takes from an operator, and add to [P194](P194.md). That is an estimate.
+**Fix.** An edition names every enrolment. A change with over 10,000 is refused, before anything is written, if the edition's descriptions would pass 16 MiB. The error says to enrol fewer at a time, or to use `admin batch`.
 
-**Fix to try.** Send a long description as a file beside the edition, which has only its hash.
+**Not taken.** Signing several editions in one command would save nothing, since each carries the descriptions that the trails may still lack. They would have to be published in turn, as `batch` does.
 
-**Test.** `bugs/cases/l1261_enrolments_past_ten_thousand.py` expects the failure.
+**Cost.** A node holds the description while that edition and the next are in force, and enters it in one commit. That adds to [P194](P194.md): its 250,000 enrolments in one `sync` took 479 MB in one run of a debug build, where its page has 125 MB. Entering them a part at a time may cut that, and was not tried.
+
+**Test.** `bugs/cases/l1261_enrolments_past_ten_thousand.py`.

@@ -21,8 +21,10 @@ use crate::snapshot::Snapshot;
 use crate::transaction::Transaction;
 use crate::{ClusterFile, Proposal, files};
 
-/// Every later edition carries these lines.
-const ENROLMENTS_NAMED: usize = 10_000;
+/// An edition describes its change, and those that the audit trails may lack. A node needs tens of times as much memory to enter it.
+const MAX_DESCRIBED_BYTES: usize = 16 << 20;
+/// A change with no more than this many is never refused for that.
+const FEW_ENROLMENTS: usize = 10_000;
 
 /// A change that has passed every check, and of which nothing is on disk yet.
 pub struct Staged {
@@ -279,15 +281,7 @@ impl Deployment {
             what.extend(
                 replaced.map(|machine| differences::replacement_of(&self.map.machine_name(*machine))),
             );
-            let mut enrolments = 0_usize;
-            what.extend(differences?.into_iter().map(|difference| difference.text).filter(|line| {
-                let is_enrolment = line.starts_with("enrol ");
-                enrolments += usize::from(is_enrolment);
-                !is_enrolment || enrolments <= ENROLMENTS_NAMED
-            }));
-            if enrolments > ENROLMENTS_NAMED {
-                what.push(format!("enrol {} more applications", enrolments - ENROLMENTS_NAMED));
-            }
+            what.extend(differences?.into_iter().map(|difference| difference.text));
             what.extend(self.unsaved.vouched.clone());
             what.extend(self.rewritten(&shared[&SharedFile::Ca], records)?);
         }
@@ -299,7 +293,8 @@ impl Deployment {
         let parents: Vec<Edition> = self.editions.all().cloned().collect();
         let revocations = Revocations::of(&self.map, &self.applications);
         let signer = self.operator_credentials(change)?;
-        Ok(Some(Edition::sign_abridged(&signer, &parents, what, shared, revocations, self.entered)?))
+        let edition = Edition::sign_abridged(&signer, &parents, what, shared, revocations, self.entered)?;
+        check_describable(&edition).map(|()| Some(edition))
     }
 
     pub(crate) fn operator_credentials(&self, change: &Transaction) -> Result<Credentials> {
@@ -342,4 +337,18 @@ impl Deployment {
         change.update(self.layout.bundle_list(), &list);
         Ok(())
     }
+}
+
+/// The audit trails name every enrolment, and learn of it from the edition.
+fn check_describable(edition: &Edition) -> Result<()> {
+    let enrolments = edition.change.what.iter().filter(|line| line.starts_with("enrol ")).count();
+    let bytes: usize = edition.changes().flat_map(|(_, change)| &change.what).map(String::len).sum();
+    anyhow::ensure!(
+        enrolments <= FEW_ENROLMENTS || bytes <= MAX_DESCRIBED_BYTES,
+        "nothing was changed, since one edition cannot name {enrolments} enrolments for the audit trails: with the changes \
+         before it that takes {} MiB, and it has room for {}. Enrol fewer at a time, or use `keybraid admin batch`",
+        bytes.div_ceil(1 << 20),
+        MAX_DESCRIBED_BYTES >> 20
+    );
+    Ok(())
 }
