@@ -52,11 +52,11 @@ def retired(is_by_apply: bool, control: bool) -> Faults:
             yield "the gateway was retired with exit 0, and the revoked Zoe collected her key"
 
 
-@bug("A1291", "open", "was retired", seconds=25)
+@bug("A1291", "fixed", seconds=25)
 def while_its_first_void_awaits_a_silent_peer(control: bool) -> Faults:
     yield from retired(False, control)
 
 
-@bug("A1291", "open", "was retired", seconds=25)
+@bug("A1291", "fixed", seconds=25)
 def by_the_apply_that_revokes(control: bool) -> Faults:
     yield from retired(True, control)

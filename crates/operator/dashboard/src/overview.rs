@@ -272,6 +272,9 @@ fn gateway_warnings(report: &keybraid_config::admin_api::StatusReport) -> impl I
         .map(move |(peer, _)| format!("{name}'s last call to the gateway {peer:?} failed"))
         .chain(lacks)
         .chain(owing)
+        .chain(
+            gateway.is_book_unread.then(|| format!("{name} cannot read crossings.db, so voids may be owed")),
+        )
 }
 
 /// The readings that speak for a node: its active machine's, or else those of one that answers.

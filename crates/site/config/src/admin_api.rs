@@ -206,6 +206,9 @@ pub struct GatewayReport {
     /// The peers that have yet to acknowledge a void, such as that of a revoked application's keys.
     #[serde(default)]
     pub peers_owing: BTreeSet<String>,
+    /// Then nobody knows which those are.
+    #[serde(default)]
+    pub is_book_unread: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upgrade: Option<GatewayUpgrade>,
 }

@@ -10,7 +10,7 @@ use uuid::Uuid;
 
 use crate::book::{Duty, Queue, Row, Tenant};
 use crate::messages::{Ack, MAX_IDS};
-use crate::{Failure, Gateway, Pair, lock};
+use crate::{Failure, Gateway, Pair};
 
 pub const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Between two tries of a queue that keeps failing.
@@ -51,7 +51,6 @@ impl Gateway {
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
         }
-        lock(&self.state.owing).remove(&queue);
     }
 
     /// Tries each duty once, and returns how many there were.
@@ -101,9 +100,7 @@ impl Gateway {
             }
             (Duty::Void(ids), _) => {
                 let _turn = peer()?.pace(ids.len()).await;
-                let outcome = self.ask_to_void(peer()?, &queue.pair, ids.clone()).await;
-                lock(&self.state.owing).insert(queue.clone());
-                return outcome.map(|_| false);
+                return self.ask_to_void(peer()?, &queue.pair, ids.clone()).await.map(|_| false);
             }
         }
         Ok(true)

@@ -38,7 +38,7 @@ mod tests;
 mod trail;
 mod voids;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -68,10 +68,6 @@ pub struct State {
     shelves: ready::Shelves,
     /// To our own network's machines, and by peer, so that a slow peer holds up no other.
     lines: Mutex<HashMap<(Machine, String), Arc<lines::Lines>>>,
-    /// The queues with a void that its peer has yet to acknowledge.
-    owing: Mutex<HashSet<book::Queue>>,
-    /// The revoked ones whose keys no gateway has undertaken to void.
-    stranded: Mutex<HashSet<book::Tenant>>,
     /// There may be chores to do.
     news: tokio::sync::Notify,
 }
@@ -99,34 +95,13 @@ impl State {
         book: book::Book,
         wire: Option<Arc<dyn lines::Wire>>,
     ) -> Self {
-        let (copies, registers, imports, exports, labels, shelves, lines, owing, stranded, news) =
-            Default::default();
-        Self {
-            peers,
-            book,
-            wire,
-            copies,
-            registers,
-            imports,
-            exports,
-            labels,
-            shelves,
-            lines,
-            owing,
-            stranded,
-            news,
-        }
+        let (copies, registers, imports, exports, labels, shelves, lines, news) = Default::default();
+        Self { peers, book, wire, copies, registers, imports, exports, labels, shelves, lines, news }
     }
 
     /// Each peer, with whether the last call to it failed.
     pub fn failing_peers(&self) -> BTreeMap<String, bool> {
         self.peers.iter().map(|(name, peer)| (name.clone(), peer.is_failing.load(Relaxed))).collect()
-    }
-
-    /// The peers that have yet to acknowledge a void.
-    pub fn peers_owing(&self) -> BTreeSet<String> {
-        let stranded = Vec::from_iter(lock(&self.stranded).iter().map(|tenant| tenant.peer.clone()));
-        lock(&self.owing).iter().map(|queue| queue.peer.clone()).chain(stranded).collect()
     }
 
     /// Whether `gateway.toml` has `version_4_ids` for this peer.

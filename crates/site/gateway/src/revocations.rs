@@ -1,6 +1,8 @@
 //! A revoked name's keys are voided abroad. Every book that has one keeps it until the peer has acknowledged that, so no
 //! lost disk undoes a revocation.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
 use uuid::Uuid;
@@ -10,17 +12,23 @@ use crate::chores::{LONGEST_PAUSE, LOOK_EVERY};
 use crate::errand::{Report, Task};
 use crate::holders::LEAST_KEEP_S;
 use crate::planted::{self, Bug};
-use crate::{Failure, Gateway, Machine, Pair, lock};
+use crate::{Failure, Gateway, Machine, Pair};
 
 impl Gateway {
-    /// Ends once the book has no key of this one's.
-    pub(crate) async fn evict(self, tenant: Tenant) -> Result<(), Failure> {
-        let outcome = self.evict_all(&tenant).await;
-        lock(&self.state.stranded).remove(&tenant);
-        outcome
+    /// The peers that have yet to acknowledge a void, be it stored or due for a revoked name's key.
+    pub async fn peers_owing(&self) -> Result<BTreeSet<String>, Failure> {
+        if !self.state.book.has_file() {
+            return Ok(BTreeSet::new());
+        }
+        // In one turn of the book, since an eviction turns the one into the other.
+        let (tenants, queues) =
+            self.state.book.run(|table| Ok((table.tenants()?, table.queues_of_voids()?))).await?;
+        let revoked = tenants.into_iter().filter(|it| self.host.is_revoked(&it.pair, it.revoked));
+        Ok(revoked.map(|it| it.peer).chain(queues.into_iter().map(|it| it.peer)).collect())
     }
 
-    async fn evict_all(&self, tenant: &Tenant) -> Result<(), Failure> {
+    /// Ends once the book has no key of this one's.
+    pub(crate) async fn evict(self, tenant: Tenant) -> Result<(), Failure> {
         let (book, is_gateway) = (&self.state.book, self.state.peers.contains_key(&tenant.peer));
         if planted::has(Bug::ForgetRevocation) || planted::has(Bug::IgnoreCounts) {
             return Ok(());
@@ -36,7 +44,7 @@ impl Gateway {
                 continue;
             }
             let mut pause = LOOK_EVERY;
-            while !self.are_void_abroad(tenant, &ids).await {
+            while !self.are_void_abroad(&tenant, &ids).await {
                 sleep(pause).await;
                 pause = LONGEST_PAUSE.min(2 * pause);
                 let own = tenant.clone();
@@ -55,12 +63,7 @@ impl Gateway {
         let task = Task::Evict { peer: peer.clone(), revoked: *revoked, ids: ids.to_vec() };
         let ask = |machine: Machine| self.ask_first_running(vec![machine], (pair, peer), task.clone());
         let others = self.host.haunts(pair).into_iter().filter(|machine| !machine.is_this_one);
-        let reports = Vec::from_iter(join_all(Vec::from_iter(others.map(ask))).await.into_iter().flatten());
-        match reports.is_empty() {
-            true => lock(&self.state.stranded).insert(tenant.clone()),
-            false => lock(&self.state.stranded).remove(tenant),
-        };
-        reports.iter().any(|report| !report.is_owed)
+        join_all(Vec::from_iter(others.map(ask))).await.into_iter().flatten().any(|report| !report.is_owed)
     }
 
     pub(crate) async fn serve_eviction(

@@ -180,16 +180,6 @@ impl Departure {
         Ok(())
     }
 
-    /// No machine takes over a retired gateway's voids.
-    pub(super) fn check_no_void_is_owed(&self) -> Result<()> {
-        match self.report.as_ref().and_then(|it| it.gateway.peers_owing.first()) {
-            Some(peer) if self.kind == Kind::Retired => {
-                bail!("the gateway {peer:?} has yet to tell it that it has voided some keys")
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// For any running machine. Its partner, or a gateway's new machine, gets other operators' keys only from it.
     pub(super) fn check_its_book_is_copied(&self, all: &Departures) -> Result<()> {
         let stays = |machine: &&MachineId| all.all.iter().all(|it| it.machine != **machine);

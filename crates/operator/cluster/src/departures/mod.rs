@@ -11,6 +11,7 @@ mod find;
 mod lost_disks;
 mod only_copies;
 mod registers;
+mod voids;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -319,8 +320,8 @@ impl Departure {
         if self.report.is_some() && !self.has_spread {
             self.check_its_recordings_are_not_needed(deployment, all).await?;
             self.check_its_book_is_copied(all)?;
-            self.check_no_void_is_owed()?;
         }
+        self.check_no_void_is_owed(deployment).await?;
         let Some(survivor) = self.survivor else { return Ok(()) };
         let partner = operator.map.machine_name(survivor);
         if self.report.is_some() {

@@ -68,7 +68,17 @@ impl Table<'_> {
     }
 
     pub fn queues(&self) -> Result<Vec<Queue>> {
-        let mut select = self.database.prepare_cached("SELECT DISTINCT queue FROM duties")?;
+        self.select_queues("SELECT DISTINCT queue FROM duties")
+    }
+
+    /// Those with a [`Duty::Void`], which is the only duty to call a peer that has an ID.
+    pub fn queues_of_voids(&self) -> Result<Vec<Queue>> {
+        let queues = self.select_queues("SELECT DISTINCT queue FROM duties WHERE id NOT NULL")?;
+        Ok(queues.into_iter().filter(|queue| queue.calls_peer).collect())
+    }
+
+    fn select_queues(&self, statement: &str) -> Result<Vec<Queue>> {
+        let mut select = self.database.prepare_cached(statement)?;
         let names: Vec<Option<String>> =
             select.query_map([], |row| Ok(row.get(0).ok()))?.collect::<Result<_>>()?;
         Ok(names.iter().flatten().filter_map(|name| serde_json::from_str(name).ok()).collect())

@@ -69,9 +69,13 @@ impl Book {
         Self { path: data.join("crossings.db"), sealing, jobs, opened, losses, failure }
     }
 
+    pub fn has_file(&self) -> bool {
+        self.jobs.get().is_some() || self.path.exists()
+    }
+
     /// Ends once it has a file. Only one task may wait.
     pub async fn exists(&self) {
-        if self.jobs.get().is_none() && !self.path.exists() {
+        if !self.has_file() {
             self.opened.notified().await;
         }
     }

@@ -115,8 +115,10 @@ async fn revoke_alice_after(world: &World, calls: usize, meanwhile: impl Fn()) -
     ids[0]
 }
 
-fn warns_of_voids(world: &World) -> bool {
-    world.gateways(0).iter().any(|it| !it.state.peers_owing().is_empty())
+async fn warns_of_voids(world: &World) -> bool {
+    let gateways = world.gateways(0);
+    let owing = futures_util::future::try_join_all(gateways.iter().map(|it| it.peers_owing())).await;
+    owing.unwrap().iter().any(|peers| !peers.is_empty())
 }
 
 /// A1240.
@@ -141,10 +143,10 @@ fn a_void_that_has_yet_to_reach_the_far_slaves_node_leaves_the_warning() {
             let city = world.network(1).machines("city", "");
             let cut = |is_cut| city.iter().for_each(|it| world.regroup(1, &it.name, |it| it.is_cut = is_cut));
             revoke_alice_after(world, 1, || cut(true)).await;
-            assert!(warns_of_voids(world));
+            assert!(warns_of_voids(world).await);
             cut(false);
             sleep(CALM).await;
-            assert!(!warns_of_voids(world));
+            assert!(!warns_of_voids(world).await);
         },
     );
 }

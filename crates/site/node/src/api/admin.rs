@@ -54,7 +54,11 @@ impl Api {
             refusal(refused)
         };
         match (method, path) {
-            (&Method::GET, STATUS_PATH) => Ok(response::json(StatusCode::OK, &self.status().await?)),
+            (&Method::GET, STATUS_PATH) => {
+                let mut report = self.status().await?;
+                self.read_book_into(&mut report.gateway).await;
+                Ok(response::json(StatusCode::OK, &report))
+            }
             (&Method::GET, RELEASE_PATH) => Ok(response::json(
                 StatusCode::OK,
                 &Release { newest: keybraid_config::Formats::newest(), is_waiting: false },

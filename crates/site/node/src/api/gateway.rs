@@ -17,6 +17,9 @@ use keybraid_tls::Identity;
 use super::Api;
 use crate::engine::DiskFailure;
 
+/// A status comes even if the disk hangs.
+const BOOK_LIMIT: std::time::Duration = std::time::Duration::from_millis(500);
+
 impl Api {
     /// Listens for peers, and reads their certificates again whenever the node reads its own. The book catches up
     /// now, and after each change or recovery that moves one of its pairs.
@@ -55,6 +58,14 @@ impl Api {
         StoreError::Io { action: "write", path, cause }.into()
     }
 
+    /// Only an operator's status waits for the book, so that no probe of health does.
+    pub(super) async fn read_book_into(&self, report: &mut GatewayReport) {
+        let gateway = self.keys.gateway();
+        if let Ok(Ok(peers)) = tokio::time::timeout(BOOK_LIMIT, gateway.peers_owing()).await {
+            (report.peers_owing, report.is_book_unread) = (peers, false);
+        }
+    }
+
     pub(super) fn gateway_report(&self) -> GatewayReport {
         let (gateway, config) = (self.keys.gateway(), self.config());
         let forms =
@@ -67,7 +78,8 @@ impl Api {
             is_failing: gateway.state.failing_peers(),
             pairs_catching_up: gateway.catching_up(),
             awaited_books: gateway.awaited_books(),
-            peers_owing: gateway.state.peers_owing(),
+            peers_owing: Default::default(),
+            is_book_unread: true,
             upgrade: (!gateway.host.is_finalised()).then(upgrade),
         }
     }
