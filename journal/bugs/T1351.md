@@ -1,7 +1,5 @@
 # T1351: the search counts a key as kept by a second copy that no node has heard of
 
-**Known issue.** Past the fault budget, the search reports a key as wrongly lost if both of its nodes have lost it, while a second copy of one still runs with it but has been cut off since it was made.
-
 **Found by** the fault search, in seed 2199223255566, for five keys.
 
 | Seconds | What happens |
@@ -18,6 +16,6 @@
 
 It is like [L78](L78.md), whose proof covers a slave that asks during the cut. L78's open part is a slave that asks after the copy is heard again. This site also has no standby.
 
-**Fix to try.** Count a copy's disk only once another node has heard from that copy.
+**Fix.** When a slave is turned away, a copy's disk does not count if nothing that it sent has been let through since it was made. That is judged at that moment and not remembered, so a slave that asks once the copy has been heard is still owed the key.
 
-**Test.** `the_seeds_of_open_bugs_fail_for_those_alone` expects the failure.
+**Tests.** `a_key_that_only_a_second_copy_has_is_owed_once_…` in `disks.rs`, and the seed in `crates/lab/sim/tests/search.rs`.

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
+use keybraid_core::masks::Masks;
 use keybraid_core::wire::Packet;
 use keybraid_core::{Alarm, AlarmSubject, KeyId, LinkEnds, NodeId, NodeStatus};
 use keybraid_model::{FileError, Pair, Scenario};
@@ -108,6 +109,11 @@ impl Checker {
     /// See [`Safety::link_key`].
     pub fn link_key(&mut self, link: LinkEnds, id: Uuid, bytes: &[u8], diverged: bool) {
         self.safety.link_key(link, id, bytes, diverged);
+    }
+
+    /// See [`Safety::masks`].
+    pub fn masks(&mut self, node: NodeId, masks: &Masks) {
+        self.safety.masks(node, masks);
     }
 
     /// See [`Safety::packet`].

@@ -22,7 +22,9 @@ impl Lab {
         let names = scenario.network.nodes.iter().map(|node| node.name.clone()).collect();
         let mut safety = Safety::new(names, true);
         safety.limits = limits;
-        Self { world: World::new(scenario, limits), safety, yet_to_store: BTreeSet::new() }
+        let world = World::new(scenario, limits);
+        world.masks().for_each(|(node, masks)| safety.masks(node, masks));
+        Self { world, safety, yet_to_store: BTreeSet::new() }
     }
 
     pub fn now_s(&self) -> f64 {
@@ -71,6 +73,7 @@ impl Lab {
         served: &Served,
         is_retry: bool,
     ) {
+        self.world.masks().for_each(|(node, masks)| self.safety.masks(node, masks));
         let has_link = !self.world.config(node).topology.neighbours(node).is_empty();
         match has_link && !self.world.has_standby(node) {
             true => self.safety.lone_nodes.insert(node),

@@ -94,21 +94,27 @@ impl Safety {
 
     /// A retry under the exchange's `Idempotency-Key` got other keys.
     pub fn retry_got_new_keys(&mut self, at_s: f64, exchange: &Exchange) {
-        let &Exchange { pair, id, ends, asked_s, acknowledged_s, collected_s, is_revoked, .. } = exchange;
+        let &Exchange { pair, id, ends, asked_s, collected_s, is_revoked, .. } = exchange;
         let may_be_finished = collected_s.is_some() || is_revoked || at_s >= self.may_expire_s(exchange);
-        let lost_both_machines = !self.is_within_budget
-            && self.outages.standbys.contains(&ends.0)
-            && self.outages.lost_write(ends.0, asked_s, acknowledged_s);
-        let lost_recorder_too = !self.is_within_budget
-            && (self.recorder(id))
-                .is_some_and(|it| self.outages.lost_both_copies((ends.0, it), asked_s, acknowledged_s));
-        let is_gone = lost_both_machines || lost_recorder_too || self.lost_both_copies(exchange);
         let may_forget = may_be_finished && at_s - asked_s >= RETRY_WINDOW_S
-            || self.excuse_if(is_gone, Excuse::RetryAfterLostDisks)
+            || self.excuse_if(self.lost_every_record(exchange), Excuse::RetryAfterLostDisks)
             || self.excuse_by_copy(ends.0, asked_s..at_s);
         if !may_forget {
             self.log.add(at_s, Kind::KeyMismatch, format!("pair {pair}'s retry did not get {id} again"));
         }
+    }
+
+    /// Whether every node that knew the keys' token has lost its disk: their source, its recorder, and their destination
+    /// or keepers. Only the wire shows who those were.
+    fn lost_every_record(&self, &Exchange { id, ends, asked_s, acknowledged_s, .. }: &Exchange) -> bool {
+        let keepers = self.pads(id).iter().map(|(stock, _)| stock.destination);
+        let mut others = keepers.chain([ends.1]).chain(self.recorder(id));
+        let has_second_disk =
+            ends.0 != ends.1 || self.recorder(id).is_some() || self.outages.standbys.contains(&ends.0);
+        self.has_wire
+            && !self.is_within_budget
+            && has_second_disk
+            && others.all(|other| self.outages.lost_both_copies((ends.0, other), asked_s, acknowledged_s))
     }
 
     /// The slave named these IDs, and got this.
@@ -238,5 +244,66 @@ impl Safety {
         // A slave goes on asking, so a key expires only if it could never be had.
         let was_out = self.outages.keeps_slave_out(ends, at_s, at_s + self.limits.key_lifetime_s as f64);
         self.excuse(end_s, &exchange).filter(|excuse| *excuse != Excuse::Expired || was_out).or(held_up)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keybraid_core::wire::{Facts, StockId, Wrap};
+
+    use super::*;
+    use crate::Crash;
+
+    const SOURCE: NodeId = NodeId(0);
+    const RECORDER: NodeId = NodeId(1);
+    /// The key's destination, or its keepers.
+    const OTHERS: [NodeId; 2] = [NodeId(2), NodeId(3)];
+
+    fn is_excused(destination: NodeId, keepers: &[NodeId], has_standby: bool, lost: &[NodeId]) -> bool {
+        let (mut safety, id) = (Safety::new(Vec::new(), true), KeyId::default());
+        let to = |destination| (StockId { source: SOURCE, destination, grade: Default::default() }, id);
+        let pads = keepers.iter().copied().map(to).collect();
+        let wrap = Wrap { pads, former_pads: Vec::new(), mask: None, text: Vec::new(), heir: None };
+        let facts = Facts { wrap: Some(wrap.into()), ..Facts::default() };
+        // No pad was bound, which does not matter here.
+        _ = safety.wire.stocks.note_deed(to(destination), RECORDER, &facts);
+        let crash = |&node| Crash {
+            node,
+            at_s: 11.0,
+            loses_from_s: 0.0,
+            unnoticed_until_s: 11.0,
+            restorable_s: 16.0,
+        };
+        safety.outages.crashes = lost.iter().map(crash).collect();
+        safety.outages.standbys.extend(has_standby.then_some(SOURCE));
+        let exchange = Exchange {
+            pair: 0,
+            id,
+            ends: (SOURCE, destination),
+            asked_s: 10.0,
+            acknowledged_s: 10.0,
+            is_revoked: false,
+            collected_s: None,
+            is_unconfirmed: false,
+            went_with_disks: true,
+        };
+        safety.retry_got_new_keys(20.0, &exchange);
+        safety.violations().is_empty()
+    }
+
+    #[test]
+    fn new_keys_for_a_retry_are_excused_only_if_every_holder_has_lost_its_disk() {
+        for (destination, keepers) in [(OTHERS[0], &[][..]), (SOURCE, &OTHERS)] {
+            let mut holders = [&[SOURCE, RECORDER, destination], keepers].concat();
+            holders.sort();
+            holders.dedup();
+            for has_standby in [false, true] {
+                assert!(is_excused(destination, keepers, has_standby, &holders));
+                for kept in &holders {
+                    let lost = Vec::from_iter(holders.iter().copied().filter(|node| node != kept));
+                    assert!(!is_excused(destination, keepers, has_standby, &lost), "{kept:?} has its disk");
+                }
+            }
+        }
     }
 }

@@ -17,7 +17,9 @@ pub enum Excuse {
     NodeSilent,
     /// A call is unanswered while its client tries one machine after the other. Each still has its own deadline.
     MachinesParted,
-    /// A retry got new keys, since the master's node lost its disk, and so did another that knew of the first.
+    /// One machine has refused a call, and its client waits for the other, which it asked later.
+    RefusedByOneMachine,
+    /// A retry got new keys, since every node that knew of the first lost its disk.
     RetryAfterLostDisks,
     /// A key was served again, as a marked repeat, since its node lost the record of its collection.
     CollectionUndone,

@@ -31,7 +31,7 @@ impl Safety {
         self.lifetimes.changes.push((node, at_s, *lifetimes_s.start()));
     }
 
-    /// Call before another is set, if no machine with room on its disk has run the node since its last was.
+    /// Call before another is set, if no machine that could store it has run the node since its last was.
     pub fn take_back_lifetime(&mut self, node: NodeId) {
         let changes = &mut self.lifetimes.changes;
         changes.iter().rposition(|(of, ..)| *of == node).map(|last| changes.remove(last));

@@ -9,6 +9,7 @@ mod repeats;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keybraid_core::masks::Masks;
 use keybraid_core::wire::{BlockId, Packet};
 use keybraid_core::{KeyId, Limits, LinkEnds, NodeId};
 use rustc_hash::FxHashMap;
@@ -70,7 +71,7 @@ pub struct Safety {
 }
 
 impl Safety {
-    /// With `wire`, every device key and every packet of the run must be given.
+    /// With `wire`, every device key, mask and packet of the run must be given.
     pub fn new(node_names: Vec<String>, wire: bool) -> Self {
         Self {
             outages: Outages::default(),
@@ -95,6 +96,11 @@ impl Safety {
         if self.has_wire {
             self.wire.link(link).handed_out(id, bytes, diverged);
         }
+    }
+
+    /// The node has been given these, before any key that it wraps under them is issued.
+    pub fn masks(&mut self, node: NodeId, masks: &Masks) {
+        self.wire.stocks.add_masks(node, masks);
     }
 
     /// The blocks of this link's key that may still be used.

@@ -117,6 +117,7 @@ pub fn simulate(
         checker.write_history(path)?;
     }
     let mut world = World::new(scenario, settings.limits);
+    world.masks().for_each(|(node, masks)| checker.masks(node, masks));
     (world.sync_time, world.turn_cost, world.trace) =
         (settings.sync_time, settings.turn_cost, settings.trace);
     world.foresee_arrivals();

@@ -62,7 +62,7 @@ pub(super) struct Clients {
     /// Until then each application calls the machine that last served it.
     balanced_from: Micros,
     calls_copies: bool,
-    /// Masters retry until they have keys, at whichever node admits them.
+    /// Masters retry until they have keys.
     are_persistent: bool,
     /// By pair, the highest ID from the node's own address and from that of any second copy.
     last_ids: Vec<[KeyId; 2]>,
@@ -181,6 +181,7 @@ impl Clients {
                 let is_parted = lab.world.has_standby(call.node)
                     && lab.safety.outages.is_unsettled(call.node, from_s..to_s);
                 if lab.safety.excuse_if(is_parted, Excuse::MachinesParted)
+                    || lab.safety.excuse_if(lab.world.awaits_other_machine(id), Excuse::RefusedByOneMachine)
                     || lab.safety.unanswered(call.node, from_s, to_s)
                 {
                     self.timers.add(now + ANSWER_LIMIT, Timer::Overdue(id));
@@ -306,7 +307,9 @@ impl Clients {
                 self.later(now, 300 * MILLISECOND, Step::Collect, call.order)
             }
             (Step::Collect, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair)))) => {
-                lab.safety.turned_away(seconds(now), &order.exchange(), denied);
+                let exchange = order.exchange();
+                let went_with_disks = exchange.went_with_disks || order.is_out_of_reach(&lab.world);
+                lab.safety.turned_away(seconds(now), &Exchange { went_with_disks, ..exchange }, denied);
                 if !order.is_revoked {
                     lab.safety.finished(seconds(now), order.pair as u32, &order.ids);
                     lab.safety.seen_read(seconds(now), order.pair as u32, &order.ids);
@@ -340,11 +343,14 @@ impl Clients {
         let (node, slave_node) = if step == Step::Issue {
             match self.moving.ends(&lab.world, habits) {
                 Some(ends) if self.are_persistent => ends,
-                None if self.are_persistent && order.token.is_some() => {
+                Some(ends) => {
+                    order.has_followed |= ends != *order.ends.get_or_insert(ends);
+                    ends
+                }
+                None if order.token.is_some() && (self.are_persistent || order.attempts > 0) => {
                     return self.timers.add(now + 100 * MILLISECOND, Timer::Take(step, index));
                 }
-                Some(ends) if ends == *order.ends.get_or_insert(ends) => ends,
-                _ => return,
+                None => return,
             }
         } else {
             let Some(node) = self.moving.slave_node(&lab.world, habits) else {
@@ -454,7 +460,7 @@ impl Clients {
         let mut index = call.order;
         let (now, order) = (lab.world.now(), &self.orders[index]);
         let habits @ &Habits { dawdle, .. } = &self.pairs[order.pair];
-        let ends @ (node, slave_node) = match self.are_persistent {
+        let ends @ (node, slave_node) = match self.are_persistent || order.has_followed {
             true => lab.safety.holders(served.keys[0].0),
             false => order.ends.expect("it has been asked for"),
         };

@@ -67,7 +67,10 @@ impl Watch {
         {
             self.parts.clear();
         }
-        [&mut self.key].into_iter().chain(&mut self.parts).for_each(|seen| seen.look(world, struck));
+        [&mut self.key]
+            .into_iter()
+            .chain(&mut self.parts)
+            .for_each(|seen| seen.look(world, struck, |_| true));
         self.look_for_deed(world, struck);
     }
 
@@ -89,6 +92,16 @@ impl Watch {
             && !world.node_ids().any(|node| has(node, &encode((RECORDED_RECORD, ends.0, deed))));
     }
 
+    /// Whether it would have gone with the disks, but for a second copy that nobody has heard from yet.
+    pub fn is_out_of_reach(&self, world: &World) -> bool {
+        let mut seen = self.clone();
+        for sighting in [&mut seen.key].into_iter().chain(&mut seen.parts) {
+            sighting.look(world, None, |node| !world.has_unheard_copy(node));
+        }
+        <[_; 2]>::from(self.key.ends).into_iter().any(|node| world.has_unheard_copy(node))
+            && seen.went_with_disks()
+    }
+
     pub fn went_with_disks(&self) -> bool {
         self.key.went_with_disks
             && (self.parts.is_empty() || self.lost_deed || self.parts.iter().any(|part| part.went_with_disks))
@@ -96,7 +109,7 @@ impl Watch {
 }
 
 impl Sighting {
-    fn look(&mut self, world: &World, struck: Option<NodeId>) {
+    fn look(&mut self, world: &World, struck: Option<NodeId>, copy_counts: impl Fn(NodeId) -> bool) {
         let Self { ends, id, .. } = *self;
         let is_on = |disk: &Records| entry_on(disk, ends, id).flatten().is_some();
         let mut is_anywhere = false;
@@ -109,7 +122,7 @@ impl Sighting {
             *held = holds && copy_holds != Some(false);
             // The copy that stops counts as a lost disk: nothing on it can reach another node.
             let has_stopped = world.second_copy(node).is_some_and(|copy| copy.role() == Role::Replaced);
-            is_anywhere |= holds || copy_holds == Some(true) && !has_stopped;
+            is_anywhere |= holds || copy_holds == Some(true) && !has_stopped && copy_counts(node);
         }
         self.went_with_disks |= !is_anywhere && !self.was_erased;
     }
@@ -179,4 +192,49 @@ fn stock_of((source, destination): Ends, id: KeyId) -> StockId {
 
 fn encode(value: impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(&value).expect("writing to a Vec cannot fail")
+}
+
+#[cfg(test)]
+mod tests {
+    use keybraid_core::{IssueRequest, Limits, Micros, SECOND};
+
+    use super::*;
+    use crate::search::Trial;
+    use crate::world::{Crash, Cut, Delivery, DiskFate, Fault, Notice, Request};
+
+    /// Returns any key that is issued meanwhile.
+    fn wait(world: &mut World, time: Micros) -> Option<KeyId> {
+        let until = world.now() + time;
+        let issued = |notice| match notice {
+            Notice::Answered(_, Some(Ok(served))) => Some(served.keys[0].0),
+            _ => None,
+        };
+        std::iter::from_fn(|| world.run_until(until)).filter_map(issued).last()
+    }
+
+    /// T1351.
+    #[test]
+    fn a_key_that_only_a_second_copy_has_is_owed_once_that_copy_has_been_heard() {
+        let (mut scenario, ends) = (Trial::draw(0).scenario, (NodeId(0), NodeId(1)));
+        scenario.network.nodes.iter_mut().for_each(|node| node.standby = false);
+        let world = &mut World::new(&scenario, Limits::default());
+        wait(world, 10 * SECOND);
+        let request = IssueRequest::new("master".into(), "slave".into(), ends.1);
+        world.call(ends.0, Request::Issue(request), Delivery::Whole);
+        let mut watch = Watch::new(ends, wait(world, SECOND).expect("the master gets a key"), &[]);
+        let cut = world.begin(Fault::Cut(ends.0, Cut::CopyFromEveryone));
+        world.begin(Fault::SecondCopy { node: ends.0, copy_is_left: false });
+        wait(world, SECOND);
+        for node in [ends.0, ends.1] {
+            assert!(!watch.is_out_of_reach(world));
+            let lose_disk = Fault::Kill(node, Crash { disk: DiskFate::Empty, ..Crash::default() });
+            world.begin(lose_disk);
+            watch.look(world, Some(node));
+        }
+        assert!(watch.is_out_of_reach(world));
+        world.end(cut);
+        wait(world, 2 * SECOND);
+        watch.look(world, None);
+        assert!(!watch.is_out_of_reach(world) && !watch.went_with_disks());
+    }
 }

@@ -102,6 +102,13 @@ impl Moving {
         self.guarded.iter().flat_map(|it| &it.refuges).any(|(name, _)| name == application)
     }
 
+    /// Whether its recovery node has taken it over.
+    pub fn is_recovered(&self, world: &World, application: &str) -> bool {
+        let is_home =
+            |node: &NodeId| world.node(*node).is_some_and(|it| it.moves().home(application) == Some(*node));
+        self.refuges.get(application).is_some_and(is_home)
+    }
+
     /// Returns whether that is a move. A stay with a recovery node ends by way of that, and only a return keeps it.
     fn relocate(&mut self, application: &AppName, from: NodeId, to: NodeId) -> bool {
         let refuge = self.refuges.get(application).copied();

@@ -14,8 +14,10 @@ pub(super) struct Order {
     pub is_unusual: bool,
     /// The `Idempotency-Key` of `enc_keys`. That of `dec_keys` is made from it.
     pub token: Option<RetryToken>,
-    /// The master's node and the slave's, as of its first call. For a persistent master, those that hold its keys.
+    /// The master's node and the slave's, as of its first call. Once it has keys, those that hold them.
     pub ends: Option<(NodeId, NodeId)>,
+    /// The master has retried after one of the two had moved.
+    pub has_followed: bool,
     /// The slave has asked for the keys at a node that had to fetch them, or has been elsewhere.
     pub has_travelled: bool,
     /// The pair's counts as the master's node knew them at that call, and whether the operator's are higher.
@@ -52,6 +54,10 @@ impl Order {
 
     pub fn look_at_disks(&mut self, world: &World, struck: Option<NodeId>) {
         self.watches.iter_mut().for_each(|watch| watch.look(world, struck));
+    }
+
+    pub fn is_out_of_reach(&self, world: &World) -> bool {
+        self.watches.iter().any(|watch| watch.is_out_of_reach(world))
     }
 
     /// What the checker needs to know of an order that has keys.

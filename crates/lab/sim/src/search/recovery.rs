@@ -11,6 +11,7 @@ use super::disks::{PAGE_RECORD, RESERVE_RECORD, awaits};
 use super::order::Order;
 use crate::lab::Lab;
 use crate::micros;
+use crate::world::World;
 
 /// Longer records are pages of keys, or else reserves, which would take too long to look through.
 const MAX_KEY_RECORD_BYTES: usize = 1200;
@@ -118,9 +119,10 @@ impl Clients {
     }
 
     /// Whether its slave has given a sign that finishes its keys, or their lifetime has.
-    fn is_finished(&self, order: &Order) -> bool {
+    fn is_finished(&self, order: &Order, world: &World) -> bool {
         let habits = &self.pairs[order.pair];
-        let has_moved = self.moving.times_moved(&habits.request.slave) > 0;
+        let slave = &habits.request.slave;
+        let has_moved = self.moving.times_moved(slave) > 0 || self.moving.is_recovered(world, slave);
         let moved_on_from = if has_moved { self.strays_moved_on_from } else { self.moved_on_from };
         let has_moved_on = order.collected_at < Some(moved_on_from) && habits.servable;
         self.has_expired(order)
@@ -130,7 +132,7 @@ impl Clients {
 
     /// The finished orders whose keys are still on a disk, each with the nodes that have them.
     fn unerased(&self, lab: &Lab) -> Vec<(BTreeSet<NodeId>, &Order)> {
-        let orders = self.orders.iter().enumerate().filter(|(_, order)| self.is_finished(order));
+        let orders = self.orders.iter().enumerate().filter(|(_, order)| self.is_finished(order, &lab.world));
         let samples: HashMap<_, _> =
             orders.filter_map(|(index, order)| Some((order.sample?, index))).collect();
         let ends: BTreeSet<_> =

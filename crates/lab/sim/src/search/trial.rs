@@ -283,15 +283,20 @@ impl Run {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use keybraid_core::Limits;
 
     use super::*;
     use crate::search::changes::Change;
-    use crate::world::Noise;
+    use crate::world::{Noise, Partition};
 
     const QUOTA: u32 = 20;
     const LIFETIME_S: u64 = 100;
     const RISE_AT: Micros = 5 * SECOND;
+    const CRASH: Strike = |node| Fault::Kill(node, Default::default());
+
+    type Strike = fn(NodeId) -> Fault;
 
     /// One master loses every reply for 10 s, which fills its quota. The nodes' limits are `actual`.
     fn lose_every_reply(actual: impl FnOnce(&mut Limits)) -> Verdict {
@@ -319,8 +324,7 @@ mod tests {
 
     /// The lifetime rises, and falls during a fault of both of a pair's nodes. Keys wait as long as only the rise allows.
     fn raise_and_lower_lifetime(
-        at: Micros,
-        fault: fn(NodeId) -> Fault,
+        faults: &[(Range<Micros>, Strike)],
         sync_time: Micros,
     ) -> Option<ViolationKind> {
         let (mut trial, ends) = (Trial::draw(0), [NodeId(0), NodeId(1)]);
@@ -328,21 +332,55 @@ mod tests {
         (trial.moves, trial.limits, trial.has_drill) = Default::default();
         trial.pairs = vec![feeds::light_pair(0, &ends, &mut trial.rng)];
         (trial.limits.key_lifetime_s, trial.pairs[0].dawdle, trial.healed_at) = (6, 30 * SECOND, 40 * SECOND);
-        trial.faults = ends.map(|node| Planned { at, lasts: 5 * SECOND, fault: fault(node) }).into();
+        let plan = |(time, fault): &(Range<Micros>, Strike)| {
+            ends.map(|node| Planned { at: time.start, lasts: time.end - time.start, fault: fault(node) })
+        };
+        trial.faults = faults.iter().flat_map(plan).collect();
         trial.changes = vec![(RISE_AT, Change::RaiseLifetime(60)), (7 * SECOND, Change::SetLifetime(2))];
         Trial { slowness: 1, sync_time, ..trial }.run(None).violations.first().map(|violation| violation.kind)
     }
 
+    fn five_seconds_from(at: Micros) -> Range<Micros> {
+        at..at + 5 * SECOND
+    }
+
     #[test]
     fn a_rise_that_a_full_disk_could_never_store_is_not_owed() {
-        assert_eq!(raise_and_lower_lifetime(RISE_AT - 1, Fault::DiskFull, 100), None);
+        assert_eq!(raise_and_lower_lifetime(&[(five_seconds_from(RISE_AT - 1), Fault::DiskFull)], 100), None);
+    }
+
+    /// T1355.
+    #[test]
+    fn nor_is_one_that_came_and_went_during_a_pause_or_a_hang_that_ends_in_a_crash() {
+        let found = |stall: Strike, end, crash_at| {
+            raise_and_lower_lifetime(
+                &[(RISE_AT - 1..end, stall), (crash_at..10 * SECOND, CRASH)],
+                5 * MILLISECOND,
+            )
+        };
+        assert_eq!(found(Fault::Pause, 10 * SECOND, 9900 * MILLISECOND), None);
+        assert_eq!(found(Fault::HungDisk, 10 * SECOND, 9900 * MILLISECOND), None);
+        let after_a_turn = found(Fault::Pause, 6 * SECOND, 6001 * MILLISECOND);
+        assert_eq!(after_a_turn, Some(ViolationKind::NeverCollected));
+    }
+
+    #[test]
+    fn a_node_that_is_shut_out_for_ever_is_caught() {
+        let (mut trial, ends) = (Trial::draw(0), [NodeId(0), NodeId(1)]);
+        (trial.moves, trial.faults, trial.changes, trial.has_drill) = Default::default();
+        trial.pairs = vec![feeds::light_pair(0, &ends, &mut trial.rng)];
+        let mut lab = Lab::new(&trial.scenario, trial.limits);
+        lab.world.plan(SECOND, 3600 * SECOND, Fault::Partition(Partition::of(vec![NodeId(2)])));
+        let first = &trial.run_in(lab).violations[0];
+        assert!(first.kind == ViolationKind::Hang && first.detail.contains("long after"), "{first}");
     }
 
     #[test]
     fn a_rise_that_is_stored_too_late_for_a_crash_or_a_full_disk_is_caught() {
-        for fault in [|node| Fault::Kill(node, Default::default()), Fault::DiskFull] {
-            let found = [100, 2 * MILLISECOND]
-                .map(|sync| raise_and_lower_lifetime(RISE_AT + MILLISECOND, fault, sync));
+        for fault in [CRASH, Fault::DiskFull] {
+            let found = [100, 2 * MILLISECOND].map(|sync| {
+                raise_and_lower_lifetime(&[(five_seconds_from(RISE_AT + MILLISECOND), fault)], sync)
+            });
             assert_eq!(found, [None, Some(ViolationKind::NeverCollected)], "{:?}", fault(NodeId(0)));
         }
     }

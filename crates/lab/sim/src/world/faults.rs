@@ -310,8 +310,10 @@ impl World {
             self.faults.values().any(|it| matches!(it.kind(), Fault::DiskFull(_)) && it.strikes(machine))
         };
         let has_room = |machine| self.machine(machine).is_some() && !is_full(machine);
+        let active = &self.hosts[self.host_of(self.resolve(node, Which::Active))];
+        let is_stalled = active.paused || active.is_disk_hung;
         self.node(node).is_some_and(|machine| machine.node().is_some())
-            && (self.machines_of(node).any(has_room) || self.second_copy(node).is_some())
+            && (self.machines_of(node).any(has_room) && !is_stalled || self.second_copy(node).is_some())
     }
 
     pub(super) fn is_terminated(&self, host: HostId) -> bool {

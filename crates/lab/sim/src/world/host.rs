@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use keybraid_core::masks::Masks;
 use keybraid_core::wire::{Incarnation, MachineMessage, Packet, RecorderMessage};
 use keybraid_core::{
     Action, AuditEntry, Batch, COMMITS_IN_FLIGHT, Config, Event as MachineEvent, Input, MILLISECOND, Machine,
@@ -42,6 +43,8 @@ pub(super) struct Host {
     pub machine: MachineId,
     /// Nothing dials it, and it runs only as a second copy.
     pub is_spare: bool,
+    /// Something that it sent has been let through to another machine.
+    pub is_heard: bool,
     /// It last stopped without closing its connections.
     pub is_powerless: bool,
     pub settings: Settings,
@@ -138,6 +141,7 @@ impl Host {
         Self {
             machine,
             is_spare,
+            is_heard: false,
             is_powerless: false,
             has_old_map: false,
             settings,
@@ -408,6 +412,11 @@ impl World {
         }
     }
 
+    /// Whether the node has a second copy that has been cut off ever since it was made.
+    pub fn has_unheard_copy(&self, node: NodeId) -> bool {
+        self.second_copy(node).is_some() && !self.hosts[self.spare_host(node)].is_heard
+    }
+
     pub fn has_lost_disk_since(&self, machine: MachineId, time: Micros) -> bool {
         self.hosts[self.host_of(machine)].disk_lost_at >= Some(time)
     }
@@ -482,11 +491,15 @@ impl World {
     }
 
     /// `None` if the events must wait in the backlog.
-    fn lend(&mut self, id: HostId, at: Micros, events: Vec<MachineEvent>) -> Option<Turn> {
+    fn lend(&mut self, id: HostId, at: Micros, mut events: Vec<MachineEvent>) -> Option<Turn> {
         let host = &mut self.hosts[id];
         let clock = host.clock(at);
         let running = host.running.as_mut()?;
         if host.paused || running.turns.held.is_some() {
+            // A paused process does not see a call come.
+            if !host.paused {
+                running.turns.queue(at, &mut events);
+            }
             running.backlog.extend(events);
             return None;
         }
@@ -576,6 +589,13 @@ impl World {
         self.note_contest(process.node, None);
         actions.into_iter().for_each(|action| self.act(process, action));
         self.erase_masks(process);
+    }
+
+    /// Those that each node's machines have now.
+    pub fn masks(&self) -> impl Iterator<Item = (NodeId, &Masks)> {
+        self.hosts
+            .iter()
+            .filter_map(|host| Some((host.machine.node, host.settings.in_force().own_mask.as_ref()?)))
     }
 
     /// As the daemon does.

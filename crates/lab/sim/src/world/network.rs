@@ -255,6 +255,7 @@ impl World {
                 arrives_at += self.rng.random_range(0..MAX_HOLD);
             }
         }
+        self.hosts[sender.host].is_heard = true;
         self.agenda.add(arrives_at, arrival(bytes));
     }
 

@@ -1,6 +1,6 @@
 //! What a turn of the engine costs.
 
-use keybraid_core::{Action, Event, MILLISECOND, Micros, NodeId, Output};
+use keybraid_core::{Action, Event, Input, MILLISECOND, Micros, NodeId, Output};
 
 /// A machine that is less far behind than this acts at once.
 const LONG_TURN: Micros = 5 * MILLISECOND;
@@ -36,6 +36,18 @@ impl Turns {
             self.held = Some(std::mem::take(actions));
             done_at
         })
+    }
+
+    /// If a long turn is under way, adds the rest of it to the time for which each of these calls has queued.
+    pub fn queue(&self, now: Micros, events: &mut [Event]) {
+        let wait = self.held.as_ref().map_or(0, |_| (self.done_at_nanos / 1000).saturating_sub(now));
+        for event in events {
+            match event {
+                Event::Node(Input::Issue(_, request)) => request.queued += wait,
+                Event::Node(Input::Collect(_, request)) => request.queued += wait,
+                _ => {}
+            }
+        }
     }
 
     pub fn charge(&mut self, now: Micros, nanos: u64) {

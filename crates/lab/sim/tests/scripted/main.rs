@@ -5,6 +5,7 @@ mod bad_lines;
 mod behind;
 mod copies;
 mod crashes;
+mod deadlines;
 mod delivery;
 mod detours;
 mod distance;

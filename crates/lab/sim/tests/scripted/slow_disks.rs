@@ -182,7 +182,7 @@ fn no_reply_has_keys_whose_bind_was_undone_during_its_sync() {
 
 /// A real machine counts the time for which a call has queued.
 #[test]
-fn a_call_that_queues_behind_a_long_turn_would_be_refused_in_time() {
+fn a_call_that_queues_behind_a_long_turn_is_refused_in_time() {
     let ask_behind = |bytes| {
         let (mut net, pair) = (Net::warm(), Pair::a_to_b());
         net.rekey_for(SECOND, &pair);
@@ -192,5 +192,5 @@ fn a_call_that_queues_behind_a_long_turn_would_be_refused_in_time() {
         assert!(refusal(&net.ask(&pair)).is_some());
     };
     ask_behind(100);
-    keybraid_bugs::open_bug("T560", "did not answer in time", || ask_behind(4_000_000));
+    ask_behind(4_000_000);
 }
