@@ -120,7 +120,8 @@ pub enum Progress {
     /// The reply was dropped before all of it had been written to the caller's connection.
     Unsent,
     Written,
-    /// It has been written, and there is evidence that the caller has read it.
+    /// It has been written, and there is evidence that the caller has read it. A master's node is told the same of a
+    /// gateway's reading, once the peer has the keys.
     Read,
     /// The other machine had it when the two lost touch.
     Unknown,

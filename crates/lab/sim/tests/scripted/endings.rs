@@ -1,7 +1,7 @@
 //! When a key leaves the disks: no sooner than it was promised, and no later.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::{AuditEvent, Event, Input, Limits, MILLISECOND, NodeId, SECOND, Served};
+use keybraid_core::{AuditEvent, Event, Input, Limits, MILLISECOND, NodeId, Progress, SECOND, Served};
 use keybraid_sim::world::{Crash, Delivery, DiskFate, Fault, Request};
 
 use crate::net::*;
@@ -247,4 +247,31 @@ fn they_add_up_for_a_key_that_a_gateway_has_read() {
         net.wait(3 * SECOND);
     }
     assert!(!net.disk_holds(B, keys.keys[0].1.expose()), "the key is still stored");
+}
+
+/// K1361. B is the gateway, and dies before it has reported its reading.
+#[test]
+fn a_key_that_has_crossed_leaves_the_disks_although_its_gateway_forgets_reading_it() {
+    for (has_token, fate) in [(false, DiskFate::Kept), (false, DiskFate::Empty), (true, DiskFate::Empty)] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let keys = net.ask(&pair).unwrap();
+        let ids = keys.keys.iter().map(|(id, _)| *id).collect();
+        let progress = if has_token { Progress::ReadUnder([7; 16]) } else { Progress::Read };
+        match has_token {
+            true => read_under_token(&mut net, &pair, &keys),
+            false => drop(net.collect(&pair, &keys).unwrap()),
+        }
+        let death = net.kill(B, fate);
+        net.world().command(A.into(), Event::Node(Input::Replied { ids, progress }));
+        net.end(death);
+        net.wait(6 * SECOND);
+        let is_stored = |net: &mut Net| [A, B].map(|node| net.disk_holds(node, keys.keys[0].1.expose()));
+        assert_eq!(is_stored(&mut net), [has_token; 2], "only a retry can want it");
+        for _ in 0..35 {
+            let pair = [pair.request.master.clone(), pair.request.slave.clone()];
+            net.world().command(B.into(), Event::Node(Input::MoveOn { pair }));
+            net.wait(2 * SECOND);
+        }
+        assert_eq!(is_stored(&mut net), [false; 2], "the key is still stored");
+    }
 }

@@ -94,13 +94,19 @@ impl KeyService {
                 return Err(reject(UNSURE));
             }
             let keep_s = route.key_lifetime_s.try_into().unwrap_or(u32::MAX);
+            let ids = served.keys.iter().map(|(id, _)| *id).collect();
+            let (service, reading) =
+                (self.clone(), Self::reading_abroad(config, &route.pair, ids, retry.is_some()));
             let order = Order {
                 keys: served.keys.into_iter().map(|(id, key)| (id.0, key)).collect(),
                 token: retry.map(|digest| Token { digest, keep_s }),
                 extension,
                 came,
                 deadline: came + DEADLINE,
-                on_relayed: Box::new(move || receipt.iter_mut().for_each(Receipt::written)),
+                on_relayed: Box::new(move || {
+                    receipt.iter_mut().for_each(Receipt::written);
+                    service.engine.input(reading);
+                }),
             };
             let keys = gateway.export(&route, order).await.map_err(reject)?;
             served.keys = keys.into_iter().map(|(id, key)| (KeyId(id), key)).collect();

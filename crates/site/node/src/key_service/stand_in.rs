@@ -82,18 +82,17 @@ impl KeyService {
         })
     }
 
-    async fn stand_in(self: Arc<Self>, [caller, peer]: [String; 2], ask: Ask, may_repeat: bool) -> Keys {
-        let (config, retry) = (self.config.borrow().clone(), may_repeat.then(|| b"gateway".to_vec()));
-        let call = Call {
-            caller: caller.into(),
-            peer: peer.into(),
-            ask,
-            retry,
-            certificate: None,
-            shows_marks: true,
-            extensions: Default::default(),
-            turn: Default::default(),
-        };
+    /// What a master's node tells its core once the peer has these keys: how the gateway has read them.
+    pub(super) fn reading_abroad(config: &Loaded, pair: &Pair, ids: Vec<KeyId>, may_repeat: bool) -> Input {
+        let call = call_of([pair.slave.clone(), pair.master.clone()], Ask::Collect(ids.clone()), may_repeat);
+        Input::Replied {
+            ids,
+            progress: call.retry_token(&config.core.topology).map_or(Progress::Read, Progress::ReadUnder),
+        }
+    }
+
+    async fn stand_in(self: Arc<Self>, names: [String; 2], ask: Ask, may_repeat: bool) -> Keys {
+        let (config, call) = (self.config.borrow().clone(), call_of(names, ask, may_repeat));
         match self.decide(&config, call).await {
             Ok((Answer::Keys(served), receipt)) => {
                 receipt.into_iter().for_each(Receipt::read);
@@ -228,6 +227,20 @@ impl Host for KeyService {
 
     fn note_refused(&self, caller: String, why: &str) {
         self.audit.refused(Caller::Known(caller), why);
+    }
+}
+
+/// As a foreign application would make it.
+fn call_of([caller, peer]: [String; 2], ask: Ask, may_repeat: bool) -> Call {
+    Call {
+        caller: caller.into(),
+        peer: peer.into(),
+        ask,
+        retry: may_repeat.then(|| b"gateway".to_vec()),
+        certificate: None,
+        shows_marks: true,
+        extensions: Default::default(),
+        turn: Default::default(),
     }
 }
 
