@@ -12,4 +12,4 @@
 
 **Cost.** A round of errands before each 400. A machine that hangs makes that a 503.
 
-**Test.** `seeds_that_found_bugs_pass`, in `crates/site/gateway/src/search/mod.rs`.
+**Test.** `a_void_ends_no_retry_at_a_machine_that_missed_the_claim`, in `crates/site/gateway/src/search/repeats.rs`.

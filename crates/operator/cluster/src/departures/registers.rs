@@ -18,7 +18,10 @@ impl Departure {
             |map: &NetworkMap, node: &NodeId| map.nodes.get(node.index()).is_none_or(|it| it.retired);
         for &gateway in gateways.iter().filter(|it| it.index() < self.former.map.nodes.len()) {
             let [before, after]: [BTreeSet<NodeId>; 2] = [&self.former.map, &deployment.map].map(|map| {
-                Register::keepers(gateway, ever_linked_to(map, gateway), &gateways, |it| is_retired(map, it))
+                // A link that this change retires is noted only when it is saved.
+                let neighbours =
+                    ever_linked_to(&self.former.map, gateway).chain(ever_linked_to(map, gateway));
+                Register::keepers(gateway, neighbours, &gateways, |it| is_retired(map, it))
             });
             let leaving = Vec::from_iter(before.iter().filter(|it| is_retired(&deployment.map, it)));
             ensure!(

@@ -270,3 +270,22 @@ fn only_the_gateways_own_machines_have_a_print() {
         }
     });
 }
+
+/// L992. The standby hears of the void, but never of the claim.
+#[test]
+fn a_void_ends_no_retry_at_a_machine_that_missed_the_claim() {
+    where_first(
+        |world| world.network(0).machines("city", "").len() == 2,
+        async |world| {
+            let (pair, key) = (pair("alice"), relay(world, &pair("alice"), 1).await);
+            cut(world, "city.standby", true);
+            collect(world, 0, &pair, &[key.0], Some(1)).await.unwrap();
+            sleep(SETTLING).await;
+            cut(world, "city.standby", false);
+            void(world, 0, &pair, &[key.0]).await;
+            for _ in 0..20 {
+                collect(world, 0, &pair, &[key.0], Some(1)).await.unwrap();
+            }
+        },
+    );
+}
