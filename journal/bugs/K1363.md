@@ -10,6 +10,8 @@ One plain kill is enough, given a standby, a pair within the site, and a keeper 
 
 **Cause.** A standby inherits a far stock's ready keys by a pledge. Taking a pad holds back that stock's messages until the pledge has changed. But a wrap uses two pads, and its deposit left at once through the other keeper's stock.
 
-**Fix.** Beside a standby, a deposit waits until every member has stored its commit. The judge reads deposits.
+**Fix.** Wherever there may be an heir, the [outbox](../decisions/outbox.md) holds a deposit until every member has stored its commit. The judge reads deposits.
 
-**Test.** `an_heir_uses_no_pad_of_a_wrap_that_a_keeper_has_been_sent`, in `scripted/standbys/pads.rs`.
+**Cost.** By reading, no further sync or message. A keeper's sync follows the site's, where it ran beside it. A call waits for that at a guarded site, beside the recorder's sync, and while a standby joins or leaves.
+
+**Test.** `an_heir_uses_no_pad_of_a_wrap_that_a_keeper_has_been_sent`, in `scripted/standbys/pads.rs`. Beside it, the judge catches the planted bug.

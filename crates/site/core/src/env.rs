@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use rand::{CryptoRng, RngCore};
 
 use crate::blind::Blind;
+use crate::channel::Sealed;
 use crate::hybrid::Mixer;
 use crate::idle_keepers::IdleKeepers;
 use crate::journal::Journal;
+use crate::outbox::Unsealed;
 use crate::tenure::Tenure;
 use crate::view::register::Memos;
 use crate::wire::AFTER_0_4;
@@ -131,11 +133,15 @@ impl Env {
         self.wake = self.wake.min(at);
     }
 
-    pub fn send(&mut self, to: NodeId, packet: &Packet) {
-        self.send_bytes(to, packet.encode());
+    pub fn send(&mut self, to: NodeId, packet: impl Into<Unsealed>) {
+        self.send_bytes(to, Packet::from(packet.into()).encode());
     }
 
-    pub fn send_bytes(&mut self, to: NodeId, bytes: Vec<u8>) {
+    pub fn send_sealed(&mut self, to: NodeId, packet: Sealed) {
+        self.send_bytes(to, packet.into());
+    }
+
+    fn send_bytes(&mut self, to: NodeId, bytes: Vec<u8>) {
         self.counters.messages_sent += 1;
         self.counters.message_bytes_sent += bytes.len() as u64;
         self.out.push(Output::Send { to, bytes });

@@ -83,6 +83,10 @@ pub enum Bug {
     TakeUnconfirmed,
     /// Erase a mask as soon as the next is in use.
     EraseMaskEarly,
+    /// Leave a deposit with a keeper before the standby has its commit.
+    DepositEarly,
+    /// Likewise, tell a destination whose a key is.
+    TellOwnersEarly,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

@@ -13,8 +13,9 @@ use spent::SpentKeys;
 
 use crate::env::Env;
 use crate::levels::{FarNews, Levels, News};
+use crate::outbox::Unsealed;
 use crate::wire::{
-    Booking, Envelope, Frame, Hello, LinkReport, Manifest, Packet, PathGenerations, RelayMessage, Ticket,
+    Booking, Envelope, Frame, Hello, LinkReport, Manifest, PathGenerations, RelayMessage, Ticket,
 };
 use crate::{LinkStatus, Micros, NodeId, Path, Secret};
 
@@ -181,7 +182,7 @@ impl Carrier {
             if booking.bytes > 0 {
                 env.send(
                     booking.path[0],
-                    &Packet::Booked { ticket: booking.ticket, levels: booking.levels.clone() },
+                    Unsealed::Booked { ticket: booking.ticket, levels: booking.levels.clone() },
                 );
             }
             return self

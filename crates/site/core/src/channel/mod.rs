@@ -17,7 +17,8 @@ use liveness::Liveness;
 use stream::Stream;
 
 use crate::env::Env;
-use crate::journal::Record;
+use crate::journal::{Record, Stored};
+use crate::outbox::Outbox;
 use crate::planted::{self, Bug};
 use crate::wire::{Beat, Body, ChannelId, Envelope, Hello, Message, Packet, RunId, SecretId};
 use crate::{MILLISECOND, Micros, NodeId, Secret};
@@ -43,7 +44,23 @@ pub(crate) enum Received {
 struct Session {
     peer_run: RunId,
     secret: SecretId,
+    outbox: Outbox,
     stream: Stream,
+}
+
+impl Session {
+    fn new(peer_run: RunId, secret: SecretId) -> Self {
+        Self { peer_run, secret, outbox: Outbox::default(), stream: Stream::default() }
+    }
+}
+
+/// A packet with its tag. Only a channel makes one, so no message gets round its outbox.
+pub(crate) struct Sealed(Vec<u8>);
+
+impl From<Sealed> for Vec<u8> {
+    fn from(Sealed(bytes): Sealed) -> Self {
+        bytes
+    }
 }
 
 pub(crate) struct Channel {
@@ -158,9 +175,28 @@ impl Channel {
         Some(std::array::from_fn(|index| value[index] ^ mask[index]))
     }
 
-    /// Queues a message. Without a session it is dropped, as a new session would drop it.
+    /// Queues a message, once what it tells of is [stored](crate::outbox). Without a session it is dropped, as a new
+    /// session would drop it.
     pub fn send(&mut self, message: Message) {
-        self.with_stream(|stream| stream.push(message));
+        if let Some(Session { outbox, stream, .. }) = &mut self.session {
+            outbox.hold(message, self.leads).into_iter().for_each(|message| stream.push(message));
+        }
+    }
+
+    /// The same for one that has waited already.
+    pub fn send_stored(&mut self, message: Stored<Message>) {
+        self.with_stream(|stream| stream.push(message.into_inner()));
+    }
+
+    /// Queues the messages whose wait is over. Call it in each turn with a send, and after each sync while any is held.
+    pub fn release(&mut self, env: &mut Env) {
+        if let Some(Session { outbox, stream, .. }) = &mut self.session {
+            std::iter::from_fn(|| outbox.release(env)).for_each(|message| stream.push(message));
+        }
+    }
+
+    pub fn holds_messages(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| !session.outbox.is_empty())
     }
 
     pub fn send_now(&mut self) {
@@ -286,8 +322,7 @@ impl Channel {
                 self.replaced_runs.extend(self.peer_run());
                 self.liveness.on_heard(env.now);
                 self.no_common_secret = false;
-                let stream = Stream::default();
-                self.session = Some(Session { peer_run: envelope.from_run, secret: envelope.secret, stream });
+                self.session = Some(Session::new(envelope.from_run, envelope.secret));
                 Received::Opened
             }
             (_, None) => {
@@ -333,7 +368,7 @@ impl Channel {
     /// In reply to a question that was `asked_at` that time, if any.
     pub fn send_hello(&mut self, env: &mut Env, asked_at: Option<Micros>) {
         self.next_hello = env.now + HELLO_SPACING;
-        env.send(self.peer, &Packet::Hello(self.hello(asked_at.is_some(), asked_at.unwrap_or(env.now))));
+        env.send(self.peer, self.hello(asked_at.is_some(), asked_at.unwrap_or(env.now)));
     }
 
     pub fn hello(&self, is_reply: bool, asked_at: Micros) -> Hello {
@@ -345,7 +380,7 @@ impl Channel {
     /// back under that is fresh. If `hello` was not the peer's, its real proof replaces this session.
     pub fn open_ahead(&mut self, env: &mut Env, hello: &Hello, secret: SecretId) {
         self.seal(env, secret, hello.run, Body::Proof { challenge: hello.challenge });
-        self.session = Some(Session { peer_run: hello.run, secret, stream: Stream::default() });
+        self.session = Some(Session::new(hello.run, secret));
         self.no_common_secret = false;
     }
 
@@ -353,7 +388,7 @@ impl Channel {
         let envelope =
             Envelope { channel: self.id, from_leader: self.leads, secret, from_run: self.run, to_run, body };
         if let Some(sealed) = self.keyring.seal(secret, Packet::Sealed(envelope).encode()) {
-            env.send_bytes(self.peer, sealed);
+            env.send_sealed(self.peer, Sealed(sealed));
         }
     }
 

@@ -87,18 +87,21 @@ impl Node {
         self.stocks.common.estates.homes_with_masks()
     }
 
-    /// As a home: whether this former recovery node may erase them. It first forgets that the node has any.
+    /// As a home: whether this former recovery node may erase them. It first stores that the node has none.
     pub(crate) fn release_masks_at(&mut self, heir: NodeId) -> bool {
         if !self.is_ready() || self.stocks.common.ledger.may_have_wrap_for(&self.env, heir) {
+            self.stocks.common.ledger.renewal.forgotten.remove(&heir);
             return false;
         }
         let common = &mut self.stocks.common;
-        let was_known = common.ledger.renewal.at_heirs.remove(&heir).is_some();
-        if was_known {
+        if common.ledger.renewal.at_heirs.remove(&heir).is_some() {
+            common.ledger.renewal.forgotten.remove(&heir);
             common.estates.store_ties(&mut self.env, heir, None);
             self.env.journal.untell(Record::Estate(heir));
         }
-        !was_known
+        let (journal, forgotten) = (&mut self.env.journal, &mut common.ledger.renewal.forgotten);
+        let commit = forgotten.entry(heir).or_insert_with(|| journal.once_durable(()));
+        journal.is_done(commit)
     }
 
     /// On the home's word in that view, unless it has retired.

@@ -282,12 +282,13 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
             self.give_up(env, channel, self.reserve.frozen.spans());
         }
         while let Some(grant) = env.journal.release_next(&mut self.grants.erasing) {
-            channel.send(Message::Pool(PoolMessage::Grant(grant.iter().map(|(span, _)| *span).collect())));
-            self.grants.unanswered.push_back(grant);
+            let spans = grant.iter().map(|(span, _)| *span).collect();
+            channel.send_stored(grant.vouch_for(PoolMessage::Grant(spans).into()));
+            self.grants.unanswered.push_back(grant.into_inner());
         }
         while let Some(bytes) = env.journal.release_next(&mut self.grants.answers) {
-            self.grants.answering_bytes -= bytes;
-            channel.send(Message::Pool(PoolMessage::Granted));
+            self.grants.answering_bytes -= *bytes;
+            channel.send_stored(bytes.vouch_for(PoolMessage::Granted.into()));
         }
     }
 

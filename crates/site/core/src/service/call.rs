@@ -1,7 +1,7 @@
 //! A call, and the stages that it passes through.
 
 use crate::facts::Ticket;
-use crate::journal::Pending;
+use crate::journal::{Pending, Stored};
 use crate::stock::Order;
 use crate::waiting::Wait;
 use crate::{CollectRequest, Denied, KeyId, Micros, Refusal, RequestId, Served, WaitingFor};
@@ -58,7 +58,7 @@ pub(super) enum Backing {
 pub(super) enum Step {
     Wait(WaitingFor, Stage),
     GoOn(Stage),
-    Answer(Result<Served, Denied>),
+    Answer(Result<Stored<Served>, Denied>),
     /// The stocks have it, until they end it with an event.
     Ordered,
 }

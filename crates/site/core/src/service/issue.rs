@@ -6,7 +6,7 @@ use super::queues::Queues;
 use super::replies::{are_entries_copied, for_second};
 use crate::env::Env;
 use crate::facts::{Fate, Ticket};
-use crate::journal::Pending;
+use crate::journal::{Pending, Stored};
 use crate::planted::{self, Bug};
 use crate::stock::{Order, Quota, Replay, Stocks};
 use crate::{Denied, Refusal, WaitingFor};
@@ -46,14 +46,16 @@ pub(super) fn look(
     let (commit, ticket) =
         begun.unwrap_or_else(|| (env.journal.once_durable(()), stocks.tell_facts_again(env, ids())));
     let commit = commit.and(&stored);
-    let is_done = are_entries_copied(env, ids())
-        && env.journal.is_done(&commit)
-        && env.tenure.fate(&env.journal, ticket) == Fate::Stored;
-    if !is_done && !planted::has(Bug::ReplyUnconfirmed) && !planted::has(Bug::RetryWithoutCommit) {
-        return Step::Wait(for_second(env), Stage::Issue(order, Some((commit, ticket))));
-    }
+    let is_backed = are_entries_copied(env, ids()) && env.tenure.fate(&env.journal, ticket) == Fate::Stored;
+    let stored = match env.journal.release(commit.hold(())) {
+        Ok(stored) if is_backed => stored,
+        _ if planted::has(Bug::ReplyUnconfirmed) || planted::has(Bug::RetryWithoutCommit) => {
+            Stored::without_write(())
+        }
+        _ => return Step::Wait(for_second(env), Stage::Issue(order, Some((commit, ticket)))),
+    };
     stocks.common.ledger.on_seen(env, request);
-    Step::Answer(answer)
+    Step::Answer(answer.map(|served| stored.vouch_for(served)))
 }
 
 fn order_new_keys(

@@ -162,6 +162,7 @@ impl Service {
             Step::GoOn(stage) => return self.look(env, stocks, Call { stage, ..call }),
             Step::Answer(Err(Denied::Refused(refusal))) => env.refuse(call.id, refusal),
             Step::Answer(answer) => {
+                let answer = answer.map(crate::journal::Stored::into_inner);
                 answer.iter().for_each(|served| env.uncounted.on_answer(served, is_slave, &mut env.out));
                 env.out.push(Output::Reply(call.id, answer))
             }

@@ -7,7 +7,7 @@ use crate::env::{Env, STARVED_SLACK};
 use crate::facts::Fate;
 use crate::planted::{self, Bug};
 use crate::stock::{Order, Stocks};
-use crate::{KeyId, Micros, Progress, WaitingFor};
+use crate::{KeyId, Micros, Progress, Served, WaitingFor};
 
 impl Backing {
     /// For keys that have just been issued.
@@ -95,7 +95,7 @@ impl Reply {
             Err(served) => return Step::Wait(WaitingFor::Commit, Stage::Reply(Self { served, ..self })),
         };
         if let Caller::Slave { is_repeat } = self.to {
-            served.possible_repeat |= is_repeat;
+            served = served.map(|it| Served { possible_repeat: it.possible_repeat || is_repeat, ..it });
         } else {
             env.counters.keys_issued += served.keys.len() as u64;
             env.counters.single_path_keys += if served.single_path { served.keys.len() as u64 } else { 0 };

@@ -32,5 +32,6 @@ fn enter(env: &mut Env, common: &mut Common, shared: &mut Shared, offered: Vec<(
             None => shared.send(LedgerMessage::Finished(vec![id])),
         }
     }
-    shared.unsent.push_back(common.ledger.bind(env, shared.id, keys, BindingMessage::Bound(last).into()));
+    _ = common.ledger.bind(env, shared.id, keys, ());
+    shared.send(BindingMessage::Bound(last));
 }

@@ -200,7 +200,7 @@ impl End {
             cx.common.ledger.pairs.pass_all(self.shared.id.destination);
         }
         self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
-        (self.shared.unsent, self.shared.known_moves) = Default::default();
+        self.shared.known_moves = 0;
         self.earlier_keys = cx.common.ledger.account(self.shared.id).complete_to;
         if self.source.is_some() {
             self.depositor.open_session(&cx.common.ledger);
@@ -262,7 +262,7 @@ impl End {
     /// Whether it must run again after the next sync, witness's answer or timer.
     pub fn is_waiting(&self) -> bool {
         self.shared.pool.is_waiting()
-            || !self.shared.unsent.is_empty()
+            || self.shared.channel.holds_messages()
             || self.ledger_sync.restoring.owes_any()
             || self.ledger_sync.is_waiting()
             || self.depositor.is_waiting()
@@ -351,14 +351,13 @@ impl End {
             None => shared.shipping.check_progress(cx.env, cx.carrier, &shared.channel, |_| false),
         }
         shared.pool.advance(cx.env, &mut shared.channel);
-        while let Some(message) = cx.env.journal.release_next(&mut shared.unsent) {
-            shared.send(message);
-        }
+        shared.channel.release(cx.env);
         LedgerSync::send_owners(cx.env.now, &mut cx.common.ledger, shared);
         LedgerSync::send_drops(&mut cx.common.ledger, shared);
         self.ledger_sync.report(cx.env, &mut cx.common.ledger, shared);
         self.ledger_sync.finish_lapsed(cx.env, &mut cx.common.ledger, shared);
         self.ledger_sync.restoring.advance(cx, shared);
+        shared.channel.release(cx.env);
         if self
             .source
             .as_mut()

@@ -42,7 +42,7 @@ struct Holder {
 }
 
 impl Sighting {
-    pub(super) fn is_coming(self) -> bool {
+    pub(crate) fn is_coming(self) -> bool {
         matches!(self, Self::Coming | Self::Narrow | Self::Marked)
     }
 }

@@ -6,7 +6,7 @@ use super::payload::Payload;
 use super::shipping::ARRIVAL_TIMEOUT;
 use crate::channel::Channel;
 use crate::env::Env;
-use crate::wire::{BlockId, HybridMessage, Packet, RunId, Ticket, Waybill};
+use crate::wire::{BlockId, HybridMessage, RunId, Ticket, Waybill};
 use crate::{MILLISECOND, Micros, Path, Secret};
 
 /// A waybill leaves with its lanes and has less far to go, so one that is this far behind is probably lost.
@@ -114,10 +114,7 @@ impl Landing {
             if env.now >= parts.ask_at {
                 parts.ask_at = env.now + ASK_AFTER + (env.now - parts.at) / 2;
                 for (lane, _) in (0..).zip(&parts.lanes).filter(|(_, bytes)| bytes.is_some()) {
-                    env.send(
-                        channel.peer,
-                        &Packet::Hybrid(HybridMessage::AskWaybill(Ticket { block, lane })),
-                    );
+                    env.send(channel.peer, HybridMessage::AskWaybill(Ticket { block, lane }));
                 }
             }
             env.wake_at(parts.ask_at);

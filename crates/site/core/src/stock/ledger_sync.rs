@@ -47,7 +47,6 @@ pub(super) struct LedgerSync {
     recounted_as_of: Option<Micros>,
     /// Keys that both nodes have lost, if the other's answer to a recount shows that its ledger was the current one.
     lost_by_both: BTreeSet<KeyId>,
-    has_recounted: bool,
 }
 
 impl LedgerSync {
@@ -245,11 +244,7 @@ impl LedgerSync {
         if shared.channel.leads && replace(&mut shared.known_moves, moves) != moves {
             shared.send(crate::wire::ForwardingMessage::KnownMoves(moves));
         }
-        // A destination's later answers are only for a quota, which must not cost a sync for each refusal.
-        match shared.channel.leads || !replace(&mut self.has_recounted, true) {
-            true => shared.deny(env, LedgerMessage::Recounted),
-            false => shared.send(LedgerMessage::Recounted),
-        }
+        shared.send(LedgerMessage::Recounted);
     }
 
     pub fn on_recounted(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &Shared) {

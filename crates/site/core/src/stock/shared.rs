@@ -1,14 +1,11 @@
 //! What every part of a stock works on, at either end.
 
-use std::collections::VecDeque;
-
 use super::ledger::{Account, StoredKey, TagKey};
 use super::lots::Lot;
 use super::shipping::{Contents, Shipping};
 use crate::carrier::Carrier;
 use crate::channel::Channel;
 use crate::env::Env;
-use crate::journal::Pending;
 use crate::policy::Route;
 use crate::pool::Pool;
 use crate::wire::{Binding, ChannelId, KeySpans, Message, Mixing, StockId, TermsMessage};
@@ -28,8 +25,6 @@ pub(super) struct Shared {
     pub channel: Channel,
     pub pool: Pool<Lot>,
     pub shipping: Shipping,
-    /// This session's messages that wait for a commit.
-    pub unsent: VecDeque<Pending<Message>>,
     /// Its last `KnownMoves`.
     pub known_moves: u64,
 }
@@ -37,8 +32,8 @@ pub(super) struct Shared {
 impl Shared {
     pub fn new(env: &mut Env, id: StockId) -> Self {
         let channel = Channel::new(env, ChannelId::Stock(id));
-        let (shipping, unsent, known_moves) = Default::default();
-        Self { id, channel, pool: Pool::new(ChannelId::Stock(id)), shipping, unsent, known_moves }
+        let (shipping, known_moves) = Default::default();
+        Self { id, channel, pool: Pool::new(ChannelId::Stock(id)), shipping, known_moves }
     }
 
     /// 0 until it has been measured.
@@ -66,11 +61,6 @@ impl Shared {
             self.send(TermsMessage::Lifetime(env.config.limits.key_lifetime_s));
         }
         self.channel.leads
-    }
-
-    /// Sends word that this node lacks a key, after a commit. A machine that has been replaced can finish none.
-    pub fn deny(&mut self, env: &mut Env, message: impl Into<Message>) {
-        self.unsent.push_back(env.journal.once_durable(message.into()));
     }
 
     pub fn ship(&mut self, env: &mut Env, carrier: &mut Carrier, route: Route, contents: Contents) {

@@ -10,7 +10,7 @@ use crate::planted::{self, Bug};
 use crate::policy::Route;
 use crate::round_trip::{self, RoundTrip, booking_time};
 use crate::wire::{
-    BlockId, Booking, Claim, HybridMessage, Manifest, Packet, Receipt, RunId, Span, StockId, Ticket, Waybill,
+    BlockId, Booking, Claim, HybridMessage, Manifest, Receipt, RunId, Span, StockId, Ticket, Waybill,
 };
 use crate::{KeyId, MILLISECOND, Micros, NodeId, Path, SECOND, Secret};
 
@@ -180,7 +180,7 @@ impl Shipment {
     }
 
     fn send_waybill(&self, env: &mut Env, channel: &Channel) {
-        env.send(channel.peer, &Packet::Hybrid(HybridMessage::Waybill(self.waybill.clone())));
+        env.send(channel.peer, HybridMessage::Waybill(self.waybill.clone()));
     }
 
     /// Returns its paths, with the bytes on each.

@@ -30,7 +30,7 @@ impl Common {
             }
             return;
         }
-        shared.unsent.push_back(env.journal.once_durable(ForwardingMessage::Noted(untagged, visit).into()));
+        shared.send(ForwardingMessage::Noted(untagged, visit));
     }
 
     /// Call before this key is served or shipped. It may have come back since its visit was told of.

@@ -10,6 +10,11 @@ fn give_mask(net: &mut Net, byte: Option<u8>) {
     net.world().reconfigure(A, |config| config.own_mask = masks);
 }
 
+fn has_masks(net: &mut Net) -> bool {
+    const MASK_RECORD: u8 = 29;
+    net.world().disk(HEIR).keys().any(|name| name[0] == MASK_RECORD)
+}
+
 /// L604.
 #[test]
 fn no_key_within_a_site_is_acknowledged_until_its_recovery_node_has_the_mask() {
@@ -146,8 +151,6 @@ fn waiting_keys_are_wrapped_for_a_recovery_node_whatever_its_stamp() {
 
 #[test]
 fn a_former_recovery_node_erases_its_masks() {
-    const MASK_RECORD: u8 = 29;
-    let has_masks = |net: &mut Net| net.world().disk(HEIR).keys().any(|name| name[0] == MASK_RECORD);
     for retires in [false, true] {
         let ((mut net, mut mover), pair) = (guarded(false), &pairs()[2]);
         let keys = net.ask(pair).unwrap();
@@ -161,6 +164,21 @@ fn a_former_recovery_node_erases_its_masks() {
         }
         net.within(10 * SECOND, |net| !has_masks(net));
     }
+}
+
+/// L1500. Its next run would take it that the masks are still there.
+#[test]
+fn a_site_lets_no_mask_be_erased_before_it_has_stored_that() {
+    let (mut net, mut mover) = guarded(false);
+    net.rekey(&pairs()[2]);
+    net.wait(5 * SECOND);
+    let hung = net.begin(Fault::HungDisk(A));
+    NAMES.iter().for_each(|name| mover.give_refuge(&(*name).into(), A, None));
+    mover.tell_all(net.world());
+    net.wait(5 * SECOND);
+    assert!(has_masks(&mut net), "they were erased too soon");
+    net.end(hung);
+    net.within(5 * SECOND, |net| !has_masks(net));
 }
 
 /// P933.

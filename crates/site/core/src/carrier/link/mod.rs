@@ -234,6 +234,7 @@ impl Link {
                 self.channel.send(Message::Link(LinkMessage::Blind(name.clone(), *revoked)));
             }
         }
+        self.channel.release(env);
         if self.channel.has_output() {
             self.send_gossip();
             let beat = self.beat(env);

@@ -25,7 +25,7 @@ impl End {
             }
             (StoreOwners(last), None) => {
                 common.ledger.store_changes(cx.env);
-                shared.unsent.push_back(cx.env.journal.once_durable(OwnersStored(last).into()));
+                shared.send(OwnersStored(last));
             }
             (OwnersStored(last), Some(source)) => source.check.on_owners_stored(last),
             (Check(_) | StoreOwners(_), Some(_)) | (Checked(..) | OwnersStored(_), None) => {}

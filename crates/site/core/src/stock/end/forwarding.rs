@@ -40,18 +40,18 @@ impl End {
                         forwarding::tell_time_left(env, &common.ledger, shared, untagged);
                     }
                     Some(Sighting::Lacking) if visit.is_finished => {
-                        shared.deny(env, Sighted(claim, Sighting::Finished, at))
+                        shared.send(Sighted(claim, Sighting::Finished, at))
                     }
                     Some(Sighting::Lacking) if heirloom.is_some() => {
                         if let Some(deed) = heirloom.cloned()
                             && let Some(unmasked) = common.estates.unmask(&deed)
                         {
-                            shared.deny(env, HandedOn(claim, Heirloom { deed, unmasked }.into(), visit));
+                            shared.send(HandedOn(claim, Heirloom { deed, unmasked }.into(), visit));
                         }
                     }
                     // Silence has the new home mark the key.
                     Some(Sighting::Lacking) if visit.single_path => {}
-                    Some(sighting) => shared.deny(env, Sighted(claim, sighting, at)),
+                    Some(sighting) => shared.send(Sighted(claim, sighting, at)),
                     None => {}
                 }
             }
@@ -61,21 +61,18 @@ impl End {
             }
             (Salvage(deed, allows_one_path), Some(_)) => match common.sight(env, shared.id, &deed) {
                 Some((id, Salvaged::Here(_))) => self.ledger_sync.restoring.forward(id, allows_one_path),
-                Some((id, Salvaged::Gone)) => shared.deny(env, Unsalvageable(id)),
+                Some((id, Salvaged::Gone)) => shared.send(Unsalvageable(id)),
                 Some((_, Salvaged::Awaited)) | None => {}
             },
             (HandedOn(claim, heirloom, visit), None) => {
                 common.seeker.on_heirloom(env, shared.id.source, claim, heirloom, &visit)
             }
             (Unsalvageable(id), None) => common.on_gone(env, shared.id.source, id),
-            (AskFates(asked_at, ids), Some(_)) => match common.fates(env, asked_at, ids) {
-                fates if fates.gone.is_empty() => shared.send(Fates(fates)),
-                fates => shared.deny(env, Fates(fates)),
-            },
+            (AskFates(asked_at, ids), Some(_)) => shared.send(Fates(common.fates(env, asked_at, ids))),
             (Fates(fates), None) => common.on_fates(env, shared.id.source, fates),
             (Withdraw(ids), None) => {
                 ids.iter().for_each(|id| common.ledger.on_withdrawn(env, (shared.id, *id)));
-                shared.unsent.push_back(env.journal.once_durable(Withdrawn(ids).into()));
+                shared.send(Withdrawn(ids));
             }
             (Withdrawn(ids), Some(_)) => {
                 ids.into_iter().for_each(|id| common.ledger.on_withdrawal_stored(env, (shared.id, id)))

@@ -8,7 +8,7 @@ use std::ops::Bound::{self, Excluded, Unbounded};
 use super::reconcile::STEP_SPACING;
 use super::{Ending, HeldKey, Ledger, Promise};
 use crate::env::Env;
-use crate::journal::Pending;
+use crate::journal::{Pending, Stored};
 use crate::wire::StockId;
 use crate::{KeyId, MILLISECOND, Micros, SECOND, Secret};
 
@@ -155,7 +155,8 @@ impl Ledger {
             ended += 1;
         }
         while ended < ENDED_PER_STEP
-            && let Some((stock, untagged)) = env.journal.release_next(&mut self.sweeps.withdrawn)
+            && let Some((stock, untagged)) =
+                env.journal.release_next(&mut self.sweeps.withdrawn).map(Stored::into_inner)
         {
             if !self.begin_withdrawal(env, (stock, untagged)) {
                 self.end(env, stock, untagged);

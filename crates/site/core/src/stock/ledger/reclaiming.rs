@@ -10,7 +10,7 @@ use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::Pending;
 use crate::repeating::repeat_page_at;
 use crate::view::register::Memos;
-use crate::wire::{Deed, Deposit, Packet, Place, ReclaimMessage};
+use crate::wire::{Deed, Deposit, Place, ReclaimMessage};
 use crate::{IssueRequest, KeyId, MILLISECOND, Micros, NodeId, SECOND, WaitingFor};
 
 /// A question is repeated no sooner than the first if a call waits for it, and otherwise than the second.
@@ -176,7 +176,7 @@ impl Question {
 
     fn send(&mut self, env: &mut Env, to: NodeId) {
         self.asked_at = env.now;
-        env.send(to, &Packet::Reclaim(ReclaimMessage::Reclaim { nonce: self.nonce, from: self.from }));
+        env.send(to, ReclaimMessage::Reclaim { nonce: self.nonce, from: self.from });
     }
 }
 
@@ -209,7 +209,7 @@ impl Ledger {
         let (nonce, deposits, rest) = match message {
             ReclaimMessage::Reclaim { nonce, from } => {
                 let (deposits, rest) = self.deposits_of(env.me(), node, from);
-                return env.send(node, &Packet::Reclaim(ReclaimMessage::Reclaimed { nonce, deposits, rest }));
+                return env.send(node, ReclaimMessage::Reclaimed { nonce, deposits, rest });
             }
             ReclaimMessage::Reclaimed { nonce, deposits, rest } => (nonce, deposits, rest),
         };

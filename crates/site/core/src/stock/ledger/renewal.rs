@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Ledger;
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::hybrid::Mixer;
-use crate::journal::{self, Record};
+use crate::journal::{self, Pending, Record};
 use crate::masks::{Epoch, MaskName, epoch_of};
 use crate::{AlarmKind, AlarmSubject, Micros, NodeId, SECOND};
 
@@ -29,6 +29,8 @@ pub(crate) struct Renewal {
     pub wanted: Epoch,
     /// The last that each recovery node has stored.
     pub at_heirs: BTreeMap<NodeId, MaskName>,
+    /// For each former one, the commit that forgets it.
+    pub forgotten: BTreeMap<NodeId, Pending>,
     /// Those that recovery nodes have sent back, until no wrap waits for one.
     pub(super) lent: BTreeMap<(NodeId, MaskName), Mixer>,
     age: Age,

@@ -7,7 +7,8 @@ use crate::carrier::link::block::{Block, HEADER_BYTES, Kind, Pad};
 use crate::carrier::spent::SpentKeys;
 use crate::channel::Channel;
 use crate::env::Env;
-use crate::journal::Pending;
+use crate::journal::{Pending, Stored};
+use crate::outbox::Unsealed;
 use crate::wire::{BlockId, Confirmation, FarStore, LinkMessage, Message, Naming, Offer, Packet, Recorded};
 use crate::{DrawSizes, FetchFailure, Micros, Output, SECOND, Secret};
 
@@ -100,7 +101,7 @@ impl Intake {
                     strike(&mut naming.device_ids, &repeats);
                     let (device, block, ids) = (naming.device, naming.block, naming.device_ids.clone());
                     if ids.is_empty() {
-                        answer(env, channel, kind, Recorded { block, repeats });
+                        answer(env, channel, kind, Stored::without_write(Recorded { block, repeats }));
                         Step::Idle
                     } else {
                         *fetching = Some(block);
@@ -119,8 +120,11 @@ impl Intake {
                     }
                 }
                 Step::Recording(recording) => match env.journal.release(recording) {
-                    Ok((Fresh { kind, naming, repeats }, bytes)) => {
-                        answer(env, channel, kind, Recorded { block: naming.block, repeats });
+                    Ok(stored) => {
+                        let (Fresh { kind, naming, repeats }, _) = &*stored;
+                        let recorded = Recorded { block: naming.block, repeats: repeats.clone() };
+                        answer(env, channel, *kind, stored.vouch_for(recorded));
+                        let (Fresh { naming, .. }, bytes) = stored.into_inner();
                         Step::Recorded(naming, bytes)
                     }
                     Err(recording) => Step::Recording(recording),
@@ -191,10 +195,10 @@ impl Intake {
     }
 }
 
-fn answer(env: &mut Env, channel: &mut Channel, kind: Kind, recorded: Recorded) {
+fn answer(env: &mut Env, channel: &mut Channel, kind: Kind, recorded: Stored<Recorded>) {
     match kind {
-        Kind::Seed => env.send(channel.peer, &Packet::SeedRecorded(recorded)),
-        Kind::Pad => channel.send(Message::Link(LinkMessage::Recorded(recorded))),
+        Kind::Seed => env.send(channel.peer, recorded.map(Packet::SeedRecorded)),
+        Kind::Pad => channel.send_stored(recorded.map(|it| LinkMessage::Recorded(it).into())),
     }
 }
 
@@ -202,7 +206,7 @@ fn refuse(env: &mut Env, channel: &mut Channel, block: BlockId, kind: Kind, outc
     match kind {
         Kind::Seed => {
             let (diverged, lacking) = (outcome == Confirmation::Diverged, outcome == Confirmation::Lacking);
-            env.send(channel.peer, &Packet::SeedRefused { block, diverged, lacking });
+            env.send(channel.peer, Unsealed::SeedRefused { block, diverged, lacking });
         }
         Kind::Pad => channel.send(Message::Link(LinkMessage::Confirm { block, outcome })),
     }

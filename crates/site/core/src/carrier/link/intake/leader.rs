@@ -275,16 +275,17 @@ impl Intake {
             |step: &Leading| matches!(step, Leading::Recording(_, keys) if env.journal.is_done(keys));
         for (number, step) in Vec::from_iter(self.leading.extract_if(.., |_, step| is_durable(step))) {
             let Leading::Recording(_, keys) = step else { continue };
-            let Ok((kind, naming, keys)) = env.journal.release(keys) else { continue };
+            let Ok(recorded) = env.journal.release(keys) else { continue };
+            let (stored, (kind, naming, keys)) = (recorded.vouch_for(()), recorded.into_inner());
             let block = naming.block;
             match kind {
                 Kind::Seed => {
-                    env.send(channel.peer, &Packet::SeedNamed(naming));
+                    env.send(channel.peer, stored.vouch_for(Packet::SeedNamed(naming)));
                     self.pace.seeds.truncate(MAX_SEEDS - 1);
                     self.pace.seeds.push_front((block, number, keys));
                 }
                 Kind::Pad if channel.is_open() => {
-                    channel.send(Message::Link(LinkMessage::Name(naming)));
+                    channel.send_stored(stored.vouch_for(LinkMessage::Name(naming).into()));
                     self.leading.insert(number, Leading::Named(block, keys));
                 }
                 Kind::Pad => {}
@@ -316,7 +317,7 @@ impl Intake {
         match kind {
             Kind::Seed => {
                 self.install_secret(env, channel, &block);
-                env.send(channel.peer, &Packet::Seed(block.offer));
+                env.send(channel.peer, block.offer);
             }
             Kind::Pad => {
                 block.offer.has_secret = env.now >= self.next_secret;
