@@ -51,7 +51,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K642](K642.md): an IPsec gateway's own traffic left in clear while strongSwan was down
 - [K643](K643.md): an IPsec session from before the agent goes on carrying the tunnel, with no PPK
 - [K654](K654.md): saved firewall rules bring an old table back, and neither the guard nor the agent replaces it
-- [K664](K664.md) (**open**): one ID, with its bytes, goes to two pairs through one gateway
+- [K664](K664.md): one ID, with its bytes, goes to two pairs through one gateway
 - [K677](K677.md) (**limit**): a gateway takes a key that its peer sends again after two hours for a new one
 - [K726](K726.md) (**limit**): while a slave's node is silent, the keys that it last gave out stay on the master's disk
 - [K733](K733.md) (**open**): two nodes get the same `mask.key`
@@ -78,12 +78,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K967](K967.md): a translated connection from before the guard goes on in clear
 - [K975](K975.md): a recovery node fetches a finished key again, and keeps it
 - [K995](K995.md): a collected key is still stored long after a site was lost
-- [K1002](K1002.md) (**open**): a key crosses one path for a moved master's retry, and is then served with no mark
+- [K1002](K1002.md): a key crosses one path for a moved master's retry, and is then served with no mark
 - [K1012](K1012.md): a gateway sends one key under two IDs
 - [K1091](K1091.md): a WireGuard tunnel's widened subnet stays with the wider peer
 - [K1092](K1092.md): a subnet that is added to an IPsec tunnel takes a wider tunnel
-- [K1093](K1093.md) (**open**): a revoked pair's key goes to another pair, through another gateway
-- [K1114](K1114.md) (**open**): a gateway with an empty disk sends one key under two IDs
+- [K1093](K1093.md): a revoked pair's key goes to another pair, through another gateway
+- [K1114](K1114.md): a gateway with an empty disk sends one key under two IDs
 - [K1281](K1281.md): a wider IPsec tunnel's other end can draw a narrower tunnel's traffic
 - [K1282](K1282.md): a narrow `local_ts` takes a closer IPsec tunnel's traffic
 - [K1285](K1285.md): a WireGuard peer keeps all its subnets if the cut would leave it none
@@ -260,7 +260,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1200](L1200.md) (**limit**): a slave that drops a reply, and collects newer keys for a minute before it retries, loses that key
 - [L1214](L1214.md): a busy node never copies its backlog of trail entries
 - [L1260](L1260.md): a disk that is lost in a blackout takes its last audit entries with it
-- [L1261](L1261.md) (**open**): one change names only its first 10,000 enrolments
+- [L1261](L1261.md): one change names only its first 10,000 enrolments
 - [L1310](L1310.md): a master's former home stops her later keys from being sent to a node that lost them
 - [L1350](L1350.md): a former recorder's old deed ends a key that both keepers still have
 - [L1482](L1482.md): behind nginx, a slave that closes with its reply unread loses the key
@@ -370,7 +370,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1240](A1240.md): voids that the peer refuses keep later ones from being sent
 - [A1241](A1241.md): the warning ends while a void has yet to reach the far slave's node
 - [A1242](A1242.md): retiring a gateway drops the voids that it owes, and their warning
-- [A1291](A1291.md) (**open**): a gateway is retired before it knows that it owes voids
+- [A1291](A1291.md): a gateway is retired before it knows that it owes voids
 - [A1484](A1484.md): a bundle that is one change behind undoes `revoke-cert`, once all nodes restart
 - [A1580](A1580.md): a `pkcs11:` URI was read as a path, and printed with its PIN
 
@@ -538,8 +538,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W767](W767.md): while one site is down, no alert tells of a dead machine at any other
 - [W768](W768.md): in a shortage, `plan --peak` counts retries as demand, and a batch as one key
 - [W783](W783.md): nineteen places in the manual contradicted each other
-- [W786](W786.md) (**open**): a retry gets a second key after `move`, after a minute across a gateway, or after `evacuate --stopped`
-- [W790](W790.md) (**open**): after a restart, an ID with other bytes is called `relayed`, so the two ends differ
+- [W786](W786.md): a retry gets a second key after `move`, after a minute across a gateway, or after `evacuate --stopped`
+- [W790](W790.md): after a restart, an ID with other bytes is called `relayed`, so the two ends differ
 - [W799](W799.md) (**limit**): a cut link raises no alarm while its reserve is full and its device's count stands still
 - [W900](W900.md): a clock that is behind for a moment makes the history seem to begin early
 - [W906](W906.md): a batch that was half collected under 0.3.0 gets a second set of keys
@@ -576,12 +576,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1262](W1262.md): a clock that is put right after a machine's first start counts as time down
 - [W1263](W1263.md): an old disk goes unnoticed if its partner never saw the entries that it lacks
 - [W1264](W1264.md) (**open**): `report` can still miscount a retry across a gateway or a move
-- [W1292](W1292.md) (**open**): the warning of voids outlives a retired gateway that saw them through
+- [W1292](W1292.md): the warning of voids outlives a retired gateway that saw them through
 - [W1300](W1300.md): after a collector is killed, its files are refused unless they are joined
 - [W1321](W1321.md): a slow hand-over makes `report` count collections twice
 - [W1342](W1342.md): `report` miscounts a foreign slave's keys while a site's two machines run different releases
 - [W1353](W1353.md): a disk that may be old forgets the token of a key that has just been finished
 - [W1492](W1492.md): an empty folder with a new storage key passes for a new machine
+- [W1600](W1600.md): a gateway drops optional extensions
 
 ## Replies that are lost
 
@@ -777,6 +778,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1352](S1352.md): a source asks its keepers the same question at every answer
 - [S1480](S1480.md): 600 trusted CAs ended every TLS handshake, and 300 shut out Java
 - [S1483](S1483.md): `set-balancer` after `add-ca` cut off a site's applications
+- [S1501](S1501.md): an heir believes a deed of a key that it has ready, and stops
+- [S1540](S1540.md): a slave's repeat is refused for good while its node's recorder is far away
 
 ## Not served in 200 ms, or not refused at once
 
@@ -889,7 +892,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1330](P1330.md): a pause is taken for a flood of handshakes
 - [P1331](P1331.md) (**open**): a site with a far recorder refuses each new token once
 - [P1340](P1340.md): an acknowledgement for a moved pair is repeated for hours
-- [P1341](P1341.md) (**open**): a gateway with an empty book refuses a restricted pair's void for good
+- [P1341](P1341.md): a gateway with an empty book refuses a restricted pair's void for good
 
 ## Checks that judge wrongly
 
@@ -911,11 +914,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T470](T470.md): the example scripts stopped strangers' processes as they ended
 - [T530](T530.md): two of the audit's probes failed on a sound network
 - [T531](T531.md): the audit's second copy could be torn
-- [T560](T560.md) (**open**): the search takes two kinds of timely refusal for a hang
+- [T560](T560.md): the search takes two kinds of timely refusal for a hang
 - [T780](T780.md) (**open**): some known issues have only tests that pass whether or not the bug shows
 - [T781](T781.md): the fault search excuses too much
 - [T782](T782.md) (**open**): the judges skip retries after a move or two lost disks
 - [T1225](T1225.md): a SKIP drill reports every key as a mismatch
-- [T1351](T1351.md) (**open**): the search counts a key as kept by a second copy that no node has heard of
-- [T1354](T1354.md) (**open**): the search gives a recovered slave too little reading to move on from a key
-- [T1355](T1355.md) (**open**): the search holds a site to a raise of the lifetime that it never ran with
+- [T1351](T1351.md): the search counts a key as kept by a second copy that no node has heard of
+- [T1354](T1354.md): the search gives a recovered slave too little reading to move on from a key
+- [T1355](T1355.md): the search holds a site to a raise of the lifetime that it never ran with
