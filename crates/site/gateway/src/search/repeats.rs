@@ -128,7 +128,13 @@ fn keys_cross_while_each_node_lacks_one_of_its_two_machines() {
                 assert_eq!(status(world, machine, &pair("alice"), &key).await, Some(Relayed));
                 assert_ne!(status(world, machine, &pair("bob"), &key).await, Some(Relayed));
                 assert!(dec_keys(world, 0, &pair("bob"), &[key.0], None).await.is_err());
-                enc_keys(world, 0, &pairs()[0].1, None).await.unwrap();
+                // A master picks a machine by chance. Its first call to the one that runs must be served.
+                let births = || world.network(0).core.births.len();
+                let before = births();
+                while enc_keys(world, 0, &pairs()[0].1, None).await.is_err() {
+                    assert_eq!(births(), before, "an export was refused");
+                    sleep(ms(1)).await;
+                }
             },
         );
     }
