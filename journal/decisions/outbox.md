@@ -24,7 +24,7 @@ A send was immediate unless its caller remembered a `Pending`. Three did not: [K
 | A packet outside a session | `Env::send` takes only the kinds in `Unsealed`, or a `Stored` |
 | A reply with keys | `Step::Answer` takes a `Stored` |
 
-`Stored::without_write` and a default `Pending` get round that, in so many words. A message that waits for heirs asks for no sync, since a write that gives a key an owner or pads is always hurried.
+`Stored::without_write`, `Env::send_sealed` and a default `Pending` get round that, in so many words. A message that waits for heirs asks for no sync, since a write that gives a key an owner or pads is always hurried.
 A numbered commit order can replace each wait with a position, and leave the senders alone.
 
 ## What no type holds

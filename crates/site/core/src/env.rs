@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use rand::{CryptoRng, RngCore};
 
 use crate::blind::Blind;
-use crate::channel::Sealed;
 use crate::hybrid::Mixer;
 use crate::idle_keepers::IdleKeepers;
 use crate::journal::Journal;
@@ -137,8 +136,9 @@ impl Env {
         self.send_bytes(to, Packet::from(packet.into()).encode());
     }
 
-    pub fn send_sealed(&mut self, to: NodeId, packet: Sealed) {
-        self.send_bytes(to, packet.into());
+    /// Only for a channel, whose messages have been through its outbox.
+    pub fn send_sealed(&mut self, to: NodeId, packet: Vec<u8>) {
+        self.send_bytes(to, packet);
     }
 
     fn send_bytes(&mut self, to: NodeId, bytes: Vec<u8>) {

@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 
 use derive_more::From;
 
-use crate::env::Env;
-use crate::journal::{Pending, Stored};
+use crate::journal::{Journal, Pending, Stored};
 use crate::planted::{self, Bug};
+use crate::tenure::Tenure;
 use crate::wire::*;
 
 /// What must have happened before a message leaves.
@@ -154,7 +154,7 @@ impl Outbox {
     }
 
     /// The next whose wait is over.
-    pub fn release(&mut self, Env { journal, tenure, .. }: &mut Env) -> Option<Message> {
+    pub fn release(&mut self, journal: &mut Journal, tenure: &Tenure) -> Option<Message> {
         self.held.extend(self.new.drain(..).map(|(awaited, message)| match awaited {
             Awaits::Heirs if tenure.may_have_heir() => journal.once_hurried_are_durable(message),
             Awaits::Nothing | Awaits::Heirs => <Pending>::default().hold(message),

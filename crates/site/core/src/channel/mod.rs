@@ -54,15 +54,6 @@ impl Session {
     }
 }
 
-/// A packet with its tag. Only a channel makes one, so no message gets round its outbox.
-pub(crate) struct Sealed(Vec<u8>);
-
-impl From<Sealed> for Vec<u8> {
-    fn from(Sealed(bytes): Sealed) -> Self {
-        bytes
-    }
-}
-
 pub(crate) struct Channel {
     pub id: ChannelId,
     pub peer: NodeId,
@@ -191,7 +182,8 @@ impl Channel {
     /// Queues the messages whose wait is over. Call it in each turn with a send, and after each sync while any is held.
     pub fn release(&mut self, env: &mut Env) {
         if let Some(Session { outbox, stream, .. }) = &mut self.session {
-            std::iter::from_fn(|| outbox.release(env)).for_each(|message| stream.push(message));
+            std::iter::from_fn(|| outbox.release(&mut env.journal, &env.tenure))
+                .for_each(|message| stream.push(message));
         }
     }
 
@@ -388,7 +380,7 @@ impl Channel {
         let envelope =
             Envelope { channel: self.id, from_leader: self.leads, secret, from_run: self.run, to_run, body };
         if let Some(sealed) = self.keyring.seal(secret, Packet::Sealed(envelope).encode()) {
-            env.send_sealed(self.peer, Sealed(sealed));
+            env.send_sealed(self.peer, sealed);
         }
     }
 
