@@ -1,3 +1,4 @@
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -6,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use keybraid_cluster::{Begun, Measured, Operator, guarantee_report, measure};
 use keybraid_core::Limits;
-use keybraid_model::{Exposure, GuaranteeReport, Scenario};
+use keybraid_model::{Exposure, GuaranteeReport, Scenario, Traffic};
 use keybraid_plan::{Options, Plan};
 
 use super::scenario::load_scenario;
@@ -67,7 +68,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         &|doing| line.set_message(doing.to_string()),
     );
     drop(line);
-    if let Some(Running { exposure, guarantees, retired }) = running {
+    if let Some(Running { exposure, guarantees, retired, pairs }) = running {
+        if args.peak.is_none() {
+            plan.phases.iter_mut().for_each(|phase| phase.pairs = pairs);
+        }
         (plan.exposure, plan.guarantees, plan.nodes) = (exposure, guarantees, plan.nodes - retired);
     }
     let output = if args.json { serde_json::to_string(&plan)? + "\n" } else { plan.text() };
@@ -86,13 +90,15 @@ struct Running {
     guarantees: GuaranteeReport,
     /// These nodes are there only so that the rest keep their numbers.
     retired: usize,
+    /// How many the measured traffic comes from. One within a site is in the traffic to each of its keepers.
+    pairs: u32,
 }
 
 /// Also returns whether every node in service was measured.
 #[tokio::main(flavor = "current_thread")]
 async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Option<Running>, bool)> {
     let operator = Operator::open(dir)?;
-    let Measured { scenario, notes, is_whole, failing, recovered } = measure(&operator, period).await?;
+    let Measured { mut scenario, notes, is_whole, failing, recovered } = measure(&operator, period).await?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     let nodes = &operator.map.nodes;
     let failing =
@@ -101,6 +107,23 @@ async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Opt
         exposure: operator.exposure().await.0,
         guarantees: guarantee_report(&operator.map, &Vec::from_iter(failing), &recovered)?,
         retired: nodes.iter().filter(|node| node.retired).count(),
+        pairs: share_among_pairs(&mut scenario.traffic, &super::report::recent_traffic(&operator).await?),
     };
     Ok((scenario, Some(running), is_whole))
+}
+
+/// Gives each entry the pairs that are on record for it, at the same total rate. Returns how many the sites that ask have.
+fn share_among_pairs(measured: &mut [Traffic], recorded: &[Traffic]) -> u32 {
+    let stock = |it: &Traffic| (it.from, it.to, it.priority, it.shielded);
+    let pairs = BTreeMap::from_iter(recorded.iter().map(|it| (stock(it), it.pairs)));
+    let (asking, known) = (
+        BTreeSet::from_iter(measured.iter().map(|it| it.from)),
+        BTreeSet::from_iter(recorded.iter().map(|it| it.from)),
+    );
+    for entry in measured.iter_mut() {
+        entry.pairs = pairs.get(&stock(entry)).copied().unwrap_or(1);
+        entry.rekey_hz /= f64::from(entry.pairs);
+    }
+    let unrecorded = measured.iter().filter(|it| !known.contains(&it.from));
+    recorded.iter().filter(|it| asking.contains(&it.from)).chain(unrecorded).map(|it| it.pairs).sum()
 }

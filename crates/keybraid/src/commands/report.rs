@@ -14,6 +14,9 @@ use keybraid_report::{Demand, Report, TABLES};
 
 use super::audit::parse_time;
 
+/// Longer than most pairs go between rekeys.
+const RECENT: Millis = 300_000;
+
 /// Show past use, availability and refusals, by class, site, application and pair
 ///
 /// Exits with 1 if a machine's record is missing or incomplete.
@@ -90,6 +93,16 @@ pub(super) async fn peak_traffic(dir: &Path, since: Millis) -> Result<(Vec<Traff
     let from = all.peak().context("no node has a record of a call since then")?.from;
     eprintln!("note: the traffic is that of the hour from {from}");
     let hour = gather(&operator, Span { from: from.0, until: from.0 + HOUR }).await;
+    Ok((traffic(&operator, hour)?, all.missing.is_empty()))
+}
+
+/// The traffic of the hours that the last few minutes touch. Only the history knows how many pairs it came from.
+pub(super) async fn recent_traffic(operator: &Operator) -> Result<Vec<Traffic>> {
+    let until = UNIX_EPOCH.elapsed()?.as_millis() as Millis;
+    traffic(operator, gather(operator, Span { from: until.saturating_sub(RECENT), until }).await)
+}
+
+fn traffic(operator: &Operator, report: Report) -> Result<Vec<Traffic>> {
     let ids = operator.map.ids()?;
     let traffic = |Demand { sites, grade, pairs, bits_per_s }| {
         let [from, to] = sites.map(|site| ids.get(site.as_str()).copied());
@@ -98,5 +111,5 @@ pub(super) async fn peak_traffic(dir: &Path, since: Millis) -> Result<(Vec<Traff
         let rekey_hz = usual.rekey_hz * bits_per_s / usual.bits_per_s();
         Some(Traffic { rekey_hz, priority: grade.priority, shielded: grade.shielded, ..usual })
     };
-    Ok((hour.demands.into_iter().filter_map(traffic).collect(), all.missing.is_empty()))
+    Ok(report.demands.into_iter().filter_map(traffic).collect())
 }

@@ -1,8 +1,9 @@
 //! `plan` and `generate`, and files as people really save them.
 
+use keybraid_etsi::Request;
 use serde_json::Value;
 
-use crate::harness::{SMALL, Scratch, keybraid};
+use crate::harness::{Net, SMALL, Scratch, keybraid, until};
 
 /// Its two paths carry 25 and 20 kbit/s, and these pairs ask for 25.6.
 const SCENARIO: &str = "network = 'network.toml'
@@ -70,4 +71,17 @@ fn files_saved_in_other_ways_give_the_same_results() {
     assert_eq!(results(|text| format!("\u{feff}{}", text.replace('\n', "\r\n"))), clean);
     assert_eq!(results(|text| text.replace(".0", "")), clean);
     assert_eq!(results(|text| text.replace("west", "wést 西")), clean);
+}
+
+/// W1680.
+#[tokio::test]
+async fn one_busy_pair_is_planned_as_one() {
+    let net = Net::start(SMALL).await;
+    let (alice, request) = (net.app("alice"), Request::enc_keys("bob", 40, 256));
+    for _ in 0..3 {
+        until("alice is served", async || alice.send(&request).await.is_ok_and(|it| it.keys().is_ok())).await;
+    }
+    let plan: Value = serde_json::from_str(&net.run("plan --seconds 3 --json").succeeds().stdout).unwrap();
+    let phase = &plan["phases"][0];
+    assert!(phase["pairs"] == 1 && phase["demand_kbps"].as_f64() > Some(0.512), "{plan}");
 }

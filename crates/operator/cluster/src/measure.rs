@@ -18,6 +18,7 @@ const SAMPLE_EVERY: Duration = Duration::from_secs(2);
 const LEAST_REKEY_HZ: f64 = 0.001;
 
 pub struct Measured {
+    /// Its traffic has each stock's demand as one pair's.
     pub scenario: Scenario,
     /// What could not be measured, and what was taken in its place.
     pub notes: Vec<String>,
@@ -78,18 +79,11 @@ pub async fn measure(operator: &Operator, period: Duration) -> Result<Measured> 
     let recovered;
     (scenario.recovery, recovered) = recovery_sites(operator, &last)?;
     for ((from, to, priority, shielded), bytes_per_s) in demand {
-        // Nodes count bytes, not pairs, so this is the number of pairs that would rekey once a second.
-        let keys_per_s = bytes_per_s / 32.0;
-        let pairs = keys_per_s.round().max(1.0);
+        // A stock counts bytes, not pairs, so this is what one pair would have to ask for.
+        let rekey_hz = bytes_per_s / 32.0;
         // What a site's own keys take is in its stocks with their keepers.
-        if keys_per_s >= LEAST_REKEY_HZ && from != to && last.contains_key(&from) && last.contains_key(&to) {
-            let rekey_hz = keys_per_s / pairs;
-            scenario.traffic.push(Traffic {
-                rekey_hz,
-                priority,
-                shielded,
-                ..Traffic::new(from, to, pairs as u32)
-            });
+        if rekey_hz >= LEAST_REKEY_HZ && from != to && last.contains_key(&from) && last.contains_key(&to) {
+            scenario.traffic.push(Traffic { rekey_hz, priority, shielded, ..Traffic::new(from, to, 1) });
         }
     }
     let mut failing = BTreeSet::from_iter(map.topology()?.links().iter().map(|spec| spec.ends));
