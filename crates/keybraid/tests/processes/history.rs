@@ -172,3 +172,30 @@ async fn a_report_has_the_clients_own_counts_after_a_takeover_a_lost_disk_and_a_
     assert!(plan["phases"][0]["pairs"].as_u64() > Some(0) && plan["phases"][0]["supply"].is_f64(), "{plan}");
     net.run("report --since 1m --until 2m").fails(2, "before --until");
 }
+
+/// W1681.
+#[tokio::test]
+async fn a_machines_death_is_in_the_report_for_as_long_as_it_lasted() {
+    const DEAD_FOR: Duration = Duration::from_secs(8);
+    let mut net =
+        Net::start(&SMALL.replace("apps = [\"alice\"]", "standby = true, apps = [\"alice\"]")).await;
+    let operator = net.cluster.operator().unwrap();
+    let dead = covered(&operator, "west").await;
+    sleep(SAVED_AND_COPIED).await;
+    net.cluster.kill(dead).unwrap();
+    let killed_at = SystemTime::now();
+    sleep(DEAD_FOR).await;
+    net.cluster.restart(dead).unwrap();
+    covered(&operator, "west").await;
+
+    let report: Value = serde_json::from_str(&net.run("report --json").succeeds().stdout).unwrap();
+    let slack = Duration::from_secs(2);
+    let is_the_death = |row: &&Value| {
+        (killed_at - slack..killed_at + slack).contains(&time(&row["from"]))
+            && time(&row["until"]) > killed_at + DEAD_FOR - slack
+    };
+    let stopped = json!({ "kind": "stopped", "node": operator.map.machine_name(dead) });
+    for event in [stopped, json!({ "detail": "no-cover: west" })] {
+        assert!(rows(&report, "events", event).iter().any(is_the_death), "{report:#}");
+    }
+}

@@ -3,6 +3,7 @@
 mod assemble;
 mod episodes;
 mod peak;
+mod plain;
 mod site;
 mod stays;
 mod tables;
@@ -117,7 +118,7 @@ pub struct Event {
     pub until: Time,
     /// A node or one of its machines.
     pub node: Name,
-    /// `down`, `role`, `alarm` or `discarded`.
+    /// `down`, `stopped`, `role`, `alarm` or `discarded`.
     pub kind: &'static str,
     pub detail: String,
 }

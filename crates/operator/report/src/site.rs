@@ -1,9 +1,9 @@
 //! One node's record, from the answers of its machines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keybraid_history::{
-    Answer, Condition, LONGEST_SILENCE, Millis, Name, Run, SAMPLE_EVERY, Sheet, Span, Totals,
+    Answer, Condition, LONGEST_SILENCE, Millis, NO_COVER, Name, Run, SAMPLE_EVERY, Sheet, Span, Totals,
 };
 
 use crate::time::{gaps, joined, within};
@@ -81,6 +81,24 @@ impl Site {
         Some(down)
     }
 
+    /// When one machine recorded nothing, and the other served without cover. An idle machine saves seldom, so the
+    /// end of its own record does not say when it stopped.
+    fn stopped(&self, machine: &Name, period: Span) -> Vec<Span> {
+        let (own, others): (Vec<_>, Vec<_>) = self.sheets().partition(|sheet| sheet.machine == *machine);
+        let running = own.iter().flat_map(|sheet| &sheet.conditions).map(|(_, span)| *span);
+        let uncovered = others.iter().flat_map(|sheet| &sheet.conditions).filter(|it| is_no_cover(&it.0));
+        // On average it began half a sample earlier, and ended as much later.
+        let widened = |(_, span): &(_, Span)| Span {
+            from: span.from.saturating_sub(SAMPLE_EVERY / 2),
+            until: span.until + SAMPLE_EVERY / 2,
+        };
+        let uncovered = joined(uncovered.map(widened).collect(), 0);
+        gaps(running.chain(gaps(uncovered, period)).filter(|span| span.length() > 0).collect(), period)
+            .into_iter()
+            .filter(|gap| 2 * gap.length() > 3 * SAMPLE_EVERY)
+            .collect()
+    }
+
     pub fn events(&self, name: &Name, period: Span) -> Vec<Event> {
         let event = |span: Span, node: &Name, kind, detail| Event {
             from: Time(span.from),
@@ -91,6 +109,10 @@ impl Site {
         };
         let down = self.down(period).into_iter().flatten();
         let mut events = Vec::from_iter(down.map(|span| event(span, name, "down", String::new())));
+        for machine in BTreeSet::from_iter(self.sheets().map(|sheet| &sheet.machine)) {
+            let stopped = |span| event(span, machine, "stopped", "while its partner served".into());
+            events.extend(self.stopped(machine, period).into_iter().map(stopped));
+        }
         let mut held: BTreeMap<(&Name, &Condition), Vec<Span>> = BTreeMap::new();
         for sheet in self.sheets() {
             for (condition, span) in &sheet.conditions {
@@ -106,9 +128,15 @@ impl Site {
                     ("discarded", format!("{bytes} bytes of the reserve with {peer}"))
                 }
             };
-            events
-                .extend(joined(spans, 0).into_iter().map(|span| event(span, machine, kind, detail.clone())));
+            // Every start and hand-over is without cover for a moment.
+            let is_news = |span: &Span| !is_no_cover(condition) || span.length() >= LONGEST_SILENCE;
+            let spans = joined(spans, 0).into_iter().filter(is_news);
+            events.extend(spans.map(|span| event(span, machine, kind, detail.clone())));
         }
         events
     }
+}
+
+fn is_no_cover(condition: &Condition) -> bool {
+    matches!(condition, Condition::Alarm { kind, .. } if kind == NO_COVER)
 }

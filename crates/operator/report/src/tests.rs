@@ -168,3 +168,34 @@ fn a_name_stays_text_in_every_form() {
         report.tables().iter().all(|table| table.rows.iter().all(|row| row.len() == table.columns.len()))
     );
 }
+
+/// W1681. The first machine was idle, and last saved 20 s before its death.
+#[test]
+fn a_machine_that_dies_beside_its_partner_has_a_row_from_when_cover_was_lost() {
+    let no_cover = Condition::Alarm { kind: NO_COVER.into(), about: vec!["west".into()] };
+    let of = |machine: &str, span| Sheet { machine: machine.into(), ..up(span) };
+    let mut partner = of("west.b", PERIOD);
+    partner.conditions.extend([span(0, 1), span(100, 108), span(500, 600)].map(|it| (no_cover.clone(), it)));
+    let runs = vec![(1, 1, of("west", span(0, 80))), (2, 1, of("west", span(108, 1000))), (3, 1, partner)];
+    let report = Report::new(PERIOD, vec![says("west", runs)]);
+    assert_eq!(
+        Vec::from_iter(report.events.iter().map(|it| (&*it.node, it.kind, it.from.0, it.until.0))),
+        [
+            ("west", "stopped", 99_500, 108_000),
+            ("west.b", "alarm", 100_000, 108_000),
+            ("west.b", "alarm", 500_000, 600_000)
+        ]
+    );
+    assert_eq!(report.sites[0].down_s, Some(0.0));
+}
+
+#[test]
+fn the_page_begins_with_who_was_refused_and_why() {
+    let west = says("west", vec![(1, 1, refusing(Refusal::Shortage, span(1, 2), 7))]);
+    let mut page = Vec::new();
+    Report::new(PERIOD, vec![west, east()]).write_html(&mut page).unwrap();
+    let page = String::from_utf8(page).unwrap();
+    let first_table = page.split_once("</table>").unwrap().0;
+    assert!(first_table.contains("<td>7</td><td>The links had too little key</td>"), "{page}");
+    assert!(!page.contains("available_percent") && !page.contains("down_s"), "{page}");
+}

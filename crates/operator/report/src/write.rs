@@ -6,10 +6,11 @@ use maud::{DOCTYPE, PreEscaped, html};
 use tabwriter::TabWriter;
 
 use crate::Report;
+use crate::plain::{heading, in_words};
 
 const STYLE: &str =
     ":root { color-scheme: light dark; font: 15px system-ui, sans-serif } body { margin: 2em }
-table { border-collapse: collapse; font-variant-numeric: tabular-nums } h2 { text-transform: capitalize }
+table { border-collapse: collapse; font-variant-numeric: tabular-nums }
 th, td { padding: .25em .8em; text-align: left; border-bottom: 1px solid #8884 }
 [role=alert] { border-left: 4px solid #d33; padding-left: .6em }";
 
@@ -58,6 +59,8 @@ impl Report {
 
     /// One page, which loads nothing.
     pub fn write_html(&self, mut out: impl Write) -> io::Result<()> {
+        let mut tables = self.tables();
+        tables.sort_by_key(|table| table.name != "episodes");
         let page = html! {
             (DOCTYPE)
             html lang="en" {
@@ -66,12 +69,14 @@ impl Report {
                     h1 { "Keybraid report" }
                     p { (self.heading()) }
                     @for warning in self.warnings() { p role="alert" { (warning) } }
-                    @for table in self.tables() {
-                        h2 id=(table.name) { (table.name) }
+                    @for table in tables {
+                        h2 id=(table.name) { (heading(table.name)) }
                         @if table.rows.is_empty() { p { "None." } } @else {
                             table {
-                                thead { tr { @for column in &table.columns { th scope="col" { (column) } } } }
-                                tbody { @for row in &table.rows { tr { @for cell in row { td { (cell) } } } } }
+                                thead { tr { @for column in &table.columns { th scope="col" { (heading(column)) } } } }
+                                tbody { @for row in &table.rows { tr {
+                                    @for (column, cell) in table.columns.iter().zip(row) { td { (in_words(column, cell)) } }
+                                } } }
                             }
                         }
                     }

@@ -103,6 +103,9 @@ pub struct Refusals {
     pub served_bits: u64,
 }
 
+/// The kind of alarm that is recorded from the start of its cause, although it is raised only later.
+pub const NO_COVER: &str = "no-cover";
+
 /// Something that holds at a machine for a time.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

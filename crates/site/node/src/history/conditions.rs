@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keybraid_config::Loaded;
 use keybraid_config::admin_api::StatusReport;
 use keybraid_core::{Alarm, AlarmSubject, LinkEnds, NodeId};
-use keybraid_history::{Condition, Name};
+use keybraid_history::{Condition, NO_COVER, Name};
 
 use crate::metrics::word;
 
@@ -45,6 +45,9 @@ pub(super) fn conditions(config: &Loaded, report: &StatusReport, recent: &[Alarm
     let ends = |link: LinkEnds| [name(link.leader), name(link.follower)];
     let mut all = BTreeSet::from([Condition::Role(word(status.machine.role).into())]);
     all.extend(status.machine.is_serving.then_some(Condition::Serving));
+    if status.machine.has_standby && status.machine.is_serving && !status.machine.covered {
+        all.insert(Condition::Alarm { kind: NO_COVER.into(), about: vec![name(config.core.id)] });
+    }
     for alarm in status.alarms.iter().chain(report.recent_alarms.iter().filter(|it| !recent.contains(it))) {
         let about = match alarm.about {
             AlarmSubject::Link(link) => ends(link).into(),
