@@ -1,0 +1,15 @@
+# W1681: a machine's death has no row in the history, and 8 s without cover read as 2
+
+**Found by** a model using the dashboard.
+
+**Trigger.** Kill one machine of a site that has two, and restart it 8 s later.
+
+**Cause.** Only a whole site's time down had a row. And the history had `no-cover` only once the alarm was raised, which waits 5 s.
+
+**Fix.** A machine records `no-cover` from its first sample without cover, and the report lists it if it lasts 3 s. A machine is `stopped` while it has recorded nothing and its partner has served without cover.
+
+**What lost.** A gap in the machine's own record is not enough: an idle one saves every 30 s, so its death would begin up to that much too early. A new kind of condition would make a page unreadable to release 0.4.0.
+
+**Cost.** If the partner had no cover before the death either, as with silent witnesses, the row can still begin up to 30 s early. Records of release 0.4.0 keep the 5 s delay.
+
+**Tests.** `a_machines_death_is_in_the_report_for_as_long_as_it_lasted`, in `crates/keybraid/tests/processes/history.rs`, and one of the report's own.
