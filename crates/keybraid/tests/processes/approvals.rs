@@ -14,6 +14,7 @@ use keybraid_tls::{Authority, Credentials, Role, ServerName, SigningRequest, Tru
 use tokio::io::AsyncReadExt;
 
 use crate::harness::*;
+use crate::skip::{plant_skip_call, undo_finalise};
 
 const NETWORK: &str = "
 node = [{ name = 'a', apps = ['p'], standby = true }, { name = 'b', apps = ['q'] }, { name = 'c' }, { name = 'd' }]
@@ -36,7 +37,10 @@ impl Guarded {
     }
 
     async fn prepare(approvals: usize) -> Self {
-        let fleet = Fleet::start(NETWORK).await;
+        Self::prepare_on(Fleet::start(NETWORK).await, approvals)
+    }
+
+    fn prepare_on(fleet: Fleet, approvals: usize) -> Self {
         let it = Self { second: fleet.folder("copy"), fleet };
         for machine in ["a", "a.standby", "b", "c", "d"] {
             it.fleet.admin(&it.signing(machine, Role::Node)).succeeds();
@@ -434,4 +438,24 @@ async fn a_directory_that_has_missed_a_change_can_still_revoke() {
     net.together("cap p 100000").succeeds();
     net.fleet.admin("revoke q").fails(1, "has missed changes");
     assert_eq!(net.status_at_b(net.holder("q")).await, 401);
+}
+
+/// L673.
+#[tokio::test]
+async fn finalise_is_not_approved_if_a_router_has_called_by_skip_since_it_was_proposed() {
+    let mut net = Guarded::prepare_on(Fleet::start_after(NETWORK, undo_finalise).await, 2);
+    net.turn_on();
+    net.propose("finalise");
+    net.fleet.kill(&["b"]);
+    plant_skip_call(&net.fleet.folder("b"), "q").await;
+    net.fleet.revive(&["b"]);
+    net.fleet.settle().await;
+
+    let revision = net.fleet.report("b").await.revision;
+    net.approve_in(&net.second).fails(2, "\"q\" could no longer call by SKIP");
+    assert_eq!(net.fleet.report("b").await.revision, revision);
+
+    net.together("finalise").succeeds();
+    assert_ne!(net.fleet.report("b").await.revision, revision);
+    assert_eq!(final_status(&net.at_b(net.holder("q")), &Request::get("/capabilities")).await, 200);
 }

@@ -2,9 +2,10 @@
 
 use std::io::Write;
 use std::net::TcpListener;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use keybraid_cluster::Options;
+use keybraid_cluster::{Layout, Options};
 use keybraid_config::{Formats, NetworkMap};
 use keybraid_core::{Batch, Secret};
 use keybraid_etsi::Request;
@@ -234,23 +235,32 @@ async fn an_application_with_no_terms_for_one_path_is_told_what_it_lacks() {
     assert_eq!(final_status(&amy, &collect).await, 200);
 }
 
-/// A network that is not finalised, in which `spur` has what release 0.4.0 stored at `sam`'s first SKIP call.
-async fn upgraded_from_0_4() -> Net {
-    const BLIND_RECORD: u8 = 16;
-    let mut net = Net::prepare(NETWORK, Options::default());
-    let map = NetworkMap::parse(&std::fs::read_to_string(net.layout().map()).unwrap()).unwrap();
+/// For a directory whose machines have yet to start.
+pub fn undo_finalise(dir: &Path) {
+    let path = Layout::new(dir).unwrap().map();
+    let map = NetworkMap::parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
     let formats = Formats { protocol: 5, ..map.formats };
-    std::fs::write(net.layout().map(), NetworkMap { formats, ..map }.to_text()).unwrap();
-    net.run("admin --offline sync").succeeds();
+    std::fs::write(path, NetworkMap { formats, ..map }.to_text()).unwrap();
+    run_in(dir, "admin --offline sync").succeeds();
+}
+
+/// Gives a machine that has been killed what release 0.4.0 stored at this application's first SKIP call.
+pub async fn plant_skip_call(folder: &Path, name: &str) {
+    const BLIND_RECORD: u8 = 16;
+    let key = std::fs::read(folder.join("storage.key")).unwrap();
+    let (store, _) = eventually(async || Store::open(&folder.join("data"), &key, Retention::default())).await;
+    let record = Secret::concat(&[&[name.len() as u8], name.as_bytes(), b"\x00\x01"]);
+    store.commit(&Batch { writes: vec![(vec![BLIND_RECORD, 0], Some(record))], audit: Vec::new() }).unwrap();
+}
+
+/// A network that is not finalised, in which `sam` has called release 0.4.0 by SKIP.
+async fn upgraded_from_0_4() -> Net {
+    let mut net = Net::prepare(NETWORK, Options::default());
+    undo_finalise(net.dir());
     net.cluster.start().unwrap();
     net.cluster.wait_ready(PATIENCE).await.unwrap();
     net.kill("spur");
-    let folder = net.layout().node("spur").folder;
-    let key = std::fs::read(folder.join("storage.key")).unwrap();
-    let (store, _) = eventually(async || Store::open(&folder.join("data"), &key, Retention::default())).await;
-    let writes = vec![(vec![BLIND_RECORD, 0], Some(Secret::concat(&[b"\x03sam\x00\x01"])))];
-    store.commit(&Batch { writes, audit: Vec::new() }).unwrap();
-    drop(store);
+    plant_skip_call(&net.layout().node("spur").folder, "sam").await;
     net.restart("spur");
     net.cluster.wait_ready(PATIENCE).await.unwrap();
     net

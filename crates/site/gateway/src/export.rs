@@ -203,7 +203,7 @@ impl Gateway {
             let keys = keys.into_iter().map(|(id, key)| (batch.label.of(id), key)).collect();
             let request =
                 Post::new(KEYS_PATH, Keys::encode(&route.pair, keys, extension, peer.own_callback()));
-            self.send(peer, batch, &request, &mut may_be_kept).await
+            self.send(route, peer, batch, &request, &mut may_be_kept).await
         };
         let outcome = timeout(PERSISTENCE, sending).await.unwrap_or(Err(Failure::UNREACHABLE));
         let has_failed = outcome.is_err_and(|failure| batch.fail(failure));
@@ -264,6 +264,7 @@ impl Gateway {
     /// A peer that refuses is tried only for as long as the master's node listens.
     async fn send(
         &self,
+        route: &Route,
         peer: &Peer,
         batch: &Batch,
         request: &Post,
@@ -276,6 +277,9 @@ impl Gateway {
             let status = reply.as_ref().map(|reply| reply.status);
             if status.is_some_and(is_final) {
                 *may_be_kept = was_in_doubt;
+                batch.fail(Failure::UNREACHABLE);
+                // Its slave's terms may have narrowed, and it would then be refused the ready keys too.
+                _ = self.unshelve(route, &[]).await;
                 return Err(Failure::UNREACHABLE);
             }
             acks_in(reply).iter().for_each(|ack| self.state.exports.acknowledge(&batch.pair, ack));

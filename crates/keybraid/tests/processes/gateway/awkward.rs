@@ -25,6 +25,8 @@ pub enum Habit {
     /// With this status, after this many milliseconds, and twice if by callback.
     Acknowledges(&'static str, u64),
     Silent,
+    /// For good, as it does for a slave whose terms no longer allow them.
+    Refuses,
 }
 
 pub struct Awkward {
@@ -39,8 +41,14 @@ pub struct Awkward {
 
 impl Awkward {
     pub async fn start(standby: bool, settings: &str) -> Self {
+        Self::start_after(standby, settings, |_| ()).await
+    }
+
+    /// `amend` is given our operator's directory before any machine starts.
+    pub async fn start_after(standby: bool, settings: &str, amend: impl FnOnce(&std::path::Path)) -> Self {
         let (ports, mut net, abroad) =
             (claim_ports(), operator("alice", "zoe", standby), operator("zoe", "alice", false));
+        amend(net.dir());
         let port = ports.local_addr().unwrap().port();
         start_gateway(&mut net, (&[port, port + 1][..=standby.into()], 0), &abroad, &[port + 2], settings)
             .await;
@@ -58,6 +66,9 @@ impl Awkward {
             heard.lock().unwrap().push((request.path().into(), call.clone()));
             let (habit, tls) = (*habit.lock().unwrap(), tls.clone());
             async move {
+                if let (KEYS, Habit::Refuses) = (request.path(), habit) {
+                    return response::json(StatusCode::UNAUTHORIZED, &json!({}));
+                }
                 if let (KEYS, Habit::Acknowledges(status, after_ms)) = (request.path(), habit) {
                     let ids = Vec::from_iter(
                         call["keys"].as_array().unwrap().iter().map(|key| json!({ "key_id": key["key_id"] })),

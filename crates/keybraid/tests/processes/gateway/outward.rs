@@ -119,6 +119,31 @@ async fn a_ready_key_that_the_peer_voids_is_not_given_out() {
     assert!(!sent.contains(&json!(pair.issue().await.0.id)));
 }
 
+/// L673.
+#[tokio::test]
+async fn no_ready_key_is_given_out_once_the_peer_has_refused_its_pair_for_good() {
+    let peer = Awkward::start(false, "").await;
+    *peer.habit.lock().unwrap() = SLOW;
+    let mut pair = alice_and_zoe(&peer);
+    pair.issue().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    *peer.habit.lock().unwrap() = Habit::Refuses;
+    let before = peer.heard(KEYS);
+    // A call under a token takes no other's ready key, however slowly it is refused.
+    let request = Request::enc_keys("zoe", 1, 256).with_idempotency_key("refused");
+    until("the peer has refused a key", async || {
+        assert!(pair.master.send(&request).await.unwrap().keys().is_err());
+        peer.heard(KEYS).len() > before.len()
+    })
+    .await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    *peer.habit.lock().unwrap() = SLOW;
+    let id = json!(pair.issue().await.0.id);
+    assert!(before.iter().all(|call| call["keys"][0]["key_id"] != id), "it is from before the refusal");
+}
+
 #[tokio::test]
 async fn a_failing_peer_costs_little_key() {
     let peer = Awkward::start(false, "").await;

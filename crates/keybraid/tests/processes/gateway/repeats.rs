@@ -9,6 +9,7 @@ use super::awkward::{Awkward, KEYS, random_key, sending, with};
 use super::inward::assert_gone;
 use crate::daemon::amend_application;
 use crate::harness::{amend_settings, final_status, once_recovered};
+use crate::skip::{plant_skip_call, undo_finalise};
 
 /// K664.
 #[tokio::test]
@@ -103,4 +104,28 @@ async fn no_key_is_taken_for_a_slave_that_could_not_be_given_it() {
         assert_eq!(peer.insist_at(machine, KEYS, &sending([&random_key(32)])).await.status, 401);
     }
     assert_eq!(final_status(&alice, &capabilities).await, 200);
+}
+
+/// L673. Only the gateway's active machine knows who has called release 0.4.0 by SKIP.
+#[tokio::test]
+async fn before_finalise_no_key_is_taken_for_a_router_or_while_nobody_can_say_whether_it_is_one() {
+    let mut peer = Awkward::start_after(true, "", undo_finalise).await;
+    let offer = || sending([&random_key(32)]);
+    assert_eq!(peer.outcome(KEYS, &offer()).await, "relayed");
+
+    // Every node hears of such a call from any other.
+    peer.net.kill("north");
+    plant_skip_call(&peer.net.layout().node("north").folder, "alice").await;
+    peer.net.restart("north");
+    let is_refused = async || peer.insist_at(0, KEYS, &offer()).await.status == 401;
+    crate::harness::until("the gateway has heard", is_refused).await;
+    assert_eq!(peer.insist_at(1, KEYS, &offer()).await.status, 401);
+
+    let all = Vec::from_iter(peer.net.cluster.operator().unwrap().map.machines());
+    all.iter().for_each(|machine| peer.net.cluster.kill(*machine).unwrap());
+    let border = super::machine(&peer.net, "border");
+    peer.net.cluster.restart(border).unwrap();
+    assert_eq!(peer.first_status(KEYS, &offer()).await, 503);
+    all.iter().filter(|it| **it != border).for_each(|machine| peer.net.cluster.restart(*machine).unwrap());
+    assert_eq!(peer.insist_at(0, KEYS, &offer()).await.status, 401);
 }

@@ -27,6 +27,11 @@ pub struct Fleet {
 impl Fleet {
     /// Returns once `status` finds nothing wrong.
     pub async fn start(network: &str) -> Self {
+        Self::start_after(network, |_| ()).await
+    }
+
+    /// `amend` is given the operator's directory before any machine is installed.
+    pub async fn start_after(network: &str, amend: impl FnOnce(&Path)) -> Self {
         let mut network = Network::parse(network, "test.toml").unwrap();
         let scratch = Scratch::for_network(&network);
         let (dir, file) = (scratch.path().join("operator"), scratch.path().join("network.toml"));
@@ -39,6 +44,7 @@ impl Fleet {
         let base = fleet._ports.local_addr().unwrap().port();
         let bundle = format!("bundle {} --link-hosts 127.0.0.1 --base-port {base}", file.display());
         run_in(&fleet.dir, &bundle).succeeds();
+        amend(&fleet.dir);
         let (map, dir) = (fleet.operator().map, fleet.dir.clone());
         fleet.install(&dir, SIMULATOR);
         map.machines().for_each(|machine| fleet.install(&dir, &map.machine_name(machine)));
