@@ -43,12 +43,12 @@ def flood(net: Net, core: int, connected: Event) -> None:
         list(threads.map(repeat, range(len(pairs))))
 
 
-@bug("P410", "by-timing", "the critical pair got", seconds=15, cores=4)
+@bug("P410", "open", "the critical pair got", seconds=15, cores=3)
 def a_lasting_flood_beside_a_critical_pair(control: bool) -> Faults:
     """Eight normal pairs, two of them within west, keep asking for the largest batch."""
-    node_core, network_core, pair_core, flood_core = sorted(os.sched_getaffinity(0))
+    node_core, pair_core, flood_core = sorted(os.sched_getaffinity(0))
     west: list[App] = [{"name": "alice", "priority": "critical"}, *MASTERS, *SLAVES[:2]]
-    os.sched_setaffinity(0, [network_core, pair_core, flood_core])
+    os.sched_setaffinity(0, [pair_core, flood_core])
     with up(sites(100_000, west, ["bob", *SLAVES[2:]]), shim=True) as net:
         net["west"].pin(node_core)
         os.sched_setaffinity(0, [pair_core])

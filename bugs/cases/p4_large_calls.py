@@ -63,6 +63,48 @@ def normal_calls_beside_a_critical_pair() -> Faults:
                 yield f"the critical pair got {tally(calls)}"
 
 
+def take_turns(net: Net, core: int) -> None:
+    """Leaves west a twentieth of its core, in stops that are too short to make a rekey late by themselves."""
+    os.sched_setaffinity(0, [core])
+    while True:
+        net["west"].signal(signal.SIGSTOP)
+        time.sleep(0.019)
+        net["west"].signal(signal.SIGCONT)
+        time.sleep(0.001)
+
+
+@bug("P4", "open", "the critical pair got", seconds=60, cores=3)
+def the_same_on_a_busy_host(control: bool) -> Faults:
+    """The pair rekeys 20 times a second, which west has time for. One of eighteen bursts must make it miss."""
+    allow_many_files()
+    node_core, pair_core, burst_core = sorted(os.sched_getaffinity(0))
+    west: list[App] = [{"name": "alice", "priority": "critical"}, *SLAVES, *MASTERS]
+    os.sched_setaffinity(0, [pair_core, burst_core])
+    with up(small(100_000, west)) as net:
+        net["west"].pin(node_core)
+        os.sched_setaffinity(0, [pair_core])
+        time.sleep(3)
+        for master in MASTERS * (1 if control else 6):
+            connected = FORK.Event()
+            flood = FORK.Process(target=burst, args=(net, master, burst_core, connected), daemon=True)
+            host = FORK.Process(target=take_turns, args=(net, node_core), daemon=True)
+            if not control:
+                flood.start()
+                stage(connected.wait(30), "the burst's master did not connect")
+            host.start()
+            calls = asyncio.run(rekeys_on_schedule(net.client("alice"), net.client("bob"), 20, 3, warm=12))
+            host.kill()
+            host.join()
+            net["west"].signal(signal.SIGCONT)
+            print(tally(calls), "the slowest took", max(call.took for call in calls))
+            if not control:
+                flood.join(30)
+                stage(flood.exitcode == 0, "the burst's calls were not answered")
+            if misses(calls):
+                yield f"the critical pair got {tally(calls)}"
+                return
+
+
 @bug("P4", "fixed", seconds=12, cores=2)
 def bulk_calls_beside_two_that_wait_for_a_hung_node(control: bool) -> Faults:
     """Two bulk masters ask for keys for north, which has just hung. A third asks for keys of its own node."""

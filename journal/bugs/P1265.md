@@ -10,4 +10,4 @@
 
 **Fix to try.** Write only the deeds that have changed, or spread them over several turns.
 
-**Test.** `the_seeds_of_open_bugs_fail_for_those_alone` expects the failure.
+**Test.** `a_restarted_node_with_many_deeds_would_refuse_in_time` in `crates/lab/sim/tests/scripted/deadlines.rs` expects the failure. A call comes every millisecond, so one deadline always falls in that turn. With 12,800 deeds and two empty disks it took 211 ms. The seed shows it only as its timing falls.

@@ -26,4 +26,5 @@ so that a third's large call was refused. Normal calls now have a bound of their
 **Still open.** With those fixes, the burst's script failed in one of five runs of CI: 11 of 300 critical rekeys were late or `overloaded`. The host's other cores were all busy. It was not traced.
 
 **Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `only_a_few_large_calls_are_unanswered_…` and `calls_that_wait_for_a_hung_node_…` in `crates/site/node/src/key_service/large.rs`.
-Of the [two scripts](../../bugs/cases/p4_large_calls.py), the hung node's fails without the fix. The burst's did so only by timing, and not in the one run beside the fix.
+Of the [scripts](../../bugs/cases/p4_large_calls.py), the hung node's fails without the fix. The burst's did so only by timing, and not in the one run beside the fix.
+`the_same_on_a_busy_host` must show what is still open. It stops the node for 19 ms in every 20, and tries up to 18 bursts. In three runs the first, the fourth and the first made 2 to 4 of 60 rekeys miss, and with no burst none did.

@@ -19,4 +19,4 @@ So on the long line this release is worse. Its delay came from a Python proxy, w
 **Cause.** Not traced. A call holds its room for 80 ms, and here a rekey takes 90 to 105 ms with no flood, so the bound may lapse before the call is answered.
 Nor does it count key that is relayed ahead of calls.
 
-**Test.** `bugs/cases/p410_large_calls_on_slow_disks.py` has the third row.
+**Test.** `bugs/cases/p410_large_calls_on_slow_disks.py` has the third row, on three cores, and must show it. In four runs 83 to 126 of 150 rekeys missed, and with no flood none did.

@@ -26,5 +26,6 @@ Even refusals, nearly all of which never reach the engine, took up to 1 s as the
 **Fix to try.** For the takeovers, the first with a higher threshold, passed to the core as an event.
 
 **Test.** `bugs/cases/s11_too_few_cores.py`, which shows it by timing. It looks for violations, such as calls that hang, and does not count takeovers.
+`two_machines_that_are_equally_short_of_cpu_…` in `crates/lab/sim/tests/scripted/deadlines.rs` must show a needless takeover, in virtual time. Its two machines have a core in turn, for 120 ms each. With turns of up to 80 ms there is none.
 
 **Perhaps the same.** `drill takeovers --standbys` on 16 cores also has needless takeovers, misses and sometimes hung calls. It was not traced, and [may be worse than in 0.2.0](../measurements/release-0.3.0.md).

@@ -9,4 +9,4 @@ The search gives 30 s more of reading to a slave that an operator has moved, but
 
 **Fix.** It now gives both the same. The key is still demanded off every disk after that, and in this seed it has gone. So the product was not at fault.
 
-**Test.** The seed, in `crates/lab/sim/tests/search.rs`.
+**Tests.** The seed, and the plant `KeepStrays`, which the search must still catch, in `crates/lab/sim/tests/search.rs`.

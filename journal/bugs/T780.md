@@ -1,9 +1,10 @@
-# T780: some known issues have only tests that pass whether or not the bug shows
-
-**Known issue.** These known issues have only tests that pass whether or not the bug shows: S11, P4 and P410. P4's was loosened after it failed, with no review.
+# T780: some known issues had only tests that pass whether or not the bug shows
 
 **Found by** a model reading the journal against the code.
 
-**Partly fixed.** [P3](P3.md), [P460](P460.md) and [P531](P531.md) are staged with pauses or slow syncs, and must show. So must [P8](P8.md), [S76](S76.md), [S460](S460.md), [P52](P52.md) and [P140](P140.md), in virtual time.
+**Fix.** [P3](P3.md), [P460](P460.md) and [P531](P531.md) are staged with pauses or slow syncs, and must show. So must [P8](P8.md), [S76](S76.md), [S460](S460.md), [P52](P52.md) and [P140](P140.md), in virtual time.
+
+[S11](S11.md)'s needless takeover must show in virtual time. Its hung calls still show only by timing.
+[P4](P4.md) and [P410](P410.md) must show on real processes, since the simulator has neither the line nor the bound on large calls. Each has a control that holds.
 
 **Test.** `bugs/cases/t780_tests_that_cannot_fail.py` names each open bug that only such tests mark.

@@ -1,6 +1,6 @@
-# T782: the judges skip retries after a move or two lost disks
+# T782: some tests on real processes pass a needless refusal
 
-**Known issue.** Past the fault budget, the search excuses new keys for a retry after two lost disks, even if the recorder has its own. Only the seeds that lose a site retry after a move. `quota_in_all` has no wrapped key. Items 10 to 14 of `journal/reviews/changed-checks-0.3.0.md` are still looser.
+**Known issue.** Some tests on real processes ask again after `overloaded` or `warming_up` even if their host has not stalled, so a needless one would pass. No test has an edition take over a minute on a real connection. Those are what is left of items 10 to 14 of `journal/reviews/changed-checks-0.3.0.md`.
 
 **Found by** a model reading the journal against the code.
 
@@ -11,8 +11,17 @@
 | The audit | Any exit 2 of a machine's copy. Now the node must have refused the store as damaged, before it served. | `bugs/cases/t782_audit_copies_again.py` plants two other failures |
 | The search's lost sites | Other keys for a retry that began before `evacuate --back` | Seed 21990232555524, once `Stays::lacking` was made to find nothing. That plant was run once, and is not in CI. |
 | The search | New keys for a retry just after its keys were collected, if the master's node had restarted | `a_crash_excuses_the_same_key_twice_but_no_new_keys_for_a_retry` |
+| The search | New keys for a retry after any two lost disks. Now the source, its recorder, and the destination or every keeper must have lost theirs. | `new_keys_for_a_retry_are_excused_only_if_…` in `crates/lab/check/src/safety/answers.rs` |
+| The search | Any retry after a move, unless the seed lost a site. Now every family's masters follow their move. | No plant of its own |
+| The wire checker (item 10) | Any masked wrap that did not show its key. It is now given each node's masks, and compares the key. | `a_wrap_that_is_wrong_…` in `crates/lab/check/src/wire/stock.rs` |
+| Two checks with no plant (item 12) | | `they_would_if_they_trusted_any_disk`, and `a_node_that_is_shut_out_for_ever_is_caught` |
+| `MAX_UNCHECKED` (item 14) | No test reached it | `a_peer_that_splits_ranges_without_end_…` |
 
-**Tried.** With no excuse for lost disks, and with every seed's masters retrying after a move, 2 of 2,400 seeds failed: 55 and 937. In both, the master's node, its recorder and the key's other holder had all lost their disks.
-So the excuse can probably demand all of those. Neither change was run on the other families of seeds, so they are not in.
+With the stricter search, 300 seeds of each of nine families passed, as did 200 that aim at views. Five needed the excuse for lost disks. The two families with poor lines were not among them.
 
-**Test.** `one_lost_disk_excuses_no_new_keys_for_a_retry_while_the_first_wait` expects the failure for two disks.
+The audit's `quota_in_all` still has no wrapped key, but `a_master_with_many_dead_slaves_…` holds wrapped keys to that limit in virtual time. For item 13, see [T780](T780.md).
+The audit's list of reasons rightly has `warming_up`, since that judge may blame no slowness of its host.
+
+**Fix to try.** Ask again only through `unless_stalled`. A node may shed a call just after a stall has ended, so that needs many runs on a busy host.
+
+**Test.** `bugs/cases/t782_refusals_waited_out.py` reads the two functions that wait. The slow edition has no test.

@@ -23,6 +23,8 @@ pub enum Bug {
     TakeWrittenAsRead,
     /// Let later keys finish, at once, one that nobody was seen to read.
     MoveOnAtOnce,
+    /// Never finish a key that its slave read before he moved.
+    KeepStrays,
     /// Remember only a few of the device keys in each block.
     ForgetDeviceKeys,
     /// Go on using key that came from a device that has left its link.

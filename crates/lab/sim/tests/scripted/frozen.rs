@@ -102,7 +102,7 @@ fn witnesses_do_not_vouch_for_a_copy_from_an_abandoned_history() {
     assert_eq!(net.pool_bytes(A, R1), 0);
 }
 
-/// Only its lineage gives this copy away: it names the witnesses' runs, and its stamp is the highest.
+/// This copy names the witnesses' runs, and has started more often than any that they have seen.
 #[test]
 fn nor_for_one_whose_stamps_never_reached_them() {
     let ((mut net, _), pair) = (on_reserves(), Pair::new(0, A, R1).with(|request| request.key_bytes = 256));
@@ -133,6 +133,14 @@ fn nor_for_one_whose_stamps_never_reached_them() {
     net.restart(&[A, R1], later);
     net.wait(SECOND);
     assert_eq!(net.pool_bytes(A, R1), 0, "spent key has thawed");
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic = "spent key has thawed"]
+fn they_would_if_they_trusted_any_disk() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::TrustOldDisk));
+    nor_for_one_whose_stamps_never_reached_them();
 }
 
 #[cfg(debug_assertions)]

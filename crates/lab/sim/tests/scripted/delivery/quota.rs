@@ -68,7 +68,12 @@ fn a_master_with_many_dead_slaves_hoards_little_more_and_keeps_its_live_ones() {
     let mut hoard = |number| {
         // For link key: the pads of such short keys are five times as long.
         net.wait(10 * SECOND);
-        std::iter::from_fn(|| net.ask(&to_slave(number, A, 100)).ok()).count()
+        let batches = Vec::from_iter(std::iter::from_fn(|| net.ask(&to_slave(number, A, 100)).ok()));
+        assert!(
+            batches.last().is_some_and(|keys| net.wrap_of(keys).is_some()),
+            "wrapped keys must count too"
+        );
+        batches.len()
     };
     assert_eq!(Vec::from_iter((0..12).map(&mut hoard)), [10, 10, 10, 10, 10, 10, 10, 10, 10, 10, 2, 2]);
     for _ in 0..10 {

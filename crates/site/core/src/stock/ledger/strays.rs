@@ -11,6 +11,7 @@ use super::read::ReadKeys;
 use super::{Ending, HeldKey, Issued, Ledger, State};
 use crate::env::Env;
 use crate::journal::{self, Record};
+use crate::planted::{self, Bug};
 use crate::wire::{KeyClaim, ReadOn, StockId};
 use crate::{History, KeyId, Micros, SECOND};
 
@@ -77,7 +78,7 @@ impl Strays {
     pub(super) fn on_read(&mut self, env: &mut Env, key: &Issued) {
         for (untagged, _) in self.read.on_read(env, key, false) {
             let claim = self.remove(env, untagged);
-            self.finished.extend(claim);
+            self.finished.extend(claim.filter(|_| !planted::has(Bug::KeepStrays)));
         }
     }
 

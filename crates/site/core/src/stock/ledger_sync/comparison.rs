@@ -203,3 +203,24 @@ fn take_last(env: &mut Env, ledger: &mut Ledger, shared: &Shared, serials: &mut 
         id
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeId;
+    use crate::wire::StockId;
+
+    #[test]
+    fn a_peer_that_splits_ranges_without_end_fills_no_memory() {
+        let stock = StockId { source: NodeId(1), destination: NodeId(0), grade: Default::default() };
+        let mut shared = Shared::new(&mut Env::for_tests(), stock);
+        let mut comparison = Comparison::open(&mut Ledger::default(), &mut shared);
+        for _ in 0..2 * MAX_UNCHECKED / MAX_PARTS {
+            // As if it had asked about one more range.
+            comparison.answers_due += 1;
+            let sums = (0..2 * MAX_PARTS).map(|_| Sum { serials: 0..1, sum: 0 });
+            comparison.on_answer(&shared, None, sums.collect());
+        }
+        assert_eq!(comparison.unchecked.len(), MAX_UNCHECKED);
+    }
+}
